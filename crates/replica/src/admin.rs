@@ -44,11 +44,15 @@ pub async fn run(node: &Host, attempt: AttemptId, command: AdminCommand) -> Resu
 
 async fn send(node: &Host, order: Order) -> Result<u64> {
     let leader = node.within(LEADER_TIMEOUT, async { Ok(node.leader_other_than(None).await) });
-    match leader.await?.node_id {
-        id if id == node.me.id => {
-            node.within(CHANGE_TIMEOUT, Box::pin(voter::administer(node, order))).await
-        }
-        id => node.links.call(id, Lane::Control, &Request::Admin(order), CHANGE_TIMEOUT).await,
+    let leader = leader.await?;
+    if leader.node_id == node.me.id {
+        return node.within(CHANGE_TIMEOUT, Box::pin(voter::administer(node, order))).await;
+    }
+    let request = Request::Admin(order);
+    tokio::select! {
+        biased;
+        done = node.links.call(leader.node_id, Lane::Control, &request, CHANGE_TIMEOUT) => done,
+        _ = node.leader_other_than(Some(leader)) => Err(Code::OutcomeUnknown.because("a new leader")),
     }
 }
 

@@ -5,11 +5,12 @@
 
 use crate::{
     consensus::{self, Action, Entry, LogId},
+    pace::{Pace, Timed},
     position::Position,
     recent::Recent,
 };
 use forkwood_store::{Candidate, Command, LayerSource, Store, Verdict};
-use forkwood_trees::{Code, Error, Result};
+use forkwood_trees::{AttemptId, Code, Error, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -18,7 +19,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -38,11 +39,13 @@ pub struct Applier {
     pub wanted: watch::Sender<u64>,
     /// Held while the store changes or is replaced.
     pub turn: tokio::sync::Mutex<()>,
+    /// Of the entries, each from its first try.
+    pub applying: Pace,
+    pub syncing: Pace,
     /// This many entries would survive a power loss.
     durable: AtomicU64,
     /// By nonce. Bounded by the submissions that this server has in flight.
     waiters: Mutex<HashMap<u128, oneshot::Sender<Verdict>>>,
-    busy_since: Mutex<Option<Instant>>,
     trouble: Mutex<Option<Error>>,
     /// The digests of the newest positions, oldest first.
     digests: Mutex<VecDeque<Digest>>,
@@ -87,11 +90,6 @@ impl Applier {
     /// Why the store cannot be written, while that lasts.
     pub fn trouble(&self) -> Option<Error> {
         self.trouble.lock().clone()
-    }
-
-    /// How long the entry in hand has taken so far.
-    pub fn busy_for(&self) -> Duration {
-        self.busy_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Takes a store that has just been opened, so that all of it is durable.
@@ -146,6 +144,12 @@ impl Applier {
         reached.expect("the sender is part of this applier");
     }
 
+    /// The attempt's verdict, once `count` entries are applied.
+    pub async fn verdict_after(&self, attempt: AttemptId, count: u64) -> Result<Option<Verdict>> {
+        self.reach(count).await;
+        self.store_with(count)?.verdict(attempt).await
+    }
+
     /// The verdict of the entry with this nonce, sent as the position moves past it.
     pub fn expect_verdict(&self, nonce: u128) -> oneshot::Receiver<Verdict> {
         let (sender, verdict) = oneshot::channel();
@@ -165,17 +169,23 @@ impl Applier {
     /// Returns once `entry` is applied, however long the disk refuses.
     pub async fn apply(&self, entry: &Entry, peers: &dyn LayerSource) {
         let index = entry.log_id.index;
+        let mut timed = None;
         loop {
             self.want(index);
             self.reach(index).await;
-            if self.note(self.try_apply(entry, peers).await).await && self.applied() > index {
-                *self.busy_since.lock() = None;
+            let tried = self.try_apply(entry, peers, &mut timed).await;
+            if self.note(tried).await && self.applied() > index {
                 return;
             }
         }
     }
 
-    async fn try_apply(&self, entry: &Entry, peers: &dyn LayerSource) -> Result<()> {
+    async fn try_apply<'a>(
+        &'a self,
+        entry: &Entry,
+        peers: &dyn LayerSource,
+        timed: &mut Option<Timed<'a>>,
+    ) -> Result<()> {
         let _turn = self.turn.lock().await;
         let position = self.position();
         if position.applied() != entry.log_id.index {
@@ -185,7 +195,7 @@ impl Applier {
             let (id, last) = (entry.log_id, position.last);
             return Err(Code::Corrupt.because(format!("entry {id} cannot follow entry {last:?}")));
         }
-        self.busy_since.lock().get_or_insert_with(Instant::now);
+        timed.get_or_insert_with(|| self.applying.begin());
         let (store, submission) = (self.store()?, consensus::submission(entry));
         // Followers further out start on the entry while this server is still applying it.
         if self.recent.borrow().committed() != entry.log_id.index + 1 {
@@ -226,6 +236,7 @@ impl Applier {
     pub async fn sync(&self) -> Result<()> {
         let mut stores = self.store.subscribe();
         let (store, applied) = (self.store()?, self.applied());
+        let _timed = self.syncing.begin();
         store.sync().await?;
         // The count says nothing about a store that has replaced this one.
         if !stores.borrow_and_update().has_changed() {

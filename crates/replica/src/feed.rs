@@ -129,7 +129,7 @@ pub async fn answer(node: &Host, from: u64) -> Result<Feed> {
         entries = node.run()?.committed_entries(from).await?;
         drop_refused_steps(node, entries.as_deref_mut().unwrap_or_default()).await?;
     }
-    Ok(Feed { entries, committed, in_touch: node.in_touch(), leader: *node.leader.borrow() })
+    Ok(Feed { entries, committed, in_touch: node.can_relay(), leader: *node.leader.borrow() })
 }
 
 /// An attempt keeps its first verdict, so one that this server has refused makes no block anywhere.

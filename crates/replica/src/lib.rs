@@ -38,6 +38,7 @@ mod lifecycle;
 mod load_reports;
 mod log;
 mod node;
+mod pace;
 mod peer;
 mod position;
 mod raft;

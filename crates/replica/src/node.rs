@@ -6,6 +6,7 @@ use crate::{
     consensus::Leadership,
     load_reports::LoadReports,
     log::Log,
+    pace::{HANG, Pace},
     peer::{Health, Links},
     read_index::ReadIndex,
     room::Room,
@@ -24,6 +25,8 @@ use std::{
 };
 use tokio::{runtime::Handle, sync::watch};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+pub const HANGS: &str = "it has been saving one change for seconds; its disk may hang";
 
 pub struct Node {
     pub config: Arc<ReplicaConfig>,
@@ -117,7 +120,25 @@ impl Node {
 
     /// Whether a block that is committed now would soon be applied here.
     pub fn in_touch(&self) -> bool {
-        self.follows_leader() && self.applier.busy_for() < self.touch_limit()
+        self.follows_leader()
+            && self.applier.applying.busy_for() < self.touch_limit()
+            && !self.hangs()
+    }
+
+    /// Whether followers would get both blocks and the tip from this server.
+    pub fn can_relay(&self) -> bool {
+        self.in_touch() && !self.is_cut_off()
+    }
+
+    fn is_cut_off(&self) -> bool {
+        !self.hears_leader()
+            || self.why_leader_is_uncallable().is_some()
+            || self.read_index.lasting_failure(self.touch_limit()).is_some()
+    }
+
+    fn why_leader_is_uncallable(&self) -> Option<String> {
+        let leader = self.leader_id().filter(|_| self.me.role == Role::Voter)?;
+        self.links.suspects().remove(&leader)
     }
 
     /// Whether this server hears a leader and has a state, however long its present entry takes.
@@ -153,6 +174,26 @@ impl Node {
         Some(if is_refused { Room { for_blocks: 0, for_log: 0, ..room } } else { room })
     }
 
+    /// How long a write of the log, an entry or a sync of the store has been under way, at most.
+    pub fn stuck_for(&self) -> Duration {
+        self.slowest(Pace::busy_for)
+    }
+
+    /// How long the slowest of those takes of late.
+    pub fn job_time(&self) -> Duration {
+        self.slowest(Pace::lately)
+    }
+
+    fn slowest(&self, time: fn(&Pace) -> Duration) -> Duration {
+        let of_log = self.log.lock().as_ref().map(|log| time(log.pace())).unwrap_or_default();
+        of_log.max(time(&self.applier.applying)).max(time(&self.applier.syncing))
+    }
+
+    /// Unlike [`Self::trouble`], this is no reason to refuse a command: the disk may only be slow.
+    pub fn hangs(&self) -> bool {
+        self.stuck_for() >= HANG && self.trouble().is_none()
+    }
+
     /// Damage to the store that is not repaired yet.
     pub fn damage(&self) -> Option<Error> {
         let met_in_applying = self.applier.trouble().filter(|error| error.code == Code::Corrupt);
@@ -160,7 +201,7 @@ impl Node {
     }
 
     pub fn health(&self) -> Health {
-        let (in_touch, applied) = (self.in_touch(), self.applier.applied());
+        let (in_touch, applied) = (self.can_relay(), self.applier.applied());
         Health { in_touch, applied, damaged: self.damage().is_some() }
     }
 
@@ -230,21 +271,18 @@ impl Node {
         let is_voter = self.me.role == Role::Voter;
         let stranger = is_voter
             && (!position.is_voter(self.me.id) || self.roster.leaves_out(self.me.id, &position));
-        let leader = self.leader_id().filter(|_| is_voter);
-        let uncallable = leader.and_then(|leader| self.links.suspects().remove(&leader));
+        let (uncallable, hangs) = (self.why_leader_is_uncallable(), self.hangs());
         let problem = (self.trouble())
             .or_else(|| self.damage().map(|error| error.message))
+            .or_else(|| hangs.then(|| HANGS.into()))
             .or_else(|| stranger.then(|| "it is not one of the cluster's voters".into()))
             .or_else(|| (!self.in_touch()).then(|| self.out_of_touch()))
             .or_else(|| uncallable.as_ref().map(|why| format!("it cannot call the leader: {why}")));
         let problem = problem.or_else(|| self.read_index.lasting_failure(self.touch_limit()));
         let is_short = self.room().is_some_and(|room| room.is_short());
         let problem = problem.or_else(|| is_short.then(|| "its disk is nearly full".into()));
-        let is_cut_off = !self.hears_leader()
-            || uncallable.is_some()
-            || self.read_index.lasting_failure(self.touch_limit()).is_some();
-        let can_apply = position.last.is_some() && self.applier.trouble().is_none();
-        let once_caught_up = if is_cut_off { Phase::CutOff } else { Phase::Serving };
+        let can_apply = position.last.is_some() && self.applier.trouble().is_none() && !hangs;
+        let once_caught_up = if self.is_cut_off() { Phase::CutOff } else { Phase::Serving };
         let progress = self.progress.lock();
         if let Some(error) = self.stopped_by() {
             (Phase::Stopped, error.message.clone())

@@ -142,6 +142,9 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             encode(&blocking(move || store.chain_records(from)).await??)
         }
         Request::Verdict(attempt) => encode(&node.applier.store()?.verdict(attempt).await?),
+        Request::VerdictAfter { attempt, count } => {
+            encode(&node.applier.verdict_after(attempt, count).await?)
+        }
         Request::Address => encode(&node.me.address),
         Request::Ping => encode(&node.health()),
         Request::HoldLog => encode(&node.run().map(|run| run.hold_log())?),

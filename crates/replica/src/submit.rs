@@ -16,6 +16,11 @@ const ASK_PEERS_EVERY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub async fn submit(node: &Host, action: Action) -> Verdict {
+    let settled = async { Ok(settle(node, action).await) };
+    node.within(TIMEOUT, settled).await.map_err(|e| Code::OutcomeUnknown.because(e.message))?
+}
+
+async fn settle(node: &Host, action: Action) -> Verdict {
     let attempt = action.attempt();
     // A verdict never changes, so a server that has it needs no majority.
     if let (Some(attempt), Ok(store)) = (attempt, node.applier.store())
@@ -35,14 +40,11 @@ pub async fn submit(node: &Host, action: Action) -> Verdict {
     node.applier.prepare(action.candidate());
     let submission = Submission { origin: node.me.id, nonce: rand::random(), action };
     let verdict = node.applier.expect_verdict(submission.nonce);
-    let settled = async {
-        tokio::select! {
-            biased;
-            Ok(verdict) = verdict => Ok(verdict),
-            why = keep_offering(node, &submission) => Ok(Err(refused(why))),
-        }
-    };
-    node.within(TIMEOUT, settled).await.map_err(|e| Code::OutcomeUnknown.because(e.message))?
+    tokio::select! {
+        biased;
+        Ok(verdict) = verdict => verdict,
+        why = keep_offering(node, &submission) => Err(refused(why)),
+    }
 }
 
 /// As [`submit`], but a server whose own disk hangs gets the verdict from a peer.

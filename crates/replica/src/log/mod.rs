@@ -9,6 +9,7 @@ mod writer;
 use crate::{
     consensus::{self, Entry, LogId, Types, Vote},
     era,
+    pace::Pace,
 };
 use forkwood_disk::Disk;
 use index::{Index, Location, Record, Slot};
@@ -31,7 +32,7 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use writer::Job;
 
 #[derive(Clone)]
@@ -48,6 +49,9 @@ struct Shared {
     /// The segment last read back. A peer that is behind asks for its entries in order.
     loaded: Mutex<Option<(u64, Arc<Vec<Entry>>)>>,
     trouble: Mutex<Option<String>>,
+    pace: Pace,
+    /// The weight of the entries that wait for the writer.
+    unwritten_bytes: watch::Sender<u64>,
     /// When the last vote became durable, and how long that took.
     vote_saved: Mutex<Option<(Instant, Duration)>>,
     /// A vote of a newer era, which Raft was not allowed to save.
@@ -69,6 +73,8 @@ impl Log {
             index: Mutex::new(index),
             loaded: Mutex::default(),
             trouble: Mutex::default(),
+            pace: Pace::default(),
+            unwritten_bytes: watch::Sender::default(),
             vote_saved: Mutex::default(),
             refused_vote: Mutex::default(),
             closing: AtomicBool::new(false),
@@ -91,6 +97,17 @@ impl Log {
     /// Why the writer is stuck, while it is.
     pub fn trouble(&self) -> Option<String> {
         self.shared.trouble.lock().clone()
+    }
+
+    /// Of the writer's batches, each with its sync.
+    pub fn pace(&self) -> &Pace {
+        &self.shared.pace
+    }
+
+    pub async fn until_unwritten_within(&self, bytes: u64) {
+        let mut unwritten = self.shared.unwritten_bytes.subscribe();
+        let within = unwritten.wait_for(|unwritten| *unwritten <= bytes).await;
+        within.expect("the sender is part of this log");
     }
 
     /// Whether a read has met a bad checksum.
@@ -187,6 +204,7 @@ impl Log {
         let permit = self.jobs.reserve().await.map_err(|_| closed())?;
         let mut index = self.index();
         records.iter().for_each(|record| index.record(record.clone()));
+        self.shared.unwritten_bytes.send_modify(|bytes| *bytes += writer::weight_bytes(&records));
         permit.send(Job::Write(records, callback));
         Ok(())
     }

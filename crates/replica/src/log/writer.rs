@@ -1,7 +1,7 @@
 //! The thread that writes the log, so that Raft never waits for the disk to send a heartbeat.
 
 use super::{Shared, index::Record, segments::Segments};
-use crate::consensus::Types;
+use crate::consensus::{self, Types};
 use openraft::storage::IOFlushed;
 use std::{io, sync::Arc, sync::atomic::Ordering, time::Duration};
 use tokio::sync::{mpsc, oneshot};
@@ -24,9 +24,13 @@ pub fn run(mut segments: Segments, shared: Arc<Shared>, mut jobs: mpsc::Receiver
     let mut batch = Vec::new();
     let mut failure = None;
     while jobs.blocking_recv_many(&mut batch, QUEUE_JOBS) > 0 {
+        let has_only_hints = batch.iter().all(|job| matches!(job, Job::Hint(_)));
+        let timed = shared.pace.begin();
         // After a failure nothing is written: a later record must not survive an earlier one.
         failure = failure.or_else(|| write(&mut segments, &shared, &batch).err());
-        if batch.iter().all(|job| matches!(job, Job::Hint(_))) {
+        if has_only_hints {
+            // With no sync, its speed says nothing of the disk's.
+            timed.forget();
             batch.clear();
             continue;
         }
@@ -34,7 +38,10 @@ pub fn run(mut segments: Segments, shared: Arc<Shared>, mut jobs: mpsc::Receiver
         let outcome = || failure.as_ref().map_or(Ok(()), |e| Err(io::Error::other(e.to_string())));
         for job in batch.drain(..) {
             match job {
-                Job::Write(_, callback) => callback.io_completed(outcome()),
+                Job::Write(records, callback) => {
+                    shared.unwritten_bytes.send_modify(|bytes| *bytes -= weight_bytes(&records));
+                    callback.io_completed(outcome());
+                }
                 Job::Condemn(number, reply) => drop(reply.send(segments.condemn(number))),
                 Job::Hint(_) => {}
                 Job::Close => return,
@@ -43,6 +50,14 @@ pub fn run(mut segments: Segments, shared: Arc<Shared>, mut jobs: mpsc::Receiver
         let mut tidy = || patiently(&shared, || segments.tidy(&shared.index)).err();
         failure = failure.or_else(&mut tidy);
     }
+}
+
+pub fn weight_bytes(records: &[Record]) -> u64 {
+    let weigh = |record: &Record| match record {
+        Record::Entry(entry) => consensus::weight_bytes(entry),
+        _ => 0,
+    };
+    records.iter().map(weigh).sum()
 }
 
 fn write(segments: &mut Segments, shared: &Shared, batch: &[Job]) -> io::Result<()> {

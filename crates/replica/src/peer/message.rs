@@ -75,6 +75,8 @@ pub enum Request {
     Abridged(Abridged),
     /// The receiver's own, by its config: `String`.
     Address,
+    /// [`Request::Verdict`], once the receiver has applied `count` entries.
+    VerdictAfter { attempt: AttemptId, count: u64 },
 }
 
 /// A [`Request::Submit`] or [`Request::Append`] whose published blocks lack their steps.
@@ -121,7 +123,7 @@ pub struct Feed {
     pub entries: Option<Vec<Entry>>,
     /// The count of entries that the sender knows to be committed.
     pub committed: u64,
-    /// Whether the sender is in touch with the leader, directly or through its own relay.
+    /// Whether the sender hears the leader and can ask it, directly or through its own relay.
     pub in_touch: bool,
     pub leader: Option<Leadership>,
 }

@@ -2,6 +2,7 @@
 
 use super::{
     Files, Raft,
+    backlog::MOST_UNAPPLIED_COMMANDS,
     intake::Intake,
     probe, stopped,
     survey::{Floor, Standing, highest_vote},
@@ -31,12 +32,12 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeSet, HashMap},
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::{Duration, Instant},
 };
-use tokio::sync::{Notify, RwLock};
+use tokio::sync::{Notify, RwLock, Semaphore};
 
 /// A voter that is further behind than this is no use as a relay, or as the next leader.
 pub const CLOSE_BEHIND_ENTRIES: u64 = 32;
@@ -67,6 +68,7 @@ pub struct Incarnation {
     pub new_era: Option<Vote>,
     /// Of this voter's latest leadership. It is locked before the log's index.
     pub(super) intake: Mutex<Option<Intake>>,
+    pub(super) unapplied_commands: Arc<Semaphore>,
     raft: OnceLock<Raft>,
     floor: Mutex<Option<Floor>>,
     intact: bool,
@@ -113,6 +115,7 @@ impl Incarnation {
             block_gate: RwLock::default(),
             new_era,
             intake: Mutex::default(),
+            unapplied_commands: Arc::new(Semaphore::new(MOST_UNAPPLIED_COMMANDS)),
             raft: OnceLock::new(),
             floor: Mutex::default(),
             caught_up: AtomicBool::new(false),
@@ -190,7 +193,8 @@ impl Incarnation {
         let caught_up = self.is_caught_up();
         let recorded = self.recorded.lock().clone();
         let leaving = node.progress.lock().leaving;
-        let (can_write, room) = (node.trouble().is_none(), node.room());
+        let (can_write, room) = (node.trouble().is_none() && !node.hangs(), node.room());
+        let job_time = node.job_time();
         let fit = caught_up && !leaving && can_write && node.in_touch();
         let unreachable = node.links.suspects().into_keys().collect();
         let position = node.applier.position();
@@ -205,6 +209,7 @@ impl Incarnation {
             intact: self.intact || caught_up,
             fit,
             can_write,
+            job_time,
             room,
             applied: position.applied(),
             vote: index.vote,

@@ -1,5 +1,6 @@
 //! One run of Raft on a voter: the survey before it, the gate in front of it, and its adapters.
 
+mod backlog;
 mod files;
 mod incarnation;
 mod intake;

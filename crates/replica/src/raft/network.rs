@@ -24,9 +24,9 @@ use openraft::{
 use serde::de::DeserializeOwned;
 use std::{collections::BTreeSet, fmt::Display, sync::Arc, time::Duration};
 
-/// The timeout for votes and other small calls, which is long enough for the peer to sync a vote to
-/// a very slow disk.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Long enough for the peer to sync a vote to a very slow disk. No step of an election takes longer.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(120);
 
 type Sent<T> = Result<T, RPCError<Types>>;
@@ -40,7 +40,9 @@ pub struct Network {
 
 impl Network {
     async fn control<R: DeserializeOwned>(&self, request: Request) -> Sent<R> {
-        let sent = self.node.links.call(self.target, Lane::Control, &request, CONTROL_TIMEOUT);
+        let is_vote = matches!(request, Request::Vote { .. });
+        let timeout = if is_vote { VOTE_TIMEOUT } else { CONTROL_TIMEOUT };
+        let sent = self.node.links.call(self.target, Lane::Control, &request, timeout);
         let reply = sent.await.map_err(unreachable)?;
         // Or a new leader would take the voters that have just elected it for silent.
         self.node.links.trust(self.target);
@@ -105,7 +107,8 @@ impl RaftNetworkV2<Types> for Network {
     ) -> Sent<VoteResponse<Types>> {
         // An election takes several synced votes in a row. On disks that are slower than the
         // election timeout, each would otherwise be cut short by the next.
-        if self.run.log.vote_saved().is_some_and(|(at, took)| at.elapsed() < took * 4) {
+        let saved = self.run.log.vote_saved();
+        if saved.is_some_and(|(at, took)| at.elapsed() < VOTE_TIMEOUT.min(took * 4)) {
             return Err(unreachable("the last election may still succeed").into());
         }
         self.canvass(Request::PreVote(ask)).await

@@ -8,13 +8,16 @@ use super::{
 };
 use crate::{
     consensus::{self, Action, Leadership, Submission},
-    node::Node,
+    node::{Node, joined},
 };
 use forkwood_store::Command;
 use forkwood_trees::{Code, Parent, Result};
 use openraft::{LogIdOptionExt, errors::ClientWriteError, impls::ProgressResponder};
 use parking_lot::{MappedMutexGuard, MutexGuard};
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// A block waits this long for voters that are behind, which is half of the time that a commit has.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -35,13 +38,16 @@ impl Incarnation {
     /// and `Overloaded` mean that it was not logged, and is not worth offering again. `layer_bytes`
     /// is the size of a block's layer, if its sender knows it.
     pub async fn propose(
-        &self,
+        self: &Arc<Self>,
         node: &Node,
         leader: Leadership,
         submission: Submission,
         layer_bytes: Option<u64>,
     ) -> Result<bool> {
         let Some(raft) = self.raft().ok().filter(|_| can_log(node, leader)) else {
+            return Ok(false);
+        };
+        let Some(charge) = self.charge(node, leader, &submission.action).await else {
             return Ok(false);
         };
         let mut _placing = None;
@@ -54,11 +60,13 @@ impl Incarnation {
         node.applier.prepare(submission.action.candidate());
         let (responder, committed, completed) = ProgressResponder::new();
         raft.write(submission).with_leader(leader).responder(responder).await.map_err(stopped)?;
+        let voters = self.voters(node).get_joint_config().clone();
+        let completed = node.runtime.spawn(self.clone().keep(charge, voters, completed));
         // The leader's own apply may wait for a layer from the very server that asks.
         if committed.await.is_ok() {
             return Ok(true);
         }
-        match completed.await.map_err(stopped)? {
+        match joined(completed.await)?.map_err(stopped)? {
             Ok(_) => Ok(true),
             Err(ClientWriteError::ForwardToLeader(_)) => Ok(false),
             Err(error) => Err(Code::OutcomeUnknown.because(error.to_string())),

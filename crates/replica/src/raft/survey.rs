@@ -10,7 +10,10 @@ use crate::{
 };
 use forkwood_trees::ServerId;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// A voter's account of itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,8 +27,10 @@ pub struct Standing {
     pub intact: bool,
     /// Whether it could take over the leadership.
     pub fit: bool,
-    /// False while its disk refuses writes.
+    /// False while its disk refuses writes, or hangs.
     pub can_write: bool,
+    /// How long its slowest kind of disk job takes of late.
+    pub job_time: Duration,
     /// `None` until it has measured its disks.
     pub room: Option<Room>,
     /// The entries in its store. 0 without one.

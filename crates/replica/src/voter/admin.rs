@@ -2,11 +2,13 @@
 
 use super::{
     handover::{hand_over_to, is_fit},
+    hang,
     reconfigure::{check_majority_keeps_up, check_witnesses},
 };
 use crate::{
     AdminCommand, Role,
     consensus::{Action, MemberChange},
+    peer::{Lane, Request},
     position::Position,
     raft::{
         Host, Incarnation,
@@ -17,6 +19,8 @@ use crate::{
 };
 use forkwood_store::{Command, Setting, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
+use futures::future::select_ok;
+use itertools::Itertools;
 use openraft::{BasicNode, LogIdOptionExt};
 use std::{
     collections::BTreeSet,
@@ -30,12 +34,19 @@ const START_TIMEOUT: Duration = Duration::from_secs(5);
 const FITNESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A successor that answers but still lags after this cannot keep up, so new blocks wait for it.
 const CATCH_UP_PATIENCE: Duration = Duration::from_millis(500);
-/// A leader whose store is stuck cannot look a verdict up, and must still be able to hand over.
+/// For one look at the voters' stores.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the count of entries after which the command has taken effect. After `Unavailable` or
 /// `OutcomeUnknown`, send it again to whoever leads by then.
 pub async fn administer(node: &Host, order: Order) -> Result<u64> {
+    tokio::select! {
+        done = carry_out(node, order) => done,
+        why = hang::until_hopeless(node) => Err(why),
+    }
+}
+
+async fn carry_out(node: &Host, order: Order) -> Result<u64> {
     let (run, attempt) = (node.run()?, order.attempt);
     let (add, remove) = match order.command {
         AdminCommand::AddVoter { id, address } => (Some((id, address)), None),
@@ -78,8 +89,27 @@ pub async fn administer(node: &Host, order: Order) -> Result<u64> {
 
 /// The verdict that another copy of the command has had.
 async fn verdict(node: &Host, run: &Incarnation, attempt: AttemptId) -> Result<Option<Verdict>> {
-    node.applier.reach(run.confirmed_count().await?).await;
-    node.applier.store()?.verdict(attempt).await
+    node.applier.verdict_after(attempt, run.confirmed_count().await?).await
+}
+
+/// [`verdict`], from the first voter that has applied enough. A leader whose own store is stuck
+/// must still be able to hand over.
+async fn verdict_of_any(
+    node: &Host,
+    run: &Incarnation,
+    attempt: AttemptId,
+) -> Result<Option<Verdict>> {
+    let count = run.confirmed_count().await?;
+    let ask = |id| async move {
+        if id == node.me.id {
+            return node.applier.verdict_after(attempt, count).await;
+        }
+        let request = Request::VerdictAfter { attempt, count };
+        node.links.call(id, Lane::Control, &request, VERDICT_TIMEOUT).await
+    };
+    let voters = run.voters(node);
+    let asked = voters.voter_ids().chain([node.me.id]).unique().map(ask).map(Box::pin);
+    Ok(select_ok(asked).await?.0)
 }
 
 /// Logs a final refusal, so that no late copy of the command succeeds. One may have already.
@@ -103,16 +133,20 @@ async fn move_leadership(
     let is_eligible = |id| id != node.me.id && to.is_none_or(|to| to == id);
     let mut closed_gate = None;
     loop {
-        if let Ok(found) = tokio::time::timeout(VERDICT_TIMEOUT, verdict(node, run, attempt)).await
-            && let Some(verdict) = found?
-        {
-            return verdict;
-        }
+        let found = tokio::time::timeout(VERDICT_TIMEOUT, verdict_of_any(node, run, attempt)).await;
+        let is_new = match found.ok().transpose()? {
+            Some(Some(verdict)) => return verdict,
+            found => found.is_some(),
+        };
         if to.map_or(leader_before != node.me.id, |to| to == node.me.id) {
             let done = Command::Administer { attempt, setting: Setting::Members };
             return submit(node, Action::Chain(done)).await;
         }
-        let error = match hand_over_to(node, is_eligible).await {
+        let handed_over = match is_new {
+            true => hand_over_to(node, is_eligible).await,
+            false => Err(invalid("no voter has applied all that is committed")),
+        };
+        let error = match handed_over {
             Ok(id) => return Err(Code::OutcomeUnknown.because(format!("server {id} leads now"))),
             Err(error) => error,
         };

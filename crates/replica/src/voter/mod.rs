@@ -2,6 +2,7 @@
 
 mod admin;
 mod handover;
+mod hang;
 mod reconfigure;
 mod upkeep;
 

@@ -3,6 +3,7 @@
 use super::handover::hand_over_to;
 use crate::{
     consensus::{Action, LogId, MemberChange},
+    pace::HANG,
     raft::{
         CLOSE_BEHIND_ENTRIES, Host, Incarnation, Raft, Witnesses,
         probe::{self, probe},
@@ -61,11 +62,12 @@ pub async fn check_majority_keeps_up(
     let (logged, acknowledged) = (run.log.index().last().next_index(), &acknowledged(run)?);
     let ready = |id| async move {
         if id == node.me.id {
-            return node.trouble().is_none();
+            return node.trouble().is_none() && !node.hangs();
         }
         let count = acknowledged.get(&id).map_or(0, LogIdOptionExt::next_index);
         count + CLOSE_BEHIND_ENTRIES >= logged
             && probe(node, run, id, probe::TIMEOUT).await.is_ok_and(|s| s.caught_up && s.can_write)
+            && syncs(run, id, logged).await
     };
     let count = join_all(voters.iter().copied().map(ready)).await.iter().filter(|ok| **ok).count();
     if count > voters.len() / 2 {
@@ -73,6 +75,17 @@ pub async fn check_majority_keeps_up(
     }
     let why = format!("only {count} of the voters that would remain, {voters:?}, are caught up");
     Err(Code::InvalidArgument.because(why))
+}
+
+/// Whether a member gets `count` entries onto its disk. One that has only just begun to hang is
+/// close behind, and does not know yet.
+async fn syncs(run: &Incarnation, id: ServerId, count: u64) -> bool {
+    let Ok(raft) = run.raft() else { return false };
+    let has_them = |synced: &BTreeMap<_, Option<LogId>>| {
+        synced.get(&id).is_some_and(|last| last.next_index() >= count)
+    };
+    let wait = raft.wait(Some(HANG));
+    wait.metrics(|now| now.replication.as_ref().is_some_and(has_them), "synced").await.is_ok()
 }
 
 /// A change that all the old voters could forget would let them lead a chain of their own.

@@ -1,7 +1,7 @@
 //! What a running voter does besides answering: it follows Raft's state, finishes catching up,
 //! records the voters, trims the log, and gives up the leadership when it cannot do a leader's work.
 
-use super::{hand_over, reconfigure};
+use super::{hand_over, hang, reconfigure};
 use crate::{
     era,
     node::blocking,
@@ -26,19 +26,20 @@ const FOLLOWER_SILENCE: Duration = Duration::from_secs(4);
 /// Returns only why Raft must start again.
 pub async fn run(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallible> {
     let (never, ..) = tokio::try_join!(
-        follow(node, raft),
+        follow(node, run, raft),
         async {
             catch_up(node, run, raft).await?;
             keep_recording(node, run).await
         },
         chores(node, run, raft),
+        hang::make_way(node, run, raft),
         reconfigure::run(node, run, raft),
         reconfigure::dismiss_abandoned_newcomers(node, run, raft),
     )?;
     Ok(never)
 }
 
-async fn follow(node: &Host, raft: &Raft) -> Result<Infallible> {
+async fn follow(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallible> {
     let (mut metrics, lease) = (raft.metrics(), node.config.leader_lease);
     loop {
         let (vote, confirmed) = {
@@ -48,7 +49,8 @@ async fn follow(node: &Host, raft: &Raft) -> Result<Infallible> {
             let acked = metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < lease);
             (metrics.vote, metrics.state.is_leader() && (alone || acked))
         };
-        let leader = vote.committed.then_some(vote.leader_id);
+        let successor = hang::leader_unknown_to_raft(node, run, vote);
+        let leader = successor.or(vote.committed.then_some(vote.leader_id));
         if node.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
             tracing::info!(
                 term = vote.leader_id.term,

@@ -117,3 +117,15 @@ async fn a_follower_copies_nothing_for_one_short_log_while_the_other_voters_are_
     cluster.assert_all_at(&header).await;
     assert_eq!(cluster.status(follower).copied_bytes, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_leaves_a_relay_that_hears_the_leader_but_cannot_call_it() {
+    let cluster = Cluster::founded(3, 1, |_| {}).await;
+    cluster.start_all(1..=4).await;
+    let (follower, (leader, _)) = (ServerId(4), cluster.leader().await);
+    let relay = || cluster.status(follower).relay.filter(|relay| *relay != leader);
+    cluster.until("the leader feeds none", || relay().is_some()).await;
+    cluster.wire.cut_calls(&Vec::from_iter(relay()), &[leader]);
+    let header = cluster.commit(leader).await;
+    assert_eq!(cluster.current(follower).await.tip(), header);
+}

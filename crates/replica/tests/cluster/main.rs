@@ -8,6 +8,7 @@ mod failover;
 mod followers;
 mod former_voters;
 mod handover;
+mod hangs;
 mod harness;
 mod membership;
 mod overrides;

@@ -1,0 +1,63 @@
+//! How long jobs on the disk take. A disk that hangs gives no error, so only the time tells.
+
+use parking_lot::Mutex;
+use std::time::{Duration, Instant};
+
+/// A job that has lasted this long is taken to hang.
+pub const HANG: Duration = Duration::from_secs(4);
+
+/// Times one kind of job.
+#[derive(Default)]
+pub struct Pace(Mutex<Times>);
+
+#[derive(Default)]
+struct Times {
+    /// When each job that is under way began, oldest first.
+    begun: Vec<Instant>,
+    last: Duration,
+}
+
+/// A job is under way until this is dropped.
+pub struct Timed<'a> {
+    pace: &'a Pace,
+    begun: Instant,
+    is_typical: bool,
+}
+
+impl Pace {
+    pub fn begin(&self) -> Timed<'_> {
+        let mut times = self.0.lock();
+        let now = Instant::now();
+        times.begun.push(now);
+        Timed { pace: self, begun: now, is_typical: true }
+    }
+
+    /// How long the oldest job that is under way has taken so far.
+    pub fn busy_for(&self) -> Duration {
+        self.0.lock().begun.first().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    /// That, or what the last job took if it is more: a slow disk is slow between jobs too.
+    pub fn lately(&self) -> Duration {
+        let last = self.0.lock().last;
+        last.max(self.busy_for())
+    }
+}
+
+impl Timed<'_> {
+    /// Ends a job that is not to count as the last one.
+    pub fn forget(mut self) {
+        self.is_typical = false;
+    }
+}
+
+impl Drop for Timed<'_> {
+    fn drop(&mut self) {
+        let mut times = self.pace.0.lock();
+        let place = times.begun.iter().position(|begun| *begun == self.begun);
+        times.begun.remove(place.expect("each job is listed until it ends"));
+        if self.is_typical {
+            times.last = self.begun.elapsed();
+        }
+    }
+}
