@@ -1,7 +1,7 @@
 //! Waits for this server to catch up, or sends the caller on to another if that takes too long.
 
 use crate::{lag::MaxLag, node::Node};
-use forkwood_store::{Command, Store, Verdict};
+use forkwood_store::Store;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -42,15 +42,6 @@ impl Node {
     pub fn check_lag(&self, MaxLag(most): MaxLag) -> Result<()> {
         let too_long = self.lag.since().zip(most).filter(|(since, most)| since.elapsed() >= *most);
         too_long.map_or(Ok(()), |(since, _)| Err(self.redirect(since)))
-    }
-
-    /// Submits a command, unless this server lags. Once submitted, a command cannot be taken back,
-    /// so a caller is sent on before that or never.
-    pub async fn submit(&self, command: Command, max_lag: MaxLag) -> Verdict {
-        if max_lag.0.is_some() {
-            self.current(max_lag).await?;
-        }
-        self.replica.submit(command).await
     }
 
     async fn wait_within(

@@ -48,6 +48,7 @@ mod status;
 // The calls.
 mod blocks;
 mod calls;
+mod commands;
 mod events;
 mod proposals;
 mod reads;

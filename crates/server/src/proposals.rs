@@ -59,9 +59,9 @@ impl Node {
         let (trees, extent) = (proposal.describe().trees, proposal.extent());
         roots.check(&trees)?;
         self.admit_block(extent)?;
-        let _room = room_for_commit(&caller.connection, extent).await?;
+        let room = room_for_commit(&caller.connection, extent).await?;
         let command = proposal.commit_command(attempt, commit.metadata).await?;
-        let block = self.replica.submit(command).await;
+        let block = self.submit_in_turn(command, caller, room).await;
         self.timings.commit.observe(started.elapsed());
         let reused = || format!("attempt {attempt} has been used for something else");
         Some(block?)

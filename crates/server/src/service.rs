@@ -53,15 +53,15 @@ fn attempt_of(bytes: &[u8]) -> Result<AttemptId> {
 }
 
 impl Service {
-    async fn submit(&self, command: Command, max_lag: MaxLag) -> Result<proto::Header> {
-        Ok((&*self.0.submit(command, max_lag).await?).into())
+    async fn submit<T>(&self, command: Command, request: &Request<T>) -> Result<proto::Header> {
+        Ok((&*self.0.submit(command, caller(request), max_lag(request)).await?).into())
     }
 
     async fn proposal(&self, request: &Request<proto::ProposalId>) -> Result<ProposalHandle> {
         self.0.proposal(request.get_ref().try_into()?, caller(request), max_lag(request)).await
     }
 
-    async fn administer(&self, request: proto::AdminRequest) -> Result<()> {
+    async fn administer(&self, request: proto::AdminRequest, caller: &Caller) -> Result<()> {
         use admin_request::Command as Asked;
         let attempt = attempt_of(&request.attempt)?;
         let command = match request.command {
@@ -79,7 +79,7 @@ impl Service {
             Some(Asked::SkipCatchUp(_)) => AdminCommand::SkipCatchUp,
             Some(Asked::SetHistoryBlocks(blocks)) => {
                 let command = Command::Administer { attempt, setting: Setting::History(blocks) };
-                return self.submit(command, MaxLag::default()).await.map(drop);
+                return self.0.submit(command, caller, MaxLag::default()).await.map(drop);
             }
             Some(Asked::Drain(draining)) => {
                 let mut drains = self.0.drains.lock();
@@ -210,19 +210,19 @@ impl Forkwood for Service {
         let proto::RewindRequest { attempt, from, to } = request.get_ref();
         let attempt = attempt_of(attempt).map_err(to_status)?;
         let (from, to) = (BlockNumber(*from), BlockNumber(*to));
-        reply(self.submit(Command::Rewind { attempt, from, to }, max_lag(&request))).await
+        reply(self.submit(Command::Rewind { attempt, from, to }, &request)).await
     }
 
     async fn finalize(&self, request: Request<proto::FinalizeRequest>) -> Reply<Empty> {
         let attempt = attempt_of(&request.get_ref().attempt).map_err(to_status)?;
         let setting = Setting::Finalize(BlockNumber(request.get_ref().number));
         let command = Command::Administer { attempt, setting };
-        reply(async { self.submit(command, max_lag(&request)).await.map(|_| Empty {}) }).await
+        reply(async { self.submit(command, &request).await.map(|_| Empty {}) }).await
     }
 
     async fn outcome(&self, request: Request<proto::Attempt>) -> Reply<proto::Header> {
         let attempt = AttemptId(id_from_bytes(&request.get_ref().id).map_err(to_status)?);
-        reply(self.submit(Command::Fence { attempt }, max_lag(&request))).await
+        reply(self.submit(Command::Fence { attempt }, &request)).await
     }
 
     async fn status(&self, _: Request<Empty>) -> Reply<proto::ServerStatus> {
@@ -244,6 +244,10 @@ impl Forkwood for Service {
     }
 
     async fn administer(&self, request: Request<proto::AdminRequest>) -> Reply<Empty> {
-        reply(async { Self::administer(self, request.into_inner()).await.map(|()| Empty {}) }).await
+        let caller = caller(&request).clone();
+        reply(async {
+            Self::administer(self, request.into_inner(), &caller).await.map(|()| Empty {})
+        })
+        .await
     }
 }

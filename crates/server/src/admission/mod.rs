@@ -29,7 +29,10 @@ use std::{
     task::Poll,
     time::Instant,
 };
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
+
+/// How many commands an identity's calls may have on their way through the log.
+const TURNS: usize = 8;
 
 /// A call's task, its small request and its response.
 const CALL_BYTES: u64 = 32 << 10;
@@ -73,6 +76,7 @@ impl Admission {
             id: ClientId { number: self.accounts_opened.fetch_add(1, Relaxed), is_reader },
             admission: self.clone(),
             holders: Mutex::default(),
+            turns: Arc::new(Semaphore::new(TURNS)),
         });
         if accounts.len() == accounts.capacity() {
             accounts.retain(|_, account| account.strong_count() > 0);
@@ -95,6 +99,7 @@ impl Admission {
 /// One identity's part of the account.
 pub(crate) struct Account {
     pub name: String,
+    pub turns: Arc<Semaphore>,
     id: ClientId,
     admission: Arc<Admission>,
     holders: Mutex<Vec<Weak<Holder>>>,

@@ -2,8 +2,11 @@
 
 use crate::support::*;
 use forkwood_client::{Client, ClientConfig};
+use forkwood_proto::proto::{Attempt, forkwood_client::ForkwoodClient};
 use forkwood_server::credentials::Access;
 use forkwood_trees::*;
+use std::sync::Arc;
+use tokio::{sync::watch, task::JoinSet};
 
 async fn impatient_client(cluster: &Cluster) -> Client {
     let config = ClientConfig { liveness_ms: 2000, ..cluster.client_config("a", Access::Admin) };
@@ -70,4 +73,26 @@ async fn a_rewind_whose_reply_is_lost_does_not_happen_again() {
     assert_eq!(client.rewind(one, zero).await.unwrap().number, zero);
     assert_eq!(observer.tip().await.unwrap(), later);
     assert_eq!(client.rewind(one, zero).await.unwrap_err().code, Code::StaleBase);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_one_identity_s_calls_is_not_ahead_of_another_s() {
+    const CALLS: u128 = 6000;
+    let cluster = Cluster::of(1).await;
+    let (other, answered) = (cluster.admin().await, Arc::new(watch::Sender::new(0)));
+    let mut flood = JoinSet::new();
+    for first in (0..CALLS).step_by(500) {
+        let client = ForkwoodClient::new(cluster.channel("careless", Access::Committer).await);
+        for id in (first..first + 500).map(|n| (n + 1).to_le_bytes().to_vec()) {
+            let (mut client, answered) = (client.clone(), answered.clone());
+            flood.spawn(async move {
+                let _barred = client.outcome(Attempt { id }).await;
+                answered.send_modify(|count| *count += 1);
+            });
+        }
+    }
+    answered.subscribe().wait_for(|count| *count > CALLS / 6).await.unwrap();
+    assert_eq!(other.outcome(AttemptId(0)).await.unwrap_err().code, Code::NotCommitted);
+    let answered = *answered.borrow();
+    assert!(answered < CALLS * 5 / 6, "{answered}");
 }

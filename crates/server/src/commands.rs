@@ -1,0 +1,51 @@
+//! Commands that calls put into the log. An identity has only a few under way, so that a flood of
+//! its calls holds up nobody else's.
+
+use crate::{
+    lag::MaxLag,
+    node::{Caller, Node},
+};
+use forkwood_store::{Command, Verdict};
+use forkwood_trees::Code;
+use std::time::Duration;
+use tokio::{sync::oneshot, time::timeout};
+
+/// As long as a command that waits for no turn is given.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Node {
+    /// Submits a command, unless this server lags. Once submitted, a command cannot be taken back,
+    /// so a caller is sent on before that or never.
+    pub async fn submit(&self, command: Command, caller: &Caller, max_lag: MaxLag) -> Verdict {
+        if max_lag.0.is_some() {
+            self.current(max_lag).await?;
+        }
+        self.submit_in_turn(command, caller, ()).await
+    }
+
+    /// The turn and `room` are kept until the verdict. To cancel the call does not take its entry
+    /// out of the log.
+    pub async fn submit_in_turn(
+        &self,
+        command: Command,
+        caller: &Caller,
+        room: impl Send + 'static,
+    ) -> Verdict {
+        let (account, replica) = (caller.account.clone(), self.replica.clone());
+        let must_wait = account.turns.available_permits() == 0;
+        let submitted = async {
+            let turn = account.turns.clone().acquire_owned().await;
+            let (reply, verdict) = oneshot::channel();
+            self.spawn(async move {
+                let _kept = (account, turn, room);
+                let _the_caller_may_be_gone = reply.send(replica.submit(command).await);
+            });
+            verdict.await.map_err(|_| Code::OutcomeUnknown.because("the server has stopped"))?
+        };
+        if !must_wait {
+            return submitted.await;
+        }
+        let late = |_| Code::OutcomeUnknown.because("this identity's earlier commands came first");
+        timeout(TIMEOUT, submitted).await.map_err(late)?
+    }
+}
