@@ -71,8 +71,8 @@ pub struct ReplicaConfig {
     pub leader_lease: Duration,
     /// How much applied log a voter keeps. A server that is further behind copies the state.
     pub log_keep_bytes: u64,
-    /// A voter takes no entries while more than this is committed and not applied, since Raft reads
-    /// all of that into memory at once.
+    /// A voter that the majority does not need takes no entries while more than this is committed
+    /// and not applied, so that a slow store cannot fill its disk with log.
     pub most_backlog_bytes: u64,
 }
 

@@ -11,7 +11,7 @@ use crate::{
 use forkwood_store::{
     CopyError, NeedsCopy, OpenError, Store, abandon_copy, copy_state, is_being_copied, mend_store,
 };
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::join_all;
 use itertools::Itertools;
 use std::{
@@ -27,6 +27,8 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
 /// This many of the servers with the fewest clients are asked before the nearest.
 const IDLE_DONORS: usize = 2;
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
+/// After a try that its own disk refused, the next has the logs kept only once it has lasted this long.
+const HOPEFUL_AFTER: Duration = Duration::from_secs(5);
 /// How long after its copy a server may go on asking, if it cannot catch up.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(600);
 
@@ -76,9 +78,14 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
         }
         // A copy that lacks the same block would not help.
         let must_be_ahead = matches!(need, Some(NeedsCopy::NoLayer(_) | NeedsCopy::LeftBehind(_)));
+        let lacked_room = last_failure.as_ref().is_some_and(|it: &Error| it.code == Code::Storage);
+        let hold = async {
+            sleep(if lacked_room { HOPEFUL_AFTER } else { Duration::ZERO }).await;
+            hold_logs(&node).await
+        };
         let result = tokio::select! {
             result = copier.replace_store(must_be_ahead) => result,
-            never = hold_logs(&node) => never,
+            never = hold => never,
         };
         match result {
             Ok(()) => {

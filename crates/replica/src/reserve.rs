@@ -65,12 +65,18 @@ fn measure(node: &Node, mut before: Volumes) -> Volumes {
     }
 
     let for_blocks = |it: &Watched| if it.is_short { 0 } else { it.free_bytes - wanted };
+    let spare = |for_blocks: u64| for_blocks.saturating_sub(wanted);
     let of_log = disk.volume(&log_dir).ok().and_then(|volume| volumes.get(&volume));
-    *node.room.lock() = Some(Room {
+    let room = Room {
         for_blocks: volumes.values().map(for_blocks).min().unwrap_or(0),
-        for_log: of_log.map_or(0, |it| for_blocks(it).saturating_sub(wanted)),
+        for_log: spare(of_log.map_or(0, for_blocks)),
         applied,
-    });
+    };
+    *node.room.lock() = Some(room);
+    if let Ok(store) = node.applier.store() {
+        // As with the log, a peer gets at most half of the room that there would be without it.
+        store.limit_lending(spare(room.for_blocks));
+    }
     volumes
 }
 

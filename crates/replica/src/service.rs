@@ -13,7 +13,7 @@ use crate::{
     era::{self, Eras},
     feed, gossip,
     node::blocking,
-    raft::Host,
+    raft::{Host, tail},
     roster::Roster,
     voter,
 };
@@ -166,6 +166,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         },
         Request::ReadIndex { leader_only } => encode(&confirm::answer(node, leader_only).await?),
         Request::Admin(order) => encode(&voter::administer(node, order).await?),
+        Request::LogTail { from, last } => encode(&tail::answer(&*node.run()?, from, last).await?),
         Request::Entries { from } => encode(&feed::answer(node, from).await?),
     };
     Ok(reply.into())

@@ -12,9 +12,10 @@ use crate::{
     pace::Pace,
 };
 use forkwood_disk::Disk;
+use futures::{Stream, stream};
 use index::{Index, Location, Record, Slot};
 use openraft::{
-    LogState, RaftLogReader,
+    EntryPayload, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
     type_config::TypeConfigExt,
 };
@@ -267,6 +268,21 @@ impl RaftLogReader<Types> for Log {
     /// Raft caps a message by count alone, and one entry may be megabytes.
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
         self.message(start..end).await
+    }
+
+    /// Raft gathers all that is committed before it applies any, which may be more than memory holds.
+    /// So it gets no submissions here, and the state machine reads them as it goes.
+    async fn entries_stream<R>(&mut self, range: R) -> impl Stream<Item = io::Result<Entry>> + Send
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let index = self.index();
+        let hollow = |slot: &Slot| {
+            let change = index.voters().iter().find(|voters| *voters.log_id() == Some(slot.id));
+            let change = change.map(|voters| EntryPayload::Membership(voters.membership().clone()));
+            Ok(Entry { log_id: slot.id, payload: change.unwrap_or(EntryPayload::Blank) })
+        };
+        stream::iter(Vec::from_iter(index.slots(range).map(hollow)))
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

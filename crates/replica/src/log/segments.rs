@@ -29,7 +29,8 @@ pub struct Segments {
     segment_bytes: u64,
     sealed: VecDeque<LogSegment>,
     active: LogSegment,
-    journal: Journal,
+    /// Of the active segment. `None` while the disk has been too full to open it for writing.
+    journal: Option<Journal>,
     /// As written so far. They are written again before a segment is deleted.
     vote: Option<Vote>,
     purged: Option<LogId>,
@@ -38,10 +39,11 @@ pub struct Segments {
 }
 
 impl Segments {
-    /// Replays the files. Damage is [`io::ErrorKind::InvalidData`].
+    /// Replays the files. Damage is [`io::ErrorKind::InvalidData`]. On a full disk it only reads, and
+    /// what it finds is durable only after [`Segments::sync`].
     pub fn open(disk: &Disk, dir: &Path, segment_bytes: u64) -> io::Result<(Self, Index)> {
-        disk.create_dir(dir)?;
-        let mut numbers = numbers(disk, dir)?;
+        let mut numbers = if dir.try_exists()? { numbers(disk, dir)? } else { Vec::new() };
+        let is_new = numbers.is_empty();
         let newest = numbers.pop().unwrap_or(0);
         let mut index = Index::default();
         let mut sealed = VecDeque::new();
@@ -51,7 +53,12 @@ impl Segments {
             index.evict(number, &segment.entries);
             sealed.push_back(segment);
         }
-        let (journal, records) = Journal::open(disk, &path(dir, newest), MAGIC, VERSION)?;
+        let (journal, records) = match open_journal(disk, dir, newest) {
+            Ok((journal, records)) => (Some(journal), records),
+            Err(error) if !is_full(&error) => return Err(error),
+            Err(_) if is_new => (None, Vec::new()),
+            Err(_) => (None, records(disk, dir, newest)?),
+        };
         let active = replay(&mut index, newest, records)?;
         check_no_gap(&index, dir)?;
         let disk = disk.clone();
@@ -67,7 +74,7 @@ impl Segments {
 
     /// May be called again after an error.
     pub fn append(&mut self, record: &Record) -> io::Result<()> {
-        self.journal.append(&codec::encode(record))?;
+        self.journal()?.append(&codec::encode(record))?;
         match record {
             Record::Entry(entry) => self.active.entries.push(entry.log_id),
             Record::Vote(vote) => self.vote = Some(*vote),
@@ -78,7 +85,13 @@ impl Segments {
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        self.journal.sync()
+        self.journal()?.sync()
+    }
+
+    fn journal(&mut self) -> io::Result<&mut Journal> {
+        let open = || Ok(open_journal(&self.disk, &self.dir, self.active.number)?.0);
+        let journal: io::Result<_> = self.journal.take().map_or_else(open, Ok);
+        Ok(self.journal.insert(journal?))
     }
 
     /// Seals a damaged segment. Returns how many entries must be purged for it to be deleted, or
@@ -93,11 +106,12 @@ impl Segments {
 
     /// Starts a new segment if this one is full, and deletes purged ones. Follows a sync.
     pub fn tidy(&mut self, index: &Mutex<Index>) -> io::Result<()> {
-        let is_full =
-            self.journal.bytes() >= self.segment_bytes || self.active.entries.len() >= MOST_ENTRIES;
+        let is_full = self.journal()?.bytes() >= self.segment_bytes
+            || self.active.entries.len() >= MOST_ENTRIES;
         if is_full || self.must_seal {
             let number = self.active.number + 1;
-            self.journal = Journal::open(&self.disk, &path(&self.dir, number), MAGIC, VERSION)?.0;
+            self.journal =
+                Some(Journal::open(&self.disk, &path(&self.dir, number), MAGIC, VERSION)?.0);
             // The segment that is sealed now stays in memory, as peers may be about to read it.
             if let Some(older) = self.sealed.back() {
                 index.lock().evict(older.number, &older.entries);
@@ -122,6 +136,15 @@ impl Segments {
         }
         Ok(())
     }
+}
+
+fn open_journal(disk: &Disk, dir: &Path, number: u64) -> io::Result<(Journal, Vec<Vec<u8>>)> {
+    disk.create_dir(dir)?;
+    Journal::open(disk, &path(dir, number), MAGIC, VERSION)
+}
+
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// The entries of a sealed segment, checked again.

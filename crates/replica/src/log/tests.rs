@@ -226,3 +226,17 @@ async fn a_log_that_contradicts_the_store_is_dropped_and_one_that_agrees_is_kept
         assert!(log.index().continues(applied.log_id));
     }
 }
+
+#[tokio::test]
+async fn what_raft_gathers_to_apply_holds_no_submission_but_every_change_of_voters() {
+    let dir = TempDir::new().unwrap();
+    let mut log = Log::open(&Disk::default(), dir.path(), SEGMENT_BYTES).unwrap();
+    let mut entries = Vec::from_iter((0..50).map(|index| entry(1, index)));
+    let voters = openraft::Membership::new_with_defaults(vec![[ServerId(1)].into()], []);
+    entries[20].payload = EntryPayload::Membership(voters);
+    log.blocking_append(entries.clone()).await.unwrap();
+    let gathered: Vec<Entry> = log.entries_stream(10..50).await.try_collect().await.unwrap();
+    let outline = |entry: &Entry| (entry.log_id, consensus::voters(entry));
+    assert!(gathered.iter().map(outline).eq(entries[10..].iter().map(outline)));
+    assert!(gathered.iter().all(|entry| consensus::submission(entry).is_none()));
+}

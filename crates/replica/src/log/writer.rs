@@ -1,6 +1,10 @@
 //! The thread that writes the log, so that Raft never waits for the disk to send a heartbeat.
 
-use super::{Shared, index::Record, segments::Segments};
+use super::{
+    Shared,
+    index::Record,
+    segments::{Segments, is_full},
+};
 use crate::consensus::{self, Types};
 use openraft::storage::IOFlushed;
 use std::{io, sync::Arc, sync::atomic::Ordering, time::Duration};
@@ -77,13 +81,9 @@ fn write(segments: &mut Segments, shared: &Shared, batch: &[Job]) -> io::Result<
 
 /// Waits out a full disk. Nothing is acknowledged meanwhile, but the server keeps its place.
 fn patiently(shared: &Shared, mut step: impl FnMut() -> io::Result<()>) -> io::Result<()> {
-    use io::ErrorKind::{QuotaExceeded, StorageFull};
     loop {
         match step() {
-            Err(error)
-                if matches!(error.kind(), StorageFull | QuotaExceeded)
-                    && !shared.closing.load(Ordering::Relaxed) =>
-            {
+            Err(error) if is_full(&error) && !shared.closing.load(Ordering::Relaxed) => {
                 *shared.trouble.lock() = Some(format!("the log cannot be written: {error}"));
                 std::thread::sleep(FULL_DISK_PAUSE);
             }

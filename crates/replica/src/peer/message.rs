@@ -2,7 +2,7 @@
 
 use crate::{
     applier::Digest,
-    consensus::{Entry, Leadership, Submission, Types, Vote},
+    consensus::{Entry, Leadership, LogId, Submission, Types, Vote},
     load_reports::GossipTable,
     status::Order,
 };
@@ -77,6 +77,8 @@ pub enum Request {
     Address,
     /// [`Request::Verdict`], once the receiver has applied `count` entries.
     VerdictAfter { attempt: AttemptId, count: u64 },
+    /// The first entries from `from` on, committed or not, of a log that has `last`: `Vec<Entry>`.
+    LogTail { from: u64, last: LogId },
 }
 
 /// A [`Request::Submit`] or [`Request::Append`] whose published blocks lack their steps.

@@ -75,7 +75,9 @@ impl Files {
     }
 
     fn mark_lost(&self) -> io::Result<()> {
-        self.disk.create_dir(&self.dir)?;
+        if !self.dir.try_exists()? {
+            return Ok(());
+        }
         self.disk.remove_all(&self.dir.join(INTACT))?;
         self.disk.sync_dir(&self.dir)
     }

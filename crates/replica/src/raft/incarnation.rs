@@ -42,6 +42,7 @@ use tokio::sync::{Notify, RwLock, Semaphore};
 /// A voter that is further behind than this is no use as a relay, or as the next leader.
 pub const CLOSE_BEHIND_ENTRIES: u64 = 32;
 pub const SKIP_TIMEOUT: Duration = Duration::from_secs(2);
+const TROUBLE_CHECK_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Incarnation {
     pub id: u64,
@@ -297,23 +298,50 @@ impl Incarnation {
         let raft = self.raft()?;
         let applied = node.applier.applied();
         let committed = request.leader_commit.next_index();
+        let has_entries = !request.entries.is_empty();
         // A voter that is copying a state must go on counting towards the majority.
-        if applied > 0 && !request.entries.is_empty() {
+        if applied > 0 && has_entries {
             // Not by the leader's count: Raft may need this very request to learn of that.
             let known = raft.metrics().borrow_watched().local_committed.next_index();
             let backlog: u64 = self.log.index().slots(applied..known).map(|s| s.bytes).sum();
-            if backlog > node.config.most_backlog_bytes && known > applied + 1 {
+            if backlog > node.config.most_backlog_bytes
+                && known > applied + 1
+                && self.is_spare(node)
+            {
                 return Err(Code::Overloaded.because("it must apply what it has first"));
             }
         }
         for submission in request.entries.iter().filter_map(consensus::submission) {
             node.applier.prepare(submission.action.candidate());
         }
-        let result = raft.append_entries(request).await.map_err(stopped)?;
+        let result = tokio::select! {
+            biased;
+            // The leader purges nothing that is on its way to a voter.
+            why = self.until_log_is_stuck(), if has_entries => return Err(Code::Storage.because(why)),
+            result = raft.append_entries(request) => result.map_err(stopped)?,
+        };
         if result.is_ok() && committed <= applied + CLOSE_BEHIND_ENTRIES {
             node.touch();
         }
         Ok(result.map_err(Into::into))
+    }
+
+    /// Whether the other voters can commit without this one.
+    fn is_spare(&self, node: &Node) -> bool {
+        let (voters, answers) = (self.voters(node), self.answers.lock());
+        let works = |id: &&ServerId| {
+            answers.get(id).is_some_and(|it| it.standing.caught_up && it.standing.can_write)
+        };
+        voters.get_joint_config().iter().all(|set| set.iter().filter(works).count() > set.len() / 2)
+    }
+
+    async fn until_log_is_stuck(&self) -> String {
+        loop {
+            if let Some(trouble) = self.log.trouble() {
+                return trouble;
+            }
+            tokio::time::sleep(TROUBLE_CHECK_EVERY).await;
+        }
     }
 
     /// Raft's snapshot carries no data here. The feed gets the state, from whichever peer suits.

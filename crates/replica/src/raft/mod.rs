@@ -11,6 +11,7 @@ pub mod probe;
 mod propose;
 mod state_machine;
 mod survey;
+pub mod tail;
 pub mod voters_file;
 mod witnesses;
 
@@ -66,6 +67,8 @@ impl Deref for Host {
 pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Incarnation>) -> Result<&'a Raft> {
     let (floor, heard) = probe::survey(node, run).await;
     let mut log = run.log.clone();
+    // A log that was opened on a full disk is not yet known to be durable.
+    log.flush().await?;
     let own_vote = log.read_vote().await?;
     match floor.vote {
         Some(vote) if era::of(floor.vote) > era::of(own_vote) => {
@@ -77,12 +80,19 @@ pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Incarnation>) -> Result<&'
     }
 
     // Raft needs a state that reaches its log.
-    let needed = log.index().purged.next_index().max(1);
+    let holder = tail::stuck_holder(floor, &heard).filter(|_| log.index().last() < floor.last);
+    let purged = log.index().purged.max(holder.and_then(|(_, standing)| standing.purged));
+    let needed = purged.next_index().max(1);
     node.applier.want(needed);
     node.applier.reach(needed).await;
     let position = node.applier.position();
     node.applier.make_durable(position.applied()).await;
     log.skip_to(position.last.ok_or_else(|| stopped("the state was just discarded"))?).await?;
+    if let Some(((holder, _), last)) = holder.zip(floor.last)
+        && let Err(error) = tail::copy(node, run, holder, position.applied(), last).await
+    {
+        tracing::warn!(%error, holder = holder.0, "the longest log could not be copied");
+    }
 
     let network = Network { node: node.clone(), run: run.clone(), target: ServerId(0) };
     let applier = StateMachine::new(node.clone(), run.clone(), &position);

@@ -166,7 +166,7 @@ pub fn survey_again(node: &Node, run: &Incarnation) {
     }
 }
 
-fn heard(node: &Node, run: &Incarnation) -> Heard {
+pub fn heard(node: &Node, run: &Incarnation) -> Heard {
     let mut heard = alive_together(&run.answers.lock());
     heard.insert(node.me.id, run.standing(node, 0));
     heard

@@ -5,7 +5,7 @@
 
 use super::Incarnation;
 use crate::{
-    consensus::{self, LogId, Types, Voters},
+    consensus::{self, Entry, LogId, Types, Voters},
     layers::Peers,
     node::Node,
     position::Position,
@@ -18,6 +18,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use std::{
+    collections::VecDeque,
     io,
     sync::{Arc, atomic::Ordering},
 };
@@ -39,6 +40,15 @@ impl StateMachine {
         run.committed.store(durable.applied(), Ordering::SeqCst);
         let applied = Meta { last_log_id: durable.last, last_membership: durable.voters.clone() };
         Self { node, run, snapshot: Arc::new(Mutex::new(applied.clone())), applied }
+    }
+
+    /// The whole entry, from those that were `loaded` with the one before or else from the log. `None`
+    /// if the log has skipped it since, for a state that has it.
+    async fn load(&self, id: LogId, loaded: &mut VecDeque<Entry>) -> io::Result<Option<Entry>> {
+        if loaded.front().is_none_or(|entry| entry.log_id != id) {
+            *loaded = self.run.log.message(id.index..u64::MAX).await?.into();
+        }
+        Ok(loaded.pop_front().filter(|entry| entry.log_id == id))
     }
 
     async fn unless_stopped(&self, work: impl Future<Output = ()>) -> io::Result<()> {
@@ -73,11 +83,21 @@ impl RaftStateMachine<Types> for StateMachine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        while let Some((entry, responder)) = entries.try_next().await? {
-            self.run.committed.store(entry.log_id.index + 1, Ordering::SeqCst);
-            let peers = Peers::new(&self.node, &entry, None);
-            self.unless_stopped(self.node.applier.apply(&entry, &peers)).await?;
-            consensus::advance(&mut self.applied, &entry);
+        let mut loaded = VecDeque::new();
+        while let Some((hollow, responder)) = entries.try_next().await? {
+            let (applier, count) = (&self.node.applier, hollow.log_id.index + 1);
+            self.run.committed.store(count, Ordering::SeqCst);
+            match self.load(hollow.log_id, &mut loaded).await? {
+                Some(entry) => {
+                    let peers = Peers::new(&self.node, &entry, None);
+                    self.unless_stopped(applier.apply(&entry, &peers)).await?;
+                }
+                None => {
+                    applier.want(count);
+                    self.unless_stopped(applier.reach(count)).await?;
+                }
+            }
+            consensus::advance(&mut self.applied, &hollow);
             responder.into_iter().for_each(|responder| responder.send(()));
         }
         Ok(())

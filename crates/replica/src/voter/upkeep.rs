@@ -5,7 +5,7 @@ use super::{hand_over, hang, reconfigure};
 use crate::{
     era,
     node::blocking,
-    raft::{Floor, Host, Incarnation, Raft, probe, stopped, voters_file},
+    raft::{Floor, Host, Incarnation, Raft, probe, stopped, tail, voters_file},
 };
 use forkwood_trees::{Code, Result, ServerId};
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
@@ -13,6 +13,8 @@ use std::{convert::Infallible, sync::atomic::Ordering, time::Duration};
 use tokio::time::sleep;
 
 const CATCH_UP_CHECK_EVERY: Duration = Duration::from_millis(10);
+/// A voter that cannot write may lead already, and then needs only a moment to hand its log out.
+const STUCK_PATIENCE: Duration = Duration::from_secs(2);
 const RECORD_CHECK_EVERY: Duration = Duration::from_millis(100);
 const CHORES_EVERY: Duration = Duration::from_millis(500);
 /// Disks tend to fill together, and a successor that has not noticed yet could not save its vote.
@@ -70,8 +72,16 @@ async fn follow(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallibl
 /// Lets the voter campaign, and vouch for others, once its log is durable up to the floor.
 async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let is_below = |floor: Floor| run.log.index().last() < floor.last;
-    while run.floor().is_some_and(is_below) {
+    let mut stuck = None;
+    while let Some(floor) = run.floor().filter(|floor| is_below(*floor)) {
         probe::survey_again(node, run);
+        let is_stuck = tail::stuck_holder(floor, &probe::heard(node, run)).is_some();
+        let last = run.log.index().last();
+        stuck.take_if(|(at, _)| !is_stuck || *at != last);
+        if stuck.get_or_insert((last, std::time::Instant::now())).1.elapsed() > STUCK_PATIENCE {
+            let why = "the voter with the longest log cannot write, so it will copy that log";
+            return Err(Code::Unavailable.because(why));
+        }
         // Whoever had the longest log may be gone for good, so hear again who is left.
         if node.skip_catch_up.load(Ordering::SeqCst) {
             return Err(Code::Unavailable.because("an operator told it to skip its catch-up"));

@@ -1,8 +1,9 @@
-//! The leader takes no block that a majority of the voters has no room for.
+//! The leader takes no block that a majority of the voters has no room for, and one server's full
+//! disk stops nobody else.
 
 use crate::{
     disks::{simulate, simulated},
-    harness::Cluster,
+    harness::{Cluster, dir_bytes},
 };
 use forkwood_replica::AdminCommand;
 use forkwood_store::Command;
@@ -95,4 +96,91 @@ async fn the_log_that_is_kept_for_a_copy_that_fails_gives_way_to_blocks() {
     for _ in 0..48 {
         cluster.commit_when_there_is_room(voter, 4000).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_layers_that_are_kept_for_a_copy_that_fails_give_way_to_blocks() {
+    let cluster = Cluster::founded(1, 1, |_| {}).await;
+    let (voter, joiner) = (ServerId(1), ServerId(2));
+    std::fs::create_dir(cluster.data_dir(joiner)).unwrap();
+    let [disk, joiners_disk] = [voter, joiner].map(|id| simulate(&cluster, id));
+    joiners_disk.set_full_under(Some(&cluster.data_dir(joiner).join("layers/incoming/1.tmp")));
+    cluster.start_all([voter]).await;
+    cluster.commit(voter).await;
+    cluster.start(joiner).await;
+    cluster.until_says(joiner, "no storage space").await;
+    cluster.kill(joiner).await;
+    for _ in 0..20 {
+        cluster.commit(voter).await;
+    }
+    cluster.current(voter).await.prune().await.unwrap();
+    let layers = cluster.data_dir(voter).join("layers").display().to_string();
+    let kept = || {
+        let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+        maps.lines().filter(|map| map.contains(&layers) && map.ends_with("(deleted)")).count()
+    };
+    assert!(kept() >= 15, "{} layers are kept", kept());
+    disk.set_capacity(1 << 20);
+    cluster.until("no deleted layer is kept", || kept() == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_purges_its_log_beside_a_voter_with_a_full_disk() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    disks[others[0].0 as usize - 1].set_full(true);
+    for _ in 0..10 {
+        cluster.commit_leaves(leader, 1000).await;
+    }
+    let keep_bytes = cluster.config(leader).log_keep_bytes;
+    cluster.until("the log is trimmed", || cluster.status(leader).log_bytes <= keep_bytes).await;
+    disks[others[0].0 as usize - 1].set_full(false);
+    cluster.assert_all_at(&*cluster.commit(leader).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_restart_of_all_the_longest_log_on_a_full_disk_holds_up_no_election() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    let tip = cluster.commit(leader).await;
+    cluster.assert_all_at(&tip).await;
+    let (_fork, commit) = cluster.propose(leader, 1000).await;
+    let log = cluster.data_dir(leader).join("raft/log");
+    let (logged, replica) = (dir_bytes(&log), cluster.replica(leader));
+    cluster.wire.cut(&[leader], &others);
+    tokio::select! {
+        verdict = replica.submit(commit.clone()) => panic!("{verdict:?}"),
+        () = cluster.until("the leader has logged it", || dir_bytes(&log) > logged + 64_000) => {}
+    }
+    drop((_fork, replica));
+    for id in others.iter().chain([&leader]) {
+        cluster.kill(*id).await;
+    }
+    cluster.wire.heal();
+    disks[leader.0 as usize - 1].set_full(true);
+    cluster.start(leader).await;
+    cluster.start_all(others.clone()).await;
+    let header = cluster.settle(others[0], commit).await.unwrap();
+    disks[leader.0 as usize - 1].set_full(false);
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_has_no_room_to_open_its_log_holds_up_no_restart_of_all() {
+    let cluster = Cluster::of(3).await;
+    let (sound, full) = (ServerId(1), ServerId(3));
+    cluster.commit(sound).await;
+    for id in 1..=3 {
+        cluster.kill(ServerId(id)).await;
+    }
+    std::fs::remove_dir_all(cluster.data_dir(full).join("raft/log")).unwrap();
+    let disk = simulate(&cluster, full);
+    disk.set_full(true);
+    cluster.start(full).await;
+    cluster.start_all(1..=2).await;
+    let header = cluster.commit(sound).await;
+    cluster.until_says(full, "the log cannot be written").await;
+    disk.set_full(false);
+    cluster.until_serving(full).await;
+    cluster.assert_all_at(&header).await;
 }

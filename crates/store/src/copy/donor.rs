@@ -47,8 +47,12 @@ impl CopySessions {
             if session.folded_after < layer.number() {
                 session.folded.insert(layer.number(), layer.body());
             }
-            session.folded.values().map(|bytes| bytes.len() as u64).sum::<u64>() <= budget_bytes
+            session.kept_bytes() <= budget_bytes
         });
+    }
+
+    pub fn end_larger_than(&self, bytes: u64) {
+        self.0.lock().sessions.retain(|_, session| session.kept_bytes() <= bytes);
     }
 
     pub fn end_idle(&self) {
@@ -112,6 +116,10 @@ impl CopySessions {
 }
 
 impl CopySession {
+    fn kept_bytes(&self) -> u64 {
+        self.folded.values().map(|bytes| bytes.len() as u64).sum()
+    }
+
     fn folded_after(&mut self, block: BlockNumber) -> Option<Listing> {
         if block < self.folded_after {
             return None;

@@ -1,6 +1,6 @@
 //! What a store lends to a peer that copies or repairs: layers, pieces, its state and its archive.
 
-use super::Inner;
+use super::{Inner, Store};
 use crate::archive::Span;
 use crate::layer::Layer;
 use crate::layer::set::LayerSet;
@@ -17,6 +17,14 @@ use std::sync::Arc;
 
 /// How often a piece is read before giving up, if a fold begins under each read.
 const PIECE_READS: usize = 8;
+
+impl Store {
+    /// Frees the disk that deleted layers take for a peer's copy, if it is more than `bytes`. That
+    /// copy starts again.
+    pub fn limit_lending(&self, bytes: u64) {
+        self.inner.sessions.end_larger_than(bytes);
+    }
+}
 
 impl Inner {
     /// One step of a peer's copy of the state. It blocks.

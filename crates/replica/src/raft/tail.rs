@@ -1,0 +1,62 @@
+//! A voter below its floor waits for the one with the longest log to lead, and hand that log out. If
+//! that one's disk takes no vote, the others copy the log's tail from it.
+//!
+//! That is safe, as the longer log has every committed entry that the shorter one has, and the copy
+//! is acknowledged to nobody.
+
+use super::{
+    Incarnation, stopped,
+    survey::{Floor, Heard, Standing},
+};
+use crate::{
+    consensus::{Entry, LogId},
+    era,
+    node::Node,
+    peer::{Lane, Request},
+};
+use forkwood_trees::{Result, ServerId};
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A peer whose log ends at the floor, if nobody that reaches the floor can write.
+pub fn stuck_holder(floor: Floor, heard: &Heard) -> Option<(ServerId, &Standing)> {
+    let mut holders = heard.iter().filter(|(_, standing)| standing.last >= floor.last);
+    let are_all_stuck = holders.clone().all(|(_, standing)| !standing.can_write);
+    // The tail of an earlier era may have to be cut.
+    let is_source =
+        |it: &Standing| it.last == floor.last && era::of(it.vote) == era::of(floor.vote);
+    holders.find(|(_, it)| are_all_stuck && is_source(it)).map(|(id, standing)| (*id, standing))
+}
+
+/// Makes the log end with `last`, while Raft is not running. The store has the first `next` entries.
+pub async fn copy(
+    node: &Node,
+    run: &Incarnation,
+    holder: ServerId,
+    mut next: u64,
+    last: LogId,
+) -> Result<()> {
+    let mut log = run.log.clone();
+    while log.index().last() < Some(last) {
+        let request = Request::LogTail { from: next, last };
+        let mut entries: Vec<Entry> = node.links.call(holder, Lane::Log, &request, TIMEOUT).await?;
+        let purged = || stopped(format!("server {holder} has purged entry {next}"));
+        entries.first().filter(|first| first.log_id.index == next).ok_or_else(purged)?;
+        next += entries.len() as u64;
+        entries.retain(|entry| !log.index().continues(entry.log_id));
+        // An entry takes the place of any other at its index, and of all that follow.
+        log.append(entries, IOFlushed::noop()).await?;
+        log.flush().await?;
+    }
+    Ok(())
+}
+
+/// The first entries from `from` on, of a log that has `last`.
+pub async fn answer(run: &Incarnation, from: u64, last: LogId) -> Result<Vec<Entry>> {
+    let had_it = run.log.index().continues(last);
+    let entries = run.log.message(from..last.index.saturating_add(1)).await?;
+    let is_that_log = had_it && run.log.index().continues(last);
+    is_that_log.then_some(entries).ok_or_else(|| stopped(format!("the log lacks entry {last}")))
+}
