@@ -11,10 +11,11 @@ use crate::{Authority, DEFAULT_DAYS};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::{ClientConfig, read_settings};
 use forkwood_disk::Disk;
-use forkwood_server::credentials::Access;
+use forkwood_server::credentials::{Access, Revoked};
 use forkwood_server::{Member, Role, ServerConfig};
 use forkwood_store::{Spread, base::PartId, load::StripeRoots};
 use forkwood_trees::{Genesis, ServerId};
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -148,8 +149,15 @@ impl Layout {
         Ok(self.server_ids()?.into_iter().try_for_each(write)?)
     }
 
-    /// Writes the directory of one more server, with the settings of the newest that is no archive.
-    /// It gets no genesis, because it must copy the cluster's state and not found its own.
+    /// The identities that any config here revokes.
+    pub fn revoked(&self) -> Result<BTreeSet<Revoked>> {
+        let of_server = |id| Ok(self.server_config(id)?.revoked);
+        let lists: Vec<_> = self.server_ids()?.into_iter().map(of_server).collect::<Result<_>>()?;
+        Ok(lists.into_iter().flatten().collect())
+    }
+
+    /// Writes the directory of one more server, with the settings of the newest that is no archive
+    /// and all that is [revoked](Self::revoked). It gets no genesis, because it must copy the cluster's state and not found its own.
     pub fn add_server(
         &self,
         address: String,
@@ -167,6 +175,7 @@ impl Layout {
         config.members.push(member.clone());
         (config.id, config.listen) = (member.id, None);
         config.dial.clear();
+        config.revoked = self.revoked()?;
         match &mut config.spread {
             // Its disk is for old blocks, and so is its time.
             _ if holding.archive => {

@@ -5,6 +5,7 @@
 
 mod support;
 
+use forkwood_cluster::local::copy_tree;
 use forkwood_disk::Moment;
 use serde_json::{Value, json};
 use std::fs;
@@ -116,6 +117,22 @@ fn a_restore() {
     kill_at_each(&shell, &restore(), &STEPS_OF_A_COPY, || {
         assert_eq!(roots(&shell, &format!("--data {DATA}"), 0..=12), expected);
     });
+}
+
+#[test]
+fn a_repeated_command_deletes_no_history_that_was_put_there_meanwhile() {
+    let shell = shell();
+    shell.ok("cluster down --dir c");
+    let history = shell.path("c/node-2/data/archive");
+    for (command, source) in [(restore(), "b"), (import(), "leaves")] {
+        let _missing_at_first = fs::remove_dir_all(shell.path(DATA));
+        copy_tree(&history, &shell.path(DATA).join("archive")).unwrap();
+        let marker = format!("{DATA}/unfinished-{}", command.split(' ').next().unwrap());
+        shell.write(&marker, shell.path(source).canonicalize().unwrap().to_str().unwrap());
+        let before = Moment::capture(&shell.path(DATA)).unwrap();
+        shell.fails(&command, &["did not write"]);
+        assert!(Moment::capture(&shell.path(DATA)).unwrap() == before);
+    }
 }
 
 #[test]

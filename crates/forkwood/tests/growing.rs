@@ -2,7 +2,8 @@
 
 mod support;
 
-use forkwood_cluster::local::LocalCluster;
+use forkwood_cluster::local::{LocalCluster, copy_tree};
+use forkwood_server::ServerConfig;
 use forkwood_trees::ServerId;
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
@@ -155,6 +156,49 @@ fn on_real_hosts_the_command_says_what_to_start_and_a_whole_base_outlasts_an_ear
     assert_eq!(parts_held(&shell, real), [0, 4]);
     assert_true_to_a_whole_base(&shell, real, 6);
     assert!(server.wait().unwrap().success() && new_holder.wait().unwrap().success());
+}
+
+#[test]
+fn a_growth_keeps_what_was_revoked_and_moved_on_the_hosts() {
+    let shell = Shell::new();
+    let [voter, second, third, fourth, fifth] = free_addresses();
+    shell.ok(&format!(
+        "init --dir hosts --leaves 60000 --parts 3 --voters {voter} --followers {second},{third}"
+    ));
+    copy_tree(&shell.path("hosts"), &shell.path("kept")).unwrap();
+    let stop = |mut server: Child| assert!(server.wait().unwrap().success());
+    shell.found_and_serve("hosts").into_iter().for_each(stop);
+    let config =
+        |dir: &str, id| ServerConfig::load(shell.path(format!("{dir}/node-{id}/server.toml")));
+    let holds = |dir, id| config(dir, id).unwrap().spread.unwrap().holds;
+    let moved = *holds("hosts", 2).first().unwrap();
+    let servers = [1, 2, 3].map(|id| {
+        let mut edited = config("hosts", id).unwrap();
+        let holds = &mut edited.spread.as_mut().unwrap().holds;
+        holds.remove(&moved);
+        holds.extend((id == 1).then_some(moved));
+        edited.revoked.insert("thief".to_owned().try_into().unwrap());
+        shell.write(&format!("hosts/node-{id}/server.toml"), edited.to_toml().unwrap());
+        shell.serve(&format!("hosts/node-{id}"))
+    });
+    eventually("the part has moved", || {
+        let status = shell.output("status --cluster kept/client.toml --json", b"").stdout;
+        String::from_utf8(status).unwrap().matches("\"ready\":true").count() == 3
+            && parts_held(&shell, "--cluster kept/client.toml") == [5, 3, 4]
+    });
+
+    let mut grow = shell.command(&format!("grow --dir kept --holders {fourth}")).spawn().unwrap();
+    eventually("it has begun", || shell.path("kept/growing.toml").exists());
+    let holder = shell.serve("kept/node-4");
+    eventually("it ends", || grow.try_wait().unwrap().is_some());
+    assert!(grow.wait().unwrap().success());
+    assert_eq!(parts_held(&shell, "--cluster kept/client.toml"), [3, 3, 3, 3]);
+    assert!(holds("kept", 1).contains(&moved) && !holds("kept", 2).contains(&moved));
+    assert!(shell.ok(&format!("issue server {fifth} --dir kept")).contains("thief"));
+    for id in 1..=5 {
+        assert_eq!(config("kept", id).unwrap().revoked, config("hosts", 1).unwrap().revoked);
+    }
+    servers.into_iter().chain([holder]).for_each(stop);
 }
 
 #[test]

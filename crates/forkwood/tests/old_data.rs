@@ -4,6 +4,8 @@ mod support;
 
 use forkwood_disk::Moment;
 use serde_json::{Value, json};
+use std::fs::Permissions;
+use std::os::unix::fs::{PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use support::{Shell, eventually, free_addresses};
@@ -96,6 +98,7 @@ fn a_write_protected_backup_is_verified_restored_and_read() {
     if rustix::process::geteuid().is_root() {
         use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
         remove_capability_from_bounding_set(CapabilitySet::DAC_OVERRIDE).unwrap();
+        remove_capability_from_bounding_set(CapabilitySet::DAC_READ_SEARCH).unwrap();
     }
     for release in RELEASES {
         let shell = unpack(release, "backup");
@@ -104,13 +107,30 @@ fn a_write_protected_backup_is_verified_restored_and_read() {
                 Command::new("chmod").args(["-R", mode]).arg(shell.path("backup")).status();
             assert!(changed.unwrap().success());
         };
+        // As at the root of a volume.
+        let lost_and_found = shell.path("backup/lost+found");
+        std::fs::create_dir(&lost_and_found).unwrap();
         chmod("a-w");
+        std::fs::set_permissions(lost_and_found, Permissions::from_mode(0o000)).unwrap();
         shell.ok("verify --data backup");
         shell.ok("export --data backup --to leaves");
         shell.ok("restore --from backup --data restored");
         assert_released_answers(release, &shell, "--data backup", ..first_change(release));
-        chmod("u+w");
+        chmod("u+rwX");
     }
+}
+
+#[test]
+fn another_users_data_is_not_upgraded_into_files_that_they_could_not_read() {
+    let shell = unpack(RELEASES[0], "embedded");
+    // Only root can give a file away, or write in another user's store.
+    if chown(shell.path("embedded/chain"), Some(54321), None).is_ok() {
+        let before = Moment::capture(&shell.path("embedded")).unwrap();
+        shell.fails("upgrade --data embedded", &["user 54321"]);
+        assert!(Moment::capture(&shell.path("embedded")).unwrap() == before);
+        chown(shell.path("embedded/chain"), Some(0), None).unwrap();
+    }
+    assert!(shell.ok("upgrade --data embedded").contains("is upgraded"));
 }
 
 /// The first copy of the spread base, whose servers are 1 and 4, as a cluster with `copies` copies.

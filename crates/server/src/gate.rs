@@ -86,6 +86,10 @@ impl Gate {
         Pass { gate: self.clone(), name: other.name.clone(), expires }
     }
 
+    pub fn revoked(&self) -> Vec<String> {
+        self.revoked.current().iter().cloned().map(String::from).collect()
+    }
+
     fn is_revoked(&self, name: &str) -> bool {
         self.revoked.current().iter().any(|entry| entry.names(name))
     }

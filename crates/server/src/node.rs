@@ -5,6 +5,7 @@ use crate::{
     admission::{Account, Admission, Holder},
     credentials::Identity,
     forks::Forks,
+    gate::Gate,
     lag::Lag,
     memory::Memory,
     stats::Counters,
@@ -32,6 +33,8 @@ use tokio::runtime::Handle;
 pub(crate) struct Node {
     pub config: ServerConfig,
     pub replica: Replica,
+    /// `None` without TLS.
+    pub gate: Option<Arc<Gate>>,
     /// The runtime for clients' work. Peers' work runs on the replica's.
     pub runtime: Handle,
     /// The runtime of the [`crate::tasks::ControlThreads`].
@@ -70,6 +73,7 @@ impl Node {
     pub fn new(
         config: ServerConfig,
         replica: Replica,
+        gate: Option<Arc<Gate>>,
         tasks: Tasks,
         control: Handle,
         monitor_address: SocketAddr,
@@ -79,6 +83,7 @@ impl Node {
         let sizes = config.sizes();
         Arc::new(Self {
             replica,
+            gate,
             runtime: Handle::current(),
             control,
             forks: Forks::default(),

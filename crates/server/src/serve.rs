@@ -68,7 +68,8 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     };
     let control = ControlThreads::start()?;
     let (tasks, owner) = Tasks::new();
-    let node = Node::new(config, replica, tasks, control.handle().clone(), monitor.address);
+    let gate = listener.tls.clone();
+    let node = Node::new(config, replica, gate, tasks, control.handle().clone(), monitor.address);
     crate::load_reports::report_load(&node);
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;

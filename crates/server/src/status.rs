@@ -49,6 +49,7 @@ impl Node {
             version: self.config.build.unwrap_or(env!("CARGO_PKG_VERSION")).into(),
             pid: std::process::id(),
             skip_attempt: replica.skip_attempt.iter().flat_map(|it| it.0.to_be_bytes()).collect(),
+            revoked: self.gate.iter().flat_map(|gate| gate.revoked()).collect(),
             ..ServerStatus::default()
         };
         add_counters(&mut status, counters);

@@ -9,6 +9,7 @@ use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
 use forkwood_trees::{Genesis, ServerId};
 use rayon::prelude::*;
 use std::fs::{self, File, Permissions};
+use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -140,7 +141,10 @@ pub fn copy_tree(from: &Path, to: &Path) -> Result<()> {
     let failed = || format!("cannot copy {} to {}", from.display(), to.display());
     if from.is_dir() {
         fs::create_dir_all(to).with_context(failed)?;
-        let entries = fs::read_dir(from)?.collect::<Result<Vec<_>, _>>()?;
+        let entries = fs::read_dir(from).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let mut entries = entries.with_context(failed)?;
+        // The root of a volume has one, which only root may read.
+        entries.retain(|entry| entry.file_name() != "lost+found");
         entries.par_iter().try_for_each(|e| copy_tree(&e.path(), &to.join(e.file_name())))?;
     } else {
         fs::copy(from, to).with_context(failed)?;

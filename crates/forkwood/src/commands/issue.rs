@@ -78,6 +78,12 @@ impl Command {
                 }
                 let Member { id, address, .. } =
                     layout.add_server(address, role, &holding.into(), listen_where_reachable)?;
+                let revoked = Vec::from_iter(layout.revoked()?.into_iter().map(String::from));
+                output::line(format_args!(
+                    "Its config has `revoked = {revoked:?}`, like those in {}. Add any that only \
+                     the hosts' configs have.",
+                    dir.display()
+                ))?;
                 output::line(format_args!(
                     "Copy {} to {address}, and run there: forkwood serve --config server.toml",
                     layout.server_dir(id).display()

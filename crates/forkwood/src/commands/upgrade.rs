@@ -1,9 +1,9 @@
 //! `forkwood upgrade`: brings a stopped server's config and data up from an earlier release.
 
 use crate::{output, setup::upgrade};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use forkwood_server::{ServerConfig, upgrade_config};
-use forkwood_store::{Contents, Inspected, Spread};
+use forkwood_store::{Contents, Inspected, Spread, Store};
 use forkwood_trees::Code;
 use std::path::{Path, PathBuf};
 
@@ -54,6 +54,15 @@ impl Args {
 }
 
 fn report(dir: &Path) -> Result<()> {
+    if Store::needs_upgrade(dir) {
+        let owner = Inspected::of(dir)?.owner()?;
+        ensure!(
+            owner == rustix::process::geteuid().as_raw(),
+            "{} belongs to user {owner}, who could not read the files that this user would make. \
+             Run the command as that user: sudo -u '#{owner}' forkwood upgrade ...",
+            dir.display()
+        );
+    }
     let outcome = match upgrade(dir)? {
         true => "is upgraded, and was checked against its roots",
         false => "needs no upgrade",

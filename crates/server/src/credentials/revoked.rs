@@ -16,6 +16,12 @@ impl Revoked {
     }
 }
 
+impl From<Revoked> for String {
+    fn from(entry: Revoked) -> Self {
+        entry.0
+    }
+}
+
 impl TryFrom<String> for Revoked {
     type Error = String;
 

@@ -55,7 +55,8 @@ pub async fn copy_archive(
         if offers.is_empty() {
             return Ok(false);
         }
-        let (_lock, found) = options.lock_store(&dir)?;
+        let (lock, found) = options.lock_store(&dir)?;
+        lock.begin_history()?;
         let disk = options.disk;
         found.mark_history(&disk, Archive::exists(&dir))?;
         let store = Stopped::open(&disk, &dir)?;

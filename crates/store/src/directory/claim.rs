@@ -1,6 +1,8 @@
 //! The lock on a directory, and the marker of work that is begun there.
 
+use super::inspect::entries;
 use super::{CHAIN, CHAIN_DRAFT, CHAIN_INDEX, HAS_HISTORY, INCOMING, Inspected, VOLUMES, Work};
+use crate::archive::ARCHIVE;
 use forkwood_disk::{Disk, Scratch};
 use forkwood_trees::{Code, Error, Result};
 use std::fs::File;
@@ -9,6 +11,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 
 const SCRATCH: &str = "scratch";
+/// In `archive/`, while unfinished work is its only writer. The work's own marker cannot tell, since
+/// a history may be mounted or moved there at any time.
+const OWN_HISTORY: &str = "being-filled";
 
 /// Keeps every other user out of a directory, whether or not a store is open there. One with a
 /// disk that is open only for reading lets other readers in. See [`crate::Options::claim`].
@@ -80,7 +85,19 @@ impl Claim {
     pub fn finish(&self) -> Result<()> {
         let work = self.work.get().expect("work is begun or resumed before it is finished");
         self.disk.remove(&self.dir.join(work.marker()))?;
-        Ok(self.disk.sync_dir(&self.dir)?)
+        self.disk.sync_dir(&self.dir)?;
+        Ok(self.disk.remove_all(&self.dir.join(ARCHIVE).join(OWN_HISTORY))?)
+    }
+
+    /// Comes before a history is written. If there is none yet, the work may delete it again.
+    pub(crate) fn begin_history(&self) -> Result<()> {
+        let history = self.dir.join(ARCHIVE);
+        if self.work.get().is_some() && entries(&history)?.is_empty() {
+            self.disk.create_dir(&history)?;
+            self.disk.create(&history.join(OWN_HISTORY))?;
+            self.disk.sync_dir(&history)?;
+        }
+        Ok(())
     }
 
     /// A temporary directory for the work.
@@ -91,7 +108,21 @@ impl Claim {
     /// Deletes all of a store. It is only for unfinished work that began in a vacant directory.
     pub fn clear(&self) -> Result<()> {
         let (disk, dir) = (&self.disk, &self.dir);
+        let history = dir.join(ARCHIVE);
+        let names = entries(&history)?;
+        if !names.is_empty() && !names.iter().any(|name| name == OWN_HISTORY) {
+            return Err(Code::InvalidArgument.because(format!(
+                "{} has files that this command did not write. Unmount or move them until it has \
+                 finished",
+                history.display()
+            )));
+        }
         disk.remove_all(&dir.join(CHAIN))?;
+        // Before the marker among them, which must be the last to go.
+        for name in names.iter().filter(|name| *name != OWN_HISTORY) {
+            disk.remove_all(&history.join(name))?;
+            disk.sync_dir(&history)?;
+        }
         disk.sync_dir(dir)?;
         for volume in VOLUMES.iter().map(|name| dir.join(name)).filter(|it| it.exists()) {
             disk.empty_dir(&volume)?;

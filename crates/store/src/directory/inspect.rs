@@ -8,6 +8,7 @@ use crate::archive::ARCHIVE;
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Error, Result};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 /// Begins the name of an empty file in a server's directory. The rest stands for its cluster.
@@ -129,6 +130,12 @@ impl Inspected {
     /// Whether a voter was founded here, or has run here.
     pub fn is_a_voters(&self) -> bool {
         self.has(RAFT)
+    }
+
+    /// The user whom its store belongs to.
+    pub fn owner(&self) -> Result<u32> {
+        self.check_has_store()?;
+        Ok(self.dir.join(CHAIN).metadata()?.uid())
     }
 
     /// Whether a server was stopped here while it copied the state.
@@ -272,7 +279,7 @@ fn server_marker(cluster: &str) -> String {
 }
 
 /// A missing directory has none, and neither has the root of a new volume.
-fn entries(dir: &Path) -> Result<Vec<String>> {
+pub(super) fn entries(dir: &Path) -> Result<Vec<String>> {
     match Disk::read_only().list(dir) {
         Ok(names) => Ok(names.into_iter().filter(|name| name != "lost+found").collect()),
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),

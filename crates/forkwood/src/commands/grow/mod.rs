@@ -9,8 +9,8 @@ use forkwood_client::{Client, Server, ServerStatus, read_settings};
 use forkwood_cluster::layout::{CLIENT_FILE, Holding, Layout, SERVER_FILE};
 use forkwood_cluster::local::LocalCluster;
 use forkwood_disk::Disk;
-use forkwood_server::{Role, ServerConfig};
-use forkwood_store::Spread;
+use forkwood_server::{Role, ServerConfig, credentials::Revoked};
+use forkwood_store::{Spread, base::PartId};
 use forkwood_trees::ServerId;
 use indicatif::{HumanBytes, ProgressBar};
 use plan::Places;
@@ -79,6 +79,7 @@ async fn grow(dir: &Path, count: u64, hosts: Hosts) -> Result<()> {
         output::line("Going on with the growth that was begun earlier.")?;
     } else {
         ensure!(count > 0, "no growth was begun, so give --holders");
+        growth.take_up_hosts_edits().await?;
         let new_holders = growth.add_holders(count, &members)?;
         let older = members.iter().map(|server| ServerId(server.id)).collect();
         write(&unfinished, &toml::to_string(&Unfinished { new_holders, older })?)?;
@@ -102,6 +103,31 @@ struct Growth {
 }
 
 impl Growth {
+    /// The hosts run from copies of the configs here, in which the operator revokes identities and
+    /// moves parts. A config that is made from a stale one would undo that.
+    async fn take_up_hosts_edits(&self) -> Result<()> {
+        if matches!(self.hosts, Hosts::Local(_)) {
+            return Ok(());
+        }
+        for (id, status) in self.statuses(&[]).await? {
+            let (before, is_settled) = (self.config(id)?, is_up(&status) && is_spread(&status));
+            let mut config = before.clone();
+            let revoked = status.revoked.into_iter().map(Revoked::try_from);
+            config.revoked = revoked.collect::<Result<_, _>>().map_err(anyhow::Error::msg)?;
+            if let Some(spread) = config.spread.as_mut().filter(|_| is_settled) {
+                // A part that it should hold and lacks is among the missing ones.
+                spread.holds.retain(|part| status.missing_parts.contains(&part.0.into()));
+                for part in status.parts {
+                    spread.holds.insert(PartId(part.try_into()?));
+                }
+            }
+            if (&config.revoked, &config.spread) != (&before.revoked, &before.spread) {
+                write(&self.config_path(id), &config.to_toml()?)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Writes their directories, and returns their ids.
     fn add_holders(&self, count: u64, servers: &[Server]) -> Result<Vec<ServerId>> {
         let mut places = self.places(servers.iter().map(|server| ServerId(server.id)))?;
@@ -187,12 +213,15 @@ impl Growth {
             }
         }
 
+        let taken = self.places(new_holders.iter().copied())?;
         let all = older.len();
         let bar = progress::bar("Freeing the older servers' disks", all as u64);
         let (mut started, mut restarting) = (new_holders.to_vec(), None);
         loop {
             let statuses = self.statuses(&started).await?;
-            older.retain(|id, place| !statuses.get(id).is_some_and(|it| has_let_go(it, place)));
+            older.retain(|id, place| {
+                !statuses.get(id).is_some_and(|it| has_let_go(it, place, &taken))
+            });
             if older.is_empty() {
                 return Ok(());
             }
@@ -236,7 +265,7 @@ impl Growth {
         let address = self.config(id)?.member()?.address.clone();
         let config = config.display();
         bar.suspend(|| {
-            output::line(format_args!("Now copy {config} to {address}, and restart it."))
+            output::line(format_args!("Now copy the [spread] table of {config} into the config on {address}, and restart it."))
         })
     }
 
@@ -278,11 +307,16 @@ fn is_up(status: &ServerStatus) -> bool {
 }
 
 /// An archive keeps its whole base. It is one if it has a history, whatever its config says.
-fn has_let_go(status: &ServerStatus, place: &Spread) -> bool {
-    let kept = place.holds.iter().map(|part| u32::from(part.0));
-    let is_spread = !status.counters.contains_key(WHOLE_BASE_IS_SPARE);
+fn has_let_go(status: &ServerStatus, place: &Spread, taken: &Places) -> bool {
+    let mut taken = taken.values().filter(|it| it.copy == place.copy).flat_map(|it| &it.holds);
     !status.archived.is_empty()
-        || is_up(status) && is_spread && kept.eq(status.parts.iter().copied())
+        || is_up(status)
+            && is_spread(status)
+            && !taken.any(|part| status.parts.contains(&part.0.into()))
+}
+
+fn is_spread(status: &ServerStatus) -> bool {
+    !status.counters.contains_key(WHOLE_BASE_IS_SPARE)
 }
 
 /// A server whose whole base the holders can replace, the leader last.
