@@ -482,7 +482,7 @@ No commit of `bench` took over 3.6 s. Its slots took up to 32 s while an archive
 |---|---|
 | A fork whose stream broke under a running request ended after 10 s, before its lease | Fixed in 5c71552 |
 | In TypeScript, a subscription that lost its race to another server stayed open | Fixed in 5c71552 |
-| `bench` with `ahead` does not recover once its proposals are lost, as when all servers are killed. It ends with an error and no report | Open. On the machines it ran only after the power losses on all servers |
+| `bench` with `ahead` does not recover once its proposals are lost, as when all servers are killed. It ends with an error and no report | It now [gives its report](bugs/known-20-bench-ahead-no-report.md). On the machines it ran only after the power losses on all servers |
 
 Every changed test and check is as strict as before, but for one. Runs with archives now end pins after 2 s, so that their servers fold, and that excuses more lost forks. Runs without archives keep their deadline.
 

@@ -25,6 +25,7 @@ pub struct Results {
     pub excused: BTreeMap<u64, BTreeSet<BlockNumber>>,
     pub spot_checked: u64,
     pub filled_blocks: u64,
+    pub broke_off: Option<String>,
     pub notes: Vec<String>,
 }
 

@@ -101,6 +101,24 @@ fn every_setting_runs_without_a_wrong_answer_on_one_growing_chain() {
 }
 
 #[test]
+fn a_run_that_loses_its_proposals_fails_and_still_gives_its_report() {
+    let shell = Shell::with_cluster("--voters 1 --leaves 20000");
+    shell.write("w.toml", SMALL);
+    let line = "bench w.toml --cluster c/client.toml --json --set ahead=2 --set pace=clock \
+                --set slot_period_ms=1000 --set slots=12";
+    let progress = std::fs::File::create(shell.path("progress")).unwrap();
+    let run = shell.command(line).stderr(progress).spawn().unwrap();
+    eventually("a slot has run", || shell.read("progress").contains("slot 1/12"));
+    shell.kill("c/node-1/pid");
+    shell.ok("cluster up --dir c");
+    let output = run.wait_with_output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).expect("there is no report");
+    assert_eq!((output.status.code(), &report["wrong"]), (Some(1), &json!(0)));
+    assert!(report["broke_off"].as_str().unwrap().contains("fork_not_found"), "{report}");
+    assert!(shell.read("progress").contains("fork_not_found"));
+}
+
+#[test]
 fn a_wrong_path_is_reported_and_fails_the_run() {
     let line = "bench w.toml --cluster c/client.toml --json --plant-wrong-answers";
     let output = shell().output(line, b"");

@@ -147,8 +147,10 @@ impl Coordinator {
         let window_full = self.full_blocks().await + u64::from(WARM_UP_SLOTS) >= history_blocks;
 
         let (readings, measured) = self.run_slots().await?;
-        if self.workload.ahead > 0 {
-            self.commit_the_rest().await?;
+        if self.workload.ahead > 0
+            && let Err(error) = self.commit_the_rest().await
+        {
+            self.results.lock().broke_off = Some(format!("{error:#}"));
         }
         self.spot_checks.close();
         self.spot_checks.wait().await;
@@ -192,8 +194,8 @@ impl Coordinator {
         let mut due = Instant::now();
         let (mut measured_from, mut expected_length) = (due, Duration::ZERO);
         for slot in 0..WARM_UP_SLOTS + workload.slots {
-            if workload.ahead > 0 {
-                self.check_proposals().await?;
+            if workload.ahead > 0 && self.check_proposals().await.is_err() {
+                break;
             }
             self.announce(Notice::Slot(slot));
             if slot >= WARM_UP_SLOTS {

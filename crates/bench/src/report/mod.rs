@@ -48,6 +48,8 @@ pub struct Report {
     pub wrong: u64,
     pub wrong_examples: Vec<String>,
     pub audited: Audited,
+    /// Why a run that works ahead could not commit its proposals. That fails it.
+    pub broke_off: Option<String>,
 
     pub reads_per_s: f64,
     pub writes_per_s: f64,
@@ -204,6 +206,7 @@ impl Report {
             wrong: total.wrong + results.unmeasured.wrong,
             wrong_examples: [results.unmeasured.wrong_examples, total.wrong_examples].concat(),
             audited: run.audited,
+            broke_off: results.broke_off,
             reads_per_s: rounded(total.reads as f64 / seconds),
             writes_per_s: rounded(total.writes as f64 / seconds),
             bulk_writes: total.bulk_writes,
@@ -254,11 +257,13 @@ impl Report {
         report
     }
 
-    /// Why the run fails, if it does: an answer was wrong, or too few could be checked.
+    /// Why the run fails, if it does: an answer was wrong, it broke off, or too few could be checked.
     pub fn failure(&self) -> Option<String> {
         let Audited { answers, least_answers, failures, .. } = &self.audited;
         if self.wrong > 0 {
             Some(format!("{} wrong answers", self.wrong))
+        } else if let Some(why) = &self.broke_off {
+            Some(why.clone())
         } else if let Some(failure) = failures.first() {
             Some(format!("the reference could not read {failure}"))
         } else if answers < least_answers {
