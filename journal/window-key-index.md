@@ -48,5 +48,5 @@ The first design returned the exact leaf, and so read a layer's page for every p
 whether the page was in memory. Now up to three keys with the same fragment go to the caller as candidates, and it reads their leaves
 through the batched path that may wait.
 
-**Still open:** more than three ties are settled by reading the layers directly, which blocks if a page is cold. That takes a value
+More than three ties are settled by reading the layers directly, [on another thread](bugs/known-14-cold-keys-block-forks.md) if a page is cold. That takes a value
 repeated within the window, or keys made to share 44 more bits than their shelf does.

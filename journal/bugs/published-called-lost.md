@@ -14,4 +14,6 @@ A peer now answers alike for a secret proposal and an unknown id. The search use
 
 **Cost.** For 70 s after a machine falls silent, a proposal that is really lost is `unavailable`. An unpublished one whose home lost power used to be `fork_not_found` after 6 s.
 
-**Considered.** No bound at all: no pipeline could then learn of a loss until the dead machine was removed. Leaving the home's silence to the client: the home may have the last copy.
+**What is left.** The bound rests on time. A holder that is cut off from every server for over 70 s, while a client on its side renews the lease, still has a proposal that the others call lost.
+
+**Considered.** Having a cut-off server drop its proposals. A minute without a majority would then lose all that wait to be committed. No bound at all: no pipeline could then learn of a loss until the dead machine was removed. Leaving the home's silence to the client: the home may have the last copy.

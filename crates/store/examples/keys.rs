@@ -132,14 +132,16 @@ fn window(shape: Shape) -> Result<()> {
 
     let (probes, mut times) = (probes(shape, size..2 * size), String::new());
     for probe in probes.iter().step_by(2) {
-        let found = index.low_candidates(probe, |_| true, BlockNumber(u64::MAX))?;
+        let found = index.candidates((Search::Low, probe), |_| true, BlockNumber(u64::MAX))?;
         assert!(found.iter().any(|index| shape(index.0) == *probe), "{probe} is missing");
     }
     for (name, view) in [("tip", later[later.len() - 1].number), ("oldest", later[0].number)] {
         let visible = |block| block <= view;
-        let low = each_ns(&probes, 1, |key| index.low_candidates(&key[0], visible, view))?;
-        let find =
-            each_ns(&probes, 1, |key| index.find_candidates(&key[0], LeafIndex(0), visible, view))?;
+        let low =
+            each_ns(&probes, 1, |key| index.candidates((Search::Low, &key[0]), visible, view))?;
+        let find = each_ns(&probes, 1, |key| {
+            index.candidates((Search::Find { from: LeafIndex(0) }, &key[0]), visible, view)
+        })?;
         times += &format!(" {name} view: {low}/{find};");
     }
     println!("    low/find ns:{times}");

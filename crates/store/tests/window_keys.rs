@@ -2,7 +2,7 @@
 
 mod shapes;
 
-use forkwood_store::keys::{SortedKeys, WindowKeys};
+use forkwood_store::keys::{Search, SortedKeys, WindowKeys};
 use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Result, TreeId};
 use rand::{Rng, seq::IndexedRandom};
 use shapes::{KeyShape, Keys};
@@ -23,6 +23,8 @@ struct Block {
     size: u64,
     keys: Vec<(Field, LeafIndex)>,
     damaged: bool,
+    /// Set while its keys are on the disk only. Reading one brings them in.
+    is_cold: AtomicBool,
 }
 
 impl SortedKeys for Block {
@@ -38,7 +40,12 @@ impl SortedKeys for Block {
         if self.damaged && ordinal > 0 {
             return Err(Code::Corrupt.because("damaged on purpose"));
         }
+        self.is_cold.store(false, Relaxed);
         Ok(self.keys[ordinal])
+    }
+
+    fn is_key_warm(&self, _: TreeId, _: usize) -> bool {
+        !self.is_cold.load(Relaxed)
     }
 }
 
@@ -48,7 +55,7 @@ impl Block {
         keys.sort();
         let number = BlockNumber(number);
         let ancestors = self.ancestors.iter().copied().chain([number]).collect();
-        Self { number, ancestors, size: self.size + keys.len() as u64, keys, damaged: false }
+        Self { number, ancestors, size: self.size + keys.len() as u64, keys, ..Self::default() }
     }
 }
 
@@ -62,11 +69,12 @@ fn check(index: &WindowKeys<Block>, window: &[Arc<Block>], view: &Block, source:
         let (key, at) = stored.copied().unwrap_or_default();
         for key in [key, source.near(key)] {
             let up_to = (key, LeafIndex(u64::MAX));
-            let found = index.low_candidates(&key, visible, view.number).unwrap();
+            let found = index.candidates((Search::Low, &key), visible, view.number).unwrap();
             let low = found.iter().map(|index| keys[index]).filter(|low| *low <= key).max();
             assert_eq!(low, set.range(..=up_to).next_back().map(|entry| entry.0), "{key}");
             for from in [0, at.0, at.0 + 1, u64::MAX].map(LeafIndex) {
-                let found = index.find_candidates(&key, from, visible, view.number).unwrap();
+                let found =
+                    index.candidates((Search::Find { from }, &key), visible, view.number).unwrap();
                 let first = set.range((key, from)..=up_to).next().map(|entry| entry.1);
                 assert_eq!(found.into_iter().find(|index| keys[index] == key), first, "{key}");
             }
@@ -119,7 +127,7 @@ fn an_old_view_does_not_scan_the_ascending_keys_of_later_blocks() {
             block == BlockNumber(1)
         };
         assert_eq!(
-            index.low_candidates(&source.draw(), visible, newest).unwrap()[..],
+            index.candidates((Search::Low, &source.draw()), visible, newest).unwrap()[..],
             [LeafIndex(1999)]
         );
         assert!(asked.get() < 1000, "{} of 200,000 keys", asked.get());
@@ -168,7 +176,11 @@ fn prepared_keys_are_installed_only_on_the_index_that_they_were_made_from() {
     let index = WindowKeys::new(TreeId::NULLIFIERS);
     let has = |block: &Block| {
         let (key, at) = block.keys[0];
-        let found = index.find_candidates(&key, at, |it| it == block.number, block.number);
+        let found = index.candidates(
+            (Search::Find { from: at }, &key),
+            |it| it == block.number,
+            block.number,
+        );
         found.unwrap().contains(&at)
     };
     index.add(&first).unwrap();
@@ -177,4 +189,26 @@ fn prepared_keys_are_installed_only_on_the_index_that_they_were_made_from() {
     assert!(index.install(prepared));
     assert!(!index.install(overtaken));
     assert_eq!([has(&first), has(&second), has(&rival)], [true, true, false]);
+}
+
+#[test]
+fn a_search_that_must_not_wait_reads_no_cold_key_and_gives_no_other_answer() {
+    // Eight keys each agree in far more bits than the index keeps.
+    let key = |n: u64| {
+        let mut bytes = Field::from_noise(n / 8).to_bytes();
+        bytes[31] = (n % 8) as u8;
+        Field::from_bytes(bytes).unwrap()
+    };
+    let block = Arc::new(Block::default().child(1, (0..4000).map(key)));
+    let index = WindowKeys::new(TreeId::NOTES);
+    index.add(&block).unwrap();
+    for search in [Search::Low, Search::Find { from: LeafIndex(0) }] {
+        let asked = (search, &key(1003));
+        block.is_cold.store(true, Relaxed);
+        assert_eq!(index.candidates_if_warm(asked, |_| true, block.number), None);
+        assert!(block.is_cold.load(Relaxed), "it has waited for the disk");
+        let found = index.candidates(asked, |_| true, block.number);
+        assert_eq!(found.as_ref().unwrap()[..], [LeafIndex(1003)]);
+        assert_eq!(index.candidates_if_warm(asked, |_| true, block.number), Some(found));
+    }
 }

@@ -1,8 +1,9 @@
 //! Reading a block by key. The indexes suggest leaves, and the leaves themselves decide.
 
-use super::{Block, Few};
+use super::{Block, Few, is_among};
 use crate::base::fetched::Retained;
-use crate::keys::Candidates;
+use crate::keys::{Candidates, Search};
+use crate::sched::{self, Phase};
 use forkwood_trees::{Code, Field, Item, Leaf, LeafIndex, LowLeaf, Result, TreeId};
 
 /// Where candidates for a low leaf come from.
@@ -61,7 +62,7 @@ impl Block {
             let asked: Few<Field> = open.iter().map(|&want| keys[want]).collect();
             let candidates = match source {
                 Source::AtHand => base.low_candidates_at_hand(tree, &asked, with_paths).await,
-                Source::Window => asked.iter().map(|key| self.recent_lows(tree, key)).collect(),
+                Source::Window => self.recent_of_each(tree, Search::Low, &asked).await,
                 Source::Base => {
                     Box::pin(base.low_candidates(tree, &asked, with_paths, fetched)).await
                 }
@@ -97,21 +98,34 @@ impl Block {
         }
     }
 
-    /// Leaves of the window, among which is the low leaf of `key` if that is not folded.
-    pub fn recent_lows(&self, tree: TreeId, key: &Field) -> Result<Candidates> {
-        let window = self.storage.window_keys(tree);
-        window.low_candidates(key, |block| self.includes(block), self.header.number)
+    /// Leaves of the window, among which is the one that `search` is for if that is not folded.
+    pub async fn recent(&self, tree: TreeId, search: Search, key: &Field) -> Result<Candidates> {
+        let (window, newest) = (self.storage.window_keys(tree), self.header.number);
+        if let Some(found) =
+            window.candidates_if_warm((search, key), |it| self.includes(it), newest)
+        {
+            return found;
+        }
+        let (storage, lineage, key) = (self.storage.clone(), self.lineage.clone(), *key);
+        let _waiting = sched::enter(Phase::Disk);
+        let visible = move |block| is_among(&lineage, block);
+        sched::off_thread(move || {
+            storage.window_keys(tree).candidates((search, &key), visible, newest)
+        })
+        .await
     }
 
-    /// Leaves of the window from `from` on, among which is the first that holds `value`.
-    pub fn recent_holders(
+    async fn recent_of_each(
         &self,
         tree: TreeId,
-        value: &Field,
-        from: LeafIndex,
-    ) -> Result<Candidates> {
-        let window = self.storage.window_keys(tree);
-        window.find_candidates(value, from, |block| self.includes(block), self.header.number)
+        search: Search,
+        keys: &[Field],
+    ) -> Result<Vec<Candidates>> {
+        let mut found = Vec::with_capacity(keys.len());
+        for key in keys {
+            found.push(self.recent(tree, search, key).await?);
+        }
+        Ok(found)
     }
 
     /// In an append-only tree, the lowest index at or after `from` that holds each value.
@@ -128,8 +142,8 @@ impl Block {
             return pending.find(tree, values, from).await;
         }
         // The window goes first, since a fold adds to the base before it takes from the window.
-        let recent = |value| self.recent_holders(tree, value, LeafIndex(from));
-        let mut candidates = values.iter().map(recent).collect::<Result<Vec<_>>>()?;
+        let search = Search::Find { from: LeafIndex(from) };
+        let mut candidates = self.recent_of_each(tree, search, values).await?;
         let (folded, _fetched) =
             self.storage.base.search_values(tree, values, LeafIndex(from)).await?;
         candidates.iter_mut().zip(folded).for_each(|(all, folded)| all.extend(folded));

@@ -118,8 +118,7 @@ impl Block {
     /// Whether the unfolded `block` is this one or an ancestor.
     #[inline]
     pub fn includes(&self, block: BlockNumber) -> bool {
-        let run = self.lineage.partition_point(|run| *run.start() > block);
-        self.lineage.get(run).is_some_and(|run| run.contains(&block))
+        is_among(&self.lineage, block)
     }
 
     /// Fails every read of this block from now on. Call it before anything that this block reads is
@@ -167,4 +166,10 @@ impl Block {
         }
         base.record_corruption(error)
     }
+}
+
+#[inline]
+fn is_among(lineage: &[RangeInclusive<BlockNumber>], block: BlockNumber) -> bool {
+    let run = lineage.partition_point(|run| *run.start() > block);
+    lineage.get(run).is_some_and(|run| run.contains(&block))
 }

@@ -205,6 +205,12 @@ impl Layer {
         Ok((record::field(body), LeafIndex(u64::from_le_bytes(*index))))
     }
 
+    pub(crate) fn is_key_warm(&self, tree: TreeId, ordinal: usize) -> bool {
+        let mut prefetch = Prefetch::new();
+        self.want(&mut prefetch, self.sections[tree.at()].keys, ordinal as u32, KEY_BYTES);
+        prefetch.is_warm()
+    }
+
     /// The group with this ordinal, which its node at the lowest stored level shares.
     #[inline]
     pub(crate) fn group(&self, tree: TreeId, ordinal: u32, position: u64) -> Result<Group<'_>> {

@@ -42,6 +42,8 @@ pub struct Bucket {
 /// What a view can see.
 pub trait Sight {
     fn sees(&self, slot: Slot) -> bool;
+    /// Whether to read the slot's key. After one `false` the search's result counts for nothing.
+    fn may_read(&self, slot: Slot) -> bool;
     /// `false` only if the reader sees no block of the span.
     fn may_see(&self, span: Span) -> bool;
 }
@@ -161,7 +163,7 @@ impl Bucket {
                 found.extend(unsure.map(|slot| slot.index()));
                 tied.start
             } else {
-                self.rank(run, tied, probe, table)?
+                self.rank(run, tied, probe, table, sight)?
             };
             let stretches = run.stretches(0..end, |span| sight.may_see(span));
             *sure = stretches.flatten().copied().rfind(|&slot| sight.sees(slot));
@@ -189,8 +191,8 @@ impl Bucket {
                 found.extend(run.slots[tied].iter().filter(wanted).map(|slot| slot.index()));
                 continue;
             }
-            let first = self.rank(run, tied.clone(), start, table)?;
-            let equal = first..self.rank(run, first..tied.end, end, table)?;
+            let first = self.rank(run, tied.clone(), start, table, sight)?;
+            let equal = first..self.rank(run, first..tied.end, end, table, sight)?;
             let sure = run.stretches(equal, |span| sight.may_see(span)).flatten().find(wanted);
             found.extend(sure.map(|slot| slot.index()));
             any_sure |= sure.is_some();
@@ -222,12 +224,13 @@ impl Bucket {
         tied: Range<usize>,
         probe: &Entry,
         table: &Table<L>,
+        sight: &impl Sight,
     ) -> Result<usize> {
         run::rank_among(&run.slots, tied, table, |slot| {
             if is_whole(self.shared) {
                 Ok(slot.index() < probe.index())
             } else {
-                Ok(table.entry(slot)? < *probe)
+                Ok(sight.may_read(slot) && table.entry(slot)? < *probe)
             }
         })
     }

@@ -7,7 +7,7 @@ mod bucket;
 mod run;
 mod table;
 
-use super::{Candidates, entry::Entry, fences::Fences};
+use super::{Candidates, Search, entry::Entry, fences::Fences};
 use crate::layer::Layer;
 use arc_swap::ArcSwap;
 use bucket::{Bucket, Sight};
@@ -15,6 +15,7 @@ use forkwood_trees::{BlockNumber, Field, LeafIndex, MAX_TREE_SIZE, Result, TreeI
 use parking_lot::Mutex;
 use rayon::slice::ParallelSliceMut;
 use run::Slot;
+use std::cell::Cell;
 use std::sync::{Arc, Weak};
 use table::{Span, Table};
 
@@ -26,6 +27,11 @@ pub trait SortedKeys {
     fn number(&self) -> BlockNumber;
     fn key_count(&self, tree: TreeId) -> usize;
     fn key(&self, tree: TreeId, ordinal: usize) -> Result<(Field, LeafIndex)>;
+
+    /// Whether that key can be read without waiting for the disk.
+    fn is_key_warm(&self, _tree: TreeId, _ordinal: usize) -> bool {
+        true
+    }
 }
 
 impl SortedKeys for Layer {
@@ -40,6 +46,10 @@ impl SortedKeys for Layer {
     #[inline]
     fn key(&self, tree: TreeId, ordinal: usize) -> Result<(Field, LeafIndex)> {
         self.key(tree, ordinal)
+    }
+
+    fn is_key_warm(&self, tree: TreeId, ordinal: usize) -> bool {
+        self.is_key_warm(tree, ordinal)
     }
 }
 
@@ -142,47 +152,33 @@ impl<L: SortedKeys> WindowKeys<L> {
         self.current.store(Version::new(table, buckets));
     }
 
-    /// Leaves of the `visible` blocks, among which is the one with the largest key that is not
-    /// above `key`. The likeliest is first. No visible block is later than `newest`.
-    pub fn low_candidates(
+    /// Leaves of the `visible` blocks, among which is the one that `search` is for. The likeliest
+    /// low leaf is first, and those of a `find` ascend. No visible block is later than `newest`.
+    /// It may block, since keys that tie in the index are read from their layers.
+    pub fn candidates(
         &self,
-        key: &Field,
+        (search, key): (Search, &Field),
         visible: impl Fn(BlockNumber) -> bool,
         newest: BlockNumber,
     ) -> Result<Candidates> {
-        let (version, mut found) = (self.current.load(), Candidates::new());
-        let probe = Entry::whole(key, LeafIndex(MAX_TREE_SIZE));
-        let table = &version.table;
-        let view = View { table, visible, newest };
-        for bucket in version.buckets[..version.fences.rank(&probe)].iter().rev() {
-            if view.may_see(bucket.span) && bucket.low(&probe, table, &view, &mut found)? {
-                break;
-            }
-        }
-        Ok(found)
+        let version = self.current.load();
+        version.search(
+            search,
+            key,
+            &View { table: &version.table, visible, newest, met_cold: None },
+        )
     }
 
-    /// Leaves of the `visible` blocks from `from` on, in ascending order, among which is the first
-    /// that holds `value`. No visible block is later than `newest`.
-    pub fn find_candidates(
+    /// [`Self::candidates`], or `None` if that would wait for the disk.
+    pub fn candidates_if_warm(
         &self,
-        value: &Field,
-        from: LeafIndex,
+        (search, key): (Search, &Field),
         visible: impl Fn(BlockNumber) -> bool,
         newest: BlockNumber,
-    ) -> Result<Candidates> {
-        let (version, mut found) = (self.current.load(), Candidates::new());
-        let probes = [from, LeafIndex(MAX_TREE_SIZE)].map(|index| Entry::whole(value, index));
-        let view = View { table: &version.table, visible, newest };
-        let first = version.fences.rank(&probes[0]).saturating_sub(1);
-        for bucket in version.buckets[first..].iter().take_while(|bucket| bucket.fence < probes[1])
-        {
-            if view.may_see(bucket.span) && bucket.find(&probes, view.table, &view, &mut found)? {
-                break;
-            }
-        }
-        found.sort_unstable();
-        Ok(found)
+    ) -> Option<Result<Candidates>> {
+        let (version, met_cold) = (self.current.load(), Cell::new(false));
+        let view = View { table: &version.table, visible, newest, met_cold: Some(&met_cold) };
+        Some(version.search(search, key, &view)).filter(|_| !met_cold.get())
     }
 
     /// Nearly all that the index takes in memory.
@@ -198,16 +194,49 @@ impl<L> Version<L> {
     }
 }
 
+impl<L: SortedKeys> Version<L> {
+    #[inline]
+    fn search(&self, search: Search, key: &Field, sight: &impl Sight) -> Result<Candidates> {
+        let (table, mut found) = (&self.table, Candidates::new());
+        let last = Entry::whole(key, LeafIndex(MAX_TREE_SIZE));
+        let Search::Find { from } = search else {
+            for bucket in self.buckets[..self.fences.rank(&last)].iter().rev() {
+                if sight.may_see(bucket.span) && bucket.low(&last, table, sight, &mut found)? {
+                    break;
+                }
+            }
+            return Ok(found);
+        };
+        let probes = [Entry::whole(key, from), last];
+        let first = self.fences.rank(&probes[0]).saturating_sub(1);
+        for bucket in self.buckets[first..].iter().take_while(|bucket| bucket.fence < last) {
+            if sight.may_see(bucket.span) && bucket.find(&probes, table, sight, &mut found)? {
+                break;
+            }
+        }
+        found.sort_unstable();
+        Ok(found)
+    }
+}
+
 struct View<'a, L, F> {
     table: &'a Table<L>,
     visible: F,
     newest: BlockNumber,
+    /// `None` if the reader may wait for the disk.
+    met_cold: Option<&'a Cell<bool>>,
 }
 
-impl<L, F: Fn(BlockNumber) -> bool> Sight for View<'_, L, F> {
+impl<L: SortedKeys, F: Fn(BlockNumber) -> bool> Sight for View<'_, L, F> {
     #[inline]
     fn sees(&self, slot: Slot) -> bool {
         self.table.block_of(slot).is_some_and(&self.visible)
+    }
+
+    fn may_read(&self, slot: Slot) -> bool {
+        let Some(met_cold) = self.met_cold else { return true };
+        met_cold.set(met_cold.get() || !self.table.is_warm(slot));
+        !met_cold.get()
     }
 
     #[inline]

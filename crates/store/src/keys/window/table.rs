@@ -137,6 +137,12 @@ impl<L: SortedKeys> Table<L> {
         layer.key_count(self.tree)
     }
 
+    /// Whether [`Table::entry`] would not wait for the disk.
+    pub fn is_warm(&self, slot: Slot) -> bool {
+        let Row::Held(_, layer) = &self.rows[slot.row()] else { return true };
+        layer.is_key_warm(self.tree, slot.ordinal())
+    }
+
     /// Reads the slot's whole key from its layer.
     #[inline]
     pub fn entry(&self, slot: Slot) -> Result<Entry> {

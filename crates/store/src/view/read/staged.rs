@@ -77,7 +77,7 @@ pub(super) async fn answer(
     pass.search_indexes().await?;
     pass.read_records().await?;
     // Most keys are old, so the window is asked only for the low leaves that the base lacked.
-    pass.search_window()?;
+    pass.search_window().await?;
     pass.read_records().await?;
     pass.finish_keys();
     pass.finish_paths()
@@ -184,9 +184,10 @@ impl<'a> Pass<'a> {
         }
         // The window goes first, since a fold adds to the base before it takes from the window.
         for key in 0..self.keys.len() {
-            if let KeyRead { tree, key: value, search: Search::Find { from }, .. } = self.keys[key]
+            if let KeyRead { tree, key: value, search: search @ Search::Find { .. }, .. } =
+                self.keys[key]
             {
-                let recent = self.block.recent_holders(tree, value, from)?;
+                let recent = self.block.recent(tree, search, value).await?;
                 recent.into_iter().for_each(|index| self.want_candidate(key, index));
             }
         }
@@ -200,10 +201,10 @@ impl<'a> Pass<'a> {
         Ok(())
     }
 
-    fn search_window(&mut self) -> Result<()> {
+    async fn search_window(&mut self) -> Result<()> {
         for at in 0..self.keys.len() {
             if let KeyRead { tree, key, search: Search::Low, found: None, .. } = self.keys[at] {
-                let recent = self.block.recent_lows(tree, key)?;
+                let recent = self.block.recent(tree, Search::Low, key).await?;
                 recent.into_iter().for_each(|index| self.want_candidate(at, index));
             }
         }
