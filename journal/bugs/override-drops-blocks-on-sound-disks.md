@@ -6,14 +6,21 @@
 
 **Cause.** After a crash a voter knew only its store's position to be committed, and one log of three proves nothing.
 
-**Fix.** The log notes how far it is committed whenever Raft learns that, and an override keeps that much. The note is written at once, so it outlives a kill, but it is synced only with the next entry, so commits wait for no more syncs.
-It also replaces what one run of Raft used to hand to the next.
+**First fix, which was not enough.** The log notes how far it is committed whenever Raft learns that, and an override keeps that much. The note is written at once, so it outlives a kill, but it is synced only with the next entry. A block was still
+dropped if the only remaining log that had it never got the news, or lost the note in a power cut. The tester's script, which kills both voters the moment that the last block is acknowledged, went from losing blocks in 4 runs of 4 to 1 of 5. We then
+wrote that loss into the manual, which was no fix.
 
-**What stands.** A block is still dropped if the only remaining log that has it never got the news of its commit, or lost the note in a power cut. From that log and a peer whose disk may be old, it cannot be told from an entry that the
-missing voters replaced. Keeping it there would give a number twice. The tester's script, which kills both the moment that the last block is acknowledged, lost blocks in 4 runs of 4 before, and
-in 1 of 5 after. Committing the tail again after the leap would keep the leaves, but under another number, so the acknowledged block would be gone all the same. Acknowledging only once a majority has
-synced the news of the commit would close it, for a second round in every commit; that was not built. `a_block_whose_only_remaining_holder_does_not_know_of_its_commit_is_kept` shows it, and is expected to fail.
+**Fix.** From one log and a peer whose disk may be old, an acknowledged entry cannot be told from one that the missing voters replaced. So the knowledge has to be there before the acknowledgement: a server gives a success only once a majority
+of the voters has synced the note (`acknowledge.rs`). One round serves all who wait. A voter that passes on a verdict waits likewise, and one that is not running Raft takes no note, since an override may be about to cut its log.
 
-**Test.** `replica::overrides::a_block_that_one_voter_knew_to_be_committed_before_it_was_killed_is_kept`. It fails without the fix.
+| Not built | Why |
+|---|---|
+| Keep the doubtful tail under its numbers | It gives a number twice |
+| Commit the tail again after the leap | The leaves stay, but the acknowledged block is gone all the same |
+| A second log entry that confirms the first | It doubles the entries, and the `chain` file keeps a record of each for ever |
+| Apply a block only after the second round | Every reader would wait for it too, and nothing is promised about a block that was seen but not acknowledged |
 
-**Cost.** One small unsynced write for each advance of the commit index, not measured. The log has a new, last kind of record, which 0.2.0 cannot read.
+**Test.** `replica::overrides::a_block_whose_only_remaining_holder_lost_power…`, which was expected to fail until this fix, and `a_block_that_one_voter_knew_to_be_committed…`. That one used to commit a second block to get the note written, and no longer needs to.
+
+**Cost.** One more round trip and sync on a majority for each commit, rewind and finalization. A server that has a winning verdict but no majority now says `outcome_unknown`, unless it has acknowledged all that it has. The log has a new, last
+kind of record, which 0.2.0 cannot read.

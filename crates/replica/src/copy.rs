@@ -236,9 +236,11 @@ async fn choose_donor(node: &Node, least_applied: u64, failed: &[ServerId]) -> R
     })
 }
 
-/// By the store, or by the config, which is all that a server without one has.
+/// By the store, a newer roster or the config, since a server may have any one of them alone.
 fn is_voter(node: &Node, id: ServerId) -> bool {
-    node.applier.position().is_voter(id) || node.config.voter_ids().any(|voter| voter == id)
+    let position = node.applier.position();
+    let mut others = node.config.voter_ids().chain(node.roster.voters_ahead_of(&position));
+    position.is_voter(id) || others.any(|voter| voter == id)
 }
 
 /// Keeps asking the voters to keep their logs. Without this, a copy that took longer than the log

@@ -2,7 +2,8 @@
 //!
 //! Load reports only steer clients, so they stay out of the log. A follower swaps all that it knows
 //! with its relay, and a voter with the other voters, which needs no connection that blocks do not.
-//! A server that gets no entries also asks who the members are.
+//! A server that gets no entries also asks who the members are, and the leader hails those
+//! that may have nobody left to ask.
 
 use crate::{
     Role,
@@ -10,7 +11,9 @@ use crate::{
     node::Node,
     peer::{Lane, Request},
     relay,
+    store_peers::learn_members,
 };
+use forkwood_trees::ServerId;
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
 
@@ -18,6 +21,8 @@ use std::{sync::Arc, time::Duration};
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const PAUSE: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_millis(500);
+/// Longer than a report takes from the deepest follower to the leader.
+const SILENCE: Duration = Duration::from_secs(8);
 
 pub async fn run(node: Arc<Node>) {
     let swap = async |peer| {
@@ -38,6 +43,29 @@ pub async fn run(node: Arc<Node>) {
         let peers = if node.me.role == Role::Voter { usize::MAX } else { 1 };
         join_all(relay::upstream(&node).into_iter().take(peers).map(swap)).await;
         pause = PAUSE.min(pause * 5 / 4);
+    }
+}
+
+/// Every voter that such a follower knows may have been replaced while it was away.
+pub async fn hail_silent_followers(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(SILENCE).await;
+        if node.leader_id() != Some(node.me.id) {
+            continue;
+        }
+        let position = node.applier.position();
+        let request = Request::Hail { address: node.me.address.clone() };
+        let followers = position.followers.keys().copied();
+        let silent = followers.filter(|id| node.load_reports.of(*id, SILENCE).is_none());
+        join_all(silent.map(|id| node.links.call::<()>(id, Lane::Control, &request, SILENCE)))
+            .await;
+    }
+}
+
+pub async fn hailed(node: &Node, leader: ServerId, address: &str) {
+    if !node.in_touch() {
+        node.links.learn_address(leader, address);
+        learn_members(node, [leader]).await;
     }
 }
 

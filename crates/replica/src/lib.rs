@@ -14,6 +14,7 @@
 //! ```
 
 mod abridge;
+mod acknowledge;
 mod admin;
 mod agreement;
 mod applier;

@@ -1,7 +1,7 @@
 //! Starts a replica's tasks, and stops them.
 
 use crate::{
-    Role, agreement, confirm, copy, directory,
+    Role, acknowledge, agreement, confirm, copy, directory,
     enlist::{declare_archive, enlist},
     feed, gossip,
     node::{Node, blocking},
@@ -58,7 +58,9 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
     node.spawn(copy::run(node.shared.clone(), shut));
     node.spawn(feed::run(node.clone()));
     node.spawn(confirm::run(node.clone()));
+    node.spawn(acknowledge::run(node.clone()));
     node.spawn(gossip::run(node.shared.clone()));
+    node.spawn(gossip::hail_silent_followers(node.shared.clone()));
     node.spawn(become_current(node.clone()));
     node.spawn(reserve::run(node.shared.clone()));
     node.spawn(watch_disk(node.shared.clone()));

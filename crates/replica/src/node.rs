@@ -44,6 +44,10 @@ pub struct Node {
     pub log: Mutex<Option<Log>>,
     pub progress: Mutex<Progress>,
     pub unsettled: Unsettled,
+    /// How many entries a majority of the voters has noted as committed, at this server's request.
+    pub acknowledged: watch::Sender<u64>,
+    /// The most that anyone has waited for that count to reach.
+    pub to_acknowledge: watch::Sender<u64>,
     /// An operator's override, until a survey has used it.
     pub skip_catch_up: AtomicBool,
     /// As last measured.
@@ -98,6 +102,8 @@ impl Node {
             log: Mutex::default(),
             progress: Mutex::default(),
             unsettled: Unsettled::default(),
+            acknowledged: watch::Sender::default(),
+            to_acknowledge: watch::Sender::default(),
             skip_catch_up: AtomicBool::new(false),
             room: Mutex::default(),
             runtime,

@@ -24,7 +24,8 @@ pub fn upstream(node: &Node) -> Vec<ServerId> {
     let mut voters: Vec<_> = position.voters.voter_ids().collect();
     // These are all that an empty server knows, and may be newer than a stale one's.
     let surveyed = node.surveyed_voters.lock().clone();
-    let known = node.config.voter_ids().chain(surveyed).unique();
+    let newer = node.roster.voters_ahead_of(&position);
+    let known = newer.into_iter().chain(node.config.voter_ids()).chain(surveyed).unique();
     let spare: Vec<_> = known.filter(|id| !position.is_voter(*id) && *id != node.me.id).collect();
     if voters.is_empty() {
         voters.clone_from(&spare);

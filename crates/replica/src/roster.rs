@@ -2,7 +2,7 @@
 //!
 //! The leader sends a removed voter no more entries, so that voter's position lists it for ever.
 
-use crate::{Member, ReplicaConfig, peer::Links, position::Position};
+use crate::{Member, ReplicaConfig, Role, peer::Links, position::Position};
 use forkwood_trees::ServerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,13 @@ impl HeardRoster {
     pub fn ids_ahead_of(&self, position: &Position) -> Vec<ServerId> {
         let roster = self.newer_than(position);
         roster.iter().flat_map(|roster| &roster.members).map(|member| member.id).collect()
+    }
+
+    /// The voters among [`Self::ids_ahead_of`].
+    pub fn voters_ahead_of(&self, position: &Position) -> Vec<ServerId> {
+        let roster = self.newer_than(position);
+        let members = roster.iter().flat_map(|roster| &roster.members);
+        members.filter(|member| member.role == Role::Voter).map(|member| member.id).collect()
     }
 
     fn newer_than(&self, position: &Position) -> Option<Arc<Roster>> {

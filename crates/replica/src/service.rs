@@ -9,7 +9,7 @@ use crate::peer::{
     serve_rpc,
 };
 use crate::{
-    abridge, codec, confirm,
+    abridge, acknowledge, codec, confirm,
     era::{self, Eras},
     feed, gossip,
     node::blocking,
@@ -136,12 +136,20 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         }
         Request::LoadReports(heard) => encode(&gossip::answer(node, heard)),
         Request::Roster => encode(&Roster::of(&node.applier.position(), &node.config)),
+        Request::Hail { address } => encode(&gossip::hailed(node, from, &address).await),
         Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
         Request::ChainRecords { from } => {
             let store = node.applier.store()?;
             encode(&blocking(move || store.chain_records(from)).await??)
         }
-        Request::Verdict(attempt) => encode(&node.applier.store()?.verdict(attempt).await?),
+        Request::Verdict(attempt) => {
+            let verdict = node.applier.store()?.verdict(attempt).await?;
+            if verdict.as_ref().is_some_and(Result::is_ok) {
+                acknowledge::wait(node).await?;
+            }
+            encode(&verdict)
+        }
+        Request::Committed(id) => encode(&acknowledge::note(node, id).await?),
         Request::VerdictAfter { attempt, count } => {
             encode(&node.applier.verdict_after(attempt, count).await?)
         }

@@ -1,7 +1,7 @@
 //! Gets an action into the log from any server, and waits until it is applied here.
 
 use crate::{
-    abridge,
+    abridge, acknowledge,
     consensus::{Action, Leadership, Submission},
     peer::{Lane, Request},
     raft::Host,
@@ -9,7 +9,10 @@ use crate::{
 use forkwood_store::{Command, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::{future::pending, time::Duration};
+use std::{
+    future::pending,
+    time::{Duration, Instant},
+};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const ASK_PEERS_EVERY: Duration = Duration::from_secs(1);
@@ -22,7 +25,7 @@ pub async fn submit(node: &Host, action: Action) -> Verdict {
 
 async fn settle(node: &Host, action: Action) -> Verdict {
     let attempt = action.attempt();
-    // A verdict never changes, so a server that has it needs no majority.
+    // A verdict never changes, so a server that has it logs nothing.
     if let (Some(attempt), Ok(store)) = (attempt, node.applier.store())
         && let Ok(Some(verdict)) = store.verdict(attempt).await
     {
@@ -59,8 +62,14 @@ pub async fn submit_for_client(node: &Host, command: Command) -> Verdict {
             }
         }
     };
+    let from_here = async {
+        let began = Instant::now();
+        let block = submit(node, Action::Chain(command)).await?;
+        let noted = node.within(TIMEOUT.saturating_sub(began.elapsed()), acknowledge::wait(node));
+        noted.await.map(|()| block).map_err(|error| Code::OutcomeUnknown.because(error.message))
+    };
     tokio::select! {
-        verdict = submit(node, Action::Chain(command)) => verdict,
+        verdict = from_here => verdict,
         verdict = from_a_peer => verdict,
     }
 }

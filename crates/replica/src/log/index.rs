@@ -16,7 +16,7 @@ pub enum Record {
     Vote(Vote),
     TruncateAfter(Option<LogId>),
     PurgeThrough(LogId),
-    /// Only a hint, which is not synced for its own sake. An override keeps the log this far.
+    /// An override keeps the log this far.
     Committed(LogId),
 }
 
@@ -49,7 +49,7 @@ impl Index {
     pub fn record(&mut self, record: Record) {
         match record {
             Record::Vote(vote) => self.vote = Some(vote),
-            Record::Committed(id) => self.committed = Some(id),
+            Record::Committed(id) => self.committed = self.committed.max(Some(id)),
             Record::Entry(entry) => {
                 self.truncate(entry.log_id.index);
                 self.voters.extend(consensus::voters(&entry));

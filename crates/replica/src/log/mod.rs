@@ -168,6 +168,11 @@ impl Log {
         self.write_durably(vec![Record::TruncateAfter(kept), Record::Vote(vote)]).await
     }
 
+    /// Records durably that an entry which this log has, or has purged, is committed.
+    pub async fn note_committed(&self, id: LogId) -> io::Result<()> {
+        self.write_durably(vec![Record::Committed(id)]).await
+    }
+
     /// Returns once every change so far is durable.
     pub async fn flush(&self) -> io::Result<()> {
         self.write_durably(Vec::new()).await

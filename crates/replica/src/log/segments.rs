@@ -6,6 +6,7 @@ use crate::{
     consensus::{Entry, LogId, Vote},
 };
 use forkwood_disk::{Disk, Journal};
+use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
@@ -45,22 +46,16 @@ impl Segments {
         let mut numbers = if dir.try_exists()? { numbers(disk, dir)? } else { Vec::new() };
         let is_new = numbers.is_empty();
         let newest = numbers.pop().unwrap_or(0);
-        let mut index = Index::default();
-        let mut sealed = VecDeque::new();
-        for number in numbers {
-            let records = records(disk, dir, number)?;
-            let segment = replay(&mut index, number, records)?;
-            index.evict(number, &segment.entries);
-            sealed.push_back(segment);
-        }
+        let mut replay = Replay::of(disk, dir, numbers)?;
         let (journal, records) = match open_journal(disk, dir, newest) {
             Ok((journal, records)) => (Some(journal), records),
             Err(error) if !is_full(&error) => return Err(error),
             Err(_) if is_new => (None, Vec::new()),
             Err(_) => (None, records(disk, dir, newest)?),
         };
-        let active = replay(&mut index, newest, records)?;
-        check_no_gap(&index, dir)?;
+        replay.add(newest, records)?;
+        let (index, mut sealed) = replay.finish(dir)?;
+        let active = sealed.pop_back().expect("it was added just now");
         let disk = disk.clone();
         let dir = dir.to_owned();
         let vote = index.vote;
@@ -160,12 +155,7 @@ pub fn read(disk: &Disk, dir: &Path, number: u64) -> io::Result<Vec<Entry>> {
 
 /// Replays the files without changing them.
 pub fn verify(disk: &Disk, dir: &Path) -> io::Result<()> {
-    let mut index = Index::default();
-    for number in numbers(disk, dir)? {
-        let segment = replay(&mut index, number, records(disk, dir, number)?)?;
-        index.evict(number, &segment.entries);
-    }
-    check_no_gap(&index, dir)
+    Replay::of(disk, dir, numbers(disk, dir)?)?.finish(dir).map(drop)
 }
 
 /// The numbers of the segments in `dir`, in order.
@@ -177,23 +167,60 @@ pub fn records(disk: &Disk, dir: &Path, number: u64) -> io::Result<Vec<Vec<u8>>>
     Journal::read(disk, &path(dir, number), MAGIC, VERSION)
 }
 
-fn check_no_gap(index: &Index, dir: &Path) -> io::Result<()> {
-    match index.has_gap() {
-        true => Err(damaged(format!("{}: entries are missing", dir.display()))),
-        false => Ok(()),
-    }
+/// What the segments that have been read so far amount to.
+#[derive(Default)]
+struct Replay {
+    index: Index,
+    segments: VecDeque<LogSegment>,
+    /// Of a segment that is left out, with all before it.
+    damage: Option<io::Error>,
 }
 
-fn replay(index: &mut Index, number: u64, records: Vec<Vec<u8>>) -> io::Result<LogSegment> {
-    let mut entries = Vec::new();
-    for bytes in records {
-        let record = decode(&bytes)?;
-        if let Record::Entry(entry) = &record {
-            entries.push(entry.log_id);
+impl Replay {
+    fn of(disk: &Disk, dir: &Path, sealed: Vec<u64>) -> io::Result<Self> {
+        let mut replay = Self::default();
+        for number in sealed {
+            match records(disk, dir, number) {
+                Ok(records) => replay.add(number, records)?,
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    replay.add(number, Vec::new())?;
+                    replay.segments.iter_mut().for_each(|segment| segment.entries.clear());
+                    (replay.index, replay.damage) = (Index::default(), Some(error));
+                }
+                Err(error) => return Err(error),
+            }
+            let segment = replay.segments.back().expect("it was added just now");
+            replay.index.evict(number, &segment.entries);
         }
-        index.record(record);
+        Ok(replay)
     }
-    Ok(LogSegment { number, entries })
+
+    fn add(&mut self, number: u64, records: Vec<Vec<u8>>) -> io::Result<()> {
+        let mut entries = Vec::new();
+        for bytes in records {
+            let record = decode(&bytes)?;
+            if let Record::Entry(entry) = &record {
+                entries.push(entry.log_id);
+            }
+            self.index.record(record);
+        }
+        self.segments.push_back(LogSegment { number, entries });
+        Ok(())
+    }
+
+    /// A power cut can bring a deleted segment back with any content. So damage does not count if
+    /// the later segments have a vote, and every entry from the first that is not purged.
+    fn finish(self, dir: &Path) -> io::Result<(Index, VecDeque<LogSegment>)> {
+        let Self { index, segments, damage } = self;
+        let mut written = segments.iter().flat_map(|segment| &segment.entries);
+        let is_whole =
+            index.vote.is_some() && written.any(|id| id.index <= index.purged.next_index());
+        match damage {
+            Some(error) if !is_whole => Err(error),
+            _ if index.has_gap() => Err(damaged(format!("{}: entries are missing", dir.display()))),
+            _ => Ok((index, segments)),
+        }
+    }
 }
 
 fn decode(bytes: &[u8]) -> io::Result<Record> {

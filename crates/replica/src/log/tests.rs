@@ -183,6 +183,33 @@ async fn purged_segments_are_deleted() {
 }
 
 #[tokio::test]
+async fn a_deleted_segment_may_come_back_as_zeros_and_no_other_may() {
+    let dir = TempDir::new().unwrap();
+    let open = || Log::open(&Disk::default(), dir.path(), SEGMENT_BYTES);
+    let zero = |number: u64| std::fs::write(dir.path().join(format!("{number:012}")), [0; 2000]);
+    let mut log = open().unwrap();
+    log.save_vote(&Vote::new(1, ServerId(1))).await.unwrap();
+    for index in 0..100 {
+        log.blocking_append([entry(1, index)]).await.unwrap();
+    }
+    log.purge(entry(1, 50).log_id).await.unwrap();
+    log.flush().await.unwrap();
+    let before = contents(&mut log).await;
+    log.close().await;
+    let kept = log.segment_numbers().await.unwrap();
+
+    zero(kept.start - 1).unwrap();
+    verify(&Disk::default(), dir.path()).unwrap();
+    let mut log = open().unwrap();
+    assert_eq!(contents(&mut log).await, before);
+    log.close().await;
+    for needed in kept.start..kept.end - 1 {
+        zero(needed).unwrap();
+        assert_eq!(open().err().unwrap().kind(), io::ErrorKind::InvalidData);
+    }
+}
+
+#[tokio::test]
 async fn a_flipped_bit_is_reported_and_never_read() {
     let dir = TempDir::new().unwrap();
     let mut log = Log::open(&Disk::default(), dir.path(), SEGMENT_BYTES).unwrap();

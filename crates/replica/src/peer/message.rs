@@ -65,7 +65,7 @@ pub enum Request {
     LoadReports(GossipTable),
     /// The receiver's newest digest for at most that many entries: `Option<Digest>`.
     Digest { applied: u64 },
-    /// If the receiver has one: `Option<Verdict>`.
+    /// If the receiver has one, once it may be acknowledged: `Option<Verdict>`.
     Verdict(AttemptId),
     /// Records of the `chain` file from that offset: `Vec<Vec<u8>>`.
     ChainRecords { from: u64 },
@@ -75,6 +75,10 @@ pub enum Request {
     Abridged(Abridged),
     /// The receiver's own, by its config: `String`.
     Address,
+    /// The leader, at this address, has not heard of the receiver lately: `()`.
+    Hail { address: String },
+    /// This entry is committed: `()` once the receiver has it, and has synced that news.
+    Committed(LogId),
     /// [`Request::Verdict`], once the receiver has applied `count` entries.
     VerdictAfter { attempt: AttemptId, count: u64 },
     /// The first entries from `from` on, committed or not, of a log that has `last`: `Vec<Entry>`.

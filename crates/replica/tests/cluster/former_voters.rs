@@ -121,6 +121,22 @@ async fn a_new_machine_rejoins_though_its_config_names_only_replaced_voters() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn followers_rejoin_with_old_or_empty_disks_though_every_voter_has_been_replaced() {
+    let cluster = Cluster::founded(3, 2, |_| {}).await;
+    cluster.start_all(1..=5).await;
+    cluster.kill(ServerId(4)).await;
+    cluster.wipe(ServerId(5)).await;
+    for (old, new) in [(1, 6), (2, 7), (3, 8)] {
+        cluster.start(ServerId(new)).await;
+        cluster.admin(ServerId(old), replace(old, new)).await.unwrap();
+        cluster.kill(ServerId(old)).await;
+    }
+    let header = cluster.commit(ServerId(6)).await;
+    cluster.start_all([4, 5]).await;
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_sound_voter_is_not_replaced_while_another_is_down() {
     let cluster = Cluster::of(3).await;
     cluster.kill(ServerId(2)).await;
