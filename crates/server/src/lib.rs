@@ -30,6 +30,7 @@ mod cork;
 mod gate;
 mod intake;
 mod intent;
+mod lobby;
 mod outbox;
 mod sockets;
 mod stream;

@@ -8,6 +8,7 @@ use crate::{
     credentials::{Access, Identity},
     gate::{Gate, Pass},
     intake::{Intake, RESET_STREAM_LIFE, RESET_STREAMS},
+    lobby::{Guest, HANDSHAKE_TIMEOUT, Lobby},
     node::Caller,
     sockets::{accept, bind},
     writes::Audience,
@@ -18,9 +19,14 @@ use forkwood_replica::RPC_MARK;
 use forkwood_store::Share;
 use forkwood_trees::Result;
 use h2::{Ping, PingPong};
+use rustix::{
+    io::ioctl_fionread,
+    net::{RecvFlags, recv},
+};
 use std::{
     error::Error,
     future::poll_fn,
+    io::ErrorKind,
     sync::Arc,
     task::{Poll, ready},
     time::Duration,
@@ -28,17 +34,14 @@ use std::{
 use tokio::{
     io::{AsyncBufReadExt, BufReader, Interest},
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
     time::{sleep, timeout},
 };
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The time for a handshake while others queue, so that strangers who say nothing keep nobody
-/// waiting for long.
-const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
-/// For each thread, before all other tasks get a turn. A rush then waits in the kernel's queue, and
+/// For each thread, before all other tasks get a turn. A rush then waits in line, and
 /// not in front of the open connections, whose clients would take the server for dead.
 const ACCEPTS_PER_ROUND: usize = 16;
+/// The first byte of a TLS record of the handshake.
+const TLS_HANDSHAKE: u8 = 22;
 /// Peers move whole layers, and are trusted with the memory.
 const PEER_STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// HTTP/2's own bookkeeping for the small frames of one poll, after which the intake takes them.
@@ -63,51 +66,69 @@ impl Listener {
     }
 
     pub async fn run(self, router: Arc<Router>) {
-        let handshakes = Arc::new(Semaphore::new(router.node.admission.sizes.handshakes as usize));
+        let sizes = &router.node.admission.sizes;
+        let lobby = Lobby::new(sizes.lobby_places as usize, sizes.handshakes as usize);
         let round = ACCEPTS_PER_ROUND * router.node.runtime.metrics().num_workers();
         for accepted in (0..round).cycle() {
             if accepted == 0 {
                 tokio::task::yield_now().await;
             }
-            let turn = handshakes.clone().acquire_owned().await.expect("it is never closed");
             let (tcp, from) = accept(&self.tcp).await;
-            let (tls, shared, handshakes) = (self.tls.clone(), router.clone(), handshakes.clone());
+            let guest = lobby.enter(from.ip()).await;
+            let (tls, shared) = (self.tls.clone(), router.clone());
             router.node.spawn(async move {
                 let admitted = tokio::select! {
                     biased;
-                    admitted = admit(shared, tls, tcp) => admitted,
-                    () = until_overdue(&handshakes) => Err("its handshake took too long".into()),
+                    admitted = wait_and_admit(shared, tls, tcp, &guest) => admitted,
+                    () = guest.until_turned_out() => Err("too many wait for a handshake".into()),
                 };
                 if let Err(error) = admitted {
                     tracing::debug!(%from, "connection refused: {error}");
                 }
-                drop(turn);
             });
         }
     }
 }
 
-async fn until_overdue(handshakes: &Semaphore) {
-    const TICKS: u32 = 8;
-    for _ in 0..HANDSHAKE_TIMEOUT.div_duration_f32(CROWDED_TIMEOUT) as u32 {
-        // Each tick waits its turn as the handshake does, so a busy server blames no caller.
-        for _ in 0..TICKS {
-            sleep(CROWDED_TIMEOUT / TICKS).await;
+async fn wait_and_admit(
+    router: Arc<Router>,
+    tls: Option<Arc<Gate>>,
+    tcp: TcpStream,
+    guest: &Guest,
+) -> Result<(), Failure> {
+    // Tokio takes an accepted socket for ready without asking the kernel, so it is registered afresh.
+    let tcp = TcpStream::from_std(tcp.into_std()?)?;
+    timeout(HANDSHAKE_TIMEOUT, until_it_has_spoken(&tcp)).await??;
+    let admitted = guest.in_its_turn(move || admit(router, tls, tcp)).await;
+    admitted.unwrap_or_else(|| Err("its handshake took too long".into()))
+}
+
+/// Waits for a caller's first bytes, and for all of them if they start a handshake's record. Who
+/// says less takes nobody's turn.
+async fn until_it_has_spoken(tcp: &TcpStream) -> Result<(), Failure> {
+    let look = || {
+        let mut head = [0; 5];
+        let (_, peeked) = recv(tcp, &mut head, RecvFlags::PEEK)?;
+        let record_bytes = 5 + u64::from(u16::from_be_bytes([head[3], head[4]]));
+        let is_cut =
+            head[0] == TLS_HANDSHAKE && (peeked < 5 || ioctl_fionread(tcp)? < record_bytes);
+        if is_cut { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
+    };
+    loop {
+        if tcp.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err("it has hung up".into());
         }
-        if handshakes.available_permits() == 0 {
-            return;
+        match tcp.try_io(Interest::READABLE, look) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            looked => return Ok(looked?),
         }
     }
 }
 
 async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> Result<(), Failure> {
-    // After a rush, the queue is full of callers who have given up. To spend a handshake on each
-    // would keep those behind them waiting until they give up too. Tokio takes an accepted socket
-    // for ready without asking the kernel, so it is registered afresh.
-    let tcp = TcpStream::from_std(tcp.into_std()?)?;
-    if tcp.ready(Interest::READABLE).await?.is_read_closed() {
-        return Err("it has hung up".into());
-    }
+    // After a rush, the line is full of callers who have given up. To spend a handshake on each
+    // would keep those behind them waiting until they give up too.
+    until_it_has_spoken(&tcp).await?;
     let node = router.node.clone();
     let tcp = Counted::new(tcp, node.traffic.clone())?;
     let Some(tls) = tls else {

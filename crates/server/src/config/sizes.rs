@@ -11,6 +11,8 @@ const LEAST_MEMORY_BYTES: u64 = 256 << 20;
 const _: () = assert!(LEAST_MEMORY_BYTES / 16 >= LEAST_ANSWERS_MEMORY_BYTES as u64);
 /// The log's newest entries, the threads and the program's tables.
 const PROCESS_BYTES: u64 = 64 << 20;
+/// All validators may connect in the same instant. Each takes about a kilobyte while it waits.
+const MOST_LOBBY_PLACES: u64 = 8192;
 /// A smaller server needs all its memory for forks, so by default it locks none.
 const LEAST_LOCKING_MEMORY_BYTES: u64 = 12 << 30;
 
@@ -31,6 +33,8 @@ pub(crate) struct Sizes {
     /// The most connections, calls and forks, however much memory is free.
     pub count_limits: [u64; 3],
     pub handshakes: u64,
+    /// The most connections that have yet to finish their handshakes.
+    pub lobby_places: u64,
     /// What committing or applying one block may take.
     pub block_bytes: u64,
     /// While the window's index is below this, a block may have any number of keys.
@@ -94,6 +98,7 @@ impl Sizes {
             share_percent: limits.client_share_percent.unwrap_or(75),
             count_limits: [connections, unlimited(limits.calls), unlimited(limits.forks)],
             handshakes,
+            lobby_places: (open_files / 8).clamp(16, MOST_LOBBY_PLACES),
             block_bytes,
             window_bytes,
             ordinary_window_bytes: window_bytes.max(memory_bytes / 4),
@@ -110,8 +115,8 @@ impl Sizes {
 
     /// Whether readers have any memory, once the server and the committers have theirs.
     pub fn leaves_room_for_readers(&self) -> bool {
-        self.lasting_bytes
-            > self.reserve_bytes + self.large_headroom_bytes + self.small_headroom_bytes
+        let kept = [self.reserve_bytes, self.large_headroom_bytes, self.small_headroom_bytes];
+        kept.into_iter().fold(self.lasting_bytes, u64::saturating_sub) > 0
     }
 }
 

@@ -1,0 +1,18 @@
+# Callers without a certificate could occupy the handshakes
+
+**Found by** reading. It stood in limits.md and in the README as a known issue.
+
+**How it showed.** 768 connections that said nothing, or stopped after their hello, kept a client of a 2 GiB server waiting until each had had its second. A full backlog
+on a small server made that over a minute, for peers too.
+
+**Cause.** A connection took one of the handshakes as it was accepted, and all others waited behind it in the kernel's one queue.
+
+**Fix.** Connections are accepted into a lobby (`server/src/lobby.rs`) of an eighth of the descriptors, at most 8,192. One takes a handshake only once its first TLS record has come whole.
+Each address has its own line and at most half of the handshakes, and an IPv6 /64 counts as one. When the lobby is full, the address with the most loses its oldest, if that has waited a second.
+
+**Test.** `crates/server/tests/strangers.rs`, and `a_full_lobby_turns_out_…` in `lobby.rs`.
+
+**Cost.** A rush from one address has half as many handshakes at once. One of more than the lobby holds may have to dial again.
+
+**Still so.** Before its handshake a caller has only its address. A stranger who shares a client's, and sends whole hellos, delays that client as before. Strangers at many addresses
+delay all others by half a second for each address. Neither can be told from a rush of slow clients.
