@@ -192,8 +192,16 @@ impl ServerConfig {
         }
         let is_a_share = self.limits.client_share_percent.is_none_or(|p| (1..=100).contains(&p));
         BadSetting::unless(is_a_share, "limits.client_share_percent", "must be 1 to 100")?;
-        let why = "leaves no memory for readers; lower its sizes, or raise `memory_bytes`";
-        BadSetting::unless(self.sizes().leaves_room_for_readers(), "limits", why)?;
+        let set_aside = [
+            (self.limits.commit_budget_bytes, "limits.commit_budget_bytes"),
+            (self.limits.hash_cache_bytes, "limits.hash_cache_bytes"),
+            (message_budget_bytes, "limits.message_budget_bytes"),
+            (self.limits.resident_bytes, "limits.resident_bytes"),
+            (self.limits.write_cache_bytes, "limits.write_cache_bytes"),
+        ];
+        let (_, largest) = set_aside.into_iter().fold(set_aside[0], Ord::max);
+        let why = "leaves no memory for readers; lower it or other sizes, or raise `memory_bytes`";
+        BadSetting::unless(self.sizes().leaves_room_for_readers(), largest, why)?;
         let mut ids = BTreeSet::new();
         for Member { id, .. } in &self.members {
             BadSetting::unless(ids.insert(id), "members", format!("has id {id} twice"))?;
@@ -269,4 +277,23 @@ fn yes() -> bool {
 
 fn duration(ms: Option<u64>, default: Duration) -> Duration {
     ms.map_or(default, Duration::from_millis)
+}
+
+#[test]
+fn a_size_that_leaves_no_memory_is_named() {
+    let member = Member { id: ServerId(1), address: "127.0.0.1:1".into(), role: Role::Voter };
+    let config = ServerConfig::new("test".into(), member.id, "data".into(), vec![member]);
+    let sizes = ["commit_budget", "hash_cache", "message_budget", "resident", "write_cache"];
+    for (at, size) in sizes.into_iter().enumerate() {
+        for bytes in [8 << 30, u64::MAX] {
+            let other = sizes[(at + 1) % sizes.len()];
+            let limits = format!(
+                "{size}_bytes = {bytes}\n{other}_bytes = 1\nmemory_bytes = {}",
+                8_u64 << 30
+            );
+            let config =
+                ServerConfig { limits: toml::from_str(&limits).unwrap(), ..config.clone() };
+            assert_eq!(config.validate().unwrap_err().key, format!("limits.{size}_bytes"));
+        }
+    }
 }
