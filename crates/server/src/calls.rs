@@ -116,7 +116,8 @@ impl Router {
         if is_fork || is_read {
             let max_lag = MaxLag::of(request.headers());
             let refusals = self.node.counters.refusals.clone();
-            let Ok(stream) = Stream::accept(request.into_body(), respond, refusals) else {
+            let (body, connection) = (request.into_body(), caller.connection.clone());
+            let Ok(stream) = Stream::accept(body, respond, connection, refusals) else {
                 return;
             };
             let (node, caller) = (self.node.clone(), caller.clone());

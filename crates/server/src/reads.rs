@@ -37,6 +37,7 @@ async fn answer(
     place: &Arc<Reservation>,
     stream: &mut Stream,
 ) -> Result<()> {
+    place.holder().responds_on(&stream.connection);
     let not_reads = || Code::InvalidArgument.because("`Read` takes one request, of reads only");
     let length = stream.next_length().await.map_err(refusal)?.ok_or_else(not_reads)?;
     let memory = place.reserve_request(stream::request_bytes(length)).await?;

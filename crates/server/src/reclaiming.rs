@@ -17,6 +17,8 @@ pub(crate) async fn run(node: Arc<Node>) {
     loop {
         _open_accounts = node.off_thread(round).await;
         sleep(SHORTEST_PERIOD).await;
-        let _ = timeout(PERIOD - SHORTEST_PERIOD, node.admission.pressure.notified()).await;
+        if node.admission.waiters() == 0 {
+            let _ = timeout(PERIOD - SHORTEST_PERIOD, node.admission.pressure.notified()).await;
+        }
     }
 }

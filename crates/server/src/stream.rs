@@ -2,7 +2,7 @@
 
 use crate::writes::RecentWrites;
 use crate::{
-    admission::{Permit, Reservation, Reserved},
+    admission::{Holder, Permit, Reservation, Reserved},
     batch::Batch,
     intake::Body,
     outbox::{Outbox, holding},
@@ -43,6 +43,7 @@ pub(crate) fn request_bytes(length: usize) -> u64 {
 pub(crate) struct Stream {
     inbox: Inbox<Body>,
     outbox: Outbox,
+    pub connection: Arc<Holder>,
     is_in_mid_message: bool,
     refusals: Arc<Refusals>,
 }
@@ -51,12 +52,14 @@ impl Stream {
     pub fn accept(
         body: Body,
         mut respond: SendResponse<Bytes>,
+        connection: Arc<Holder>,
         refusals: Arc<Refusals>,
     ) -> Result<Self, Broken> {
         let outbox = Outbox::open(&mut respond, <_>::default(), false, body.entry.clone())?;
         Ok(Self {
             inbox: Inbox::new(body, wire::MAX_REQUEST_BYTES),
             outbox,
+            connection,
             is_in_mid_message: false,
             refusals,
         })

@@ -5,20 +5,15 @@
 //! by a *headroom* that depends on their [`Class`], so work in progress can always finish, and a
 //! small request always finds room that large ones cannot take.
 
+mod stalls;
+
 use crate::config::Sizes;
+use stalls::Stalls;
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
     task::Waker,
-    time::{Duration, Instant},
+    time::Instant,
 };
-
-/// How long a client's stuck messages may hold up its own claims. Its idle forks have by then
-/// given up the responses that they can do without.
-const OWN_STALL_TIMEOUT: Duration = Duration::from_secs(12);
-/// How long they may hold up others' large claims. It outlasts the pauses that lose no fork.
-const LARGE_STALL_TIMEOUT: Duration = Duration::from_secs(6);
-/// How long they may hold up others' small claims and commits.
-const SMALL_STALL_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub(crate) struct ClientId {
@@ -55,7 +50,8 @@ pub(crate) enum Use {
     Message,
 }
 
-/// Claims of one class are granted in order, and never wait for those of another.
+/// Within a class clients take turns, and each one's claims are granted in order. No claim waits
+/// for one of another class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub(crate) enum Class {
     Upload,
@@ -123,6 +119,9 @@ struct Waiter {
     ticket: Ticket,
     claim: Claim,
     waker: Waker,
+    asked_at: Instant,
+    /// Its place in line, which it takes when it becomes its client's first.
+    turn: Ticket,
     /// Where it lacks room, and since when. Unset while it is behind another claim.
     blocked: Option<(Level, Instant)>,
 }
@@ -140,6 +139,7 @@ pub(crate) struct Ledger {
     /// Claims that have been granted or refused, until their owners look.
     decided: HashMap<Ticket, Result<(), Level>>,
     last_ticket: Ticket,
+    stalls: Stalls,
 }
 
 impl Ledger {
@@ -154,6 +154,7 @@ impl Ledger {
             waiting: BTreeMap::new(),
             decided: HashMap::new(),
             last_ticket: 0,
+            stalls: Stalls::default(),
         }
     }
 
@@ -293,9 +294,10 @@ impl Ledger {
     /// Call [`Ledger::grant`] afterwards.
     pub fn enqueue(&mut self, claim: Claim, waker: Waker) -> Ticket {
         self.last_ticket += 1;
-        let waiter = Waiter { ticket: self.last_ticket, claim, waker, blocked: None };
+        let (ticket, asked_at) = (self.last_ticket, Instant::now());
+        let waiter = Waiter { ticket, claim, waker, asked_at, turn: ticket, blocked: None };
         self.waiting.entry((claim.client, claim.class)).or_default().push_back(waiter);
-        self.last_ticket
+        ticket
     }
 
     /// `None` while the claim waits. It will then wake `waker`.
@@ -328,8 +330,13 @@ impl Ledger {
         let queue = self.waiting.get_mut(&key).expect("an undecided claim is in its queue");
         let at = queue.binary_search_by_key(&ticket, |waiter| waiter.ticket);
         let waiter = at.ok().and_then(|at| queue.remove(at)).expect("tickets queue in order");
-        if queue.is_empty() {
-            self.waiting.remove(&key);
+        match queue.front_mut() {
+            None => drop(self.waiting.remove(&key)),
+            Some(next) if at == Ok(0) => {
+                self.last_ticket += 1;
+                next.turn = self.last_ticket;
+            }
+            Some(_) => {}
         }
         waiter
     }
@@ -339,15 +346,14 @@ impl Ledger {
         self.decided.insert(ticket, decision);
     }
 
-    /// The first waiter of each client and class, oldest first.
+    /// The first waiter of each client and class, in the order of their turns.
     fn heads(&self) -> Vec<(Ticket, Claim)> {
-        let heads = self.waiting.values().map(|queue| (queue[0].ticket, queue[0].claim));
-        let mut heads: Vec<_> = heads.collect();
-        heads.sort_unstable_by_key(|(ticket, _)| *ticket);
-        heads
+        let mut heads: Vec<_> = self.waiting.values().map(|queue| &queue[0]).collect();
+        heads.sort_unstable_by_key(|head| head.turn);
+        heads.into_iter().map(|head| (head.ticket, head.claim)).collect()
     }
 
-    /// Grants every waiting claim that has room, and that no older one of its class is ahead of.
+    /// Grants every waiting claim that has room, and that no other of its class is ahead of.
     pub fn grant(&mut self) {
         while self.has_waiters() && self.grant_heads(Instant::now()) {}
     }
@@ -356,10 +362,11 @@ impl Ledger {
         let mut has_granted = false;
         let mut taken_up = HashSet::new();
         for (ticket, claim) in self.heads() {
-            // A committer waits behind no reader, and a small claim behind no other client's.
+            // A committer waits behind no reader.
             let queue = |level| (level, claim.class, claim.client.is_reader);
             let is_behind = claim.client.levels().any(|level| taken_up.contains(&queue(level)));
             let blocked_at = match self.check_fits(&claim) {
+                Err(own @ Level::Client(_)) => Some(own),
                 _ if is_behind => None,
                 Ok(()) => {
                     self.add(claim.client, claim.usage, claim.bytes);
@@ -369,7 +376,12 @@ impl Ledger {
                 }
                 Err(level) => Some(level),
             };
-            if claim.class != Class::Small {
+            let head =
+                &mut self.waiting.get_mut(&(claim.client, claim.class)).expect("it waits")[0];
+            let since = head.blocked.map_or(now, |(_, since)| since);
+            head.blocked = blocked_at.map(|level| (level, since));
+            // A small claim holds up no other, unless they keep taking what is freed for it.
+            if claim.class != Class::Small || self.stalls.is_overdue(head, now) {
                 taken_up.extend(blocked_at.map(queue));
             }
             // A commit has the same headroom as large claims, so later ones could starve it.
@@ -377,9 +389,6 @@ impl Ledger {
                 let large = |is_reader| (Level::Everyone, Class::Large, is_reader);
                 taken_up.extend([false, true].map(large));
             }
-            let head = self.waiting.get_mut(&(claim.client, claim.class)).expect("it waits");
-            let since = head[0].blocked.map_or(now, |(_, since)| since);
-            head[0].blocked = blocked_at.map(|level| (level, since));
         }
         has_granted
     }
@@ -449,7 +458,7 @@ impl Ledger {
         self.grant();
         let mut shortages = Vec::new();
         shortages.extend([Level::Readers, Level::Everyone].iter().find_map(|&at| self.excess(at)));
-        shortages.extend(self.waiting.values().filter_map(|queue| self.stall(&queue[0], now)));
+        shortages.extend(self.stalls(now));
         shortages
     }
 
@@ -462,22 +471,6 @@ impl Ledger {
         let bytes = wanted_bytes.checked_sub(self.limit_bytes(level)).filter(|bytes| *bytes > 0)?;
         let (client, _) = self.clients_at(level).max_by_key(|(_, held)| held.lasting_bytes())?;
         Some(Shortage { client, bytes, is_of_messages: false })
-    }
-
-    /// The stuck messages that have kept a claim waiting for too long.
-    fn stall(&self, Waiter { claim, blocked, .. }: &Waiter, now: Instant) -> Option<Shortage> {
-        let (level, since) = (*blocked)?;
-        let timeout = match (level, claim.class) {
-            (Level::Client(_), _) => OWN_STALL_TIMEOUT,
-            (_, Class::Upload | Class::Large) => LARGE_STALL_TIMEOUT,
-            (_, Class::Small | Class::Commit) => SMALL_STALL_TIMEOUT,
-        };
-        let held = self.held(level);
-        let wanted_bytes = held.total_bytes() - held.bytes_for(Use::Work) + claim.bytes;
-        let bytes = wanted_bytes.saturating_sub(self.ceiling_bytes(level, claim.class));
-        let (client, _) = self.clients_at(level).max_by_key(|(_, held)| held.message_bytes())?;
-        let shortage = Shortage { client, bytes, is_of_messages: true };
-        (bytes > 0 && now >= since + timeout).then_some(shortage)
     }
 }
 

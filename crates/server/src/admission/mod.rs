@@ -116,6 +116,7 @@ impl Account {
             account: self.clone(),
             seat_bytes: AtomicU64::new(0),
             message_bytes: AtomicU64::new(0),
+            connections: Mutex::default(),
             evicted_at: OnceLock::new(),
             evicted: Notify::new(),
         })
@@ -138,6 +139,8 @@ pub(crate) struct Holder {
     pub account: Arc<Account>,
     seat_bytes: AtomicU64,
     message_bytes: AtomicU64,
+    /// Those in which its responses may be stuck.
+    connections: Mutex<Vec<Weak<Holder>>>,
     evicted_at: OnceLock<Instant>,
     evicted: Notify,
 }
@@ -207,6 +210,12 @@ impl Holder {
     /// A permit for no bytes yet, which [`Permit::resize`] can grow.
     pub fn for_messages(self: &Arc<Self>) -> Permit {
         self.permit(Use::Message, 0)
+    }
+
+    pub fn responds_on(&self, connection: &Arc<Self>) {
+        let (mut connections, connection) = (self.connections.lock(), Arc::downgrade(connection));
+        connections.retain(|known| known.strong_count() > 0 && !known.ptr_eq(&connection));
+        connections.push(connection);
     }
 
     /// Returns once this holder must let go of all that it has.

@@ -17,6 +17,8 @@ use std::{
 
 /// What an evicted holder still has after this long is stuck in its connection.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same when its messages are wanted, since their time is up already.
+const MESSAGE_EVICTION_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// A leaf that the genesis lists: twice in the store, and in the text that clients get.
 const GENESIS_LEAF_BYTES: u64 = 300;
@@ -120,21 +122,30 @@ fn evict(account: &Account, shortage: Shortage, forks: &Forks<impl Evictable>) {
 
     let holders: Vec<_> = account.holders.lock().iter().filter_map(Weak::upgrade).collect();
     let mut holders: Vec<_> = holders.into_iter().map(|it| (bytes_of(&it), it)).collect();
+    let timeout = if shortage.is_of_messages { MESSAGE_EVICTION_TIMEOUT } else { EVICTION_TIMEOUT };
     let is_stuck =
-        |holder: &Holder| holder.evicted_at.get().is_some_and(|at| at.elapsed() > EVICTION_TIMEOUT);
-    let has_stuck_messages = holders.iter().any(|(bytes, holder)| *bytes > 0 && is_stuck(holder));
-    holders.retain(|(_, holder)| !is_stuck(holder));
+        |holder: &Holder| holder.evicted_at.get().is_some_and(|at| at.elapsed() > timeout);
+    holders.retain(|(bytes, holder)| {
+        *bytes > 0 && (!is_stuck(holder) || holder.message_bytes.load(Relaxed) > 0)
+    });
     holders.sort_by_key(|(bytes, holder)| (holder.evicted_at.get().is_none(), Reverse(*bytes)));
 
     let mut covered_bytes = 0;
     for (bytes, holder) in holders {
-        let fork = fork_of.get(&Arc::as_ptr(&holder)).map(|entry| &entry.0);
-        // Only closing a connection frees what is stuck in it, and its forks can resume.
-        let may_free_some = bytes > 0 || (has_stuck_messages && fork.is_none());
-        if covered_bytes < shortage.bytes && may_free_some {
+        if covered_bytes >= shortage.bytes {
+            break;
+        }
+        if is_stuck(&holder) {
+            // Only closing a connection frees what is stuck in it, and its forks can resume.
+            let connections = holder.connections.lock().clone();
+            let open: Vec<_> =
+                connections.iter().filter_map(Weak::upgrade).filter(|it| !is_stuck(it)).collect();
+            open.iter().for_each(|connection| connection.evict());
+            covered_bytes += if open.is_empty() { 0 } else { bytes };
+        } else {
             covered_bytes += bytes;
             holder.evict();
-            if let Some(fork) = fork {
+            if let Some((fork, _)) = fork_of.get(&Arc::as_ptr(&holder)) {
                 fork.evict(EVICTION_REASON);
             }
         }
@@ -144,5 +155,48 @@ fn evict(account: &Account, shortage: Shortage, forks: &Forks<impl Evictable>) {
 impl Admission {
     fn find(&self, client: ClientId) -> Option<Arc<Account>> {
         self.accounts.lock().values().filter_map(Weak::upgrade).find(|it| it.id == client)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Limits, admission::Use, config::Sizes};
+
+    enum NoFork {}
+
+    impl Evictable for NoFork {
+        fn account(&self) -> &Account {
+            match *self {}
+        }
+        fn holder(&self) -> &Arc<Holder> {
+            match *self {}
+        }
+        fn watcher(&self) -> &ForkWatcher {
+            match *self {}
+        }
+        fn evict(&self, _: &str) {}
+    }
+
+    #[test]
+    fn a_response_that_is_stuck_in_a_connection_closes_that_one_and_ends_nothing_else() {
+        let admission = Admission::new(Sizes::new(&Limits::default(), 8 << 30, u64::MAX));
+        let account = admission.account_named("frozen", true);
+        let seats = [Use::Connection, Use::Connection, Use::Fork, Use::Fork];
+        let seats = seats.map(|usage| account.admit(usage).unwrap());
+        let holders @ [deaf, _, larger, smaller] = seats.each_ref().map(|seat| seat.holder());
+        let _responses = [(larger, 2 << 20), (smaller, 1 << 20)].map(|(read, bytes)| {
+            read.responds_on(deaf);
+            let mut memory = read.for_messages();
+            memory.resize(bytes).map(|()| memory).unwrap()
+        });
+        let evicted_by_a_round = || {
+            let shortage = Shortage { client: account.id, bytes: 1 << 20, is_of_messages: true };
+            evict(&account, shortage, &[] as &Forks<NoFork>);
+            holders.map(|holder| holder.evicted_at.get().is_some())
+        };
+        assert_eq!(evicted_by_a_round(), [false, false, true, false]);
+        std::thread::sleep(2 * MESSAGE_EVICTION_TIMEOUT);
+        assert_eq!(evicted_by_a_round(), [true, false, true, false]);
     }
 }

@@ -150,6 +150,7 @@ impl Session {
 
     async fn serve_stream(&mut self, stream: &mut Stream, acked: u64) -> Result<Infallible, Stop> {
         self.fork.touch().map_err(lost)?;
+        self.place.holder().responds_on(&stream.connection);
         self.awaits_resend = false;
         let forgotten = || lost(self.fork.revoke("responses that its client missed are forgotten"));
         let missed = self.sent.after(acked, self.last_run).ok_or_else(forgotten)?;

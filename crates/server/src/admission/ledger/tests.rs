@@ -1,5 +1,6 @@
-use super::*;
+use super::{stalls::*, *};
 use crate::Limits;
+use std::time::Duration;
 
 const MIB: u64 = 1 << 20;
 const FIRST: ClientId = ClientId { number: 1, is_reader: true };
@@ -138,6 +139,76 @@ fn stuck_messages_are_taken_back_only_after_a_pause_that_is_too_long() {
     let shortages = ledger.review(Instant::now() + LARGE_STALL_TIMEOUT);
     assert!(!shortages.is_empty());
     assert!(shortages.iter().all(|it| it.client == FIRST && it.is_of_messages), "{shortages:?}");
+}
+
+/// Six identities whose responses fill the readers' memory, each with more claims in line.
+fn freeze_six(ledger: &mut Ledger, class: Class, bytes: u64) {
+    for _ in 0..200 {
+        for number in 10..16 {
+            ask(ledger, response(ClientId { number, is_reader: true }, class, bytes));
+        }
+    }
+}
+
+/// A review whose shortages are met.
+fn take_back(ledger: &mut Ledger, now: Instant) {
+    let mut taken = HashMap::<_, u64>::new();
+    for Shortage { client, bytes, .. } in ledger.review(now) {
+        taken.entry(client).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes);
+    }
+    taken.iter().for_each(|(client, bytes)| ledger.subtract(*client, Use::Message, *bytes));
+    ledger.grant();
+}
+
+#[test]
+fn a_claim_waits_out_one_timeout_however_many_stick_ahead_of_it() {
+    let mut ledger = ledger();
+    freeze_six(&mut ledger, Class::Large, 100 * MIB);
+    let claim = Claim { usage: Use::Work, ..response(FIRST, Class::Large, 100 * MIB) };
+    let own = [(); 3].map(|()| ask(&mut ledger, claim));
+    for waiter in ledger.waiting.values_mut().flatten() {
+        waiter.asked_at -= LARGE_STALL_TIMEOUT;
+        waiter.blocked = waiter.blocked.map(|(level, since)| (level, since - LARGE_STALL_TIMEOUT));
+    }
+    for asked in own {
+        let is_granted = |_| {
+            take_back(&mut ledger, Instant::now());
+            answer(&mut ledger, asked) == Some(Ok(()))
+        };
+        assert!((0..7).any(is_granted), "it has not had its turn after the six others");
+        ledger.subtract(FIRST, Use::Work, claim.bytes);
+        ledger.grant();
+    }
+}
+
+#[test]
+fn a_long_queue_that_moves_by_itself_loses_no_message() {
+    let mut ledger = ledger();
+    freeze_six(&mut ledger, Class::Large, 100 * MIB);
+    for waiter in ledger.waiting.values_mut().flatten() {
+        waiter.asked_at -= 2 * LARGE_STALL_TIMEOUT;
+    }
+    assert_eq!(ledger.review(Instant::now()), []);
+}
+
+#[test]
+fn one_review_takes_back_enough_and_spares_a_response_that_is_on_its_way() {
+    let mut ledger = ledger();
+    let room_bytes = ledger.ceiling_bytes(Level::Readers, Class::Large);
+    for number in 10..110 {
+        ledger.add(
+            ClientId { number, is_reader: true },
+            Use::Message,
+            (room_bytes - 100 * MIB) / 100,
+        );
+    }
+    let asked = ask(&mut ledger, response(FIRST, Class::Large, 300 * MIB));
+    let due = Instant::now() + LARGE_STALL_TIMEOUT;
+    ledger.review(due - Duration::from_millis(100));
+    ledger.add(SECOND, Use::Message, 100 * MIB);
+    take_back(&mut ledger, due);
+    assert_eq!(answer(&mut ledger, asked), Some(Ok(())));
+    assert_eq!(ledger.held(Level::Client(SECOND)).message_bytes(), 100 * MIB);
 }
 
 #[test]
