@@ -4,7 +4,7 @@ use crate::{
     abridge, acknowledge,
     consensus::{Action, Leadership, Submission},
     peer::{Lane, Request},
-    raft::Host,
+    raft::{FULL_DISK_PATIENCE, Host},
 };
 use forkwood_store::{Command, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result};
@@ -31,10 +31,11 @@ async fn settle(node: &Host, action: Action) -> Verdict {
     {
         return verdict;
     }
+    let trouble = lasting_trouble(node).await;
     let is_unsent = is_unsent(node, &action);
     let refused =
         |why: Error| if is_unsent { why } else { Code::OutcomeUnknown.because(why.message) };
-    if let Some(trouble) = node.trouble() {
+    if let Some(trouble) = trouble {
         let verdict =
             if let Some(attempt) = attempt { ask_peers(node, attempt).await } else { None };
         return verdict.unwrap_or_else(|| Err(refused(Code::Storage.because(trouble))));
@@ -48,6 +49,16 @@ async fn settle(node: &Host, action: Action) -> Verdict {
         Ok(verdict) = verdict => verdict,
         why = keep_offering(node, &submission) => Err(refused(why)),
     }
+}
+
+/// The server learns that there is room again only when it next tries to write.
+async fn lasting_trouble(node: &Host) -> Option<String> {
+    let passed = async {
+        while node.trouble().is_some() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    };
+    tokio::time::timeout(FULL_DISK_PATIENCE, passed).await.err().and_then(|_| node.trouble())
 }
 
 /// As [`submit`], but a server whose own disk hangs gets the verdict from a peer.

@@ -57,6 +57,7 @@ struct State {
     is_room_taken: bool,
     /// Directories with their sizes. A path is on the last that holds it.
     volumes: Vec<(PathBuf, u64)>,
+    enforces_capacity: bool,
     /// The writes to let through first, and what happens to the next.
     write_fault: Option<(u64, WriteFault)>,
     /// The writes to let through before one is skipped.
@@ -85,6 +86,7 @@ impl Simulator {
             full_under: None,
             is_room_taken: false,
             volumes: Vec::new(),
+            enforces_capacity: false,
             write_fault: None,
             skipped_write: None,
             cache: Cache::default(),
@@ -190,6 +192,11 @@ impl Simulator {
             Some((_, capacity)) => *capacity = bytes,
             None => volumes.push((dir.into(), bytes)),
         }
+    }
+
+    /// From now on nothing can be written while some volume holds more than its capacity.
+    pub fn enforce_capacity(&self) {
+        self.0.lock().enforces_capacity = true;
     }
 
     /// The disk that the watched files take, without their holes.
@@ -317,7 +324,10 @@ impl State {
         };
         let is_full = self.full_under.as_ref().is_some_and(|dir| path.starts_with(dir))
             || (self.is_room_taken && !was_given_room);
-        match (fails, grows && is_full) {
+        let is_overfull = self.enforces_capacity
+            && matches!(change, Change::Write { .. })
+            && self.volumes.iter().any(|(dir, capacity)| used_below(dir) > *capacity);
+        match (fails, (grows && is_full) || is_overfull) {
             (true, _) => Err(io::Error::other("simulated disk failure")),
             (_, true) => Err(io::ErrorKind::StorageFull.into()),
             _ => Ok(()),

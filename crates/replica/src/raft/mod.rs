@@ -17,6 +17,7 @@ mod witnesses;
 
 pub use files::{Files, verify_log};
 pub use incarnation::{CLOSE_BEHIND_ENTRIES, Incarnation};
+pub use propose::FULL_DISK_PATIENCE;
 pub use survey::Floor;
 pub use witnesses::Witnesses;
 

@@ -25,7 +25,7 @@ pub const TIMEOUT: Duration = Duration::from_millis(1500);
 /// A peer's last answer.
 pub struct Answer {
     pub standing: Standing,
-    asked: Instant,
+    pub asked: Instant,
     /// When this run of the peer was first heard.
     first_heard: Instant,
 }

@@ -3,6 +3,7 @@
 use super::{
     Incarnation,
     intake::{Cost, End, Intake, MOST_BLOCKS_BEHIND, Refusal, Report},
+    probe::Answer,
     stopped,
     survey::Standing,
 };
@@ -11,7 +12,7 @@ use crate::{
     node::{Node, joined},
 };
 use forkwood_store::Command;
-use forkwood_trees::{Code, Parent, Result};
+use forkwood_trees::{Code, Parent, Result, ServerId};
 use openraft::{LogIdOptionExt, errors::ClientWriteError, impls::ProgressResponder};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use std::{
@@ -21,6 +22,8 @@ use std::{
 
 /// A block waits this long for voters that are behind, which is half of the time that a commit has.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A commit waits this long for a disk that has refused a write to take one again.
+pub const FULL_DISK_PATIENCE: Duration = Duration::from_secs(2);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(25);
 
@@ -88,9 +91,10 @@ impl Incarnation {
             }
             node.applier.store().map_or(Ok(()), |store| store.check_takes_blocks())?;
             let has_waited = start.elapsed() > PATIENCE;
+            let doubted = self.doubted(start);
             match self.take(node, leader, block) {
                 Ok(end) => return Ok(Some(end)),
-                Err(Refusal::NoRoom(voters)) => {
+                Err(Refusal::NoRoom(voters)) if !voters.iter().any(|id| doubted.contains(id)) => {
                     return Err(Code::Storage.because(format!(
                         "the disks of voters {voters:?} are nearly full, and the block needs {} \
                          bytes; make room, or keep fewer blocks with `forkwood admin history`",
@@ -106,6 +110,15 @@ impl Incarnation {
             }
             tokio::time::sleep((start.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
         }
+    }
+
+    /// The voters whose last word may be from before room was made, for a commit that came at `start`.
+    fn doubted(&self, start: Instant) -> Vec<ServerId> {
+        let is_doubted = |answer: &Answer| {
+            (answer.asked < start || !answer.standing.can_write)
+                && start.elapsed() < FULL_DISK_PATIENCE
+        };
+        self.answers.lock().iter().filter(|(_, it)| is_doubted(it)).map(|(id, _)| *id).collect()
     }
 
     fn take(&self, node: &Node, leader: Leadership, block: (Parent, Cost)) -> Result<End, Refusal> {

@@ -1,11 +1,13 @@
 //! What a running voter does besides answering: it follows Raft's state, finishes catching up,
 //! records the voters, trims the log, and gives up the leadership when it cannot do a leader's work.
 
-use super::{hand_over, hang, reconfigure};
+use super::{hand_over, handover::hand_over_to, hang, reconfigure};
 use crate::{
     era,
     node::blocking,
-    raft::{Floor, Host, Incarnation, Raft, probe, stopped, tail, voters_file},
+    raft::{
+        CLOSE_BEHIND_ENTRIES, Floor, Host, Incarnation, Raft, probe, stopped, tail, voters_file,
+    },
 };
 use forkwood_trees::{Code, Result, ServerId};
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
@@ -134,7 +136,7 @@ async fn keep_recording(node: &Host, run: &Incarnation) -> Result<()> {
 }
 
 async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
-    let mut stuck_rounds = 0;
+    let (mut stuck_rounds, mut slow_rounds) = (0, 0);
     loop {
         sleep(CHORES_EVERY).await;
         if run.log.is_damaged() {
@@ -150,7 +152,20 @@ async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
             // An error means that no other voter is better off.
             let _ = hand_over(node).await;
         }
+        let ahead = if raft.is_leader() { far_ahead(node, run) } else { Vec::new() };
+        slow_rounds = if ahead.is_empty() { 0 } else { slow_rounds + 1 };
+        if slow_rounds > ROUNDS_BEFORE_HANDING_OVER {
+            let _ = hand_over_to(node, |id| ahead.contains(&id)).await;
+        }
     }
+}
+
+/// The peers whose stores are far ahead of this leader's. Blocks do not wait for a leader that is in
+/// the minority, but every change of voters waits for its store.
+fn far_ahead(node: &Host, run: &Incarnation) -> Vec<ServerId> {
+    let far = node.applier.applied() + 2 * CLOSE_BEHIND_ENTRIES;
+    let answers = run.answers.lock();
+    answers.iter().filter(|(_, it)| it.standing.applied > far).map(|(id, _)| *id).collect()
 }
 
 /// Whether peers cannot call this leader. Such a leader's heartbeats keep it in office, though no

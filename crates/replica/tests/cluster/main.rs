@@ -10,6 +10,7 @@ mod former_voters;
 mod handover;
 mod hangs;
 mod harness;
+mod lag;
 mod membership;
 mod overrides;
 mod room;

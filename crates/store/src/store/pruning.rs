@@ -57,7 +57,7 @@ impl Inner {
         self.chain_log.sync()?;
         self.remove_layers(&plan.delete)?;
         let batch = self.next_batch(&plan.fold, &mut waiting);
-        plan.fold.truncate(batch);
+        plan.fold.truncate(self.affordable(&plan.fold[..batch]));
         let before = self.storage.base.folded_here();
         self.fold(&plan.fold, go_on).map_err(|error| self.storage.base.record_corruption(error))?;
         let after = self.storage.base.folded_here();
@@ -100,6 +100,18 @@ impl Inner {
             since.elapsed() > schedule::IDLE_TIMEOUT || is_disk_short || self.is_fold_awaited();
         let full = schedule::full_batch(due.iter().map(|layer| layer.disk_bytes()), batch_bytes);
         full.unwrap_or(if is_urgent { due.len() } else { 0 })
+    }
+
+    /// How many of `batch` the disk has room to fold at once. The base grows by about their size
+    /// before any is deleted, and a fold that has begun must be finished.
+    fn affordable(&self, batch: &[Arc<Layer>]) -> usize {
+        let base = &self.storage.base;
+        let begun = batch.partition_point(|layer| layer.number() <= base.started());
+        let mut left_bytes = base.free_bytes().map_or(u64::MAX, |free| free / 2);
+        let fits = |layer: &&Arc<Layer>| {
+            left_bytes.checked_sub(layer.disk_bytes()).map(|left| left_bytes = left).is_some()
+        };
+        batch.iter().take_while(fits).count().max(begun).max(1).min(batch.len())
     }
 
     /// The most, or 0 if layers do not wait. Those of a spread base wait for other servers instead.

@@ -2,8 +2,8 @@
 
 use crate::history::{History, applied, options, quick_options};
 use forkwood_disk::Simulator;
-use forkwood_store::Store;
-use forkwood_trees::{Code, Field};
+use forkwood_store::{Command, NoPeers, Store};
+use forkwood_trees::{AttemptId, Code, Field, Genesis, TreeId, Write};
 use tempfile::tempdir;
 
 #[tokio::test]
@@ -82,4 +82,27 @@ async fn whichever_write_of_a_fold_does_nothing_the_store_gives_errors_and_no_wr
         let mut errors = history.refusals(&store, 7).await.into_iter().chain(outcome.err());
         assert!(errors.all(|error| error.code == Code::Corrupt), "write {writes}");
     }
+}
+
+#[tokio::test]
+async fn a_shorter_history_frees_a_disk_that_has_no_room_to_fold_all_of_it_at_once() {
+    let dir = tempdir().unwrap();
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let genesis = Genesis::profile("ledgerline").unwrap();
+    Store::create(dir.path(), &genesis, 256, &options(simulator.disk()), &|_| {}).unwrap();
+    let store = Store::open(dir.path(), options(simulator.disk())).unwrap();
+    for block in 1..=60 {
+        let keys = (block * 1000..block * 1000 + 500).map(Field::from_noise);
+        let mut fork = store.fork(None).unwrap();
+        fork.run_one(Write::default().with(TreeId::NULLIFIERS, keys)).await.unwrap();
+        let candidate = fork.propose(AttemptId(block.into()), Vec::new()).await.unwrap();
+        store.apply(Vec::new(), &Command::Commit(candidate), &NoPeers).await.unwrap().unwrap();
+    }
+    let before = simulator.used_bytes();
+    simulator.set_capacity(before + store.stats().layer_bytes / 15);
+    simulator.enforce_capacity();
+    store.apply(Vec::new(), &Command::SetHistory { blocks: 1 }, &NoPeers).await.unwrap().unwrap();
+    store.prune().await.unwrap();
+    assert_eq!(store.stats().folded, store.tip().number);
+    assert!(simulator.used_bytes() < before);
 }

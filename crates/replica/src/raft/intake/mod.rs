@@ -20,6 +20,8 @@ use std::{
 
 /// A voter is close behind while it has fewer blocks than this to apply.
 pub const MOST_BLOCKS_BEHIND: u64 = 8;
+/// Commits that lose a race make no block, and are soon applied. So many may wait for each block.
+const MOST_RIVALS: usize = 32;
 const MOST_REMEMBERED: usize = 1024;
 
 /// What a voter has lately said of itself.
@@ -129,7 +131,7 @@ impl Intake {
             Some(report) if report.room.for_blocks - cost.bytes() < self.owed(report) => {
                 Stand::Behind
             }
-            Some(_) if is_rival => Stand::Ready,
+            Some(report) if is_rival => self.stand_in_race(report),
             Some(report) => self.stand_by_lag(id, report, logged),
         };
         voters.get_joint_config().iter().try_for_each(|set| judge(set, stand))?;
@@ -159,7 +161,7 @@ impl Intake {
     }
 
     /// How many blocks follow the first `applied` entries. `None` if too many to remember.
-    pub fn blocks_after(&self, applied: u64) -> Option<u64> {
+    fn blocks_after(&self, applied: u64) -> Option<u64> {
         let blocks = || self.after(applied).map(|taken| taken.block).dedup().count() as u64;
         (applied >= self.forgotten).then(blocks)
     }
@@ -179,6 +181,15 @@ impl Intake {
             rivals.map(|taken| taken.cost).fold(Cost::default(), Cost::with_rival)
         });
         costs.map(Cost::bytes).fold(0, u64::saturating_add)
+    }
+
+    fn stand_in_race(&self, report: &Report) -> Stand {
+        let rivals = self.after(report.applied).filter(|taken| taken.block == self.blocks());
+        if report.applied == 0 || rivals.count() < MOST_RIVALS {
+            Stand::Ready
+        } else {
+            Stand::Behind
+        }
     }
 
     fn stand_by_lag(&self, id: ServerId, report: &Report, logged: u64) -> Stand {

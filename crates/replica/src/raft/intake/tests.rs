@@ -84,7 +84,8 @@ fn a_change_of_voters_needs_both_majorities() {
 #[test]
 fn commits_that_race_are_one_block_unless_a_rewind_parts_them() {
     let mut leader = Leader::new();
-    (0..100).for_each(|_| leader.offer_on(0).unwrap());
+    (0..MOST_RIVALS).for_each(|_| leader.offer_on(0).unwrap());
+    assert_eq!(leader.offer_on(0), Err(Refusal::Behind(ids(&[2, 3]))));
     assert_eq!(leader.intake.blocks_after(1), Some(1));
     for _ in 0..7 {
         leader.intake.note_rewind();
@@ -95,11 +96,14 @@ fn commits_that_race_are_one_block_unless_a_rewind_parts_them() {
 }
 
 #[test]
-fn a_long_race_does_not_hide_the_blocks_before_it() {
+fn a_voter_that_is_behind_what_the_leader_remembers_is_not_close() {
     let mut leader = Leader::new();
-    assert_eq!(leader.blocks_until_refused(), 8);
-    (0..2 * MOST_REMEMBERED).for_each(|_| leader.offer_on(8).unwrap());
-    assert_eq!(leader.offer(), Err(Refusal::Behind(ids(&[2, 3]))));
+    for _ in 0..2 * MOST_REMEMBERED {
+        leader.offer_on(0).unwrap();
+        leader.hear(2, leader.logged, PLENTY);
+    }
+    leader.reports.remove(&ServerId(2));
+    assert_eq!(leader.offer(), Err(Refusal::Behind(ids(&[3]))));
 }
 
 #[test]

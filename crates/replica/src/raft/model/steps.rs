@@ -40,6 +40,11 @@ pub enum Step {
         log: Entry,
         empty: bool,
     },
+    /// A voter below its floor copies the log that ends there, and gets as far as `entry`.
+    CopyTail {
+        by: usize,
+        entry: Entry,
+    },
     /// One probe of a stepwise survey.
     Ask {
         by: usize,
@@ -58,6 +63,13 @@ impl Cluster {
             let others = self.ids().filter(|other| *other != id);
             if state.crashes < self.crashes && self.crashing >> id & 1 == 1 {
                 self.list_restarts(state, id, steps);
+            }
+            // The flaws of the other rules are found sooner without it.
+            if let (Phase::Below(floor), Rule::Whole) = (server.phase, self.rule)
+                && self.ids().any(|holder| state.contains(state.servers[holder].log, floor))
+            {
+                let lacking = state.entries(floor).filter(|it| !state.contains(server.log, *it));
+                steps.extend(lacking.map(|entry| Step::CopyTail { by: id, entry }));
             }
             if server.phase != Phase::CaughtUp {
                 let sets = (0..1 << self.ids().end).filter(|heard| heard >> id & 1 == 1);
@@ -146,6 +158,7 @@ impl Cluster {
                 state.crashes += 1;
                 self.change_tickets(state, 1 << server);
             }
+            Step::CopyTail { by, entry } => state.servers[by].log = entry,
             Step::Ask { by, peer } => self.ask(state, by, peer),
             Step::Conclude { by, heard } => {
                 let mut reports = [None; MOST_SERVERS];
