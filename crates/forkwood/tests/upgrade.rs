@@ -6,11 +6,13 @@ use forkwood_store::Store;
 use forkwood_trees::Code;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tempfile::{TempDir, tempdir};
 
 /// A data directory that release 0.1.0 wrote.
 fn unpack(name: &str) -> (TempDir, PathBuf) {
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.1.0/data.tar.xz");
+    let file = if name == "padded" { "padded.tar.xz" } else { "data.tar.xz" };
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.1.0").join(file);
     let dir = tempdir().unwrap();
     let mut tar = Command::new("tar");
     assert!(tar.arg("-xJf").arg(archive).arg(name).current_dir(&dir).status().unwrap().success());
@@ -120,4 +122,60 @@ fn a_full_disk_leaves_the_old_format_until_there_is_room() {
 
     simulator.set_full(false);
     assert_eq!(upgrade(&data, &simulator.disk()), Ok(true));
+}
+
+/// The pages under `path` that are not holes, whatever this file system makes of them.
+fn pages_in(path: &Path) -> usize {
+    match std::fs::read_dir(path) {
+        _ if path.is_symlink() => 0,
+        Ok(entries) => entries.map(|entry| pages_in(&entry.unwrap().path())).sum(),
+        Err(_) => {
+            let bytes = std::fs::read(path).unwrap_or_default();
+            bytes.chunks(4096).filter(|page| page.iter().any(|byte| *byte != 0)).count()
+        }
+    }
+}
+
+#[test]
+fn a_padded_set_grows_by_more_than_the_room_that_its_upgrade_needs() {
+    let (_dir, data) = unpack("padded");
+    let expected = Store::verify(&data, &|_, _| ()).unwrap();
+    let (before, most) = (pages_in(&data), AtomicUsize::new(0));
+    let measure = |_, _| _ = most.fetch_max(pages_in(&data), Relaxed);
+    assert_eq!(Store::upgrade(&data, &Disk::default(), &measure), Ok(true));
+    let [room, after] = [most.into_inner() - before, pages_in(&data)].map(|it| it * 100 / before);
+    assert!(room <= 140 && after > 140, "it took {room}% more, and then had {after}%");
+    assert_eq!(Store::verify(&data, &|_, _| ()), Ok(expected));
+}
+
+#[test]
+fn a_wrong_leaf_stops_the_upgrade_whether_its_stripe_is_deferred_or_not() {
+    const STRIPE_BYTES: u64 = 64 * 5560;
+    for stripe in 0..6 {
+        let (_dir, data) = unpack("padded");
+        let leaves = Disk::default().open(&data.join("base/part-1/1.leaves")).unwrap();
+        leaves.write_at(&[0xff], stripe * STRIPE_BYTES + 10 * 5560).unwrap();
+        let before = Moment::capture(&data).unwrap();
+        assert_eq!(upgrade(&data, &Disk::default()).unwrap_err().code, Code::Corrupt, "{stripe}");
+        assert!(Moment::capture(&data).unwrap() == before);
+    }
+}
+
+#[test]
+fn power_may_fail_at_each_call_once_the_drafts_are_checked() {
+    let (_dir, data) = unpack("padded");
+    let expected = Store::verify(&data, &|_, _| ()).unwrap();
+    let (whole, checked) = (Simulator::new(&data).unwrap(), AtomicUsize::new(0));
+    let note = |_, _| checked.store(whole.calls() as usize, Relaxed);
+    assert_eq!(Store::upgrade(&data, &whole.disk(), &note), Ok(true));
+    for cut in checked.into_inner() as u64..whole.calls() {
+        let ((_dir, data), image) = (unpack("padded"), tempdir().unwrap());
+        let simulator = Simulator::new(&data).unwrap();
+        simulator.cut_power_after(cut);
+        let _cut_short = upgrade(&data, &simulator.disk());
+        simulator.crash_image(image.path(), cut).unwrap();
+        let disk = Simulator::new(image.path()).unwrap().disk();
+        upgrade(image.path(), &disk).unwrap_or_else(|error| panic!("cut {cut}: {error}"));
+        assert_eq!(Store::verify(image.path(), &|_, _| ()).as_ref(), Ok(&expected), "cut {cut}");
+    }
 }

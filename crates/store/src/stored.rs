@@ -1,7 +1,7 @@
 //! One tree of one block, read record by record from the layers and the local parts.
 
 use crate::base::damage::Suspect;
-use crate::base::layout::Layout;
+use crate::base::layout::{Layout, STRIPE_LEVEL};
 use crate::base::piece::Piece;
 use crate::base::{Base, Record};
 use crate::chain::Chain;
@@ -32,7 +32,13 @@ pub(crate) struct Stored<'a> {
     pub block: BlockNumber,
     pub state: TreeState,
     root: NodePointer,
+    pub is_written: IsWritten<'a>,
 }
+
+/// Whether a stripe of a part that is here has its records. One that has not is read as if its part
+/// were elsewhere. Only an upgrade makes such parts.
+pub(crate) type IsWritten<'a> = &'a (dyn Fn(&Layout, u64) -> bool + Sync);
+pub(crate) const ALL_WRITTEN: IsWritten = &|_, _| true;
 
 pub(crate) enum Holder<'a> {
     Layer(&'a Layer, u32),
@@ -54,6 +60,7 @@ impl<'a> StoredState<'a> {
             block,
             state: self.header(block)?.trees[tree.at()],
             root: root.inspect_err(|_| self.base.damage.lock().layers = true)?,
+            is_written: ALL_WRITTEN,
         })
     }
 
@@ -78,7 +85,11 @@ impl<'a> StoredState<'a> {
     }
 }
 
-impl Stored<'_> {
+impl<'a> Stored<'a> {
+    pub fn with_only(self, is_written: IsWritten<'a>) -> Self {
+        Self { is_written, ..self }
+    }
+
     /// A node's hash, or `None` if it is in a part that is not here.
     pub fn node(&self, at: NodeAt) -> Result<Option<Field>> {
         if at.first_leaf() >= self.state.size {
@@ -176,6 +187,10 @@ impl Stored<'_> {
 
     fn in_base<T>(&self, record: Record, decode: impl Fn(&[u8]) -> Result<T>) -> Result<Option<T>> {
         let (base, layout) = (self.base, self.layout);
+        let at = record.subtree(layout.kind);
+        if at.level < STRIPE_LEVEL && !(self.is_written)(layout, at.first_leaf() >> STRIPE_LEVEL) {
+            return Ok(None);
+        }
         let found = base
             .with_part(layout.locate(record).part, |part| part.with_record(layout, record, decode));
         found.transpose().map_err(|error| base.damaged_record(layout.tree, record, error))

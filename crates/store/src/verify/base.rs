@@ -56,7 +56,8 @@ impl Stopped {
 
     fn verify_stripe(&self, stored: &Stored, stripe: u64) -> Result<Stripe> {
         let (size, layout) = (stored.state.size, stored.layout);
-        let Ok(part) = self.base.part(layout.part_of(stripe)) else {
+        let part = self.base.part(layout.part_of(stripe)).ok();
+        let Some(part) = part.filter(|_| (stored.is_written)(layout, stripe)) else {
             let at = NodeAt { level: record::top_level(size).min(STRIPE_LEVEL), position: stripe };
             return Ok(Stripe { root: stored.node(at)?, ..Stripe::default() });
         };

@@ -3,7 +3,7 @@
 use crate::base::layout::Layout;
 use crate::layer::Layer;
 use crate::record::{NodeAt, group_level};
-use crate::stored::{Stored, StoredState};
+use crate::stored::{ALL_WRITTEN, IsWritten, Stored, StoredState};
 use forkwood_trees::{Field, Leaf, LeafIndex, Result};
 use rayon::prelude::*;
 
@@ -23,11 +23,15 @@ impl StoredState<'_> {
 
     /// Of a layer whose fold has begun, only what is still to be read is hashed.
     pub fn verify_layer(self, layer: &Layer) -> Result<()> {
+        self.verify_layer_over(layer, ALL_WRITTEN)
+    }
+
+    pub(super) fn verify_layer_over(self, layer: &Layer, is_written: IsWritten) -> Result<()> {
         layer.check_body()?;
         layer.check_all_links()?;
         let oldest = self.base.started();
         for layout in self.base.layouts.iter() {
-            let stored = self.stored(layout, layer.number().max(oldest))?;
+            let stored = self.stored(layout, layer.number().max(oldest))?.with_only(is_written);
             verify_hashes(&stored, layer)?;
             if layer.number() > oldest {
                 self.verify_leaves(&stored, layer, layout)?;
@@ -38,7 +42,7 @@ impl StoredState<'_> {
 
     /// Checks that the block keeps the list in order, and that its keys are its new leaves.
     fn verify_leaves(self, stored: &Stored, layer: &Layer, layout: &Layout) -> Result<()> {
-        let parent = self.stored(layout, layer.parent())?;
+        let parent = self.stored(layout, layer.parent())?.with_only(stored.is_written);
         let (mut balance, mut new_keys) = (Some(0_u128), Vec::new());
         for position in layer.positions(layout.tree)? {
             let first = position << group_level(layout.kind);

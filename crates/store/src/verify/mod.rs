@@ -11,6 +11,7 @@ mod list;
 
 use crate::base::PartId;
 use crate::stopped::Stopped;
+use crate::stored::{ALL_WRITTEN, IsWritten};
 use forkwood_trees::{BlockNumber, Code, Result};
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
@@ -43,7 +44,7 @@ impl Stopped {
     ) -> Result<Verified> {
         self.base.index_fault.clone().map_or(Ok(()), Err)?;
         self.base.part_fault.clone().map_or(Ok(()), Err)?;
-        self.verify_trees(progress)
+        self.verify_trees(ALL_WRITTEN, progress)
     }
 
     /// A base that had every part when its keys were indexed, as a backup's has, must have them
@@ -66,6 +67,7 @@ impl Stopped {
     /// [`Stopped::verify`], but an index may be missing.
     pub(crate) fn verify_trees(
         &self,
+        is_written: IsWritten,
         progress: &(dyn Fn(u64, u64) -> Result<()> + Sync),
     ) -> Result<Verified> {
         self.verify_chain()?;
@@ -76,13 +78,14 @@ impl Stopped {
         let done = AtomicU64::new(0);
         let advance = |work| progress(done.fetch_add(work, Relaxed) + work, total);
 
-        let base_leaves =
-            self.base.layouts.par_iter().map(|layout| {
-                self.verify_base(&self.state().stored(layout, oldest.number)?, &advance)
-            });
+        let base_leaves = self.base.layouts.par_iter().map(|layout| {
+            let stored = self.state().stored(layout, oldest.number)?;
+            self.verify_base(&stored.with_only(is_written), &advance)
+        });
         let base_leaves = base_leaves.sum::<Result<u64>>()?;
         self.layer_set.layers.par_iter().try_for_each(|(_, layer)| {
-            self.state().verify_layer(layer).and_then(|()| advance(layer_work(layer)))
+            self.state().verify_layer_over(layer, is_written)?;
+            advance(layer_work(layer))
         })?;
         Ok(Verified {
             tip: self.chain.read().tip().number,

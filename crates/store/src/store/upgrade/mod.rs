@@ -3,7 +3,7 @@
 //! Every part and layer is converted into a draft beside it, and the drafts are checked against the
 //! chain's roots. Only then does a marker say that they replace the old files. A crash before the
 //! marker leaves a directory of format 1, and after it the replacing is repeated. The key indexes
-//! are not converted, but built again from the leaves.
+//! are not converted, but built again from the leaves. To save room, [`part`] defers some stripes.
 //!
 //! Release 0.1.0 knows nothing of the marker, and opens the store until its top is replaced. So the
 //! top goes first, and until then the drafts count only if they still fit the chain.
@@ -13,6 +13,7 @@ mod part;
 mod record;
 
 use crate::base::PartId;
+use crate::base::layout::Layout;
 use crate::base::manifest::{self, Manifest};
 use crate::base::part::open_file;
 use crate::chain_log::ChainLog;
@@ -23,6 +24,7 @@ use crate::store::Store;
 use crate::verify::Verified;
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Genesis, Result};
+use part::{OldPart, Stripes};
 use rayon::prelude::*;
 use std::fs::Permissions;
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -73,7 +75,7 @@ pub(crate) fn upgrade(disk: &Disk, dir: &Path, progress: Progress) -> Result<boo
         let view = dir.join(VIEW);
         let draft_of = |name: &Path| dir.join(name).with_extension(DRAFT_EXTENSION);
         remove_drafts(disk, dir)?;
-        let checked = convert_and_check(disk, dir, &view, &draft_of, progress);
+        let checked = convert_and_check(disk, dir, &view, &draft_of, true, progress);
         disk.remove_all(&view)?;
         if let Err(error) = checked {
             remove_drafts(disk, dir)?;
@@ -86,6 +88,7 @@ pub(crate) fn upgrade(disk: &Disk, dir: &Path, progress: Progress) -> Result<boo
     // The process that wrote the marker may have died before its name was synced.
     disk.sync_dir(dir)?;
     replace_by_drafts(disk, dir)?;
+    finish_parts(disk, dir)?;
     let Stopped { base, layer_set, .. } = Stopped::open(disk, dir)?;
     base.index_all_parts(&layer_set.layers)?;
     disk.remove(&marker)?;
@@ -117,7 +120,7 @@ pub(crate) fn verify_format_1(dir: &Path, progress: Progress) -> Result<Option<V
     }
     let scratch = tempfile::tempdir()?;
     let draft_of = |name: &Path| scratch.path().join(name.file_name().unwrap_or_default());
-    convert_and_check(&disk, dir, &scratch.path().join(VIEW), &draft_of, progress).map(Some)
+    convert_and_check(&disk, dir, &scratch.path().join(VIEW), &draft_of, false, progress).map(Some)
 }
 
 fn has_format_1(disk: &Disk, dir: &Path) -> bool {
@@ -166,11 +169,13 @@ fn drafts_fit_chain(disk: &Disk, dir: &Path) -> Result<bool> {
 }
 
 /// Converts each part and layer to `draft_of` its path within `dir`, and verifies them in `view`.
+/// If it `may_defer`, the deferred stripes are converted and verified first, and then make way.
 fn convert_and_check(
     disk: &Disk,
     dir: &Path,
     view: &Path,
     draft_of: &(dyn Fn(&Path) -> PathBuf + Sync),
+    may_defer: bool,
     progress: Progress,
 ) -> Result<Verified> {
     start_view(disk, dir, view)?;
@@ -178,7 +183,7 @@ fn convert_and_check(
     let show = |name: &Path| symlink(std::path::absolute(draft_of(name))?, view.join(name));
 
     let part_name = |id: PartId| Path::new(BASE).join(id.to_string());
-    let open = |id| part::OldPart::open(&dir.join(part_name(id)), id, &genesis);
+    let open = |id| OldPart::open(&dir.join(part_name(id)), id, &genesis);
     let mut parts = vec![open(PartId::TOP)?];
     for id in (1..=parts[0].parts()).map(PartId).filter(|&id| dir.join(part_name(id)).exists()) {
         parts.push(open(id)?);
@@ -187,17 +192,13 @@ fn convert_and_check(
     let layers = layers.iter().filter(|name| name.parse::<u64>().is_ok());
     let layers: Vec<PathBuf> = layers.map(|name| Path::new(LAYERS).join(name)).collect();
 
-    // Converting is the first third of the bar, and checking the rest.
+    // Converting is a third of the bar, and checking the rest.
     let layer_work = |name: &Path| dir.join(name).metadata().map_or(0, |file| file.len() / 64);
-    let work = parts.iter().map(part::OldPart::leaves).sum::<u64>()
+    let work = parts.iter().map(OldPart::leaves).sum::<u64>()
         + layers.iter().map(|name| layer_work(name)).sum::<u64>();
     let done = AtomicU64::new(0);
     let advance = |more| progress(done.fetch_add(more, Relaxed) + more, 3 * work);
-    for part in &parts {
-        let name = part_name(part.id());
-        part.convert(disk, &draft_of(&name), &advance)?;
-        show(&name)?;
-    }
+    parts.iter().try_for_each(|part| show(&part_name(part.id())))?;
     layers.par_iter().try_for_each(|name| -> Result<()> {
         match layer::convert(disk, &dir.join(name), &draft_of(name), &genesis) {
             // A crash leaves layers that the chain does not name. Any other is missed below.
@@ -209,11 +210,40 @@ fn convert_and_check(
         advance(layer_work(name));
         Ok(())
     })?;
-    Stopped::open(disk, view)?.verify_trees(&|checked, total| {
-        let share = u128::from(2 * work) * u128::from(checked) / u128::from(total.max(1));
-        progress(work + share as u64, 3 * work);
-        Ok(())
-    })
+    let pass = |stripes: Stripes, checking_work: u64| {
+        for part in &parts {
+            let draft = draft_of(&part_name(part.id()));
+            // From the copy, so that the check covers what will be converted again.
+            let is_copied = stripes == Stripes::Deferred && part.defers_any();
+            let copy = is_copied.then(|| part.set_aside(disk, &draft)).transpose()?;
+            copy.as_ref().unwrap_or(part).convert(disk, &draft, stripes, &advance)?;
+        }
+        let is_written = |layout: &Layout, stripe| {
+            let part = parts.iter().find(|part| part.id() == layout.part_of(stripe));
+            part.is_some_and(|part| part.is_among(stripes, layout, stripe))
+        };
+        let before = done.fetch_add(checking_work, Relaxed);
+        Stopped::open(disk, view)?.verify_trees(&is_written, &|checked, total| {
+            let share = u128::from(checking_work) * u128::from(checked) / u128::from(total.max(1));
+            progress(before + share as u64, 3 * work);
+            Ok(())
+        })
+    };
+    if may_defer && parts.iter().any(OldPart::defers_any) {
+        pass(Stripes::Deferred, work / 2).and_then(|_| pass(Stripes::Others, 2 * work - work / 2))
+    } else {
+        pass(Stripes::All, 2 * work)
+    }
+}
+
+fn finish_parts(disk: &Disk, dir: &Path) -> Result<()> {
+    let genesis = genesis_of(disk, dir)?;
+    for name in disk.list(&dir.join(BASE))? {
+        if let Some(id) = name.strip_prefix("part-").and_then(|id| id.parse().ok()).map(PartId) {
+            part::finish(disk, &part_dir(dir, id), id, &genesis)?;
+        }
+    }
+    Ok(())
 }
 
 fn genesis_of(disk: &Disk, dir: &Path) -> Result<Genesis> {

@@ -2,9 +2,13 @@
 //!
 //! A record that fails its checksum is left out, so it fails afterwards too. A fold that was cut
 //! short leaves such records, and repeating it replaces them.
+//!
+//! A set grows by up to 47%, which is more than the room that an upgrade asks for. So a third of its
+//! stripes are *deferred*: the draft holds them as they were, until the old files have gone.
 
 use super::record as old;
 use crate::base::ages::{LogEnd, Salt};
+use crate::base::column::write_stretch;
 use crate::base::layout::{
     self, Column, Layout, PAIR_BYTES, STRIPE_LEVEL, STRIPE_TILES, TILE_LEVEL,
 };
@@ -19,6 +23,18 @@ use rayon::prelude::*;
 use serde::Deserialize;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+
+/// In a draft, the directory that has the deferred stripes as a part of format 1.
+const DEFERRED: &str = "format-1";
+
+type Advance<'a> = &'a (dyn Fn(u64) + Sync);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stripes {
+    All,
+    Deferred,
+    Others,
+}
 
 #[derive(Deserialize)]
 struct OldManifest {
@@ -66,34 +82,63 @@ impl<'a> OldPart<'a> {
         self.trees().map(of_tree).sum()
     }
 
-    /// Makes the directory `to`, durably but for its own name. `advance` is told each stripe's
-    /// leaves.
-    pub fn convert(&self, disk: &Disk, to: &Path, advance: &(dyn Fn(u64) + Sync)) -> Result<()> {
+    /// How many of a tree's stripes here, from the first, are deferred.
+    fn deferred(&self, layout: &Layout) -> u64 {
+        let stripes = layout::stripes(self.manifest.sizes[layout.tree.at()]).end;
+        let is_set = layout.kind == TreeKind::IndexedSet && self.id() != PartId::TOP;
+        if is_set { (stripes / u64::from(layout.parts) + 1) / 3 } else { 0 }
+    }
+
+    pub fn defers_any(&self) -> bool {
+        self.trees().any(|(layout, _)| self.deferred(&layout) > 0)
+    }
+
+    /// Whether one of this part's stripes is one of `stripes`.
+    pub fn is_among(&self, stripes: Stripes, layout: &Layout, stripe: u64) -> bool {
+        let is_deferred = stripe / u64::from(layout.parts) < self.deferred(layout);
+        stripes == Stripes::All || is_deferred == (stripes == Stripes::Deferred)
+    }
+
+    /// Copies the deferred stripes into the draft `to`, durably, and opens the copy.
+    pub fn set_aside(&self, disk: &Disk, to: &Path) -> Result<Self> {
+        let copy = to.join(DEFERRED);
+        disk.create_dir(&copy)?;
+        for (layout, _) in self.trees() {
+            for (old, column) in self.files(&layout)?.iter().zip(Column::ALL) {
+                let file = disk.create(&column_path(&copy, layout.tree, column))?;
+                let len = STRIPE_TILES as usize * tile_bytes(layout.kind, column);
+                let end = (self.deferred(&layout) as usize * len).min(old.len()? as usize);
+                for start in (0..end).step_by(len) {
+                    let bytes = read_or_zeros(old, start..end.min(start + len))?;
+                    write_stretch(&file, &bytes, start as u64)?;
+                }
+                file.sync()?;
+            }
+        }
+        let manifest = Disk::read_only().read(&self.dir.join(manifest::FILE_NAME))?;
+        disk.write_atomic(&copy.join(manifest::FILE_NAME), &manifest)?;
+        Self::open(&copy, self.id(), self.genesis)
+    }
+
+    /// Makes the directory `to` with some of the stripes, durably but for its own name. `advance` is
+    /// told each stripe's leaves.
+    pub fn convert(
+        &self,
+        disk: &Disk,
+        to: &Path,
+        stripes: Stripes,
+        advance: Advance,
+    ) -> Result<()> {
         let (id, salt) = (self.id(), Salt::random());
         disk.create_dir(to)?;
         for (layout, size) in self.trees() {
-            let (mut old_files, mut files) = (Vec::new(), Vec::new());
-            for &column in part::columns(id) {
-                old_files.push(part::open_file(
-                    &Disk::read_only(),
-                    &column_path(&self.dir, layout.tree, column),
-                )?);
-                files.push(disk.create(&column_path(to, layout.tree, column))?);
+            let files = columns(to, id, &layout, |path| Ok(disk.create(path)?))?;
+            match id {
+                PartId::TOP => {
+                    convert_top(&layout, size, salt, &self.files(&layout)?[0])?.write(&files[0])?
+                }
+                _ => self.convert_tree(&layout, stripes, salt, &files, advance)?,
             }
-            if id == PartId::TOP {
-                convert_top(&layout, size, salt, &old_files[0])?.write(&files[0])?;
-                continue;
-            }
-            let hasher = TreeHasher::new(self.genesis.tree(layout.tree)?);
-            let stripes: Vec<u64> = self.stripes(layout, size).collect();
-            stripes.into_par_iter().try_for_each(|stripe| {
-                let old_stripe = OldStripe::read(&layout, stripe, &old_files)?;
-                old_stripe.convert(&hasher, size, salt).write(&files)?;
-                let leaves = layout::stripe_leaves(stripe, size);
-                advance(leaves.end - leaves.start);
-                Ok::<_, forkwood_trees::Error>(())
-            })?;
-            files.iter().try_for_each(File::sync)?;
         }
         let OldManifest { part, parts, folding, ref sizes } = self.manifest;
         let manifest = Manifest {
@@ -108,6 +153,31 @@ impl<'a> OldPart<'a> {
         Ok(disk.write_atomic(&to.join(manifest::FILE_NAME), &manifest.encode())?)
     }
 
+    fn convert_tree(
+        &self,
+        layout: &Layout,
+        stripes: Stripes,
+        salt: Salt,
+        files: &[File],
+        advance: Advance,
+    ) -> Result<()> {
+        let (size, old_files) = (self.manifest.sizes[layout.tree.at()], self.files(layout)?);
+        let hasher = TreeHasher::new(self.genesis.tree(layout.tree)?);
+        let wanted = self.stripes(*layout, size).filter(|&at| self.is_among(stripes, layout, at));
+        Vec::from_iter(wanted).into_par_iter().try_for_each(|stripe| {
+            let old_stripe = OldStripe::read(layout, stripe, &old_files)?;
+            old_stripe.convert(&hasher, size, salt).write(files)?;
+            let leaves = layout::stripe_leaves(stripe, size);
+            advance(leaves.end - leaves.start);
+            Ok::<_, forkwood_trees::Error>(())
+        })?;
+        Ok(files.iter().try_for_each(File::sync)?)
+    }
+
+    fn files(&self, layout: &Layout) -> Result<Vec<File>> {
+        columns(&self.dir, self.id(), layout, |path| part::open_file(&Disk::read_only(), path))
+    }
+
     fn trees(&self) -> impl Iterator<Item = (Layout, u64)> {
         self.genesis.iter().map(|(tree, spec)| {
             (Layout { tree, kind: spec.kind, parts: self.parts() }, self.manifest.sizes[tree.at()])
@@ -117,6 +187,35 @@ impl<'a> OldPart<'a> {
     fn stripes(&self, layout: Layout, size: u64) -> impl Iterator<Item = u64> {
         layout::stripes(size).filter(move |&stripe| layout.part_of(stripe) == self.id())
     }
+}
+
+/// Converts the deferred stripes of the part in `dir`, if it has any. After a crash, call it again.
+pub fn finish(disk: &Disk, dir: &Path, id: PartId, genesis: &Genesis) -> Result<()> {
+    let copy = dir.join(DEFERRED);
+    if copy.join(manifest::FILE_NAME).try_exists()? {
+        let old = OldPart::open(&copy, id, genesis)?;
+        let salt = Manifest::decode(&disk.read(&dir.join(manifest::FILE_NAME))?, id)?.salt;
+        for (layout, _) in old.trees().filter(|(layout, _)| old.deferred(layout) > 0) {
+            let files = columns(dir, id, &layout, |path| part::open_file(disk, path))?;
+            old.convert_tree(&layout, Stripes::Deferred, salt, &files, &|_| ())?;
+        }
+        disk.remove(&copy.join(manifest::FILE_NAME))?;
+    }
+    if copy.try_exists()? {
+        // Its manifest must not come back without its other files.
+        disk.sync_dir(&copy)?;
+        disk.remove_all(&copy)?;
+    }
+    Ok(disk.sync_dir(dir)?)
+}
+
+fn columns(
+    dir: &Path,
+    id: PartId,
+    layout: &Layout,
+    open: impl Fn(&Path) -> Result<File>,
+) -> Result<Vec<File>> {
+    part::columns(id).iter().map(|&column| open(&column_path(dir, layout.tree, column))).collect()
 }
 
 /// The top's records lie where they did.
