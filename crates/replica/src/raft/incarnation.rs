@@ -55,6 +55,8 @@ pub struct Incarnation {
     pub callers: Mutex<BTreeSet<ServerId>>,
     /// What the voters file holds.
     pub recorded: Mutex<Voters>,
+    /// The newest era that this voter has entered, which the voters file holds too.
+    pub era: AtomicU64,
     /// Held by the leader from its check of a change of members to the verdict.
     pub change_turn: tokio::sync::Mutex<()>,
     /// When a command on this leader last waited for each server that is being added.
@@ -100,16 +102,19 @@ impl Incarnation {
         let recorded = voters_file::read(config, &files).inspect_err(|error| {
             tracing::error!(%error, file = %config.voters_file.display(), "the voters file is lost");
         });
+        let has_record = recorded.is_ok();
+        let (recorded, era) = recorded.unwrap_or_default();
         Ok(Self {
             id: rand::random(),
             log: files.open_log()?,
-            intact: files.is_intact() && recorded.is_ok(),
+            intact: files.is_intact() && has_record,
             files,
             answers: Mutex::default(),
             answers_wanted: Notify::new(),
             callers: Mutex::default(),
             awaited: Mutex::default(),
-            recorded: Mutex::new(recorded.unwrap_or_default()),
+            recorded: Mutex::new(recorded),
+            era: era.into(),
             change_turn: tokio::sync::Mutex::default(),
             committed: AtomicU64::new(0),
             held_until: Mutex::new(Instant::now()),
@@ -223,6 +228,7 @@ impl Incarnation {
             voters: known.pop().expect("it has the applied ones"),
             previous_voters: known.pop(),
             recorded,
+            era: self.era.load(Ordering::SeqCst),
             unreachable,
         }
     }

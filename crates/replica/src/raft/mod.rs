@@ -21,13 +21,22 @@ pub use propose::FULL_DISK_PATIENCE;
 pub use survey::Floor;
 pub use witnesses::Witnesses;
 
-use crate::{ReplicaConfig, consensus::Types, era, node::Node};
+use crate::{
+    ReplicaConfig,
+    consensus::Types,
+    era,
+    node::{Node, blocking},
+};
 use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
 use network::Network;
 use openraft::{LogIdOptionExt, RaftLogReader, SnapshotPolicy, storage::RaftLogStorage};
 use parking_lot::Mutex;
 use state_machine::StateMachine;
-use std::{fmt::Display, ops::Deref, sync::Arc};
+use std::{
+    fmt::Display,
+    ops::Deref,
+    sync::{Arc, atomic::Ordering},
+};
 
 pub type Raft = openraft::Raft<Types, StateMachine>;
 
@@ -70,6 +79,7 @@ pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Incarnation>) -> Result<&'
     let mut log = run.log.clone();
     // A log that was opened on a full disk is not yet known to be durable.
     log.flush().await?;
+    record_era(node, run, era::of(floor.vote)).await?;
     let own_vote = log.read_vote().await?;
     match floor.vote {
         Some(vote) if era::of(floor.vote) > era::of(own_vote) => {
@@ -99,6 +109,21 @@ pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Incarnation>) -> Result<&'
     let applier = StateMachine::new(node.clone(), run.clone(), &position);
     let raft = Raft::new(node.me.id, raft_config(&node.config)?, network, log, applier).await;
     Ok(run.started(raft.map_err(stopped)?))
+}
+
+/// So that a later override does not use this era again, though it finds only older disks.
+async fn record_era(node: &Node, run: &Incarnation, era: u64) -> Result<()> {
+    let voters = run.recorded.lock().clone();
+    // A file that is lost must stay so until this voter has caught up, and is then written whole.
+    if run.era.fetch_max(era, Ordering::SeqCst) < era && voters.log_id().is_some() {
+        let (config, files) = (node.config.clone(), run.files.clone());
+        let written = blocking(move || voters_file::write(&config, &files, &voters, era)).await?;
+        // The log and the store show the era too, and the cluster may have no other way to go on.
+        if let Err(error) = written {
+            tracing::error!(%error, "the voters file cannot be written");
+        }
+    }
+    Ok(())
 }
 
 fn raft_config(config: &ReplicaConfig) -> Result<Arc<openraft::Config>> {

@@ -47,6 +47,8 @@ pub struct Standing {
     pub previous_voters: Option<Voters>,
     /// The newest that it has known to be committed, which no old disk takes back. May be empty.
     pub recorded: Voters,
+    /// The newest era that it has entered, which no old disk takes back either.
+    pub era: u64,
     /// The peers that it fails to call.
     pub unreachable: BTreeSet<ServerId>,
 }
@@ -77,7 +79,10 @@ pub fn floor(heard: &Heard) -> Floor {
 
 /// The floor that an operator's override gives: a vote in an era that none of `heard` has seen.
 pub fn overridden_floor(heard: &Heard, me: ServerId) -> Floor {
-    let eras = heard.values().map(|s| era::of(s.vote).max(era::of_entry(*s.recorded.log_id())));
+    // The vote is lost with the log, and the voters file may be lost too.
+    let eras = heard.values().flat_map(|s| {
+        [s.era, era::of(s.vote), era::of_entry(s.last), era::of_entry(*s.recorded.log_id())]
+    });
     floor_with(Some(era::next(eras.max().unwrap_or(0), me)), heard)
 }
 

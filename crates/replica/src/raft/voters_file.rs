@@ -1,4 +1,5 @@
-//! The newest voters that this server knows to be committed, in a file outside its data directory.
+//! The newest voters that this server knows to be committed, and the newest era that it has entered,
+//! in a file outside its data directory.
 //!
 //! Once a cluster has grown or replaced its voters, all the members of an earlier set can have old
 //! disks at once. Nothing on those disks then shows that their time is over.
@@ -9,11 +10,11 @@ use forkwood_disk::Disk;
 use forkwood_trees::{Code, Result};
 use std::io;
 
-/// No voters if this data directory has never had a file. It blocks.
-pub fn read(config: &ReplicaConfig, files: &Files) -> Result<Voters> {
+/// No voters and the founding era, if this data directory has never had a file. It blocks.
+pub fn read(config: &ReplicaConfig, files: &Files) -> Result<(Voters, u64)> {
     let absent = || match files.has_recorded()? {
         true => Err(Code::Corrupt.because("it is missing, or another cluster's")),
-        false => Ok(Voters::default()),
+        false => Ok(Default::default()),
     };
     let bytes = match std::fs::read(&config.voters_file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return absent(),
@@ -21,13 +22,13 @@ pub fn read(config: &ReplicaConfig, files: &Files) -> Result<Voters> {
     };
     let checked = bytes.split_first_chunk().filter(|(sum, body)| blake3::hash(body) == **sum);
     let (_, body) = checked.ok_or_else(|| Code::Corrupt.because("it fails its checksum"))?;
-    let (cluster, voters): (String, Voters) = codec::decode("the voters", body)?;
-    if cluster == config.cluster { Ok(voters) } else { absent() }
+    let (cluster, voters, era): (String, Voters, u64) = codec::decode("the voters", body)?;
+    if cluster == config.cluster { Ok((voters, era)) } else { absent() }
 }
 
 /// It blocks.
-pub fn write(config: &ReplicaConfig, files: &Files, voters: &Voters) -> io::Result<()> {
-    let body = codec::encode(&(&config.cluster, voters));
+pub fn write(config: &ReplicaConfig, files: &Files, voters: &Voters, era: u64) -> io::Result<()> {
+    let body = codec::encode(&(&config.cluster, voters, era));
     let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();
     Disk::default().write_atomic(&config.voters_file, &bytes)?;
     files.mark_recorded()

@@ -112,8 +112,9 @@ async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
 async fn record_voters(node: &Host, run: &Incarnation) -> Result<()> {
     let (config, files) = (node.config.clone(), run.files.clone());
     let (voters, recorded) = (run.committed_voters(node), run.recorded.lock().clone());
+    let era = run.era.load(Ordering::SeqCst);
     let written = blocking(move || match voters.log_id() > recorded.log_id() {
-        true => voters_file::write(&config, &files, &voters).map(|()| voters),
+        true => voters_file::write(&config, &files, &voters, era).map(|()| voters),
         // The file may be from before this data directory.
         false => files.mark_recorded().map(|()| recorded),
     });

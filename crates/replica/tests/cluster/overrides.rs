@@ -204,3 +204,48 @@ async fn a_block_that_one_voter_knew_to_be_committed_before_it_was_killed_is_kep
 async fn a_block_whose_only_remaining_holder_lost_power_just_after_its_acknowledgement_is_kept() {
     the_only_remaining_copy_is_kept(true).await;
 }
+
+/// A lone voter loses its log twice. The second time, its store is from before its last block.
+async fn a_second_override_gives_no_number_twice(is_from_before_the_first: bool) {
+    let (cluster, id) = (Cluster::of(1).await, ServerId(1));
+    let (data, snapshot) = (cluster.data_dir(id), cluster.dir.path().join("old"));
+    let take_snapshot = async || {
+        cluster.shut_down(id).await;
+        copy_dir(&data, &snapshot);
+        cluster.start_all([id]).await;
+    };
+    let lose_log_and_override = async || {
+        std::fs::remove_dir_all(data.join("raft/log")).unwrap();
+        cluster.start(id).await;
+        cluster.until_says(id, "only an operator").await;
+        cluster.admin(id, AdminCommand::SkipCatchUp).await.unwrap();
+    };
+    if is_from_before_the_first {
+        take_snapshot().await;
+    }
+    cluster.shut_down(id).await;
+    lose_log_and_override().await;
+    cluster.commit(id).await;
+    if !is_from_before_the_first {
+        take_snapshot().await;
+    }
+    let lost = cluster.commit(id).await;
+
+    cluster.wipe(id).await;
+    copy_dir(&snapshot, &data);
+    if !is_from_before_the_first {
+        std::fs::remove_file(cluster.config(id).voters_file).unwrap();
+    }
+    lose_log_and_override().await;
+    assert!(cluster.commit(id).await.number > lost.number);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_override_knows_of_the_one_before_by_the_store() {
+    a_second_override_gives_no_number_twice(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_override_knows_of_the_one_before_by_the_voters_file() {
+    a_second_override_gives_no_number_twice(true).await;
+}
