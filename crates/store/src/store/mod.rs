@@ -91,7 +91,7 @@ pub(crate) struct Inner {
     genesis_toml: OnceLock<Background<Bytes>>,
     /// Held for a round of pruning or of repair, outside every other lock.
     pruning: Mutex<pruning::Waiting>,
-    fold_waiters: pruning::FoldWaiters,
+    pace: pruning::Pace,
     pruning_error: Mutex<Option<Error>>,
     indexing_error: Mutex<Option<Error>>,
     unrepaired: Mutex<Option<crate::repair::Unrepaired>>,
@@ -276,7 +276,7 @@ impl Store {
     /// Folds, deletes and archives now all that can be, instead of soon and in the background.
     pub async fn prune(&self) -> Result<()> {
         let inner = self.inner.clone();
-        let _waiter = self.inner.fold_waiters.join();
+        let _waiter = self.inner.pace.join();
         sched::off_thread(move || inner.prune(|| true).and_then(|()| inner.index_chain(&|| Ok(()))))
             .await
     }

@@ -182,7 +182,7 @@ impl Store {
             forks: Default::default(),
             pruning: Default::default(),
             dropped_rewinds: Default::default(),
-            fold_waiters: Default::default(),
+            pace: Default::default(),
             pruning_error: Default::default(),
             indexing_error: Default::default(),
             unrepaired: Default::default(),

@@ -3,7 +3,7 @@
 mod pace;
 mod schedule;
 
-pub(super) use pace::Pace as FoldWaiters;
+pub(super) use pace::Pace;
 
 use super::{Blocks, Inner};
 use crate::block::Block;
@@ -62,7 +62,7 @@ impl Inner {
         self.fold(&plan.fold, go_on).map_err(|error| self.storage.base.record_corruption(error))?;
         let after = self.storage.base.folded_here();
         let is_new = |layer: &&Arc<Layer>| before < layer.number() && layer.number() <= after;
-        self.fold_waiters.note_folded(plan.fold.iter().filter(is_new).count());
+        self.pace.note_folded(plan.fold.iter().filter(is_new).count());
         let folded = self.storage.base.folded();
         let done = plan.fold.iter().filter(|layer| layer.number() <= folded);
         done.clone()
@@ -125,7 +125,7 @@ impl Inner {
 
     /// A repair waits for a fold to end, and may need what it writes.
     fn is_fold_awaited(&self) -> bool {
-        self.fold_waiters.is_awaited() || !self.storage.base.damage.lock().is_empty()
+        self.pace.is_awaited() || !self.storage.base.damage.lock().is_empty()
     }
 
     /// Takes one step of folding. A batch gives way to forks while it is ahead of its schedule.

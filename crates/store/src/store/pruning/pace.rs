@@ -57,14 +57,14 @@ impl Store {
     /// Fails as `storage` while too many layers wait to be folded. Commits that are decided are
     /// still applied, so it is for whoever admits new ones.
     pub fn check_takes_blocks(&self) -> Result<()> {
-        self.inner.fold_waiters.refusal.lock().clone().map_or(Ok(()), Err)
+        self.inner.pace.refusal.lock().clone().map_or(Ok(()), Err)
     }
 }
 
 impl Inner {
     /// Call it once for each new block.
     pub(in crate::store) async fn wait_for_folding(&self) -> Result<()> {
-        let owed = &self.fold_waiters.folds_owed;
+        let owed = &self.pace.folds_owed;
         while self.is_folding_behind() {
             if owed.load(Relaxed) < MAX_FOLDS_OWED {
                 owed.fetch_add(FOLDS_PER_COMMIT, Relaxed);
@@ -90,8 +90,7 @@ impl Inner {
 
     pub(in crate::store) fn watch_pile(&self) {
         let refusal = self.check_pile().err();
-        match (std::mem::replace(&mut *self.fold_waiters.refusal.lock(), refusal.clone()), refusal)
-        {
+        match (std::mem::replace(&mut *self.pace.refusal.lock(), refusal.clone()), refusal) {
             (None, Some(error)) => tracing::warn!("{}", error.message),
             (Some(_), None) => tracing::info!("the layers have been folded, so blocks are taken"),
             _ => {}
