@@ -1,9 +1,13 @@
 //! Operations on names: renaming, removing and syncing directories.
 
+use crate::{
+    PAGE_BYTES, parent,
+    reserve::{Reserve, Reserves, Volume},
+};
 use crate::{Simulator, at, direct::RecentPages, resident::ResidentBudget, sim::Change};
-use crate::{parent, reserve::Reserves};
 use std::{
     fs, io,
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::{Arc, OnceLock},
 };
@@ -19,7 +23,7 @@ pub struct Disk {
     resident_bytes: u64,
     pub(crate) resident: ResidentBudget,
     pub(crate) recent_pages: Arc<RecentPages>,
-    pub(crate) reserves: Reserves,
+    reserves: Reserves,
 }
 
 impl Disk {
@@ -63,6 +67,17 @@ impl Disk {
         }
         let found = at(dir, rustix::fs::statvfs(dir).map_err(Into::into))?;
         Ok(found.f_bavail.saturating_mul(found.f_frsize))
+    }
+
+    /// The file system that `path` is on.
+    pub fn volume(&self, path: &Path) -> io::Result<Volume> {
+        let device = at(path, path.metadata())?.dev();
+        Ok(Volume(device, self.simulator.as_ref().and_then(|it| it.volume(path))))
+    }
+
+    /// An empty reserve on the file system of `dir`, for the writes through this disk.
+    pub fn reserve(&self, dir: &Path) -> io::Result<Arc<Reserve>> {
+        at(dir, self.reserves.add(dir, self.volume(dir)?))
     }
 
     /// The failed sync that has stopped all writing, if any.
@@ -150,6 +165,32 @@ impl Disk {
             (None, None) => self.with_reserve(path, change, |_| real()),
         };
         at(path, result)
+    }
+
+    /// Makes a change, and makes it again with room from a reserve for as long as the disk is full.
+    /// `make` is told whether it has just been given some.
+    fn with_reserve<T>(
+        &self,
+        path: &Path,
+        change: Change,
+        make: impl Fn(bool) -> io::Result<T>,
+    ) -> io::Result<T> {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        let bytes = match change {
+            // A second sync would report success for what the first has lost.
+            Change::Sync { .. } | Change::SyncDir => return make(false),
+            Change::Write { bytes, .. } => bytes.len(),
+            _ => 0,
+        };
+        let volume = || self.volume(path).or_else(|_| self.volume(parent(path)));
+        let give = || volume().is_ok_and(|it| self.reserves.give(it, bytes + 2 * PAGE_BYTES));
+        let mut made = make(false);
+        while made.as_ref().is_err_and(|e| matches!(e.kind(), StorageFull | QuotaExceeded))
+            && give()
+        {
+            made = make(true);
+        }
+        made
     }
 
     pub(crate) fn sync(

@@ -3,18 +3,16 @@
 //! It is given up in pieces, each to a write that has just met a full disk. Room that lay free any
 //! longer could be taken by another program.
 
-use crate::{Disk, PAGE_BYTES, at, parent, sim::Change};
 use parking_lot::Mutex;
 use std::{
     fs, io,
-    os::unix::fs::MetadataExt,
     path::Path,
     sync::{Arc, Weak},
 };
 
 /// Tells file systems apart: a device, and which of a simulator's volumes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Volume(u64, Option<usize>);
+pub struct Volume(pub(crate) u64, pub(crate) Option<usize>);
 
 /// Holds room on one file system until it is dropped, in a file without a name.
 #[derive(Debug)]
@@ -24,7 +22,9 @@ pub struct Reserve {
     file: Mutex<(fs::File, u64)>,
 }
 
-pub(crate) type Reserves = Arc<Mutex<Vec<Weak<Reserve>>>>;
+/// The reserves of one disk. Clones share them.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Reserves(Arc<Mutex<Vec<Weak<Reserve>>>>);
 
 impl Reserve {
     pub fn bytes(&self) -> u64 {
@@ -43,7 +43,6 @@ impl Reserve {
         Ok(())
     }
 
-    /// False if it had nothing to give.
     fn give(&self, bytes: usize) -> bool {
         let (file, held) = &mut *self.file.lock();
         let left = held.saturating_sub(bytes as u64);
@@ -51,50 +50,19 @@ impl Reserve {
     }
 }
 
-impl Disk {
-    /// The file system that `path` is on.
-    pub fn volume(&self, path: &Path) -> io::Result<Volume> {
-        let device = at(path, path.metadata())?.dev();
-        Ok(Volume(device, self.simulator.as_ref().and_then(|it| it.volume(path))))
-    }
-
-    /// An empty reserve on the file system of `dir`, for the writes through this disk.
-    pub fn reserve(&self, dir: &Path) -> io::Result<Arc<Reserve>> {
-        let file = Mutex::new((at(dir, tempfile::tempfile_in(dir))?, 0));
-        let reserve = Arc::new(Reserve { volume: self.volume(dir)?, file });
-        let mut reserves = self.reserves.lock();
+impl Reserves {
+    pub fn add(&self, dir: &Path, volume: Volume) -> io::Result<Arc<Reserve>> {
+        let reserve =
+            Arc::new(Reserve { volume, file: Mutex::new((tempfile::tempfile_in(dir)?, 0)) });
+        let mut reserves = self.0.lock();
         reserves.retain(|it| it.strong_count() > 0);
         reserves.push(Arc::downgrade(&reserve));
         Ok(reserve)
     }
 
-    /// Makes a change, and makes it again with room from a reserve for as long as the disk is full.
-    /// `make` is told whether it has just been given some.
-    pub(crate) fn with_reserve<T>(
-        &self,
-        path: &Path,
-        change: Change,
-        make: impl Fn(bool) -> io::Result<T>,
-    ) -> io::Result<T> {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
-        let bytes = match change {
-            // A second sync would report success for what the first has lost.
-            Change::Sync { .. } | Change::SyncDir => return make(false),
-            Change::Write { bytes, .. } => bytes.len(),
-            _ => 0,
-        };
-        let give = || self.reserve_for(path).is_some_and(|it| it.give(bytes + 2 * PAGE_BYTES));
-        let mut made = make(false);
-        while made.as_ref().is_err_and(|e| matches!(e.kind(), StorageFull | QuotaExceeded))
-            && give()
-        {
-            made = make(true);
-        }
-        made
-    }
-
-    fn reserve_for(&self, path: &Path) -> Option<Arc<Reserve>> {
-        let volume = self.volume(path).or_else(|_| self.volume(parent(path))).ok()?;
-        self.reserves.lock().iter().filter_map(Weak::upgrade).find(|it| it.volume == volume)
+    /// Frees up to `bytes` on a volume. False if there was nothing to give.
+    pub fn give(&self, volume: Volume, bytes: usize) -> bool {
+        let reserves = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
+        reserves.iter().any(|reserve| reserve.volume == volume && reserve.give(bytes))
     }
 }

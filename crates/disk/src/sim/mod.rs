@@ -69,6 +69,8 @@ struct State {
     speed: Option<(u64, Duration)>,
     /// Calls under each path wait while its handle lives.
     hangs: Vec<Weak<PathBuf>>,
+    /// Each write under this path takes that long.
+    delay: Option<(PathBuf, Duration)>,
 }
 
 impl Simulator {
@@ -93,6 +95,7 @@ impl Simulator {
             bad_sectors: Vec::new(),
             speed: None,
             hangs: Vec::new(),
+            delay: None,
         }))))
     }
 
@@ -220,6 +223,11 @@ impl Simulator {
         self.0.lock().speed = Some((bytes_per_s, sync));
     }
 
+    /// From now on each write under `dir` takes this long, and holds up no other call.
+    pub fn delay_writes_under(&self, dir: &Path, delay: Duration) {
+        self.0.lock().delay = Some((dir.into(), delay));
+    }
+
     /// No call that changes anything under `dir` returns until the result is dropped.
     #[must_use]
     pub fn hang_under(&self, dir: &Path) -> impl Sized + use<> {
@@ -262,6 +270,10 @@ impl Simulator {
     ) -> io::Result<T> {
         while self.hangs_at(path) {
             std::thread::sleep(Duration::from_millis(5));
+        }
+        let delay = self.0.lock().delay.clone().filter(|(dir, _)| path.starts_with(dir));
+        if let (Some((_, delay)), Change::Write { .. }) = (delay, change) {
+            std::thread::sleep(delay);
         }
         // Held over the real call, so that the account has the same order as the files.
         let mut state = self.0.lock();

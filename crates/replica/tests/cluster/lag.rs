@@ -2,7 +2,7 @@
 
 use crate::{
     disks::{simulate, simulated},
-    harness::Cluster,
+    harness::{Cluster, HUNG_AFTER},
 };
 use forkwood_replica::AdminCommand;
 use forkwood_store::Command;
@@ -53,12 +53,39 @@ async fn a_voter_whose_store_is_far_behind_takes_the_log_once_the_majority_needs
 async fn a_leader_whose_store_falls_far_behind_makes_way() {
     let (cluster, disks) = simulated().await;
     let (leader, others) = cluster.leader().await;
-    // A block takes it half a second, which is far from a hang.
-    let disk = &disks[leader.0 as usize - 1];
-    disk.slow_down(40_000, Duration::ZERO);
+    let (disk, layers) = (&disks[leader.0 as usize - 1], cluster.data_dir(leader).join("layers"));
+    // A block takes it most of a second, which is far from a hang.
+    disk.delay_writes_under(&layers, Duration::from_millis(50));
     let leads = |id: &ServerId| cluster.status(*id).leader == Some(*id);
     let makes_way = cluster.until("another leads", || others.iter().any(leads));
     let header = cluster.under_load(others[0], makes_way).await;
-    disk.slow_down(u64::MAX, Duration::ZERO);
+    disk.delay_writes_under(&layers, Duration::ZERO);
     cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_is_removed_under_a_load_that_the_other_stores_cannot_keep_up_with() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    for id in &others {
+        let layers = cluster.data_dir(*id).join("layers");
+        disks[id.0 as usize - 1].delay_writes_under(&layers, Duration::from_millis(10));
+    }
+    let load = async {
+        loop {
+            let (_fork, commit) = cluster.propose(leader, 5).await;
+            let _a_removed_server_may_be_refused = cluster.replica(leader).submit(commit).await;
+        }
+    };
+    let removal = async {
+        cluster.until("50 blocks are made", || cluster.status(leader).applied_entries > 50).await;
+        let removal = cluster.admin(leader, AdminCommand::Remove { id: leader });
+        tokio::time::timeout(HUNG_AFTER, removal).await.expect("it never ends").unwrap();
+    };
+    tokio::select! {
+        () = removal => {}
+        () = load => {}
+    }
+    cluster.kill(leader).await;
+    cluster.assert_all_at(&*cluster.commit(others[0]).await).await;
 }

@@ -82,16 +82,16 @@ async fn the_reserve_sees_a_commit_through_when_another_program_takes_all_room()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_log_that_is_kept_for_a_copy_that_fails_gives_way_to_blocks() {
+async fn the_log_that_is_kept_for_a_copy_that_never_ends_gives_way_to_blocks() {
     let cluster = Cluster::founded(1, 1, |config| config.log_keep_bytes = 64 << 10).await;
     let (voter, joiner) = (ServerId(1), ServerId(2));
     simulate(&cluster, voter).set_capacity_under(&cluster.data_dir(voter).join("raft"), 12 << 20);
     std::fs::create_dir(cluster.data_dir(joiner)).unwrap();
     let joiners_disk = simulate(&cluster, joiner);
     cluster.start_all([voter]).await;
-    joiners_disk.set_full(true);
+    let _stall = joiners_disk.hang_under(&cluster.data_dir(joiner).join("incoming"));
     cluster.start(joiner).await;
-    cluster.until_says(joiner, "it must copy the state, but cannot yet").await;
+    cluster.until_says(joiner, "it is copying the state").await;
     // Each entry has 256 kB. A refusal may come between two rounds of trimming, and must pass.
     for _ in 0..48 {
         cluster.commit_when_there_is_room(voter, 4000).await;
