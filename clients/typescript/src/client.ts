@@ -3,12 +3,12 @@
 import { randomBytes } from 'node:crypto';
 import type { Channel } from './channel.js';
 import { type ClientConfig, loadConfig, withDefaults } from './config.js';
-import { hasCode } from './errors.js';
+import { Doubts } from './doubts.js';
 import { type ChainEvent, type Changes, changes, type EventsOptions, events } from './events.js';
 import { Fork } from './fork.js';
 import * as proto from './generated/forkwood.js';
 import { Genesis } from './genesis.js';
-import { idBytes, invalid, options, whole } from './input.js';
+import { idBytes, invalid, options, whole, wholeOrUnset } from './input.js';
 import { type Parent, Pipeline } from './pipeline.js';
 import { Proposals } from './proposals.js';
 import { Replayer, type Spares } from './replay/replayer.js';
@@ -49,7 +49,7 @@ export class Client implements AsyncDisposable {
     tip: () => this.#askHeader('Tip', []),
   };
   /** By `from` and `to`, so that asking again learns the outcome and does not rewind again. */
-  readonly #rewindsInDoubt = new Map<string, Buffer>();
+  readonly #rewindsInDoubt = new Doubts((attempt) => this.#outcome(attempt));
 
   private constructor(cluster: Cluster, genesis: Genesis) {
     this.#cluster = cluster;
@@ -88,7 +88,11 @@ export class Client implements AsyncDisposable {
   async fork(given: ForkOptions = {}): Promise<Fork> {
     const known = ['block', 'proposal', 'server', 'keepAliveMs', 'replayable'] as const;
     const { block, proposal, server, keepAliveMs, replayable } = options('`fork`', given, ...known);
-    if (block !== undefined) whole('block', block);
+    wholeOrUnset('block', block);
+    wholeOrUnset('server', server);
+    if (keepAliveMs !== undefined && !(typeof keepAliveMs === 'number' && keepAliveMs >= 0)) {
+      throw invalid('`keepAliveMs` must be a number of at least 0');
+    }
     if (block !== undefined && proposal !== undefined) {
       throw invalid('a fork is of a `block` or of a `proposal`, not both');
     }
@@ -107,14 +111,16 @@ export class Client implements AsyncDisposable {
   }
 
   /** Reads at a block. Making the view costs nothing, and it need not be closed. */
-  at(block: number, { server }: { server?: number } = {}): Snapshot {
+  at(block: number, given: { server?: number } = {}): Snapshot {
+    const server = wholeOrUnset('server', options('`at`', given, 'server').server);
     return new Snapshot(this.genesis, whole('block', block), (call) =>
       this.#cluster.onFirst(call, { server, block }),
     );
   }
 
   /** Reads at a proposal that `fork` could open. Once that is lost, they are `fork_not_found`. */
-  atProposal(id: string, { server }: { server?: number } = {}): View {
+  atProposal(id: string, given: { server?: number } = {}): View {
+    const server = wholeOrUnset('server', options('`atProposal`', given, 'server').server);
     const proposal = proposalId(id);
     return new NamedView(this.genesis, { proposal }, (call) =>
       this.#proposals.onReader(proposal, call, { server }),
@@ -204,18 +210,12 @@ export class Client implements AsyncDisposable {
    * client gives the true outcome.
    */
   async rewind(from: number, to: number): Promise<Header> {
-    const key = [whole('from', from), whole('to', to)].join();
-    const earlier = this.#rewindsInDoubt.get(key);
-    this.#rewindsInDoubt.delete(key);
-    const attempt = earlier ?? randomBytes(16);
-    const request = encode(proto.RewindRequest, { attempt, from, to });
-    try {
-      const change = earlier ? 'in_doubt' : 'new';
-      return this.genesis.header(await this.#askHeader('Rewind', [request], { change }));
-    } catch (error) {
-      if (hasCode(error, 'outcome_unknown')) this.#rewindsInDoubt.set(key, attempt);
-      throw error;
-    }
+    const call = [whole('from', from), whole('to', to)].join();
+    const send = (attempt: Buffer, wasSent: boolean) =>
+      this.#askHeader('Rewind', [encode(proto.RewindRequest, { attempt, from, to })], {
+        change: wasSent ? 'in_doubt' : 'new',
+      });
+    return this.genesis.header(await this.#rewindsInDoubt.settle(call, send));
   }
 
   /** Forbids rewinds to below this block. */
@@ -236,9 +236,9 @@ export class Client implements AsyncDisposable {
   }
 
   /** One server's own state. */
-  status(server: number): Promise<proto.ServerStatus> {
+  async status(server: number): Promise<proto.ServerStatus> {
     const ask = (link: Link) => link.unary('Status', [], proto.ServerStatus);
-    return this.#cluster.onFirst(ask, { server });
+    return this.#cluster.onFirst(ask, { server: whole('server', server) });
   }
 
   /** Says that this client validates or reads. Its forks then go where validators gather. */

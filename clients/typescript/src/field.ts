@@ -1,7 +1,6 @@
 // Elements of the BN254 scalar field.
 
-import { ForkwoodError } from './errors.js';
-import { list } from './input.js';
+import { invalid, list } from './input.js';
 import { MODULUS } from './proofs/poseidon2.js';
 
 export { MODULUS };
@@ -11,6 +10,13 @@ export type Field = Buffer;
 
 export const FIELD_BYTES = 32;
 export const ZERO: Field = Buffer.alloc(FIELD_BYTES);
+const MODULUS_BYTES = Buffer.from(MODULUS.toString(16), 'hex');
+
+export function isField(value: unknown): value is Field {
+  if (!(value instanceof Uint8Array) || value.length !== FIELD_BYTES) return false;
+  // The first byte nearly always decides.
+  return (value[0] as number) < (MODULUS_BYTES[0] as number) || MODULUS_BYTES.compare(value) > 0;
+}
 
 /** Takes an integer, or `0x` and up to 64 hex digits. */
 export function field(value: bigint | number | string): Field {
@@ -19,9 +25,7 @@ export function field(value: bigint | number | string): Field {
       ? /^0x[0-9a-f]{1,64}$/i.test(value)
       : typeof value === 'bigint' || Number.isSafeInteger(value);
   const integer = exact ? BigInt(value) : -1n;
-  if (integer < 0n || integer >= MODULUS) {
-    throw new ForkwoodError('invalid_argument', `${value} is not a field`);
-  }
+  if (integer < 0n || integer >= MODULUS) throw invalid(`${String(value)} is not a field`);
   return Buffer.from(integer.toString(16).padStart(2 * FIELD_BYTES, '0'), 'hex');
 }
 
@@ -33,13 +37,11 @@ export function toBigInt(value: Field): bigint {
   return BigInt(toHex(value));
 }
 
-/** Lays fields end to end. Only their length is checked: the server checks their range. */
+/** Checks fields, and lays them end to end. */
 export function pack(fields: readonly Field[]): Buffer {
   const packed = Buffer.allocUnsafe(list('fields', fields).length * FIELD_BYTES);
   for (const [at, one] of fields.entries()) {
-    if (!(one instanceof Uint8Array) || one.length !== FIELD_BYTES) {
-      throw new ForkwoodError('invalid_argument', `value ${at} is not a buffer of 32 bytes`);
-    }
+    if (!isField(one)) throw invalid(`value ${at} is not a buffer of 32 bytes, below the modulus`);
     packed.set(one, at * FIELD_BYTES);
   }
   return packed;

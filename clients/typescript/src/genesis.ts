@@ -2,7 +2,6 @@
 
 import { parse } from 'smol-toml';
 import type { CommitContent } from './channel.js';
-import { ForkwoodError } from './errors.js';
 import { orZero, pack } from './field.js';
 import type * as proto from './generated/forkwood.js';
 import { entries, invalid, whole } from './input.js';
@@ -33,7 +32,7 @@ export class Genesis {
 
   tree(name: string): Tree {
     const tree = this.trees.find((tree) => tree.name === name);
-    if (!tree) throw new ForkwoodError('invalid_argument', `there is no tree named "${name}"`);
+    if (!tree) throw invalid(`there is no tree named "${String(name)}"`);
     return tree;
   }
 
@@ -77,7 +76,7 @@ export class Genesis {
     const expected = entries('roots', roots).map(([name, state]) => {
       const tree = this.id(name);
       if (state instanceof Uint8Array) return { tree, root: pack([state]) };
-      return { tree, root: pack([state.root]), size: whole('size', state.size) };
+      return { tree, root: pack([state?.root]), size: whole('size', state.size) };
     });
     return { metadata: Buffer.from(metadata), roots: expected };
   }

@@ -5,9 +5,13 @@ import { ForkwoodError } from './errors.js';
 /** Refuses what the encoding would round or wrap. */
 export function whole(what: string, value: number, most = Number.MAX_SAFE_INTEGER): number {
   if (!Number.isInteger(value) || value < 0 || value > most) {
-    throw invalid(`${what} ${value} is not an integer from 0 to ${most}`);
+    throw invalid(`${what} ${String(value)} is not an integer from 0 to ${most}`);
   }
   return value;
+}
+
+export function wholeOrUnset(what: string, value: number | undefined): number | undefined {
+  return value === undefined ? undefined : whole(what, value);
 }
 
 export function idBytes(what: string, id: string): Buffer {

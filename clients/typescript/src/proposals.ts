@@ -1,7 +1,7 @@
 // The calls about a proposal.
 
-import { randomBytes } from 'node:crypto';
 import type { CommitContent } from './channel.js';
+import { Doubts } from './doubts.js';
 import { ForkwoodError, hasCode } from './errors.js';
 import * as proto from './generated/forkwood.js';
 import { homesOf, onHolder } from './homes.js';
@@ -15,8 +15,7 @@ const REMEMBERED_SECRETS = 256;
 export class Proposals {
   /** In hex, those that this client has sealed and not published, the oldest first. */
   readonly #secrets = new Set<string>();
-  /** By a call's arguments, the attempt of one that was told `outcome_unknown`. */
-  readonly #attemptsInDoubt = new Map<string, Buffer>();
+  readonly #inDoubt = new Doubts((attempt) => this.outcome(attempt));
 
   constructor(
     private readonly cluster: Cluster,
@@ -65,20 +64,15 @@ export class Proposals {
   async commit(id: Buffer, content: CommitContent): Promise<proto.Header> {
     const request = (attempt?: Buffer) =>
       encode(proto.CommitProposalRequest, { proposal: id, commit: { attempt, ...content } });
-    // An attempt belongs to one call at a time, or a later call could get an earlier one's refusal.
-    const key = Buffer.from(request()).toString('hex');
-    const earlier = this.#attemptsInDoubt.get(key);
-    this.#attemptsInDoubt.delete(key);
-    const attempt = earlier ?? randomBytes(16);
-    const sent = new Sent('CommitProposal', request(attempt), proto.Header, earlier !== undefined);
-    try {
-      const block = await this.#attemptCommit(id, attempt, sent);
-      this.#secrets.delete(id.toString('hex'));
-      return block;
-    } catch (error) {
-      if (hasCode(error, 'outcome_unknown')) this.#attemptsInDoubt.set(key, attempt);
-      throw error;
-    }
+    const send = (attempt: Buffer, wasSent: boolean) =>
+      this.#attemptCommit(
+        id,
+        attempt,
+        new Sent('CommitProposal', request(attempt), proto.Header, wasSent),
+      );
+    const block = await this.#inDoubt.settle(Buffer.from(request()).toString('hex'), send);
+    this.#secrets.delete(id.toString('hex'));
+    return block;
   }
 
   async #attemptCommit(

@@ -132,7 +132,7 @@ export abstract class View {
   async leafBlocks(tree: string, indices: readonly number[]): Promise<(number | undefined)[]> {
     const value = {
       tree: this.genesis.id(tree),
-      indices: list('indices', indices).map((n) => whole('index', n)),
+      indices: Array.from(list('indices', indices), (n) => whole('index', n)),
     };
     return found(await this.run({ $case: 'leafBlock', value }, 'leafBlock'));
   }

@@ -54,6 +54,37 @@ test('a commit gets its own verdict, and not that of an earlier call in flight',
   await early;
 });
 
+test('equal calls that are in doubt at once leave the verdict of the one that won', async () => {
+  await using small = await LocalCluster.start('--voters', '1');
+  await using direct = await small.connect({ retryMs: 30_000 });
+  await using network = await Network.before(small, {
+    retryMs: 200,
+    resumeMs: 200,
+    livenessMs: 30_000,
+  });
+  const { id } = await sealOn(network.client, 1);
+  const entries = async () => (await direct.status(1)).appliedEntries;
+  const calls = [() => network.client.commitProposal(id), () => network.client.rewind(1, 0)];
+  for (const [place, call] of calls.entries()) {
+    await until(() => network.client.tip().then(Boolean, () => false));
+    network.loseReplies();
+    const inDoubt: Promise<void>[] = [];
+    for (const _ of [1, 2]) {
+      const before = await entries();
+      inDoubt.push(assert.rejects(call(), { code: 'outcome_unknown' }));
+      await until(async () => (await entries()) > before);
+    }
+    network.down = true;
+    network.cut();
+    await Promise.all(inDoubt);
+    network.down = false;
+    await until(() => network.client.tip().then(Boolean, () => false));
+    assert.equal((await call()).number, 1 - place);
+  }
+  // No attempt is left over, to answer for a later call.
+  for (const call of calls) await assert.rejects(call(), { code: 'stale_base' });
+});
+
 test('a call for one server is not answered by another at its address', async () => {
   await using network = await Network.before(cluster);
   network.divertedTo = network.client.servers[0]?.address;

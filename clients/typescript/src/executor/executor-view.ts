@@ -7,7 +7,7 @@ import { setImmediate as nextTurn } from 'node:timers/promises';
 import type { Client, ForkOptions } from '../client.js';
 import { ForkwoodError } from '../errors.js';
 import type { Fork } from '../fork.js';
-import { invalid, options, whole } from '../input.js';
+import { invalid, list, options, whole } from '../input.js';
 import type { ExpectedRoots, Header, Proposal, Roots } from '../types.js';
 import type { View } from '../view.js';
 import { Base, type Fetches, KEYS_PER_READ, type KeyList } from './base.js';
@@ -152,7 +152,13 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    */
   async dryRun<T>(transactions: readonly T[], execute: Execute<T>): Promise<void> {
     this.#writer.checkSound();
-    await dryRun(this.genesis, this.overlay, this.#base, transactions, execute);
+    await dryRun(
+      this.genesis,
+      this.overlay,
+      this.#base,
+      list('transactions', transactions),
+      execute,
+    );
   }
 
   /** The keys that real reads have needed from the base, for a proposal to carry. */

@@ -1,20 +1,15 @@
 // Fields as strings of 32 one-byte characters, which unlike buffers are immutable and can be keys.
 
-import { FIELD_BYTES, type Field, MODULUS } from '../field.js';
+import { FIELD_BYTES, type Field, isField } from '../field.js';
 import { invalid } from '../input.js';
 
 export type Packed = string;
 
 export const PACKED_ZERO: Packed = '\0'.repeat(FIELD_BYTES);
-const PACKED_MODULUS: Packed = Buffer.from(MODULUS.toString(16), 'hex').toString('latin1');
 
-/** Checks the range too, since one bad field would fail all that share its request. */
 export function toPacked(field: Field): Packed {
-  const packed = Buffer.isBuffer(field) ? field.toString('latin1') : '';
-  if (packed.length !== FIELD_BYTES || packed >= PACKED_MODULUS) {
-    throw invalid('a field is a buffer of 32 bytes, below the modulus');
-  }
-  return packed;
+  if (!isField(field)) throw invalid('a field is a buffer of 32 bytes, below the modulus');
+  return Buffer.prototype.toString.call(field, 'latin1');
 }
 
 export function toField(packed: Packed): Field {

@@ -4,14 +4,14 @@
 // again, and follows each low leaf with its content and its path. Only this client writes to the
 // fork, so an answer about a tree stays true until it writes there.
 
-import type { Field } from '../field.js';
+import { type Field, isField } from '../field.js';
 import type { Fork } from '../fork.js';
 import type { Genesis } from '../genesis.js';
-import { list } from '../input.js';
+import { list, whole } from '../input.js';
 import type * as types from '../types.js';
 import { copyOf, type KnownTree } from './known.js';
 import { type Overlay, UNCERTAIN } from './overlay.js';
-import { keyOf } from './packed.js';
+import { keyOf, toPacked } from './packed.js';
 import type { Writer } from './writer.js';
 
 /** For each tree. Such callers need only the last few. */
@@ -48,8 +48,8 @@ export class ViewTrees {
   }
 
   /** It also fetches that leaf and its path. */
-  lowLeaf(tree: string, key: Field): Promise<types.LowLeaf> {
-    return this.#remembered(tree, `low ${key.toString('hex')}`, async (fork, { answers }) => {
+  async lowLeaf(tree: string, key: Field): Promise<types.LowLeaf> {
+    return this.#remembered(tree, `low ${toPacked(key)}`, async (fork, { answers }) => {
       const [entry] = await fork.get(tree, [key], { paths: true });
       const { index, present, leaf, path } = entry as types.Entry;
       answers
@@ -59,12 +59,16 @@ export class ViewTrees {
     });
   }
 
-  leaf(tree: string, index: number): Promise<types.Leaf | undefined> {
-    return this.#remembered(tree, `leaf ${index}`, (fork) => fork.leaf(tree, index));
+  async leaf(tree: string, index: number): Promise<types.Leaf | undefined> {
+    return this.#remembered(tree, `leaf ${whole('index', index)}`, (fork) =>
+      fork.leaf(tree, index),
+    );
   }
 
-  path(tree: string, index: number): Promise<Field[]> {
-    return this.#remembered(tree, `path ${index}`, (fork) => fork.path(tree, index));
+  async path(tree: string, index: number): Promise<Field[]> {
+    return this.#remembered(tree, `path ${whole('index', index)}`, (fork) =>
+      fork.path(tree, index),
+    );
   }
 
   find(tree: string, values: readonly Field[], from?: number): Promise<(number | undefined)[]> {
@@ -84,7 +88,10 @@ export class ViewTrees {
     return this.writer.change(() => {
       if (this.genesis.tree(tree).kind !== 'append_only') return this.#change(tree, items, write);
       this.writer.flush();
-      this.writer.tell(write(this.writer.fork));
+      const written = write(this.writer.fork);
+      // The fork checks the arguments as it is called.
+      if (this.writer.fork.lastChange?.refusal) return written;
+      this.writer.tell(written);
       this.overlay.known[this.genesis.id(tree)] = undefined;
       return this.writer.unanswered > MAX_UNANSWERED ? this.writer.drain() : Promise.resolve();
     });
@@ -92,7 +99,7 @@ export class ViewTrees {
 
   insertSequential(tree: string, items: readonly types.Item[]): Promise<types.SequentialWitness> {
     return this.writer.change(() =>
-      items.length > 0 || this.genesis.tree(tree).kind === 'append_only'
+      list('items', items).length > 0 || this.genesis.tree(tree).kind === 'append_only'
         ? this.#change(tree, items, (fork) => fork.insertSequential(tree, items))
         : Promise.resolve({ lowLeaves: [], insertions: [] }),
     );
@@ -125,10 +132,8 @@ export class ViewTrees {
     );
     const changed = this.writer.ask((fork) => {
       this.overlay.known[id] = undefined;
-      for (const key of keys) {
-        if (!(key instanceof Uint8Array)) continue;
-        const packed = Buffer.prototype.toString.call(key, 'latin1');
-        this.overlay.setValue(keyOf(id, packed), UNCERTAIN);
+      for (const key of keys.filter(isField)) {
+        this.overlay.setValue(keyOf(id, toPacked(key)), UNCERTAIN);
       }
       return change(fork);
     });
