@@ -177,6 +177,27 @@ describe('nodes', { concurrency: 4 }, () => {
     assert.deepEqual(await Promise.all(sizes), [1, 2, 3, 1]);
   });
 
+  test('without ids, neither an unwind nor a deletion overtakes the reads before it', async (context) => {
+    const bed = Bed.for(context);
+    const cluster = await bed.cluster('--voters', 1);
+    const [real, ours] = [
+      await bed.start(REAL, 'real'),
+      await bed.start(FORKWOOD, 'ours', { cluster }),
+    ];
+    for (const block of await extend(real, 1, 3, 1)) await ours.call('SyncBlock', block);
+    for (const end of ['DeleteFork', 'UnwindBlocks']) {
+      const { forkId } = await ours.call('CreateFork', { latest: true, blockNumber: 0 });
+      const paths = [on(forkId), { ...at(LATEST), forkId }, at(LATEST)].map(
+        (revision) => () => ours.call('GetSiblingPath', { treeId: 1, leafIndex: 0, revision }),
+      );
+      const before = await paths[0]();
+      const reads = Array.from({ length: 3000 }, (_, turn) => paths[turn % 3]());
+      const ended = ours.call(end, end === 'DeleteFork' ? { forkId } : { toBlockNumber: 1 });
+      for (const read of await Promise.all(reads)) assert.deepEqual(read, before);
+      await ended;
+    }
+  });
+
   test("a second process takes neither a running one's directory nor its socket", async (context) => {
     const bed = Bed.for(context);
     const cluster = await bed.cluster('--voters', 1);

@@ -2,10 +2,15 @@
 import assert from 'node:assert/strict';
 import fs from 'node:fs';
 import { describe, test } from 'node:test';
-import { Client } from '../typescript/dist/src/index.js';
-import { CASES, poll, simulate } from '../typescript/dist/test/support/lagging-nodes.js';
+import { LocalCluster } from '../typescript/dist/test/support/cluster.js';
+import {
+  CASES,
+  OPEN_CASES,
+  poll,
+  simulate,
+} from '../typescript/dist/test/support/lagging-nodes.js';
 import { at, build, field, LATEST } from './drivers.mjs';
-import { Bed, FORKWOOD, REAL } from './servers.mjs';
+import { Bed, FORKWOOD, forkwood, REAL } from './servers.mjs';
 
 const nodeOf = ({ call, stop }) => ({
   call,
@@ -21,9 +26,14 @@ const nodeOf = ({ call, stop }) => ({
 
 async function rigFor(context, { isEmbedded = false } = {}) {
   const bed = Bed.for(context);
-  const cluster = isEmbedded ? undefined : await bed.cluster('--voters', 1);
-  const client = cluster && (await Client.connect(cluster));
-  context.after(() => client?.close());
+  const cluster = isEmbedded
+    ? undefined
+    : await LocalCluster.start('--voters', '1', '--profile', 'aztec-5');
+  const client = await cluster?.connect();
+  context.after(async () => {
+    await client?.close();
+    await cluster?.[Symbol.asyncDispose]();
+  });
   const real = nodeOf(await bed.start(REAL, 'real'));
   let built = 0;
   const next = async (parents) => {
@@ -39,7 +49,8 @@ async function rigFor(context, { isEmbedded = false } = {}) {
     });
     return { hash: own.toString('hex'), content };
   };
-  const start = async (name) => nodeOf(await bed.start(FORKWOOD, name, { cluster }));
+  const start = async (name, witnessOf, config = cluster?.configPath) =>
+    nodeOf(await bed.start(FORKWOOD, name, { cluster: config, witnessOf }));
   /** Two chains that share their first block. */
   const rivals = async () => {
     const common = [await next([])];
@@ -52,12 +63,15 @@ async function rigFor(context, { isEmbedded = false } = {}) {
     const file = `${bed.dir}/${name}/forkwood-node.json`;
     fs.writeFileSync(file, JSON.stringify(change(JSON.parse(fs.readFileSync(file)))));
   };
-  return { client, start, build: next, rivals, marks };
+  return { cluster, client, start, build: next, rivals, marks };
 }
 
 describe('reorgs', { concurrency: 4 }, () => {
   for (const [name, run] of Object.entries(CASES))
     test(name, async (context) => run(await rigFor(context)));
+
+  for (const [name, run] of Object.entries(OPEN_CASES))
+    test(name, { todo: true }, async (context) => run(await rigFor(context)));
 
   for (const seed of [1, 2, 3, 4, 5, 6]) {
     const mayReturn = seed % 2 === 0;
@@ -75,6 +89,36 @@ describe('reorgs', { concurrency: 4 }, () => {
     assert.equal(await node.height(), 3);
   });
 
+  test('an embedded store takes back the blocks that 0.2.0 left its node reading', async (context) => {
+    const { start, build, rivals, marks } = await rigFor(context, { isEmbedded: true });
+    const [node, [a, b]] = [await start('node'), await rivals()];
+    for (const chain of [a, b]) await poll(node, chain);
+    await node.stop();
+    marks('node', ({ finalized, oldest }) => ({
+      tip: 2,
+      tip_hash: `0x${a[1].hash}`,
+      finalized,
+      oldest,
+    }));
+    const restarted = await start('node');
+    await poll(restarted, [...a, await build(a)]);
+    assert.equal(await restarted.height(), 3);
+  });
+
+  test('a node that missed a reorg and its return reads and forks its tip', async (context) => {
+    const { cluster, start, build } = await rigFor(context);
+    await cluster.operate('admin', 'history', '4');
+    const [first, late, a] = [await start('first'), await start('late'), [await build([])]];
+    const b = [...a];
+    for (const chain of [a, a, a, b, b, b]) chain.push(await build(chain));
+    for (const node of [first, late]) await poll(node, a);
+    for (const chain of [b, a]) await poll(first, chain);
+    const path = ({ call }) =>
+      call('GetSiblingPath', { treeId: 1, leafIndex: 0, revision: at(LATEST) });
+    assert.deepEqual(await path(late), await path(first));
+    await late.call('CreateFork', { latest: true, blockNumber: 0 });
+  });
+
   test('a node that restarts after an unwind is still a witness', async (context) => {
     const { client, start, rivals } = await rigFor(context);
     const [node, [a, b]] = [await start('node'), await rivals()];
@@ -90,8 +134,22 @@ describe('reorgs', { concurrency: 4 }, () => {
     await poll(node, a.slice(0, 1));
     await node.stop();
     await poll(await start('other'), a);
-    const committing = `0x${a[1].hash}`;
+    const committing = [`0x${a[1].hash}`];
     marks('node', (saved) => ({ ...saved, evidence: { ...saved.evidence, committing } }));
+    await poll(await start('node'), b);
+    assert.equal((await client.tip()).metadata.toString('hex'), b[1].hash);
+  });
+
+  test('a node is a witness of its commit that lands after it has tried another', async (context) => {
+    const { cluster, client, start, rivals } = await rigFor(context);
+    const [other, [a, b]] = [await start('other'), await rivals()];
+    await poll(other, a.slice(0, 1));
+    // Its commits fail once they have begun, and the other node's stands for the one that lands.
+    await forkwood('issue', 'client', 'mute', '--role', 'reader', '--dir', cluster.dir);
+    const node = await start('node', undefined, `${cluster.dir}/clients/mute/client.toml`);
+    for (const chain of [a, [], b]) await poll(node, chain).catch(() => {});
+    await node.stop();
+    await poll(other, a);
     await poll(await start('node'), b);
     assert.equal((await client.tip()).metadata.toString('hex'), b[1].hash);
   });

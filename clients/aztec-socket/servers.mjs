@@ -33,12 +33,12 @@ export class Bed {
   }
 
   /** The same name gives the same data directory. */
-  async start(binary, name, { more = [], cluster, ids } = {}) {
+  async start(binary, name, { more = [], cluster, ids, witnessOf } = {}) {
     fs.mkdirSync(`${this.dir}/${name}`, { recursive: true });
     const args = ['--data-dir', `${this.dir}/${name}`, ...SHAPE, ...more];
     const server = await start(binary, `${this.dir}/${name}.sock`, args, {
       ids,
-      env: { FORKWOOD_CLUSTER: cluster },
+      env: { FORKWOOD_CLUSTER: cluster, FORKWOOD_WITNESS_OF: witnessOf },
     });
     this.#stops.push(server.stop);
     return server;

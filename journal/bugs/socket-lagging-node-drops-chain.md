@@ -16,7 +16,7 @@ without committing it, and waits with a block that the cluster never held. The c
 
 - **The socket** saves the number. Before a commit it also saves the block's hash, or a crash right after the commit would leave a tip without a witness. Its requests have no slot or time.
 - **The adapter** has no directory, but it has headers. It stores each block's slot, and a block that the cluster never held and that is of a later slot than the tip is proof too.
-- **Dropped ancestors** of a block that is let in are made again from `changes`, and checked against their old roots and sizes.
+- **Dropped blocks** come back only through a witness: see [aztec-restart-revives-orphans](aztec-restart-revives-orphans.md).
 
 **What was weighed and left** (by reasoning; none of these was built):
 
@@ -26,15 +26,13 @@ without committing it, and waits with a block that the cluster never held. The c
 | A witness of any block that would be dropped | The chain goes A3, B3, A3, A4, and the cluster sees only A. A late node that saw A3 and then B3 would drop A4, which was never withdrawn |
 | A block counts as its canonical commit | A late node that goes through A, B, A would be a witness of the second A, and replay both reorgs. So it counts as the first commit that is new to the node |
 | Any new child brings its dropped ancestors back | Between a rewind and the next block, a late node with one more orphan would undo the rewind |
-| Only a witness brings them back then | An operator's rewind, or an adapter's restart, would leave nobody who may. So a node that starts after the rewind may, which also gives the operator a step that works |
 | Rewind and commit as one entry of the log | A new format, and no help to the adapter, which rewinds a slot before the next block exists |
 
-**What cannot be known.** A witness whose source lags behind a return drops the branch until it catches up. A late node that restarts between a rewind and the next block, and has an orphan
-that the cluster never held, looks exactly like a return: it commits the orphans again, which drops no good block and costs a second rewind.
+**What cannot be known** is in [aztec-lags-behind-a-return](aztec-lags-behind-a-return.md).
 
 **Tests.** `test/support/lagging-nodes.ts` has the cases and the seeded run of three nodes with lags, reorgs, returns and restarts. `reorgs.test.mjs` and `reorgs.test.ts` run them on both connectors.
 This bug is `a node that lags on an orphan which the cluster never held drops nothing`. On the old code, seeds 1 and 2 drop a true block on both.
-Forty more seeds passed on each. So did thirty with all three nodes polling at once and a check that no block is committed twice, but for one on the adapter, which met the restart described above.
+Forty more seeds passed on each. So did thirty with all three nodes polling at once and a check that no block is committed twice, but for one on the adapter, which met [a restart after a rewind](aztec-restart-revives-orphans.md).
 Looking into that one showed a second way: a very late node commits an old orphan after a rewind, and its early slot lets another late node bring the pruned blocks back. So a tip counts only if it is no older than they are.
 
 **Cost.** On the socket, if the tip is an orphan that no live `admin` has synced, the nodes wait for an operator, where any `admin` used to rewind. A block that a socket commits to a cluster takes one more

@@ -10,14 +10,12 @@
 //! before. A voter therefore drops the rest of its log before it takes a vote of a newer era.
 
 use crate::consensus::{LogId, Vote};
-use forkwood_trees::{Code, Error, ServerId};
+use forkwood_trees::{BlockNumber, Code, Error, ServerId};
 use serde::{Deserialize, Serialize};
 
 /// Why a running voter starts Raft again.
 pub const OVERRIDE_HEARD: &str = "an operator has let another voter skip its catch-up";
 const TERMS: u64 = 1_000_000_000;
-/// More blocks than an override can drop: two years' at one every 6 s.
-const BLOCK_NUMBERS: u64 = 10_000_000;
 
 /// The first entry of each era but the founding one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -51,7 +49,7 @@ impl Eras {
     /// this history never saw may have skipped numbers and used the next, so it counts too.
     pub fn numbers_skipped_by(&self, entry: LogId) -> u64 {
         let present = self.0.last().map_or(0, |first| era(first.leader_id.term));
-        era(entry.leader_id.term).saturating_sub(present) * BLOCK_NUMBERS
+        era(entry.leader_id.term).saturating_sub(present) * BlockNumber::LEAP
     }
 
     /// Whether a server with these eras has applied an entry that the other's history dropped.

@@ -35,6 +35,12 @@ newtypes! {
     ProposalId(u128) = "{:032x}";
 }
 
+impl BlockNumber {
+    /// How many numbers an operator's override skips. It is more blocks than one can drop: two
+    /// years' at one every 6 s.
+    pub const LEAP: u64 = 10_000_000;
+}
+
 /// A server's number in its cluster, from 1.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ServerId(pub u64);

@@ -8,9 +8,8 @@ import {
 import type { Fr } from '@aztec/foundation/curves/bn254';
 import type { L2Block } from '@aztec/stdlib/block';
 import { ForkwoodError } from '../errors.js';
-import type { Changes } from '../events.js';
 import { type Field, ZERO } from '../field.js';
-import type { Item, Leaves, Roots } from '../types.js';
+import type { Item, Leaves } from '../types.js';
 
 export function blockLeaves(block: L2Block, messages: Fr[], blockHash: Field): Leaves {
   const txs = block.body.txEffects;
@@ -26,23 +25,6 @@ export function blockLeaves(block: L2Block, messages: Fr[], blockHash: Field): L
     public_data: writes.map((write): Item => [write.leafSlot.toBuffer(), write.value.toBuffer()]),
     messages: padded(messages, messageRoom, 'L1 to L2 messages'),
     archive: [blockHash],
-  };
-}
-
-/** The leaves that make a committed block again, from what it changed. */
-export function leavesOfChanges(changes: Changes, before: Roots, after: Roots): Leaves {
-  const appended = (tree: string) => {
-    const [start, end] = [before[tree]?.size ?? 0, after[tree]?.size ?? 0];
-    const keys = new Map(changes[tree]?.map(({ index, leaf }) => [index, leaf.key]));
-    return Array.from({ length: end - start }, (_, at) => keys.get(start + at) ?? ZERO);
-  };
-  return {
-    notes: appended('notes'),
-    nullifiers: appended('nullifiers'),
-    // A leaf that changed only in its link is written with the value that it had.
-    public_data: (changes.public_data ?? []).map(({ leaf }): Item => [leaf.key, leaf.value]),
-    messages: appended('messages'),
-    archive: appended('archive'),
   };
 }
 

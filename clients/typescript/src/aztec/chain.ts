@@ -16,6 +16,8 @@ import type { ChainSummary, Header, Roots } from '../types.js';
 import { stateOf, TREES, toStateReference } from './convert.js';
 
 const HEADERS_IN_FLIGHT = 64;
+/** How many block numbers an operator's override skips. */
+const LEAP = 10_000_000;
 
 /** The trees of the `aztec` profile before its first block, which an imported genesis has lost. */
 const EMPTY_STATE: Roots = {
@@ -137,24 +139,44 @@ export class Chain {
     return Math.min(this.numberOf(finalized), this.numberOf(shared));
   }
 
-  /** The blocks with Forkwood's numbers above `after` and up to `last`, dropped ones too. */
-  async commitsBetween(after: number, last: number): Promise<Header[]> {
+  /**
+   * The blocks with Forkwood's numbers above `after`, dropped ones too. They end at `last`, or
+   * without one at the newest commit.
+   */
+  async commits(after: number, last?: number): Promise<Header[]> {
     const commits: Header[] = [];
-    for (let first = after + 1; first <= last; first += HEADERS_IN_FLIGHT) {
-      const length = Math.min(HEADERS_IN_FLIGHT, last - first + 1);
-      const asked = Array.from({ length }, (_, at) => this.client.header(first + at));
-      commits.push(...(await Promise.all(asked)));
+    for (let next = after + 1; next <= (last ?? next); ) {
+      const length = Math.min(HEADERS_IN_FLIGHT, (last ?? next) - next + 1);
+      const asked = Array.from({ length }, (_, at) => this.client.header(next + at));
+      for (const header of await Promise.allSettled(asked)) {
+        if (header.status === 'fulfilled') {
+          commits.push(header.value);
+          next += 1;
+          continue;
+        }
+        if (last === undefined && hasCode(header.reason, 'block_not_found')) return commits;
+        if (!hasCode(header.reason, 'block_pruned')) throw header.reason;
+        // A leap is measured from its start, so this refuses an `after` within one.
+        await this.client.header(after);
+        next += LEAP;
+        break;
+      }
     }
     return commits;
   }
 
-  /** The blocks that were committed after a tip: a rewind has dropped them, or they are new. */
-  async commitsAbove({ number }: Header): Promise<Header[]> {
-    const commits: Header[] = [];
-    for (;;) {
-      const next = await ifFound(this.client.header(number + commits.length + 1));
-      if (!next) return commits;
-      commits.push(next);
+  async newestCommit(tip: Header): Promise<Header> {
+    return (await this.commits(tip.number)).at(-1) ?? tip;
+  }
+
+  /** Whether the block is still in the window. */
+  async isReadable(block: Header): Promise<boolean> {
+    try {
+      await this.view(block).sizes();
+      return true;
+    } catch (error) {
+      if (hasCode(error, 'block_pruned')) return false;
+      throw error;
     }
   }
 

@@ -5,7 +5,7 @@
 
 import type { Fr } from '@aztec/foundation/curves/bn254';
 import type { L2Block } from '@aztec/stdlib/block';
-import { ForkwoodError, hasCode } from '../errors.js';
+import { ForkwoodError } from '../errors.js';
 import { invalid } from '../input.js';
 import type { Header } from '../types.js';
 import type { Chain } from './chain.js';
@@ -34,10 +34,7 @@ export class Follower {
   async head(): Promise<Header> {
     const head = this.#head ?? (await this.chain.tip());
     this.#head ??= head;
-    try {
-      await this.chain.view(head).sizes();
-    } catch (error) {
-      if (!hasCode(error, 'block_pruned')) throw error;
+    if (!(await this.chain.isReadable(head))) {
       const twin = await this.chain.twinOf(head);
       this.#moveTo(twin && twin.number !== head.number ? twin : await this.chain.tip());
       this.shared.forgetSource();
@@ -75,14 +72,25 @@ export class Follower {
     const ahead = block.number - this.chain.numberOf(reads.height < head.height ? reads : head);
     if (ahead > 0) {
       const base = this.#isSynced && ahead === 1 ? head : await this.#parentInCluster(block);
-      return this.#moveTo(await this.shared.findOrCommit(base, block, messages));
+      return this.#syncAfter(base, block, messages);
     }
     const had = await this.at(block.number);
-    if (!(await this.chain.holds(had, block.header))) {
+    if (await this.chain.holds(had, block.header)) {
+      if (!this.#isSynced) this.#moveTo(had);
+      return this.shared.confirm(had);
+    }
+    // The node may have been left on a block that it was refused, and now gets its replacement.
+    const canonical = await this.chain.canonicalAt(had.height);
+    if (!canonical || !(await this.chain.holds(canonical, block.header))) {
       throw new ForkwoodError('stale_base', `this node has another block ${block.number}`);
     }
-    if (!this.#isSynced) this.#moveTo(had);
-    this.shared.confirm(had);
+    return this.#syncAfter(await this.chain.client.header(canonical.parent), block, messages);
+  }
+
+  async #syncAfter(base: Header, block: L2Block, messages: Fr[]): Promise<void> {
+    const { head, refusal } = await this.shared.findOrCommit(base, block, messages);
+    this.#moveTo(head);
+    if (refusal) throw refusal;
   }
 
   async unwind(number: number): Promise<void> {

@@ -9,7 +9,7 @@ import type { BlockHeader } from '@aztec/stdlib/tx';
 import type { MerkleTreeAdminDatabase } from '@aztec/world-state';
 import type { Client } from '../client.js';
 import { ExecutorView } from '../executor/executor-view.js';
-import { invalid } from '../input.js';
+import { invalid, options, wholeOrUnset } from '../input.js';
 import { Chain } from './chain.js';
 import { Follower } from './follower.js';
 import { AztecFork } from './fork.js';
@@ -35,14 +35,17 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
 
   /**
    * Takes over the client, and closes it in `close`. Only an imported chain of a network with
-   * prefilled public data needs its `initialHeader`.
+   * prefilled public data needs its `initialHeader`. `witnessOf` is an operator's word that the
+   * node's source is ahead of that commit, and counts only if it is the cluster's newest.
    */
   static async open(
     client: Client,
-    { initialHeader }: { initialHeader?: BlockHeader } = {},
+    given: { initialHeader?: BlockHeader; witnessOf?: number } = {},
   ): Promise<ForkwoodWorldState> {
+    const { initialHeader, witnessOf } = options('`open`', given, 'initialHeader', 'witnessOf');
+    wholeOrUnset('witnessOf', witnessOf);
     const chain = await Chain.open(client, initialHeader);
-    return new ForkwoodWorldState(chain, await SharedChain.open(chain));
+    return new ForkwoodWorldState(chain, await SharedChain.open(chain, witnessOf));
   }
 
   getInitialHeader(): BlockHeader {
@@ -65,7 +68,8 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
       ? this.#follower.latest()
       : this.#follower.at(blockNumber));
     const view = await ExecutorView.open(this.chain.client, {
-      block: base.number,
+      // After a return, only the newer copy of a block can be built on.
+      block: ((await this.chain.twinOf(base)) ?? base).number,
       keepAliveMs: KEEP_ALIVE_MS,
     });
     return new AztecFork(this.chain, this.#follower, view, options?.closeDelayMs);

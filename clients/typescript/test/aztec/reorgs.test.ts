@@ -9,7 +9,14 @@ import { blockLeaves } from '../../src/aztec/block.js';
 import { ForkwoodWorldState } from '../../src/aztec/index.js';
 import { BlockMaker, type Built, execute, openNative, stopHasher } from '../support/aztec.js';
 import { LocalCluster } from '../support/cluster.js';
-import { type Block, CASES, type Node, poll, simulate } from '../support/lagging-nodes.js';
+import {
+  type Block,
+  CASES,
+  type Node,
+  OPEN_CASES,
+  poll,
+  simulate,
+} from '../support/lagging-nodes.js';
 
 after(stopHasher);
 
@@ -35,9 +42,9 @@ async function rigFor(context: TestContext) {
     await Promise.all([client.close(), ...started.map((node) => node.stop())]);
     await cluster[Symbol.asyncDispose]();
   });
-  const start = async () => {
+  const start = async (_name?: string, witnessOf?: number) => {
     const client = await cluster.connect();
-    const node = nodeOf(await ForkwoodWorldState.open(client));
+    const node = nodeOf(await ForkwoodWorldState.open(client, { witnessOf }));
     started.push(node);
     return { ...node, client };
   };
@@ -54,7 +61,7 @@ async function rigFor(context: TestContext) {
     while (chain.length < parents.length + count) chain.push(await build(chain, txs));
     return chain;
   };
-  return { client, start, build, extend };
+  return { cluster, client, start, build, extend };
 }
 
 const last = (chain: Block<Built>[]) => chain.at(-1)?.content ?? assert.fail();
@@ -62,6 +69,10 @@ const last = (chain: Block<Built>[]) => chain.at(-1)?.content ?? assert.fail();
 describe('reorgs', { concurrency: 4 }, () => {
   for (const [name, run] of Object.entries(CASES)) {
     test(name, async (context) => run(await rigFor(context)));
+  }
+
+  for (const [name, run] of Object.entries(OPEN_CASES)) {
+    test(name, { todo: true }, async (context) => run(await rigFor(context)));
   }
 
   for (const seed of [1, 2, 3, 4, 5, 6]) {
@@ -80,6 +91,40 @@ describe('reorgs', { concurrency: 4 }, () => {
       await poll(await start(), chain);
       assert.equal((await client.tip()).metadata.toString('hex', 0, 32), chain.at(-1)?.hash);
     }
+  });
+
+  test('each dropped and replaced block is `stale_base`, and its replacement syncs', async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const a = await extend([], 3);
+    const b = await extend(a.slice(0, 1), 1);
+    const [first, late] = [await start(), await start()];
+    await poll(late, a.slice(0, 1));
+    for (const chain of [a, b]) await poll(first, chain);
+    const tip = await client.tip();
+    for (const height of [2, 2, 3, 2]) {
+      await assert.rejects(late.sync(last(a.slice(0, height))), { code: 'stale_base' });
+    }
+    await late.sync(last(b));
+    assert.deepEqual([await late.height(), await late.hashAt(2)], [2, b[1]?.hash]);
+    assert.deepEqual(await client.tip(), tip);
+  });
+
+  test('a node that missed a reorg and its return reads its head, and builds on it', async (context) => {
+    const { cluster, client, start, extend } = await rigFor(context);
+    await cluster.operate('admin', 'history', '4');
+    const a = await extend([], 4);
+    const [b, longer] = [await extend(a.slice(0, 1), 3), await extend(a, 1)];
+    const [first, late] = [await start(), await start()];
+    await late.height();
+    for (const node of [first, late]) await poll(node, a);
+    const snapshot = late.state.getSnapshot(4);
+    await snapshot.getStateReference();
+    for (const chain of [b, a]) await poll(first, chain);
+    assert.equal(await late.hashAt(4), a[3]?.hash);
+    assert.ok((await snapshot.getStateReference()).equals(last(a).block.header.state));
+    await using fork = await late.state.fork();
+    await execute(fork, last(longer));
+    assert.deepEqual(await fork.commit(), await client.tip());
   });
 
   test("a late node's orphan at the tip lets no other bring pruned blocks back", async (context) => {

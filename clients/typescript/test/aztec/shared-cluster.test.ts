@@ -93,9 +93,8 @@ test('a reorg unwinds the cluster once, whichever node sees it first', async () 
   await sync(restarted, replacement);
   // This node's source has yet to see the reorg.
   const replaced = await client.tip();
-  await sync(stale, dropped);
+  await assert.rejects(sync(stale, dropped), { code: 'stale_base' });
   assert.deepEqual(await client.tip(), replaced);
-  assert.ok((await stale.getCommitted().getStateReference()).equals(dropped.block.header.state));
   await node.unwindBlocks(parent);
   await sync(node, replacement);
   const tip = await client.tip();

@@ -92,6 +92,23 @@ export class LocalCluster implements AsyncDisposable {
     await this.up();
   }
 
+  /** Has the one server skip its catch-up. No block is lost, but the numbers leap. */
+  async override(): Promise<void> {
+    await this.down();
+    await rm(join(this.dir, 'node-1/server-1.voters'));
+    const skip = () =>
+      this.operate('admin', 'skip-catch-up', '1').then(
+        () => true,
+        () => false,
+      );
+    await Promise.all([this.up(), until(skip)]);
+  }
+
+  /** Runs a command that would ask first. */
+  async operate(...words: string[]): Promise<void> {
+    await forkwood(...words, '--yes', '--cluster', this.configPath);
+  }
+
   /** The URL of a server's status page, without the last slash. */
   async monitor(server: number): Promise<string> {
     await using client = await this.connect();

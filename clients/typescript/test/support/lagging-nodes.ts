@@ -3,6 +3,7 @@
 
 import assert from 'node:assert/strict';
 import type { Client } from '../../src/index.js';
+import type { LocalCluster } from './cluster.js';
 import { Random } from './random.js';
 
 export interface Block<Content> {
@@ -21,24 +22,37 @@ export interface Node<Content> {
 }
 
 export interface Rig<Content> {
+  /** Of one voter. */
+  cluster: LocalCluster;
   /** An admin of the cluster. */
   client: Client;
-  /** A name that was used before is a restart. */
-  start(name: string): Promise<Node<Content>>;
+  /** A name that was used before is a restart. `witnessOf` is the operator's word for its source. */
+  start(name: string, witnessOf?: number): Promise<Node<Content>>;
   /** A new block, of a later slot than all before it. */
   build(parents: Block<Content>[]): Promise<Block<Content>>;
 }
 
-/** One round of the synchronizer, with a source that has this chain. */
+/** The adapter has refused a block and moved its head, so the synchronizer's next round differs. */
+const MOVED = /this node goes on from/;
+
+/** The synchronizer's rounds with a source that has this chain, until one ends or is stuck. */
 export async function poll<T>(node: Node<T>, chain: Block<T>[]): Promise<void> {
   const height = await node.height();
   let common = Math.min(height, chain.length);
   while (common > 0 && (await node.hashAt(common)) !== chain[common - 1]?.hash) common--;
   if (common < height) await node.unwind(common);
-  for (const { content } of chain.slice(common)) await node.sync(content);
+  try {
+    for (const { content } of chain.slice(common)) await node.sync(content);
+  } catch (error) {
+    if (!MOVED.test((error as Error).message)) throw error;
+    await poll(node, chain);
+  }
 }
 
 const WAITS = /this node's source may lag/;
+
+const vouchFor = (commit: number) =>
+  new RegExp(`restart this node with (FORKWOOD_WITNESS_OF=|.witnessOf: )${commit}\\b`);
 
 /** Gives the error of a node that waits. */
 const pollOrWait = <T>(node: Node<T>, chain: Block<T>[]): Promise<string | undefined> =>
@@ -120,10 +134,10 @@ export const CASES: Record<string, Case> = {
     // As if the first node had come as far as its rewind.
     await rig.client.rewind(4, 2);
     await follows(lagging, 'ccaa');
-    await waits(lagging, 'ccaaa', /reorg, restart this node$/);
+    await waits(lagging, 'ccaaa', vouchFor(4));
     await clusterIs('cc');
     await follows(first, 'ccb');
-    await waits(lagging, 'ccaaa', /--to 2` and then restart this node$/);
+    await waits(lagging, 'ccaaa', vouchFor(5));
     await follows(lagging, 'ccb');
     assert.deepEqual(await history(rig.client), { rewinds: 1, commits: 5 });
   },
@@ -162,11 +176,98 @@ export const CASES: Record<string, Case> = {
     await chain('ccaaa');
     await follows(gone, 'ccaa', 'ccb');
     await gone.stop();
-    await waits(left, 'ccaaa', /--to 2` and then restart this node$/);
-    await rig.client.rewind(5, 2);
+    await waits(left, 'ccaaa', vouchFor(5));
     await left.stop();
-    await follows(await rig.start('left'), 'ccaaa');
+    await follows(await rig.start('left', 5), 'ccaaa');
     await clusterIs('ccaaa');
+  },
+
+  "the operator's step also brings back blocks that have left the window": async (rig) => {
+    const { chain, follows, waits, clusterIs } = lettered(rig);
+    await rig.cluster.operate('admin', 'history', '8');
+    const gone = await rig.start('gone');
+    await chain('caaaaaa');
+    await follows(gone, 'caaaaa', 'cbbbbb');
+    await gone.stop();
+    const left = await rig.start('left');
+    await waits(left, 'caaaaaa', vouchFor(11));
+    await left.stop();
+    await follows(await rig.start('left', 11), 'caaaaaa');
+    await clusterIs('caaaaaa');
+  },
+
+  'a node that lags and restarts after a rewind commits no dropped block': async (rig) => {
+    const { chain, follows, waits, clusterIs } = lettered(rig);
+    const [first, lagging] = [await rig.start('first'), await rig.start('lagging')];
+    await chain('ccaaa');
+    for (const node of [first, lagging]) await follows(node, 'ccaa');
+    await rig.client.rewind(4, 2);
+    await lagging.stop();
+    // An operator's word about an earlier commit has lapsed.
+    await waits(await rig.start('lagging', 3), 'ccaaa', vouchFor(4));
+    await clusterIs('cc');
+    await follows(first, 'ccb');
+    assert.deepEqual(await history(rig.client), { rewinds: 1, commits: 5 });
+  },
+
+  'a node that lags commits no dropped block after a return to a part of its branch': async (
+    rig,
+  ) => {
+    const { chain, follows, waits, clusterIs } = lettered(rig);
+    const [first, lagging] = [await rig.start('first'), await rig.start('lagging')];
+    await chain('caaa');
+    await follows(lagging, 'caa');
+    await follows(first, 'caa', 'cb', 'ca');
+    await waits(lagging, 'caaa', vouchFor(5));
+    await clusterIs('ca');
+    for (const node of [lagging, first]) await follows(node, 'cad');
+    assert.deepEqual(await history(rig.client), { rewinds: 2, commits: 6 });
+  },
+
+  'a node that starts late and lags behind a return which the cluster has made drops nothing':
+    async (rig) => {
+      const { follows, clusterIs } = lettered(rig);
+      const first = await rig.start('first');
+      await follows(first, 'ccaa', 'ccb', 'cca');
+      const late = await rig.start('late');
+      await late.height();
+      await follows(first, 'ccaa');
+      await follows(late, 'ccaa', 'ccb');
+      await clusterIs('ccaa');
+    },
+
+  'nodes sync, start and follow a reorg across the numbers that an override skips': async (rig) => {
+    const { follows, waits, clusterIs } = lettered(rig);
+    const [first, lagging] = [await rig.start('first'), await rig.start('lagging')];
+    for (const node of [first, lagging]) await follows(node, 'cca');
+    await rig.cluster.override();
+    await follows(first, 'ccaa');
+    const { number } = await rig.client.tip();
+    // The newest commit is now above the tip, and beyond the leap.
+    await rig.client.rewind(number, 3);
+    await first.stop();
+    await follows(lagging, 'cc');
+    await clusterIs('cca');
+    await waits(lagging, 'ccaaa', vouchFor(number));
+    await follows(await rig.start('first', number), 'ccb');
+    for (const node of [lagging, await rig.start('new')]) await follows(node, 'ccbb');
+    await clusterIs('ccbb');
+  },
+};
+
+/**
+ * Each runs, and is expected to fail. The cluster and its nodes get the same calls here as when the
+ * chain does not return, and then `ccb` must be committed.
+ */
+export const OPEN_CASES: Record<string, Case> = {
+  'a node that lags behind a return which no node has seen drops nothing': async (rig) => {
+    const { follows, clusterIs } = lettered(rig);
+    const [current, lagging] = [await rig.start('current'), await rig.start('lagging')];
+    for (const node of [current, lagging]) await follows(node, 'ccaa');
+    // The chain has gone to `ccb` and come back, between two polls of the current node.
+    await follows(current, 'ccaa');
+    await follows(lagging, 'ccb');
+    await clusterIs('ccaa');
   },
 };
 

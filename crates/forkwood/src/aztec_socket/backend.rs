@@ -8,6 +8,7 @@ use forkwood_trees::{
     Answer, BlockNumber, Code, Error, Genesis, Header, Height, Read, Result, TreeId, TreeSpec,
     TreeState,
 };
+use futures::{StreamExt, stream};
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
@@ -20,6 +21,7 @@ const HISTORY_BLOCKS: u64 = 2048;
 /// Outlasts a pause, an election and a restart.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const HEADERS_IN_FLIGHT: usize = 64;
 
 pub struct Backend {
     pub target: Target,
@@ -87,11 +89,47 @@ impl Backend {
         }
     }
 
+    /// `None` if no block has the number yet, or an override has skipped it.
     pub async fn find_header(&self, block: BlockNumber) -> Result<Option<Header>> {
         match self.header(block).await {
-            Err(error) if error.code == Code::BlockNotFound => Ok(None),
+            Err(Error { code: Code::BlockNotFound | Code::BlockPruned, .. }) => Ok(None),
             header => header.map(Some),
         }
+    }
+
+    /// The blocks with numbers above `after`, dropped ones too, oldest first. They end at `last`,
+    /// or without one at the newest commit.
+    pub async fn commits(
+        &self,
+        after: BlockNumber,
+        last: Option<BlockNumber>,
+    ) -> Result<Vec<Header>> {
+        let (last, in_flight) = last.map_or((u64::MAX, 1), |last| (last.0, HEADERS_IN_FLIGHT));
+        let from = |first: u64| {
+            stream::iter(first..=last)
+                .map(|at| self.header(BlockNumber(at)))
+                .buffered(in_flight)
+                .boxed()
+        };
+        let (mut next, mut commits) = (after.0 + 1, Vec::new());
+        let mut headers = from(next);
+        while let Some(header) = headers.next().await {
+            match header {
+                Ok(header) => {
+                    commits.push(header);
+                    next += 1;
+                }
+                Err(Error { code: Code::BlockPruned, .. }) => {
+                    // A leap is measured from its start, so this refuses an `after` within one.
+                    self.header(after).await?;
+                    next += BlockNumber::LEAP;
+                    headers = from(next);
+                }
+                Err(Error { code: Code::BlockNotFound, .. }) if last == u64::MAX => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(commits)
     }
 
     pub async fn canonical_at(&self, height: u64) -> Result<Option<Header>> {

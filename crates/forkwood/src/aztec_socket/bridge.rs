@@ -9,7 +9,7 @@ use super::{
     replies::{self, Value, map},
     requests::{ChainRequest, Change, NEWEST, Question, Request, Revision, invalid},
 };
-use forkwood_trees::{Code, Error, Read, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Read, Result};
 use futures::future::{BoxFuture, FutureExt, ready};
 use parking_lot::Mutex;
 use std::{collections::HashMap, path::Path, sync::Arc, time::Duration};
@@ -37,29 +37,23 @@ struct Shared {
 }
 
 impl Bridge {
-    pub async fn start(backend: Backend, dir: &Path) -> anyhow::Result<Self> {
+    pub async fn start(
+        backend: Backend,
+        dir: &Path,
+        witness_of: Option<BlockNumber>,
+    ) -> anyhow::Result<Self> {
         let (backend, (chain_queue, jobs)) = (Arc::new(backend), mpsc::unbounded_channel());
-        let chain = Chain::open(backend.clone(), dir).await?;
+        let chain = Chain::open(backend.clone(), dir, witness_of).await?;
         let bridge =
             Self(Arc::new(Shared { backend, chain, chain_queue, forks: Mutex::default() }));
         tokio::spawn(bridge.clone().serve_chain(jobs));
         Ok(bridge)
     }
 
-    /// The request has its place when this returns. A read of committed state has none, unless it
-    /// `follows_chain_calls`.
-    pub fn submit(
-        &self,
-        request: Result<Request>,
-        follows_chain_calls: bool,
-    ) -> BoxFuture<'static, Result<Value>> {
+    /// The request has its place when this returns. A read of committed state has none.
+    pub fn submit(&self, request: Result<Request>) -> BoxFuture<'static, Result<Value>> {
         let fork_id = match request {
             Err(refusal) => return ready(Err(refusal)).boxed(),
-            Ok(Request::Read(revision, _))
-                if !revision.include_uncommitted && follows_chain_calls =>
-            {
-                0
-            }
             Ok(Request::Read(revision, question)) if !revision.include_uncommitted => {
                 let bridge = self.clone();
                 return async move { bridge.read_block(revision, question).await }.boxed();
@@ -127,7 +121,7 @@ impl Bridge {
             }
             ChainRequest::CreateFork { block } => {
                 let base = chain.block(block)?;
-                let fork = backend.fork(base.number).await?;
+                let fork = chain.at_copy_of(&base, |copy| backend.fork(copy)).await?;
                 let (queue, jobs) = mpsc::unbounded_channel();
                 *forks_made += 1;
                 forks.lock().insert(*forks_made, (base, queue));

@@ -4,12 +4,19 @@ use super::{
     bridge::Bridge,
     busy_poll::BusyPoll,
     replies,
-    requests::{self, Request},
+    requests::{self, Change, Request},
 };
 use bytes::Bytes;
-use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt, future::ready, stream};
+use futures::{
+    FutureExt, SinkExt, StreamExt, TryStreamExt,
+    future::{OptionFuture, ready},
+    stream,
+};
 use std::{io, sync::Arc};
-use tokio::net::UnixStream;
+use tokio::{
+    net::UnixStream,
+    sync::{OwnedSemaphorePermit, Semaphore},
+};
 use tokio_util::codec::LengthDelimitedCodec;
 
 const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -33,9 +40,7 @@ async fn converse(bridge: Bridge, busy_poll: BusyPoll, socket: UnixStream) -> io
     let is_bare = matches!(first[..], [0x91, 0x92, _, b'W', b's', b'd', b'b', ..])
         || matches!(first[..], [0x91, 0x92, 0xd9, _, b'W', b's', b'd', b'b', ..]);
     let id_bytes = if is_bare { 0 } else { ID_BYTES };
-    // Each unanswered call to the chain holds a clone. Replies without ids come in order, so a
-    // read must see what the calls before it did.
-    let chain_calls = Arc::new(());
+    let order = is_bare.then(Order::default);
 
     let replies = stream::once(ready(Ok(first))).chain(frames).and_then(|frame| {
         let (id, request) = frame.split_at(id_bytes.min(frame.len()));
@@ -45,20 +50,43 @@ async fn converse(bridge: Bridge, busy_poll: BusyPoll, socket: UnixStream) -> io
             false => requests::decode(request),
         };
         busy_poll.extend();
-        ready(decoded.map_err(io::Error::other).map(|(name, request)| {
-            let follows_chain_calls = is_bare && Arc::strong_count(&chain_calls) > 1;
-            let unanswered = matches!(request, Ok(Request::Chain(_))).then(|| chain_calls.clone());
+        let (bridge, order) = (&bridge, order.as_ref());
+        async move {
+            let (name, request) = decoded.map_err(io::Error::other)?;
+            let turn =
+                OptionFuture::from(order.map(|it| it.turn_of(must_run_alone(&request)))).await;
             // The request takes its place in its fork's order here, and not when it is awaited.
-            bridge.submit(request, follows_chain_calls).map(move |fields| {
-                drop(unanswered);
+            Ok(bridge.submit(request).map(move |fields| {
+                drop(turn);
                 replies::encode(&name, fields, &mut reply);
                 Ok(reply.into())
-            })
-        }))
+            }))
+        }
     });
     let replies = match is_bare {
         true => replies.try_buffered(REQUESTS_IN_FLIGHT).boxed(),
         false => replies.try_buffer_unordered(REQUESTS_IN_FLIGHT).boxed(),
     };
     out.send_all(&mut replies.inspect(|_| busy_poll.extend())).await
+}
+
+/// Replies without ids come in order, so each must be as if the requests had run in that order.
+struct Order(Arc<Semaphore>);
+
+impl Default for Order {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(REQUESTS_IN_FLIGHT)))
+    }
+}
+
+impl Order {
+    async fn turn_of(&self, runs_alone: bool) -> OwnedSemaphorePermit {
+        let permits = if runs_alone { REQUESTS_IN_FLIGHT as u32 } else { 1 };
+        self.0.clone().acquire_many_owned(permits).await.expect("it is never closed")
+    }
+}
+
+/// Whether the request can change the answers to those that are not in its own queue.
+fn must_run_alone(request: &forkwood_trees::Result<Request>) -> bool {
+    matches!(request, Ok(Request::Chain(_) | Request::Change { change: Change::Delete, .. }))
 }

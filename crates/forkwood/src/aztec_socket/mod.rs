@@ -21,6 +21,7 @@ use backend::Backend;
 use bridge::Bridge;
 use busy_poll::BusyPoll;
 use forkwood_disk::Scratch;
+use forkwood_trees::BlockNumber;
 use rustix::{fs::Mode, process};
 use std::{
     os::unix::{fs::FileTypeExt, net::UnixStream},
@@ -48,6 +49,9 @@ pub struct Args {
     /// The client config of a cluster that holds the state
     #[arg(long, env = "FORKWOOD_CLUSTER", value_name = "CLIENT.TOML")]
     cluster: Option<PathBuf>,
+    /// An operator's word that this node's source is ahead of that commit, the cluster's newest
+    #[arg(long, env = "FORKWOOD_WITNESS_OF", value_name = "BLOCK")]
+    witness_of: Option<u64>,
     #[command(flatten)]
     genesis: genesis::Args,
     #[command(flatten)]
@@ -81,7 +85,8 @@ impl Command {
             let backend =
                 Backend::open(args.cluster.as_deref(), &args.data_dir, scratch.path(), &genesis)
                     .await?;
-            let bridge = Bridge::start(backend, &args.data_dir).await?;
+            let bridge =
+                Bridge::start(backend, &args.data_dir, args.witness_of.map(BlockNumber)).await?;
             let busy_poll = BusyPoll::start();
             loop {
                 let (socket, _) = listener.accept().await?;

@@ -123,7 +123,11 @@ impl Reader<'_> {
         match &mut self.fork {
             _ if reads.is_empty() => Ok(Vec::new()),
             Some(fork) => fork.submit(reads.into_iter().map(Op::Read).collect()).await,
-            None => self.backend.read(self.block.number, reads).await,
+            None => {
+                self.chain
+                    .at_copy_of(&self.block, |copy| self.backend.read(copy, reads.clone()))
+                    .await
+            }
         }
     }
 }

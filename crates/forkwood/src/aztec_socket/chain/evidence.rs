@@ -1,24 +1,25 @@
 //! When one of several nodes may change the chain that they share. The adapter has the same rule.
 //!
 //! A source that lags on an orphan and a source that has seen a reorg both give a block that the
-//! cluster lacks, and no request says when a block was made. So blocks are dropped only for a
-//! witness: a node whose source gave it the cluster's newest commit, and has withdrawn that since.
-//! Any other node reads a dropped block without committing it, or waits.
+//! cluster lacks, and no request says when a block was made. So blocks are dropped, and dropped
+//! ones committed again, only for a witness: a node whose source gave it the cluster's newest
+//! commit, and has withdrawn that since. Any other node reads a dropped block without committing it, or waits.
 
 use crate::aztec_socket::requests::invalid;
 use forkwood_trees::{BlockNumber, Field, Header, Result};
 use serde::{Deserialize, Serialize};
 
 /// What the node's source has given it. It outlasts a restart.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Evidence {
     /// How far the source has come through the cluster's commits.
     pub seen: BlockNumber,
     /// Tells that commit from one with its number on a restored cluster.
     pub seen_hash: Field,
-    /// A block whose commit the node has begun, and may not hear the outcome of.
-    pub committing: Option<Field>,
+    /// The blocks whose commits the node has begun since then. One that it has not heard the outcome
+    /// of may land behind the next.
+    pub committing: Vec<Field>,
 }
 
 impl Evidence {
@@ -30,6 +31,24 @@ impl Evidence {
             (self.seen, self.seen_hash) = (commit.number, hash);
         }
     }
+
+    /// The node has synced this block. Behind a newer commit, none that it had begun can land.
+    pub fn note_synced(&mut self, hash: Field, commits: &[Header]) {
+        let before = self.seen;
+        self.note(hash, commits);
+        if self.seen != before {
+            self.committing.clear();
+        }
+    }
+
+    /// The source gives this block in place of the others that the node had begun to commit.
+    pub fn note_attempt(&mut self, hash: Field, commits: &[Header]) {
+        self.committing.retain(|begun| *begun != hash);
+        for withdrawn in self.committing.clone() {
+            self.note(withdrawn, commits);
+        }
+        self.committing.push(hash);
+    }
 }
 
 /// How to get from the cluster's tip to a new block's parent.
@@ -39,36 +58,27 @@ pub struct Route {
     pub newest: BlockNumber,
     /// The last block that the node and the cluster share.
     pub shared: BlockNumber,
-    /// The node's blocks after that, oldest first.
-    pub dropped: Vec<BlockNumber>,
+    /// Whether the node has blocks after that.
+    pub is_parent_dropped: bool,
 }
 
 impl Route {
     pub fn is_witnessed(&self, evidence: &Evidence) -> bool {
-        evidence.seen == self.newest && self.dropped.is_empty()
+        evidence.seen == self.newest && !self.is_parent_dropped
     }
 
     /// Refuses unless a node that is no witness may commit a block that the cluster never held.
-    ///
-    /// While the newest commit is dropped, a witness is about to commit, and blocks that came back
-    /// would be dropped again. It may be gone, so a node that started then stands in for it.
-    pub fn check_unwitnessed(
-        &self,
-        block: u64,
-        newest_at_start: Option<BlockNumber>,
-    ) -> Result<()> {
-        let may_revive = self.newest == self.tip || Some(self.newest) == newest_at_start;
-        let rewind = format!("run `forkwood rewind --to {}`", self.shared);
-        let steps = match (self.shared == self.tip, self.dropped.is_empty()) {
-            (true, true) => return Ok(()),
-            (true, false) if may_revive => return Ok(()),
-            (true, false) => "restart this node".into(),
-            (false, true) => rewind,
-            (false, false) => format!("{rewind} and then restart this node"),
+    pub fn check_unwitnessed(&self, block: u64) -> Result<()> {
+        let step = if self.is_parent_dropped {
+            format!("restart this node with FORKWOOD_WITNESS_OF={}", self.newest)
+        } else if self.shared != self.tip {
+            format!("run `forkwood rewind --to {}`", self.shared)
+        } else {
+            return Ok(());
         };
         Err(invalid(format!(
             "Can't sync block {block}: it is not of the cluster's chain, and this node's source may \
-             lag. If it does not, and no other node follows the reorg, {steps}"
+             lag. If it does not, and no other node follows the reorg, {step}"
         )))
     }
 }

@@ -11,11 +11,11 @@ use super::{
     backend::{Backend, retrying},
     requests::{NEWEST, Tree, invalid},
 };
+use crate::target::Target;
 use anyhow::{Context, ensure};
 use evidence::Evidence;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Field, Header, LeafIndex, Result, TreeState};
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -25,7 +25,7 @@ use std::{
 };
 
 const MARKS_FILE: &str = "forkwood-node.json";
-const HEADERS_IN_FLIGHT: usize = 64;
+const OF_ANOTHER_CHAIN: &str = "it is of another chain: delete it to sync anew";
 
 /// A block that the node has synced.
 #[derive(Clone, Copy)]
@@ -42,8 +42,6 @@ pub struct Chain {
     backend: Arc<Backend>,
     marks_file: PathBuf,
     own: RwLock<Own>,
-    /// The cluster's newest commit, if a rewind had dropped that when the node started.
-    dropped_at_start: Option<BlockNumber>,
 }
 
 #[derive(Default)]
@@ -80,6 +78,13 @@ impl Own {
         self.blocks.push(block);
     }
 
+    fn truncate(&mut self, kept: u64) {
+        self.blocks.truncate(kept as usize + 1);
+        self.heights.retain(|_, height| *height <= kept);
+        self.finalized = self.finalized.min(kept);
+        self.oldest = self.oldest.min(kept.max(1));
+    }
+
     /// `top` and its ancestors, unless the node has unwound it since.
     fn up_to(&self, top: &Synced) -> Result<&[Synced]> {
         let blocks = self.blocks.get(..=top.height as usize);
@@ -90,15 +95,32 @@ impl Own {
 }
 
 impl Chain {
-    pub async fn open(backend: Arc<Backend>, dir: &Path) -> anyhow::Result<Self> {
-        let marks_file = dir.join(MARKS_FILE);
-        let mut chain =
-            Self { backend, marks_file, own: RwLock::default(), dropped_at_start: None };
+    pub async fn open(
+        backend: Arc<Backend>,
+        dir: &Path,
+        witness_of: Option<BlockNumber>,
+    ) -> anyhow::Result<Self> {
+        let mut chain = Self { backend, marks_file: dir.join(MARKS_FILE), own: RwLock::default() };
         let file = chain.marks_file.display().to_string();
         chain.own = RwLock::new(chain.load().await.context(file)?);
         let tip = retrying(|| chain.backend.target.tip()).await?;
-        chain.dropped_at_start = chain.commits_above(tip.number).await?.pop().map(|it| it.number);
+        let newest = chain.backend.commits(tip.number, None).await?.pop().unwrap_or(tip);
+        if witness_of == Some(newest.number) || !chain.is_shared() {
+            // The source gives the node's dropped blocks again, and the node then commits them.
+            let base = chain.own.read().tip();
+            let (kept, _) = retrying(|| chain.last_shared(&base)).await?;
+            chain.own.write().truncate(kept);
+        }
+        if witness_of == Some(newest.number) {
+            let seen_hash = chain.synced(&newest)?.hash;
+            chain.own.write().evidence =
+                Evidence { seen: newest.number, seen_hash, committing: vec![] };
+        }
         Ok(chain)
+    }
+
+    fn is_shared(&self) -> bool {
+        matches!(self.backend.target, Target::Cluster(_))
     }
 
     async fn load(&self) -> anyhow::Result<Own> {
@@ -107,23 +129,25 @@ impl Chain {
             read => Some(serde_json::from_slice(&read?)?),
         };
         let tip = marks.as_ref().map_or(BlockNumber(0), |marks| marks.tip);
-        let mut headers = self.headers_down(tip, BlockNumber(0));
+        ensure!(self.backend.find_header(tip).await?.is_some(), OF_ANOTHER_CHAIN);
+        let genesis = self.backend.header(BlockNumber(0)).await?;
+        let commits = self.backend.commits(genesis.number, Some(tip)).await?;
         let mut wanted = tip;
         let mut blocks = Vec::new();
-        while let Some(header) = headers.try_next().await? {
+        for header in commits.iter().rev().chain([&genesis]) {
             if header.number == wanted {
                 wanted = header.parent;
-                blocks.push(self.synced(&header)?);
+                blocks.push(self.synced(header)?);
             }
         }
         let mut own = Own::default();
         blocks.into_iter().rev().for_each(|block| own.push(block));
         if let Some(Marks { tip, tip_hash, finalized, oldest, evidence }) = marks {
-            ensure!(own.tip().hash == tip_hash, "it is of another chain: delete it to sync anew");
+            ensure!(own.tip().hash == tip_hash, OF_ANOTHER_CHAIN);
             (own.finalized, own.oldest) = (finalized, oldest);
             own.evidence = match evidence {
                 Some(evidence) if self.is_of_this_chain(&evidence).await? => evidence,
-                _ => Evidence { seen: tip, seen_hash: tip_hash, committing: None },
+                _ => Evidence { seen: tip, seen_hash: tip_hash, committing: vec![] },
             };
         }
         Ok(own)
@@ -133,38 +157,6 @@ impl Chain {
         let commit = self.backend.find_header(evidence.seen).await?;
         Ok(commit
             .is_some_and(|it| it.height.0 == 0 || it.metadata == evidence.seen_hash.as_bytes()))
-    }
-
-    /// The blocks with numbers above `after` and up to `last`, dropped ones too, oldest first.
-    async fn commits_between(&self, after: BlockNumber, last: BlockNumber) -> Result<Vec<Header>> {
-        let mut commits: Vec<_> =
-            self.headers_down(last, BlockNumber(after.0 + 1)).try_collect().await?;
-        commits.reverse();
-        Ok(commits)
-    }
-
-    /// The blocks that were committed after a tip: a rewind has dropped them, or they are new.
-    async fn commits_above(&self, tip: BlockNumber) -> Result<Vec<Header>> {
-        let mut commits = Vec::new();
-        while let Some(next) =
-            self.backend.find_header(BlockNumber(tip.0 + 1 + commits.len() as u64)).await?
-        {
-            commits.push(next);
-        }
-        Ok(commits)
-    }
-
-    /// The headers of all blocks with these numbers, dropped ones too.
-    fn headers_down(
-        &self,
-        from: BlockNumber,
-        to: BlockNumber,
-    ) -> stream::BoxStream<'_, Result<Header>> {
-        let numbers = stream::iter((to.0..=from.0).rev());
-        numbers
-            .map(|number| self.backend.header(BlockNumber(number)))
-            .buffered(HEADERS_IN_FLIGHT)
-            .boxed()
     }
 
     fn synced(&self, header: &Header) -> Result<Synced> {
@@ -184,7 +176,7 @@ impl Chain {
         let tip = own.tip();
         let finalized = own.finalized;
         let oldest = own.oldest;
-        let evidence = Some(own.evidence);
+        let evidence = Some(own.evidence.clone());
         drop(own);
         let marks = Marks { tip: tip.number, tip_hash: tip.hash, finalized, oldest, evidence };
         let json = serde_json::to_vec(&marks).expect("it has only plain fields");
@@ -253,8 +245,7 @@ impl Chain {
             )));
         }
         let kept = to.max(finalized);
-        own.blocks.truncate(kept as usize + 1);
-        own.heights.retain(|_, height| *height <= kept);
+        own.truncate(kept);
         drop(own);
         self.save()?;
         if to < finalized {
@@ -304,6 +295,35 @@ impl Chain {
             Err(invalid(format!("Unable to remove historical block: {to}, it is not finalized")))
         } else {
             Ok(())
+        }
+    }
+
+    /// Makes a call at one of the node's blocks. The cluster may have dropped that and committed it
+    /// again, unseen by the node, and then keeps the newer copy for longer.
+    pub async fn at_copy_of<T, F: Future<Output = Result<T>>>(
+        &self,
+        block: &Synced,
+        call: impl Fn(BlockNumber) -> F,
+    ) -> Result<T> {
+        match call(block.number).await {
+            Err(error) if error.code == Code::BlockPruned => {
+                let twin = retrying(|| self.shared_twin_of(block)).await?;
+                call(twin.filter(|twin| *twin != block.number).ok_or(error)?).await
+            }
+            result => result,
+        }
+    }
+
+    /// The height of the last block up to the node's `top` that is of the cluster's chain, and its
+    /// number there.
+    async fn last_shared(&self, top: &Synced) -> Result<(u64, BlockNumber)> {
+        let mut block = *top;
+        loop {
+            if let Some(twin) = self.shared_twin_of(&block).await? {
+                return Ok((block.height, twin));
+            }
+            // No chain lacks the genesis, so this block has a parent.
+            block = self.own.read().blocks[block.height as usize - 1];
         }
     }
 

@@ -1,17 +1,13 @@
 //! Syncing a block: finding it in the cluster, or else committing it there.
 
 use super::{Chain, Synced, evidence::Route};
-use crate::{
-    aztec_socket::{
-        backend::retrying,
-        fork::{Fork, misfit},
-        requests::{Block, Tree, invalid},
-    },
-    target::Target,
+use crate::aztec_socket::{
+    backend::retrying,
+    fork::{Fork, misfit},
+    requests::{Block, Tree, invalid},
 };
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Error, ExpectedRoots, Header, Item, Op, Read, Result, TreeState,
-    Write,
+    Answer, BlockNumber, Code, Error, Header, Op, Read, Result, TreeState, Write,
 };
 
 const DIVERGED: &str = "world state has diverged from the canonical chain";
@@ -47,8 +43,7 @@ impl Chain {
             }
             own.push(synced);
             own.oldest = own.oldest.max(1);
-            own.evidence.note(block.hash, &commits);
-            own.evidence.committing = None;
+            own.evidence.note_synced(block.hash, &commits);
         }
         self.save()
     }
@@ -62,76 +57,49 @@ impl Chain {
     ) -> Result<(Header, Vec<Header>)> {
         // Read first, so that a rewind or a commit is refused if the chain has moved since.
         let tip = self.backend.target.tip().await?;
-        let mut evidence = self.own.read().evidence;
+        let mut evidence = self.own.read().evidence.clone();
         let after = base.number.min(evidence.seen);
         if tip.height.0 > base.height
             && let Some(next) = self.backend.canonical_at(block.number).await?
             && self.is_the_block(&next, base, block).await?
         {
-            let mut commits = self.commits_between(after, BlockNumber(next.number.0 - 1)).await?;
+            let mut commits =
+                self.backend.commits(after, Some(BlockNumber(next.number.0 - 1))).await?;
             commits.push(next.clone());
             return Ok((next, commits));
         }
-        let mut commits = self.commits_between(after, tip.number).await?;
-        commits.extend(self.commits_above(tip.number).await?);
-        if let Some(withdrawn) = evidence.committing.filter(|hash| *hash != block.hash) {
-            evidence.note(withdrawn, &commits);
-        }
+        let mut commits = self.backend.commits(after, Some(tip.number)).await?;
+        commits.extend(self.backend.commits(tip.number, None).await?);
+        evidence.note_attempt(block.hash, &commits);
         let newest = commits.last().map_or(after, |commit| commit.number);
-        let route = self.route_to(base, tip.number, newest).await?;
+        let (height, shared) = self.last_shared(base).await?;
+        let route =
+            Route { tip: tip.number, newest, shared, is_parent_dropped: height < base.height };
 
-        let is_shared = matches!(self.backend.target, Target::Cluster(_));
-        if is_shared && !route.is_witnessed(&evidence) {
+        if self.is_shared() && !route.is_witnessed(&evidence) {
             for commit in commits.iter().rev() {
                 if self.is_the_block(commit, base, block).await? {
                     return Ok((commit.clone(), commits));
                 }
             }
-            if let Err(doubt) = route.check_unwitnessed(block.number, self.dropped_at_start) {
+            if let Err(doubt) = route.check_unwitnessed(block.number) {
                 let has_moved = self.backend.target.tip().await?.number != tip.number;
                 return Err(if has_moved { Code::StaleBase.because(doubt.message) } else { doubt });
             }
         }
 
         // The block is checked before anything is dropped for it.
-        let (mut fork, trees) =
-            self.execute(*route.dropped.last().unwrap_or(&route.shared), write).await?;
+        let (mut fork, trees) = self.execute(route.shared, write).await?;
         self.check(&trees, block)?;
-        if is_shared {
-            evidence.committing = Some(block.hash);
+        if self.is_shared() {
             self.own.write().evidence = evidence;
             self.save()?;
         }
         if route.shared != route.tip {
             self.backend.target.rewind(route.tip, route.shared).await?;
         }
-        if !route.dropped.is_empty() {
-            let mut parent = route.shared;
-            for dropped in route.dropped {
-                parent = self.commit_again(dropped, parent).await?;
-            }
-            (fork, _) = self.execute(parent, write).await?;
-        }
         let header = fork.commit(block.hash.to_bytes().into()).await.map_err(lost)?;
         Ok((header.clone(), vec![header]))
-    }
-
-    async fn route_to(
-        &self,
-        base: &Synced,
-        tip: BlockNumber,
-        newest: BlockNumber,
-    ) -> Result<Route> {
-        let (mut block, mut dropped) = (*base, Vec::new());
-        loop {
-            if let Some(shared) = self.shared_twin_of(&block).await? {
-                dropped.reverse();
-                return Ok(Route { tip, newest, shared, dropped });
-            }
-            dropped.push(block.number);
-            // No chain lacks the genesis, so this block has a parent.
-            block = self.own.read().blocks[block.height as usize - 1];
-        }
     }
 
     async fn execute(&self, parent: BlockNumber, write: &Op) -> Result<(Fork, Vec<TreeState>)> {
@@ -140,33 +108,6 @@ impl Chain {
             fork.submit(vec![write.clone(), Read::Roots.into()]).await.map_err(lost)?;
         let Some(Answer::Roots(trees)) = answers.pop() else { return Err(misfit()) };
         Ok((fork, trees))
-    }
-
-    /// Makes a dropped block again, from what it changed.
-    async fn commit_again(&self, dropped: BlockNumber, parent: BlockNumber) -> Result<BlockNumber> {
-        let (before, after) =
-            (self.backend.header(parent).await?, self.backend.header(dropped).await?);
-        let changes = self.backend.target.changes(dropped).await?;
-        let mut write = Write::default();
-        for tree in Tree::ALL {
-            let id = self.backend.id(tree);
-            let leaves = changes[id.at()].iter();
-            let items = if tree == Tree::PublicData {
-                // A leaf that changed only in its link is written with the value that it had.
-                leaves.map(|(_, leaf)| leaf.item()).collect()
-            } else {
-                let start = before.trees[id.at()].size;
-                let mut items = vec![Item::EMPTY; (after.trees[id.at()].size - start) as usize];
-                for (index, leaf) in leaves.filter(|(index, _)| index.0 >= start) {
-                    items[(index.0 - start) as usize] = leaf.item();
-                }
-                items
-            };
-            write.trees.push((id, items));
-        }
-        let (mut fork, trees) = self.execute(parent, &write.into()).await?;
-        ExpectedRoots::of(&after.trees).check(&trees)?;
-        Ok(fork.commit(after.metadata).await.map_err(lost)?.number)
     }
 
     /// The numbers of the block's ancestors, newest first, as far as they are not the node's own:
