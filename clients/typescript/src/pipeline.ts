@@ -26,6 +26,9 @@ const WINDOW_BYTES = 4 << 20;
 /** The server keeps a response until it hears of it, so a large one is acknowledged at once. */
 const LARGE_RESPONSE_BYTES = 256 << 10;
 const RESUME_PAUSE_MS = 60;
+/** A fork is lost once it has been resumed this often, over this long, with no answer in between. */
+const MAX_STALLED_RESUMES = 3;
+const MAX_STALL_MS = 30_000;
 
 type Job = Request | Seal | Commit;
 
@@ -58,6 +61,8 @@ export class Pipeline implements Channel {
   /** A seal or a commit is always the last: no job starts behind it until it is answered. */
   readonly #unanswered: Job[] = [];
   #unansweredBytes = 0;
+  /** Resumes that have brought no answer, as when a request is too large for its link. */
+  #stall: { sinceMs: number; resumes: number } | undefined;
   #closing = false;
   #fillIsDue = false;
   #onJob = () => {};
@@ -251,6 +256,7 @@ export class Pipeline implements Channel {
     }
     this.#unanswered.shift();
     this.#acked = seq;
+    this.#stall = undefined;
     if (message.length > LARGE_RESPONSE_BYTES)
       this.#call?.send([encode(proto.ForkRequest, { acked: seq })]);
     return this.#won && `it became block ${this.#won.number}`;
@@ -298,6 +304,14 @@ export class Pipeline implements Channel {
     this.#call?.cancel();
     this.#call = undefined;
     this.#closing = false;
+    if (this.#unanswered.length > 0) {
+      this.#stall ??= { sinceMs: performance.now(), resumes: 0 };
+      const { sinceMs, resumes } = this.#stall;
+      if (resumes >= MAX_STALLED_RESUMES && performance.now() - sinceMs > MAX_STALL_MS) {
+        return `one request was broken off ${resumes + 1} times, last with "${first.reason}"; on a slow link, split it`;
+      }
+      this.#stall.resumes += 1;
+    }
     let failure = first;
     const { resumeMs, livenessMs } = this.link.settings;
     for (let waitedMs = 0; waitedMs <= resumeMs && ruleFor(kindOf(failure)).resumes; ) {

@@ -232,7 +232,7 @@ impl Run {
     async fn step(&mut self, words: &[&str]) {
         let proxy = self.cluster.proxy(HOME);
         match words {
-            ["with", ..] => {}
+            ["with" | "needs", ..] => {}
             [name, "=", call @ ..] => {
                 let call = self.call(call);
                 // The client's own calls start when they are first polled.

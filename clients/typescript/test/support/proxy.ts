@@ -19,6 +19,10 @@ export class Network implements AsyncDisposable {
   down = false;
   /** Like `down`, for the server with this address. */
   unreachable: string | undefined;
+  /** New connections to this address lose their replies. */
+  muted: string | undefined;
+  /** New connections to this address lose their requests. */
+  isolated: string | undefined;
   /** While set, new connections go to this address. */
   divertedTo: string | undefined;
   /** Caps what the client sends on new connections. */
@@ -53,6 +57,8 @@ export class Network implements AsyncDisposable {
       (this.uplinkBytesPerMs ? client.pipe(slowed(this.uplinkBytesPerMs)) : client)
         .pipe(pair.server)
         .pipe(client);
+      if (address === this.muted) this.loseReplies(address);
+      if (address === this.isolated) this.loseRequests(address);
     });
     this.#listeners.push(listener);
     await once(listener.listen(0, '127.0.0.1'), 'listening');
@@ -70,8 +76,14 @@ export class Network implements AsyncDisposable {
   }
 
   /** Closes the open connections. */
-  cut(): void {
-    for (const pair of this.#pairs) this.#cut(pair);
+  cut(address?: string): void {
+    for (const pair of this.#pairsTo(address)) this.#cut(pair);
+  }
+
+  /** Closes each as the client next sends on it, which is lost. */
+  cutAtNextRequest(address?: string): void {
+    this.loseRequests(address);
+    for (const pair of this.#pairsTo(address)) pair.client.once('data', () => this.#cut(pair));
   }
 
   /** The open connections stay open, but what the servers send on them is lost. */
