@@ -10,7 +10,7 @@ import { after, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { promisify } from 'node:util';
 import { Client, loadConfig } from '../src/index.js';
-import { FORKWOOD, forkwood, LocalCluster } from './support/cluster.js';
+import { FORKWOOD, forkwood, LocalCluster, until } from './support/cluster.js';
 import { Network } from './support/proxy.js';
 
 const cluster = await LocalCluster.start('--voters', '1');
@@ -102,6 +102,37 @@ test('a new connection has the certificate that the files have by then, if it is
   await assert.rejects(client.finalize(0), { ...DENIED, message: /old/ });
   await replaceAndReconnect('key');
   await client.finalize(0);
+});
+
+test('an open connection gives way to a new certificate, but only if its server takes that', async () => {
+  await using other = await LocalCluster.start('--voters', '1');
+  const issue = (by: LocalCluster, name: string, role: string) =>
+    forkwood('issue', 'client', name, '--role', role, '--dir', by.dir);
+  await Promise.all([
+    issue(cluster, 'first', 'reader'),
+    issue(cluster, 'next', 'admin'),
+    issue(other, 'next', 'admin'),
+  ]);
+  await using client = await Client.connect(join(cluster.dir, 'clients/first/client.toml'));
+  const renewBy = async ({ dir }: LocalCluster) => {
+    for (const end of ['pem', 'key']) {
+      await copyFile(
+        join(dir, `clients/next/next.${end}`),
+        join(cluster.dir, `clients/first/first.${end}`),
+      );
+    }
+  };
+  await client.tip();
+  await renewBy(other);
+  await sleep(3500);
+  await assert.rejects(client.finalize(0), { ...DENIED, message: /first/ });
+  await renewBy(cluster);
+  await until(() =>
+    client.finalize(0).then(
+      () => true,
+      () => false,
+    ),
+  );
 });
 
 test('a server is reached at an IPv6 address', async () => {

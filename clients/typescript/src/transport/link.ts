@@ -10,6 +10,7 @@ import { Connection } from './connection.js';
 import { Distance } from './distance.js';
 import { Unreachable } from './failure.js';
 import { Health } from './health.js';
+import { closeOnRenewal } from './renewal.js';
 
 /** What the first server has told of its cluster. All links of a client share one. */
 export interface ClusterFacts {
@@ -61,6 +62,7 @@ export class Link {
     if (this.#closed) throw this.#closed;
     if (!this.#connection?.isOpen) {
       this.#connection = new Connection(this.server.address, this.settings, this.health);
+      void closeOnRenewal(this.#connection, this.server.address, this.settings);
     }
     const connection = this.#connection;
     await connection.greeted;

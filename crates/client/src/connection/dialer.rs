@@ -19,8 +19,15 @@ use std::{
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
-use tokio::net::TcpStream;
-use tokio_rustls::{TlsConnector, rustls, rustls::pki_types::ServerName};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+use tokio_rustls::{
+    TlsConnector, rustls, rustls::pki_types::ServerName, rustls::sign::CertifiedKey,
+};
+
+const RENEWAL_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// How to reach servers.
 pub(crate) struct Dialer {
@@ -71,7 +78,7 @@ impl Dialer {
         let authority = address.parse::<Authority>().ok().filter(|parsed| parsed.port().is_some());
         let authority =
             authority.ok_or(Failure::Refused(Code::InvalidArgument.because(invalid)))?;
-        let watch = Arc::new(Watch::default());
+        let (watch, certificate) = (Arc::new(Watch::default()), self.certificate());
         // A server that has begun a handshake is not left in the middle of it, or in a rush all
         // its work would go to handshakes that are never finished.
         let silence = async {
@@ -122,12 +129,33 @@ impl Dialer {
                 biased;
                 () = driver.run() => false,
                 () = watchdog.run(pings) => true,
+                () = dialer.until_renewed(certificate, &authority) => false,
             };
             // First, so that the calls can say why they failed.
             watch.ended_silent.get_or_init(|| silent);
             driver.stop();
         });
         Ok(connection)
+    }
+
+    /// What a handshake would now present.
+    fn certificate(&self) -> Option<Arc<CertifiedKey>> {
+        self.tls.as_ref()?.config().client_auth_cert_resolver.resolve(&[], &[])
+    }
+
+    /// Returns once the client has another certificate than `used`, and the server takes it. A
+    /// connection under the old one would be refused when that runs out.
+    async fn until_renewed(&self, used: Option<Arc<CertifiedKey>>, server: &Authority) {
+        let Some(used) = used else { return std::future::pending().await };
+        loop {
+            sleep(RENEWAL_CHECK_PERIOD).await;
+            if self.certificate().is_some_and(|present| present.cert != used.cert)
+                && let Ok(Ok(_)) =
+                    timeout(2 * self.liveness(), Box::pin(self.greet(server, Arc::default()))).await
+            {
+                return;
+            }
+        }
     }
 
     /// Connects, and waits for a pong: a frozen server's kernel still accepts connections.

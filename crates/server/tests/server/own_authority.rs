@@ -129,6 +129,23 @@ async fn a_certificate_that_runs_out_stops_working_on_a_connection_that_is_open(
     assert_eq!(fork.commit(vec![]).await.unwrap_err().code, Code::PermissionDenied);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_has_renewed_in_time_is_not_refused_at_the_old_certificate_s_end() {
+    let (_cluster, company, config) = cluster_of_a_company(1).await;
+    let renewed = with_a_short_life(async |life| {
+        let end = SystemTime::now() + life * 6;
+        let tls = company.issue("Temp", "committer", &[], life * 6);
+        let client = connect(&config, tls).await.ok()?;
+        let fork = client.fork(None).await.ok()?;
+        company.issue("Temp", "committer", &[], DAY);
+        (SystemTime::now() + Duration::from_secs(8) < end).then_some((client, fork, end))
+    });
+    let (client, fork, end) = renewed.await;
+    until(async || SystemTime::now() > end).await;
+    client.tip().await.unwrap();
+    fork.commit(vec![]).await.unwrap();
+}
+
 /// Gives a connection on which the server has spoken HTTP/2, unless it refuses the certificate.
 async fn greet(server: &str, tls: &Arc<rustls::ClientConfig>) -> Option<TlsStream<TcpStream>> {
     let tcp = TcpStream::connect(server).await.ok()?;

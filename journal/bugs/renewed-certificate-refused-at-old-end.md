@@ -1,0 +1,15 @@
+# A client that had renewed its certificate was refused when the old one ran out
+
+**Found by** an independent model tester of the core.
+
+**How it showed.** For 5 s, every call and commit on a connection from before the renewal was `permission_denied`.
+
+**Cause.** New files were used only for new connections.
+
+**Fix.** Both clients close a connection once their certificate has changed and its server has greeted the new one. Forks resume.
+
+**Test.** `own_authority::a_client_that_has_renewed_in_time…`, and `an open connection gives way to a new certificate…` in `access.test.ts`.
+
+**Cost.** A look at the files each second, and one cut of each connection at a renewal. Files that are replaced by another identity's now take effect on open connections too, which ends their forks.
+
+**Tried.** Having the server cut older connections 3 s before the certificate's end. That serves any client, but an idle fork of one that had not renewed then got `outcome_unknown` for its commit, in place of `permission_denied`. So a generated client must still reconnect by itself, and the links between servers are still cut at their old certificates' end.
