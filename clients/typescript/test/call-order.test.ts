@@ -180,6 +180,19 @@ test('a view tells a tree whose name is a number from the others', async () => {
   assert.deepEqual(await view.trees.roots(), (await own.tip()).trees);
 });
 
+test("a view's writes under one checkpoint are cut to fit a small server", async () => {
+  await using small = await LocalCluster.start('--voters', '1');
+  await small.limit([1], { memory_bytes: 2 ** 31 });
+  await using own = await small.connect({ livenessMs: 30_000 });
+  await using view = await ExecutorView.open(own);
+  const key = field(1000);
+  view.checkpoint();
+  for (let puts = 0; puts < 800_000; puts++) view.put('public_data', key, key);
+  view.put('public_data', key, SPENT);
+  const { index } = await view.trees.lowLeaf('public_data', key);
+  assert.deepEqual((await view.trees.leaf('public_data', index))?.value, SPENT);
+});
+
 test('a view that is only read keeps its fork', async () => {
   await using small = await LocalCluster.start('--voters', '1');
   await small.limit([1], { lease_ms: 4000 });

@@ -45,6 +45,9 @@ impl Client {
         if let Some(tip) = doubts.settle_dropped(&(from, to), |it| self.outcome(it)).await? {
             return Ok(tip);
         }
+        if let Some(tip) = doubts.settle_surplus(&(from, to), |it| self.outcome(it)).await? {
+            return Ok(tip);
+        }
         let claim = doubts.claim((from, to));
         let verdict = self.rewind_as(claim.attempt, from, to).await;
         let was_sent = claim.was_sent;

@@ -43,17 +43,28 @@ impl<C: PartialEq> Doubts<C> {
         outcome: impl Fn(AttemptId) -> F,
     ) -> Result<Option<Header>> {
         while let Some(claim) = self.take(call, false) {
-            match outcome(claim.attempt).await {
-                Err(error)
-                    if matches!(error.code, Code::OutcomeUnknown | Code::PermissionDenied) =>
-                {
-                    return Err(error);
-                }
-                verdict => {
-                    if let Ok(header) = claim.end_with(verdict) {
-                        return Ok(Some(header));
-                    }
-                }
+            if let Some(header) = claim.settle(&outcome).await? {
+                return Ok(Some(header));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Equal calls that overlapped may have left several attempts whose verdict is owed. This learns
+    /// those of all but one, so that none is left to answer for a later call. Gives the header of one
+    /// that succeeded, which answers for them all.
+    pub async fn settle_surplus<F: Future<Output = Result<Header>>>(
+        &self,
+        call: &C,
+        outcome: impl Fn(AttemptId) -> F,
+    ) -> Result<Option<Header>> {
+        let is_owed = |it: &Doubt<C>| it.call == *call && it.is_owed;
+        while self.0.lock().iter().filter(|it| is_owed(it)).count() > 1
+            && let Some(claim) = self.take(call, true)
+        {
+            if let Some(header) = claim.settle(&outcome).await? {
+                self.0.lock().retain(|it| !is_owed(it));
+                return Ok(Some(header));
             }
         }
         Ok(None)
@@ -77,6 +88,19 @@ impl<C: PartialEq> Doubts<C> {
 }
 
 impl<C> Claim<'_, C> {
+    /// Asks for the verdict, and gives the header if the attempt succeeded.
+    async fn settle<F: Future<Output = Result<Header>>>(
+        self,
+        outcome: impl Fn(AttemptId) -> F,
+    ) -> Result<Option<Header>> {
+        match outcome(self.attempt).await {
+            Err(error) if matches!(error.code, Code::OutcomeUnknown | Code::PermissionDenied) => {
+                Err(error)
+            }
+            verdict => Ok(self.end_with(verdict).ok()),
+        }
+    }
+
     /// Call it only as `verdict` passes to the caller.
     pub fn end_with(mut self, verdict: Result<Header>) -> Result<Header> {
         let is_unknown = verdict.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown);

@@ -86,6 +86,9 @@ impl Client {
         let (doubts, call) = (&self.cluster.proposals.in_doubt, (id, metadata, roots));
         // Even if one of those won, only a new attempt tells whether its block still stands.
         doubts.settle_dropped(&call, |it| self.outcome(it)).await?;
+        if let Some(block) = doubts.settle_surplus(&call, |it| self.outcome(it)).await? {
+            return Ok(block);
+        }
         let (claim, (_, metadata, roots)) = (doubts.claim(call.clone()), call);
         let verdict = self.attempt_commit(claim.attempt, claim.was_sent, id, metadata, roots).await;
         claim.end_with(verdict)

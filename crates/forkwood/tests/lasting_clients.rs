@@ -124,7 +124,8 @@ async fn a_script_s_write_to_a_frozen_fork_changes_nothing() {
     shell.kill("c/node-3/pid");
     assert_eq!(ask(json!({"op": "commit", "fork": "f"}))["error"], "outcome_unknown");
     let write = json!({"op": "write", "fork": "f", "leaves": {"notes": ["0x1"]}});
-    for change in [write, json!({"op": "seal", "fork": "f"})] {
+    for change in [write, json!({"op": "seal", "fork": "f"}), json!({"op": "publish", "fork": "f"})]
+    {
         assert_eq!(ask(change)["error"], "unavailable");
         assert_eq!(ask(json!({"op": "roots", "fork": "f"})), roots);
     }

@@ -7,7 +7,7 @@ mod proxy;
 #[path = "server/support.rs"]
 mod support;
 
-use forkwood_client::ReplayableFork;
+use forkwood_client::{ExecutorView, ReplayableFork};
 use forkwood_server::Limits;
 use forkwood_trees::*;
 use support::*;
@@ -50,4 +50,21 @@ async fn a_replay_is_cut_to_fit_though_it_leaves_out_the_reads() {
     assert!(answers.iter().all(Result::is_ok));
     fork.rebuild().await.unwrap();
     assert_eq!(fork.submit(vec![Read::Sizes.into()]).await.last(), answers.last());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_writes_that_a_view_has_gathered_are_cut_to_fit() {
+    let cluster = server_of_2_gib().await;
+    let view = ExecutorView::open(&cluster.admin().await, None).await.unwrap();
+    let (tree, key) = (TreeId::PUBLIC_DATA, |n: u64| Field::from(1000 + n % 3));
+    view.checkpoint().unwrap();
+    for n in 0..800_001 {
+        view.put(tree, key(n), Field::from(n)).unwrap();
+    }
+    view.append(TreeId::NOTES, Field::from(1)).unwrap();
+    let read = Read::Values { tree, keys: (0..3).map(key).collect() };
+    let last = [799_998, 799_999, 800_000].map(|n| Some(Field::from(n)));
+    assert_eq!(view.submit(vec![read.into()]).await, [Ok(Answer::Values(last.into()))]);
+    assert_eq!(view.get(tree, key(2)).await, Ok(last[2]));
+    assert_eq!(view.tree_state(TreeId::NOTES).await.unwrap().size, 1);
 }

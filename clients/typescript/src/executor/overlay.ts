@@ -8,6 +8,9 @@ import type { Item, Leaves, Tree } from '../types.js';
 import type { KnownTrees } from './known.js';
 import { type Key, type Packed, toField } from './packed.js';
 
+/** About a megabyte, which any server takes and a slow link carries. */
+const MAX_ITEMS_PER_WRITE = 1 << 14;
+
 export interface Written {
   tree: Tree;
   key: Packed;
@@ -94,7 +97,9 @@ export class Overlay {
     const steps = this.#queue;
     let queuedItems = 0;
     const queueItems = (end: number) => {
-      if (end > queuedItems) steps.push(toLeaves(this.#fresh.slice(queuedItems, end)));
+      for (let at = queuedItems; at < end; at += MAX_ITEMS_PER_WRITE) {
+        steps.push(toLeaves(this.#fresh.slice(at, Math.min(end, at + MAX_ITEMS_PER_WRITE))));
+      }
       queuedItems = end;
     };
     for (const checkpoint of this.#checkpoints.slice(this.#queuedDepth)) {

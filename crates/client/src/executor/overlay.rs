@@ -9,6 +9,9 @@ use super::known::{Known, States};
 use forkwood_trees::{Code, Item, Op, Result, TreeId, TreeState, Write};
 use std::sync::Arc;
 
+/// About a megabyte, which any server takes and a slow link carries.
+const MAX_ITEMS_PER_WRITE: usize = 1 << 14;
+
 #[derive(Clone)]
 pub(super) struct Overlay {
     trees: Vec<Items>,
@@ -164,15 +167,26 @@ impl Overlay {
         assert_eq!(self.fresh_items, 0);
     }
 
-    /// Queues each tree's fresh items but the last `kept`, as one write. A tree's state depends
-    /// only on the order of its own items.
+    /// Queues each tree's fresh items but the last `kept`, as one write unless that is too large. A
+    /// tree's state depends only on the order of its own items.
     fn queue_items(&mut self, kept: &[usize]) {
         let lists = self.trees.iter_mut().zip(kept).map(|(items, kept)| items.take_fresh(*kept));
         let trees = (0..).map(TreeId).zip(lists).filter(|(_, items)| !items.is_empty());
-        let write = Arc::new(Write { trees: trees.collect() });
-        if write.trees.is_empty() {
-            return;
+        let write = Write { trees: trees.collect() };
+        match write.item_count() {
+            0 => {}
+            1..=MAX_ITEMS_PER_WRITE => self.queue_write(write.into()),
+            _ => {
+                for (tree, items) in write.trees {
+                    for part in items.chunks(MAX_ITEMS_PER_WRITE) {
+                        self.queue_write(Write { trees: vec![(tree, part.into())] }.into());
+                    }
+                }
+            }
         }
+    }
+
+    fn queue_write(&mut self, write: Arc<Write>) {
         for (list, (tree, _)) in write.trees.iter().enumerate() {
             self.trees[tree.at()].note_queued(&write, list, true);
         }

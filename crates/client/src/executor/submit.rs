@@ -1,6 +1,6 @@
 //! Any op of a fork, on a view: for callers that also need roots, indices, paths and witnesses.
 
-use super::{ExecutorView, Local, known::Version, overlay::Overlay};
+use super::{ExecutorView, Local, known::Version, overlay::Overlay, writer::Writer};
 use crate::refusals::Report;
 use forkwood_trees::{
     Answer, Code, Error, Item, LowLeaf, Op, Read, Result, TreeId, TreeKind, TreeState, Write,
@@ -54,8 +54,9 @@ impl ExecutorView {
                 None
             }
         };
-        let view = self.clone();
+        let (view, pause) = (self.clone(), self.writer().ok().map(Writer::yield_if_starved));
         async move {
+            OptionFuture::from(pause).await;
             let refused = OptionFuture::from(refused).await;
             let answers = OptionFuture::from(asked).await.unwrap_or_default();
             refused.into_iter().for_each(Report::deliver);
@@ -116,7 +117,11 @@ impl ExecutorView {
             };
             std::future::ready(Ok(known)).left_future()
         });
-        async { state?.await }
+        let pause = self.writer().ok().map(Writer::yield_if_starved);
+        async {
+            OptionFuture::from(pause).await;
+            state?.await
+        }
     }
 
     /// Runs `op` here, or else queues it for the fork and adds its place to `awaited`.

@@ -5,6 +5,7 @@ use crate::ReplayableFork;
 use crate::interest::Interest;
 use crate::refusals::{Refusals, Report};
 use forkwood_trees::{Answer, Code, Error, ExpectedRoots, Header, Op, Proposal, Result};
+use futures::{FutureExt, future::OptionFuture};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -18,6 +19,8 @@ const MAX_JOBS_PER_REQUEST: usize = 32;
 /// long. Yielding more often would cost a process that runs many views their place in the CPU's
 /// caches.
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(20);
+/// Reading the clock would take as long as a cached read does.
+const USES_PER_CLOCK_READ: u64 = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// The handle to the task that sends a view's changes. Dropping it closes the fork.
@@ -28,6 +31,7 @@ pub(super) struct Writer {
     pub runtime: Handle,
     running_since: Mutex<Instant>,
     is_starved: AtomicBool,
+    uses: AtomicU64,
 }
 
 #[derive(Default)]
@@ -101,6 +105,7 @@ impl Writer {
             runtime: Handle::current(),
             running_since: Mutex::new(Instant::now()),
             is_starved: false.into(),
+            uses: 0.into(),
         }
     }
 
@@ -114,6 +119,11 @@ impl Writer {
         if !self.progress.is_used.load(Relaxed) {
             self.progress.is_used.store(true, Relaxed);
             self.progress.first_use.notify_one();
+        }
+        let uses = self.uses.load(Relaxed) + 1;
+        self.uses.store(uses, Relaxed);
+        if uses.is_multiple_of(USES_PER_CLOCK_READ) {
+            self.check_for_starvation();
         }
     }
 
@@ -139,12 +149,25 @@ impl Writer {
         self.send(Job::Ops(Ops { ops, awaited: Vec::new(), reply: None }));
         // Tokio keeps the task that was woken last for this thread, where no idle one can take it.
         self.runtime.spawn(async {});
+        self.check_for_starvation();
+    }
+
+    fn check_for_starvation(&self) {
         self.is_starved.store(self.running_since.lock().elapsed() > STARVATION_TIMEOUT, Relaxed);
     }
 
     #[inline]
     pub fn is_starved(&self) -> bool {
         self.is_starved.load(Relaxed)
+    }
+
+    /// For an answer that needs no waiting: lets this task run first, if it is starved.
+    pub fn yield_if_starved(&self) -> impl Future<Output = ()> + use<> {
+        let is_starved = self.is_starved();
+        if is_starved {
+            self.note_wait();
+        }
+        OptionFuture::from(is_starved.then(tokio::task::yield_now)).map(drop)
     }
 
     /// The execution has just waited, so this task has had its chance to run.

@@ -24,7 +24,7 @@ impl InDoubt {
     pub fn runnable(&mut self, ops: &[Op]) -> usize {
         let may_run = |op: &&Op| !self.refused_a_change && matches!(op, Op::Read(_));
         let count = ops.iter().take_while(may_run).count();
-        self.refused_a_change |= count < ops.len();
+        self.refused_a_change |= ops[count..].iter().any(Op::is_change);
         count
     }
 }

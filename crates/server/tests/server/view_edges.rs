@@ -1,0 +1,78 @@
+//! A view under a caller that never waits, and behind refusals that nobody has awaited.
+
+use crate::support::*;
+use forkwood_client::{Client, ExecutorView, ReplayableFork, ViewOptions};
+use forkwood_server::Limits;
+use forkwood_trees::*;
+use std::time::{Duration, Instant};
+
+const MAP: TreeId = TreeId::PUBLIC_DATA;
+const LEASE: Duration = Duration::from_secs(4);
+
+/// Repeats `read` for longer than a lease, on a runtime whose one thread it could keep to itself.
+fn outlives_its_lease(read: impl AsyncFn(&ExecutorView) + Send) {
+    let servers = tokio::runtime::Runtime::new().unwrap();
+    let limits = Limits { lease_ms: Some(LEASE.as_millis() as u64), ..Limits::default() };
+    let cluster = servers.block_on(Cluster::with_limits(1, limits));
+    let config = cluster.client_config("admin", forkwood_server::credentials::Access::Admin);
+    let own = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    own.block_on(async {
+        let client = Client::connect(&config).await.unwrap();
+        let view = ExecutorView::open(&client, None).await.unwrap();
+        let started = Instant::now();
+        while started.elapsed() < LEASE * 3 / 2 {
+            read(&view).await;
+        }
+        view.roots().await.unwrap();
+        assert_eq!(view.rebuilds(), 0);
+    });
+    servers.block_on(async { drop(cluster) });
+}
+
+#[test]
+fn a_loop_of_cached_gets_keeps_its_fork() {
+    outlives_its_lease(async |view| _ = view.get(MAP, Field::from(1)).await.unwrap());
+}
+
+#[test]
+fn a_loop_of_known_roots_keeps_its_fork() {
+    outlives_its_lease(async |view| _ = view.tree_state(MAP).await.unwrap());
+}
+
+#[test]
+fn a_loop_of_ops_that_the_view_answers_keeps_its_fork() {
+    outlives_its_lease(async |view| drop(view.submit(vec![Op::Checkpoint, Op::Revert]).await));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_get_behind_a_refused_write_and_a_seal_gives_no_value_from_before_a_put() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let fork = ReplayableFork::open(&client, None).await.unwrap();
+    let options = ViewOptions { cached_keys: 10, ..ViewOptions::default() };
+    let view = ExecutorView::of(&client, fork, options);
+    for key in 1000..1100 {
+        view.put(MAP, Field::from(key), Field::from(1)).unwrap();
+    }
+    view.insert(TreeId::NULLIFIERS, Field::from(1)).unwrap();
+    let sealed = view.seal();
+    let gets = Vec::from_iter((1000..1100).map(|key| view.get(MAP, Field::from(key))));
+    for get in gets {
+        let got = get.await.map_err(|error| error.code);
+        assert!(got == Ok(Some(Field::from(1))) || got == Err(Code::DuplicateKey), "{got:?}");
+    }
+    assert_eq!(sealed.await.unwrap_err().code, Code::DuplicateKey);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_commit_with_wrong_roots_does_not_open_a_view_whose_first_has_won() {
+    let cluster = Cluster::of(1).await;
+    let view = ExecutorView::open(&cluster.admin().await, None).await.unwrap();
+    let mut wrong = view.base().trees.clone();
+    wrong[0].root = Field::from(1);
+    let first = view.commit(vec![]);
+    drop(view.commit_expecting(vec![], ExpectedRoots::of(&wrong)).await);
+    let put = view.put(MAP, Field::from(1000), Field::from(1));
+    assert_eq!(put.unwrap_err().code, Code::InvalidArgument);
+    assert_eq!(view.commit(vec![]).await, Ok(first.await.unwrap()));
+}
