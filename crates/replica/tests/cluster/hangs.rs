@@ -196,3 +196,16 @@ async fn one_slow_save_of_a_vote_delays_elections_only_briefly() {
     cluster.wire.heal();
     timeout(Duration::from_secs(40), cluster.commit(slow)).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_more_layers_are_staged_behind_one_that_hangs() {
+    let voters = Voters::start().await;
+    let _hang = voters.hang(ServerId(1), "layers");
+    // Each that was staged would hold a thread for good, and its commit for a second.
+    let proofs = async {
+        for _ in 0..64 {
+            voters.cluster.propose(ServerId(1), 1).await;
+        }
+    };
+    timeout(HUNG_AFTER / 2, proofs).await.unwrap();
+}
