@@ -73,6 +73,7 @@ impl Node {
     pub fn new(
         config: ServerConfig,
         replica: Replica,
+        admission: Arc<Admission>,
         gate: Option<Arc<Gate>>,
         tasks: Tasks,
         control: Handle,
@@ -80,15 +81,14 @@ impl Node {
     ) -> Arc<Self> {
         let memory = Memory::new(config.memory_bytes(), config.release_memory);
         memory.sample();
-        let sizes = config.sizes();
         Arc::new(Self {
             replica,
             gate,
             runtime: Handle::current(),
             control,
             forks: Forks::default(),
-            writes: Arc::new(RecentWrites::new(sizes.write_cache_bytes)),
-            admission: Admission::new(sizes),
+            writes: Arc::new(RecentWrites::new(admission.sizes.write_cache_bytes)),
+            admission,
             lease: config.store_options().lease,
             counters: Counters::default(),
             timings: Timings::default(),

@@ -2,6 +2,7 @@
 
 use crate::{
     ServerConfig,
+    admission::Admission,
     calls::Router,
     forks::LiveFork,
     gate::Gate,
@@ -58,6 +59,8 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let (sender, published_writes) = mpsc::channel(PUBLISHED_BLOCKS_QUEUED);
     let mut replica_config = config.replica_config()?;
     replica_config.store.published_writes = Some(sender);
+    let admission = Admission::new(config.sizes());
+    replica_config.store.admit_copy = Some(admission.clone().admit_copy());
     replica_config.admit_peer = listener.tls.clone().map(Gate::for_dialling);
     let mut shutdown = std::pin::pin!(shutdown);
     // Opening may upgrade the store or build its indexes, and can be cut short at any point.
@@ -69,7 +72,15 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let control = ControlThreads::start()?;
     let (tasks, owner) = Tasks::new();
     let gate = listener.tls.clone();
-    let node = Node::new(config, replica, gate, tasks, control.handle().clone(), monitor.address);
+    let node = Node::new(
+        config,
+        replica,
+        admission,
+        gate,
+        tasks,
+        control.handle().clone(),
+        monitor.address,
+    );
     crate::load_reports::report_load(&node);
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;

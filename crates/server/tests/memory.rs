@@ -166,3 +166,25 @@ async fn padding_takes_no_memory_on_the_servers_that_keep_a_proposal() {
     let growth = growth.await;
     assert!(growth < 200 * MIB);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proposal_is_copied_only_for_an_identity_that_has_room_for_it() {
+    let _alone = ALONE.lock().await;
+    let cluster = Cluster::configured(1, 1, |config| {
+        // A committer has 23 MiB there.
+        let client_share_percent = (config.id.0 == 2).then_some(1);
+        config.limits = Limits { client_share_percent, ..limits() };
+    })
+    .await;
+    let client = cluster.admin().await;
+    let bystander =
+        cluster.client("other", Access::Committer).await.on(2).fork(None).await.unwrap();
+    let fork = client.on(1).fork(None).await.unwrap();
+    // Too many for a publication, which has a budget of its own.
+    fork.write(notes(1..300_001)).await.unwrap();
+    let id = fork.seal().await.unwrap().id;
+    assert_eq!(client.on(1).publish_proposal(id).await.unwrap_err().code, Code::OutcomeUnknown);
+    assert_eq!(client.on(2).proposal(id).await.unwrap_err().code, Code::Overloaded);
+    assert_eq!(counter(&client, 2, "proposals").await, 0);
+    assert_eq!(note_count(&bystander).await, 0);
+}

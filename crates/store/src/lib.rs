@@ -74,7 +74,7 @@ pub use copy::{
 };
 pub use directory::{Claim, Contents, Inspected, RAFT, RAFT_LOG, Work};
 pub use fork::{Fork, ForkWatcher};
-pub use options::{Options, WINDOW_KEY_BYTES, memory_bytes};
+pub use options::{AdmitCopy, CopyClaim, CopyRoom, Options, WINDOW_KEY_BYTES, memory_bytes};
 pub use owner::Owner;
 pub use proposal::ProposalLease;
 pub use publish::PublicationId;

@@ -4,6 +4,7 @@ use crate::base::Spread;
 use crate::directory::{Claim, DirectoryLock, Inspected};
 use forkwood_disk::{Disk, is_churning};
 use forkwood_trees::{Result, Write};
+use futures::future::BoxFuture;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -12,6 +13,23 @@ use tokio::sync::mpsc;
 
 /// What a key takes in the window's index.
 pub const WINDOW_KEY_BYTES: u64 = 18;
+
+/// The memory that copying a proposal from a peer needs, and whose request that is for.
+pub struct CopyClaim {
+    /// The identity that names the proposal, or that has published it.
+    pub identity: String,
+    /// Whether that is a committer's.
+    pub may_commit: bool,
+    /// What stays with the proposal.
+    pub growth_bytes: u64,
+    /// What is needed only meanwhile.
+    pub scratch_bytes: u64,
+}
+
+/// Waits for the memory of a claim, or refuses it.
+pub type AdmitCopy = Arc<dyn Fn(CopyClaim) -> BoxFuture<'static, Result<CopyRoom>> + Send + Sync>;
+/// Holds that memory. Once the copy is made, it is called with what all forks then take.
+pub type CopyRoom = Box<dyn FnOnce(u64) + Send>;
 
 /// The settings of one open store. The default is [`Options::for_memory`] of this machine.
 #[derive(Clone)]
@@ -57,6 +75,8 @@ pub struct Options {
     /// Gets the writes of each block that is published here or run here, cut as its builder cut
     /// them. Only those are sent that someone still held, and only if the channel has room.
     pub published_writes: Option<mpsc::Sender<Vec<Arc<Write>>>>,
+    /// For a server that shares its memory out among its clients.
+    pub admit_copy: Option<AdmitCopy>,
     /// Whether to begin an archive, which keeps every canonical block from then on readable. It
     /// needs a whole base. A store that has begun one goes on with it, whatever this says.
     pub archive: bool,
@@ -126,6 +146,7 @@ impl Options {
             archive_every_events: 256,
             spread: None,
             published_writes: None,
+            admit_copy: None,
             archive: false,
             claim: Weak::new(),
             hash_cache_bytes: (memory / 16).min(512 << 20),

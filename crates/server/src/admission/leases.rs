@@ -1,8 +1,32 @@
 //! Charging proposals to the clients whose leases keep them alive.
 
 use super::{Account, Admission};
-use forkwood_store::{Owner, ProposalLease, Store};
-use std::{cmp::Reverse, collections::HashSet, sync::Arc};
+use forkwood_store::{AdmitCopy, CopyClaim, CopyRoom, Owner, ProposalLease, Store};
+use forkwood_trees::Code;
+use futures::FutureExt;
+use std::{cmp::Reverse, collections::HashSet, sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+const COPY_MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Admission {
+    /// Charges the copy of a peer's proposal as a write of the identity that it is made for.
+    pub fn admit_copy(self: Arc<Self>) -> AdmitCopy {
+        Arc::new(move |CopyClaim { identity, may_commit, growth_bytes, scratch_bytes }| {
+            let holder = self.account_named(&identity, !may_commit).trusted_holder();
+            let admit = async move {
+                let work = holder.reserve_work(growth_bytes + scratch_bytes, growth_bytes);
+                let full = |_| Code::Overloaded.because("other work fills the server's memory");
+                let work = timeout(COPY_MEMORY_TIMEOUT, work).await.map_err(full)??;
+                Ok(Box::new(move |all_bytes| {
+                    holder.ledger().lock().note_growth(holder.account.id, growth_bytes, all_bytes);
+                    drop(work);
+                }) as CopyRoom)
+            };
+            admit.boxed()
+        })
+    }
+}
 
 /// A lease with its client's account, which stays open for as long as this is held. The client
 /// need not be connected: a publisher has leases on servers that it has never called.

@@ -1,6 +1,8 @@
 //! What forks hold of memory, and what a request may add, for a server that shares it out.
 
+use crate::view::View;
 use forkwood_trees::{Item, Op, Read, TreeId, TreeKind};
+use serde::{Deserialize, Serialize};
 
 /// A saved cursor for each tree.
 pub(super) const CHECKPOINT_BYTES: u64 = 1024;
@@ -10,16 +12,31 @@ pub(super) const LEAF_BYTES: u64 = 380;
 const KEY_BYTES: u64 = 1200;
 /// The copies of an item's changes, and their plan, while they are hashed.
 const HASHING_BYTES: u64 = 512;
+/// A step as a peer sends it, and decoded.
+const SENT_STEP_BYTES: u64 = 128;
 /// Hashing this few items takes no memory to speak of.
 const FEW_ITEMS: u64 = 1024;
 
 /// The memory that some operations may need, besides that of their answers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cost {
     /// What they add to their fork, if no other fork has done the same.
     pub growth_bytes: u64,
     /// What they need only while they run.
     pub scratch_bytes: u64,
+}
+
+impl Cost {
+    /// That of taking a view's steps on another server.
+    pub(crate) fn of_copying(view: &View) -> Self {
+        let steps = view.cursors.iter().map(|cursor| {
+            let added = cursor.size - view.block.size(cursor.tree) - u64::from(cursor.padding());
+            let links = if view.block.hasher(cursor.tree).kind().is_indexed() { added } else { 0 };
+            u64::from(cursor.change_count()) - links
+        });
+        let scratch_bytes = steps.sum::<u64>() * (HASHING_BYTES + SENT_STEP_BYTES);
+        Self { growth_bytes: view.bytes(), scratch_bytes }
+    }
 }
 
 /// Estimates the cost of one fork's requests.

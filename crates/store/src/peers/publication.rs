@@ -15,6 +15,8 @@ pub(crate) struct Announcement {
     pub trees: Vec<TreeState>,
     /// About what the publication takes of a server's memory, besides its segments.
     pub bytes: u64,
+    /// About what those take, once it has been run.
+    pub segments_bytes: u64,
     pub sketch: Sketch,
     /// The servers that pass its bytes on.
     pub relays: Vec<ServerId>,

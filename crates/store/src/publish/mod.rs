@@ -109,19 +109,6 @@ impl Publications {
         self.link.get_or_init(|| (me, link.clone()));
     }
 
-    /// A publication must leave room for the forks. But validators that lack one each keep a block
-    /// of their own, so a server that took none while it was short of memory would stay short.
-    fn has_room(&self, storage: &Storage, bytes: u64) -> bool {
-        let Options { forks_spare_bytes, forks_budget_bytes, .. } = storage.options;
-        if storage.has_memory_to_spare() {
-            return bytes <= forks_spare_bytes;
-        }
-        let live = self.live.lock();
-        let held: u64 = live.iter().map(|publication| publication.announcement.bytes).sum();
-        held + bytes <= forks_spare_bytes / 4
-            && storage.fork_bytes.load(Relaxed) + bytes <= forks_budget_bytes
-    }
-
     /// Starts the proving and running of a publication whose base `view` is at.
     ///
     /// Validators and the commit will need the first one on each tip, so it does not wait for idle
@@ -171,6 +158,20 @@ impl Publications {
     }
 }
 
+/// A publication must leave room for the forks. But validators that lack one each keep a block of
+/// their own, so a server that took none while it was short of memory would stay short.
+fn has_room(live: &[Arc<Publication>], storage: &Storage, bytes: u64) -> bool {
+    let Options { forks_spare_bytes, forks_budget_bytes, .. } = storage.options;
+    let not_run = live.iter().filter(|publication| publication.ends.borrow().is_empty());
+    let to_come: u64 = not_run.map(|it| it.announcement.segments_bytes).sum();
+    let fork_bytes = storage.fork_bytes.load(Relaxed);
+    if storage.has_memory_to_spare() && fork_bytes + to_come <= forks_spare_bytes {
+        return bytes <= forks_spare_bytes;
+    }
+    let held: u64 = live.iter().map(|publication| publication.announcement.bytes).sum();
+    held + bytes <= forks_spare_bytes / 4 && fork_bytes + bytes <= forks_budget_bytes
+}
+
 /// Adds a publication to the `live` ones, and returns the drafts of one that had to make room.
 fn admit(live: &mut Vec<Arc<Publication>>, publication: Arc<Publication>) -> Vec<Arc<Drafting>> {
     let publisher = &publication.announcement.publisher;
@@ -186,4 +187,39 @@ fn admit(live: &mut Vec<Arc<Publication>>, publication: Arc<Publication>) -> Vec
 
 fn gone() -> Error {
     Code::Unavailable.because("that publication is not here")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Store, peers::publication::Sketch};
+
+    #[tokio::test]
+    async fn publications_that_come_at_once_leave_room_for_their_segments() {
+        let (dir, options) = (tempfile::tempdir().unwrap(), Options::for_memory(1 << 30));
+        Store::create(dir.path(), &<_>::default(), 2, &options, &|_| ()).unwrap();
+        let store = Store::open(dir.path(), options).unwrap();
+        let view = store.snapshot(BlockNumber(0)).unwrap().0;
+        let (storage, bytes, mut live) = (&view.block.storage, 50 << 20, Vec::new());
+        while has_room(&live, storage, bytes) {
+            let announcement = Announcement {
+                id: live.len() as u128,
+                origin: ServerId(1),
+                publisher: live.len().to_string(),
+                base: view.block.name(),
+                trees: Vec::new(),
+                bytes,
+                segments_bytes: 2 * bytes,
+                sketch: Sketch::of(&view).await,
+                relays: Vec::new(),
+            };
+            let source = Source::Here(HashMap::new());
+            admit(
+                &mut live,
+                Publication::new(storage, announcement, Share::default(), source, None),
+            );
+        }
+        // Each takes 150 MiB once it is run, and the first leaves a little of the 170 that are spare.
+        assert_eq!(live.len(), 2);
+    }
 }

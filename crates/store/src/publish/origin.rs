@@ -1,7 +1,9 @@
 //! Publishing a fork of this server.
 
 use super::payload::encode_proof;
-use super::{Announcement, Content, Publication, Publications, Source, admit, gone, writes};
+use super::{
+    Announcement, Content, Publication, Publications, Source, admit, gone, has_room, writes,
+};
 use crate::block::MultiProof;
 use crate::drafts::{Draft, Drafting};
 use crate::layer::write;
@@ -37,7 +39,7 @@ impl Publications {
     ) -> Option<(Arc<Drafting>, Vec<Cursor>)> {
         let (block, storage) = (&view.block, &view.block.storage);
         let (base, extent) = (block.name(), view.extent());
-        if !self.has_room(storage, extent.proof_bytes) {
+        if !has_room(&self.live.lock(), storage, extent.proof_bytes) {
             tracing::warn!(publisher, %base, "a block was not published, for want of memory");
             return None;
         }
@@ -54,6 +56,7 @@ impl Publications {
             base,
             trees: trees.clone(),
             bytes: extent.proof_bytes,
+            segments_bytes: view.bytes(),
             sketch: Sketch::of(view).await,
             relays: holders.map_or_else(|| peers.clone(), |it| it.responsive(peers.clone())),
         };

@@ -2,7 +2,9 @@
 
 use super::run::run;
 use super::transfer::Transfer;
-use super::{Announcement, Content, Publication, Publications, Source, admit, gone, writes};
+use super::{
+    Announcement, Content, Publication, Publications, Source, admit, gone, has_room, writes,
+};
 use crate::drafts::{Draft, Drafting};
 use crate::layer::Layer;
 use crate::layer::digest::LayerDigest;
@@ -23,10 +25,10 @@ impl Publications {
         {
             return Err(gone());
         }
-        if !self.has_room(storage, announcement.bytes) {
+        let mut live = self.live.lock();
+        if !has_room(&live, storage, announcement.bytes) {
             return Err(Code::Overloaded.because("there is no memory to spare for a publication"));
         }
-        let mut live = self.live.lock();
         let earlier = live.iter().find(|it| it.announcement.publisher == announcement.publisher);
         let share = earlier.map_or_else(Share::default, |earlier| earlier.share.clone());
         let Announcement { id, origin, relays, .. } = announcement.clone();

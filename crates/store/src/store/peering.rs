@@ -125,8 +125,8 @@ impl Inner {
     /// Relays a peer's publication from now on, and prepares for it if its base is here soon.
     async fn hear_of(self: &Arc<Self>, announcement: &Announcement) -> Result<()> {
         self.publications.hear(&self.storage, announcement)?;
-        let share = Share::default();
-        let base = self.published_view(announcement.base, &share);
+        let (owner, share) = (Owner::Committer(announcement.publisher.clone()), Share::default());
+        let base = self.published_view(announcement.base, &owner, &share);
         let limit = match announcement.base {
             Parent::Block(_) => BASE_TIMEOUT,
             Parent::Proposal(_) => PROPOSAL_TIMEOUT,
@@ -135,7 +135,7 @@ impl Inner {
         let Ok(base) = tokio::time::timeout(limit, base).await else { return Ok(()) };
         let (view, proposal) = base?;
         if let Some(proposal) = proposal {
-            self.proposals.renew(&proposal, &Owner::Committer(announcement.publisher.clone()));
+            self.proposals.renew(&proposal, &owner);
         }
         self.publications.prepare(&view, announcement)
     }

@@ -5,6 +5,8 @@
 
 use super::Inner;
 use super::proposals::Found;
+use crate::fork::Cost;
+use crate::options::{CopyClaim, CopyRoom};
 use crate::owner::Owner;
 use crate::peers::{Link, Request};
 use crate::proposal::Sealed;
@@ -18,6 +20,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -34,13 +37,17 @@ const MAX_FETCHES: usize = 3;
 #[derive(Serialize, Deserialize)]
 pub(super) enum Whereabouts {
     Unknown,
-    Published(Proposal),
+    Published(Proposal, Cost),
     Committed(BlockNumber),
 }
 
 /// The fetches under way, so that all who need a proposal share one.
 #[derive(Default)]
-pub(crate) struct Fetches(Mutex<HashMap<ProposalId, WeakShared<Fetch>>>);
+pub(crate) struct Fetches {
+    under_way: Mutex<HashMap<ProposalId, WeakShared<Fetch>>>,
+    /// Held while steps are encoded for a peer, which copies all their changes.
+    encoding: tokio::sync::Mutex<()>,
+}
 
 type Fetch = BoxFuture<'static, Result<Found>>;
 
@@ -48,14 +55,16 @@ impl Inner {
     pub(super) async fn fetch_proposal(
         self: &Arc<Self>,
         id: ProposalId,
+        owner: &Owner,
         share: &Share,
     ) -> Result<Found> {
-        match self.join_fetch(id, share) {
+        match self.join_fetch(id, owner, share) {
             (fetch, true) => fetch.await,
             (fetch, false) => match fetch.await {
-                // That fetch may have asked before the proposal was published.
-                Err(error) if error.code == Code::ForkNotFound => {
-                    self.join_fetch(id, share).0.await
+                // That fetch may have asked before the proposal was published, or for another
+                // identity, which had no room.
+                Err(error) if matches!(error.code, Code::ForkNotFound | Code::Overloaded) => {
+                    self.join_fetch(id, owner, share).0.await
                 }
                 fetched => fetched,
             },
@@ -63,8 +72,8 @@ impl Inner {
     }
 
     /// Joins or starts the fetch of a proposal, and tells whether the fetch is new.
-    fn join_fetch(self: &Arc<Self>, id: ProposalId, share: &Share) -> (Fetch, bool) {
-        let mut fetches = self.proposal_fetches.0.lock();
+    fn join_fetch(self: &Arc<Self>, id: ProposalId, owner: &Owner, share: &Share) -> (Fetch, bool) {
+        let mut fetches = self.proposal_fetches.under_way.lock();
         let known = fetches.get(&id).and_then(WeakShared::upgrade);
         if let Some(under_way) = known.filter(|fetch| fetch.peek().is_none()) {
             return (under_way.boxed(), false);
@@ -72,12 +81,12 @@ impl Inner {
         if fetches.len() == fetches.capacity() {
             fetches.retain(|_, fetch| fetch.upgrade().is_some());
         }
-        let fetch = self.clone().fetch(id, share.clone()).boxed().shared();
+        let fetch = self.clone().fetch(id, owner.clone(), share.clone()).boxed().shared();
         fetches.extend(fetch.downgrade().map(|weak| (id, weak)));
         (fetch.boxed(), true)
     }
 
-    async fn fetch(self: Arc<Self>, id: ProposalId, share: Share) -> Result<Found> {
+    async fn fetch(self: Arc<Self>, id: ProposalId, owner: Owner, share: Share) -> Result<Found> {
         let mut fetches_left = MAX_FETCHES;
         loop {
             // A fetch that has just ended may have brought it, or a commit overtaken it.
@@ -87,11 +96,12 @@ impl Inner {
             let link = self.link.get().ok_or_else(|| unknown(id))?;
             fetches_left -= 1;
             match locate(link, id, self.storage.options.lease).await? {
-                Some((holder, Whereabouts::Published(proposal))) => {
+                Some((holder, Whereabouts::Published(proposal, cost))) => {
                     // The parent has had its own tries. More would multiply with each generation.
-                    let parent = self.published_view(proposal.parent, &share).await;
+                    let parent = self.published_view(proposal.parent, &owner, &share).await;
                     let parent = parent.map_err(|error| out_of_reach(id, holder, error))?;
-                    match self.copy_from(link, holder, proposal, parent, &share).await {
+                    let room = self.room_for_copy(&owner, cost);
+                    match self.copy_from(link, holder, proposal, parent, room, &share).await {
                         Err(error) if error.code == Code::Unavailable && fetches_left > 0 => {}
                         copied => return copied,
                     }
@@ -111,6 +121,7 @@ impl Inner {
         holder: ServerId,
         Proposal { id, parent, trees, .. }: Proposal,
         (start, sealed_parent): (View, Option<Arc<Sealed>>),
+        room: impl Future<Output = Result<CopyRoom>>,
         share: &Share,
     ) -> Result<Found> {
         let not_here = |error| out_of_reach(id, holder, error);
@@ -123,11 +134,13 @@ impl Inner {
                 let _ = timeout(PUBLICATION_TIMEOUT, drafting.job.wait()).await;
             }
             if !view.find_content(&trees) {
+                let room = room.await?;
                 let steps = link.ask_raw(holder, &Request::ProposalSteps(id));
                 let steps =
                     link.runtime.spawn(steps).await.map_err(|_| not_here(unknown(id)))??;
                 let running = Background::start(Some(share.clone()), run_steps(start, steps));
                 view = running.wait().await.map_err(not_here)?;
+                room(self.storage.fork_bytes.load(Relaxed));
             }
         }
         if view.roots().await.map_err(not_here)? != trees {
@@ -145,10 +158,22 @@ impl Inner {
         Ok(Found::Sealed(sealed))
     }
 
+    async fn room_for_copy(&self, owner: &Owner, cost: Cost) -> Result<CopyRoom> {
+        let (Some(admit), Owner::Reader(identity) | Owner::Committer(identity)) =
+            (&self.storage.options.admit_copy, owner)
+        else {
+            return Ok(Box::new(drop));
+        };
+        let Cost { growth_bytes, scratch_bytes } = cost;
+        let (identity, may_commit) = (identity.clone(), owner.publisher().is_some());
+        admit(CopyClaim { identity, may_commit, growth_bytes, scratch_bytes }).await
+    }
+
     /// A view of a block or a published proposal that a peer has named, and that proposal.
     pub(super) async fn published_view(
         self: &Arc<Self>,
         parent: Parent,
+        owner: &Owner,
         share: &Share,
     ) -> Result<(View, Option<Arc<Sealed>>)> {
         match parent {
@@ -156,7 +181,7 @@ impl Inner {
                 self.wait_for_block(block).await?;
                 Ok((self.view(Some(block))?, None))
             }
-            Parent::Proposal(id) => self.view_of(id, &self.fetch_proposal(id, share).await?),
+            Parent::Proposal(id) => self.view_of(id, &self.fetch_proposal(id, owner, share).await?),
         }
     }
 
@@ -172,7 +197,8 @@ impl Inner {
         match self.proposal_here(id, &Owner::Local).await {
             Ok(Some(Found::Committed(block))) => Ok(Whereabouts::Committed(block.number)),
             Ok(Some(Found::Sealed(sealed))) if sealed.is_published() => {
-                Ok(Whereabouts::Published(sealed.describe()))
+                let cost = sealed.writes().map(|(view, _)| Cost::of_copying(&view));
+                Ok(Whereabouts::Published(sealed.describe(), cost.unwrap_or_default()))
             }
             Err(error) if error.code != Code::ForkNotFound => Err(error),
             Ok(_) | Err(_) => Ok(Whereabouts::Unknown),
@@ -180,6 +206,7 @@ impl Inner {
     }
 
     pub(super) async fn proposal_steps(&self, id: ProposalId) -> Result<Bytes> {
+        let _turn = self.proposal_fetches.encoding.lock().await;
         let published = self.proposals.get(id).filter(|sealed| sealed.is_published());
         let gone = || Code::Unavailable.because(format!("proposal {id} is no longer here"));
         let (view, _) = published.and_then(|sealed| sealed.writes()).ok_or_else(gone)?;

@@ -150,7 +150,7 @@ impl Inner {
     ) -> Result<Found> {
         let found = match self.proposal_here(id, owner).await? {
             Some(found) => found,
-            None => self.fetch_proposal(id, share).await?,
+            None => self.fetch_proposal(id, owner, share).await?,
         };
         if let Found::Sealed(sealed) = &found {
             self.proposals.renew(sealed, owner);
