@@ -192,6 +192,18 @@ fn prepared_keys_are_installed_only_on_the_index_that_they_were_made_from() {
 }
 
 #[test]
+fn prepared_keys_keep_no_layer_that_is_removed() {
+    let first = Arc::new(Block::default().child(1, (0..100).map(Field::from_noise)));
+    let second = Arc::new(first.child(2, (100..200).map(Field::from_noise)));
+    let index = WindowKeys::new(TreeId::NULLIFIERS);
+    index.add(&first).unwrap();
+    let prepared = index.prepare(&second).unwrap();
+    index.remove_all(&[first.number]);
+    assert_eq!(Arc::strong_count(&first), 1);
+    assert!(!index.install(prepared));
+}
+
+#[test]
 fn a_search_that_must_not_wait_reads_no_cold_key_and_gives_no_other_answer() {
     // Eight keys each agree in far more bits than the index keeps.
     let key = |n: u64| {

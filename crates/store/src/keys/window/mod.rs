@@ -55,15 +55,18 @@ impl SortedKeys for Layer {
 
 pub struct WindowKeys<L = Layer> {
     current: ArcSwap<Version<L>>,
-    /// Held by whoever changes `current`.
-    writer: Mutex<()>,
+    /// Held by whoever changes `current`. It has what was prepared since the last removal.
+    writer: Mutex<Vec<Weak<Next<L>>>>,
 }
 
 /// The index as it would be with one more layer. It holds only while the index does not change.
 pub struct PreparedKeys<L = Layer> {
     from: Weak<Version<L>>,
-    next: Arc<Version<L>>,
+    next: Arc<Next<L>>,
 }
+
+/// A removal empties it, or a block that waits for its commit would keep deleted layers on the disk.
+type Next<L> = Mutex<Option<Arc<Version<L>>>>;
 
 struct Version<L> {
     table: Table<L>,
@@ -73,7 +76,10 @@ struct Version<L> {
 
 impl<L: SortedKeys> WindowKeys<L> {
     pub fn new(tree: TreeId) -> Self {
-        Self { current: Version::new(Table::new(tree), Vec::new()).into(), writer: Mutex::new(()) }
+        Self {
+            current: Version::new(Table::new(tree), Vec::new()).into(),
+            writer: Mutex::default(),
+        }
     }
 
     pub fn add(&self, layer: &Arc<L>) -> Result<()> {
@@ -92,7 +98,13 @@ impl<L: SortedKeys> WindowKeys<L> {
     pub fn prepare(&self, layer: &Arc<L>) -> Result<PreparedKeys<L>> {
         let old = self.current.load_full();
         let from = Arc::downgrade(&old);
-        Ok(PreparedKeys { from, next: Self::with_layers(old, std::slice::from_ref(layer))? })
+        let next = Self::with_layers(old, std::slice::from_ref(layer))?;
+        let mut prepared = self.writer.lock();
+        let is_unchanged = from.as_ptr() == Arc::as_ptr(&self.current.load());
+        let next = Arc::new(Mutex::new(is_unchanged.then_some(next)));
+        prepared.retain(|it| it.strong_count() > 0);
+        prepared.push(Arc::downgrade(&next));
+        Ok(PreparedKeys { from, next })
     }
 
     /// Adds the prepared layer and returns true, unless the index has changed since.
@@ -100,10 +112,8 @@ impl<L: SortedKeys> WindowKeys<L> {
         let _writer = self.writer.lock();
         let old = self.current.load_full();
         let is_unchanged = prepared.from.as_ptr() == Arc::as_ptr(&old);
-        if is_unchanged {
-            self.current.store(prepared.next);
-        }
-        is_unchanged
+        let next = prepared.next.lock().take().filter(|_| is_unchanged);
+        next.map(|next| self.current.store(next)).is_some()
     }
 
     fn with_layers(old: Arc<Version<L>>, layers: &[Arc<L>]) -> Result<Arc<Version<L>>> {
@@ -135,10 +145,11 @@ impl<L: SortedKeys> WindowKeys<L> {
 
     /// Removes blocks. No answer names their leaves afterwards, and their layers are let go.
     pub fn remove_all(&self, blocks: &[BlockNumber]) {
-        let _writer = self.writer.lock();
+        let mut prepared = self.writer.lock();
         let old = self.current.load_full();
         let mut table = old.table.clone();
         let Some(gone) = table.remove(blocks) else { return };
+        prepared.drain(..).filter_map(|it| it.upgrade()).for_each(|next| *next.lock() = None);
         let age = |bucket: &Bucket| {
             let mut bucket = bucket.clone();
             if bucket.span.meets(gone) {
