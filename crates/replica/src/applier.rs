@@ -5,7 +5,7 @@
 
 use crate::{
     consensus::{self, Action, Entry, LogId},
-    pace::{Pace, Timed},
+    pace::{Allowance, Pace, Timed},
     position::Position,
     recent::Recent,
 };
@@ -42,6 +42,7 @@ pub struct Applier {
     /// Of the entries, each from its first try.
     pub applying: Pace,
     pub syncing: Pace,
+    pub allowance: Allowance,
     /// This many entries would survive a power loss.
     durable: AtomicU64,
     /// By nonce. Bounded by the submissions that this server has in flight.
@@ -161,6 +162,7 @@ impl Applier {
 
     /// Lets the store start on a block's layer while the voters write its entry.
     pub fn prepare(&self, candidate: Option<&Candidate>) {
+        self.allowance.expect(consensus::weight_with(candidate));
         if let (Some(candidate), Ok(store)) = (candidate, self.store()) {
             store.prepare(candidate);
         }
@@ -170,6 +172,7 @@ impl Applier {
     pub async fn apply(&self, entry: &Entry, peers: &dyn LayerSource) {
         let index = entry.log_id.index;
         let mut timed = None;
+        self.allowance.expect(consensus::weight_bytes(entry));
         loop {
             self.want(index);
             self.reach(index).await;

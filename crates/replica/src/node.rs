@@ -180,9 +180,10 @@ impl Node {
         Some(if is_refused { Room { for_blocks: 0, for_log: 0, ..room } } else { room })
     }
 
-    /// How long a write of the log, an entry or a sync of the store has been under way, at most.
+    /// How long a write of the log, an entry or a sync of the store has been under way, at most,
+    /// beyond what a large entry explains.
     pub fn stuck_for(&self) -> Duration {
-        self.slowest(Pace::busy_for)
+        self.slowest(Pace::busy_for).saturating_sub(self.applier.allowance.now())
     }
 
     /// How long the slowest of those takes of late.

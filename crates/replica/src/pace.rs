@@ -6,6 +6,28 @@ use std::time::{Duration, Instant};
 /// A job that has lasted this long is taken to hang.
 pub const HANG: Duration = Duration::from_secs(4);
 
+/// How fast a large entry is to be logged, fetched as a layer several times its size, and synced.
+const SLOWEST_BYTES_PER_S: f64 = (2 << 20) as f64;
+
+/// The further time that any job may take while a large entry is on its way, since it may wait
+/// behind that one. Entries do not add up, or a busy server would never be seen to hang.
+#[derive(Default)]
+pub struct Allowance(Mutex<Option<(Instant, Duration)>>);
+
+impl Allowance {
+    pub fn expect(&self, entry_bytes: u64) {
+        let time = Duration::from_secs_f64(entry_bytes as f64 / SLOWEST_BYTES_PER_S);
+        if time >= self.now() {
+            *self.0.lock() = Some((Instant::now(), time));
+        }
+    }
+
+    pub fn now(&self) -> Duration {
+        let running = self.0.lock().filter(|(since, time)| since.elapsed() < *time + HANG);
+        running.map_or(Duration::ZERO, |(_, time)| time)
+    }
+}
+
 /// Times one kind of job.
 #[derive(Default)]
 pub struct Pace(Mutex<Times>);

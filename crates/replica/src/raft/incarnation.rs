@@ -67,6 +67,8 @@ pub struct Incarnation {
     pub held_until: Mutex<Instant>,
     /// Write-locked while the leader logs no new blocks, so that its successor can catch up.
     pub block_gate: RwLock<()>,
+    /// Held by the commit that has waited longest to be taken, so that later ones do not starve it.
+    pub(super) block_turn: tokio::sync::Mutex<()>,
     /// The vote of a newer era for which the run before this one ended.
     pub new_era: Option<Vote>,
     /// Of this voter's latest leadership. It is locked before the log's index.
@@ -119,6 +121,7 @@ impl Incarnation {
             committed: AtomicU64::new(0),
             held_until: Mutex::new(Instant::now()),
             block_gate: RwLock::default(),
+            block_turn: tokio::sync::Mutex::default(),
             new_era,
             intake: Mutex::default(),
             unapplied_commands: Arc::new(Semaphore::new(MOST_UNAPPLIED_COMMANDS)),

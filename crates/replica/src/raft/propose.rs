@@ -53,9 +53,11 @@ impl Incarnation {
         let Some(charge) = self.charge(node, leader, &submission.action).await else {
             return Ok(false);
         };
-        let mut _placing = None;
+        let (mut turn, mut _placing) = (None, None);
         if let Some(block) = block(&submission, layer_bytes) {
-            let Some(end) = self.admit(node, leader, block).await? else { return Ok(false) };
+            let start = Instant::now();
+            turn = Some(self.block_turn.lock().await);
+            let Some(end) = self.admit(node, leader, block, start).await? else { return Ok(false) };
             _placing = Some(Placing(self, end));
         } else if matches!(submission.action, Action::Chain(Command::Rewind { .. })) {
             self.intake(leader).note_rewind();
@@ -63,6 +65,7 @@ impl Incarnation {
         node.applier.prepare(submission.action.candidate());
         let (responder, committed, completed) = ProgressResponder::new();
         raft.write(submission).with_leader(leader).responder(responder).await.map_err(stopped)?;
+        drop(turn);
         let voters = self.voters(node).get_joint_config().clone();
         let completed = node.runtime.spawn(self.clone().keep(charge, voters, completed));
         // The leader's own apply may wait for a layer from the very server that asks.
@@ -76,14 +79,15 @@ impl Incarnation {
         }
     }
 
-    /// Waits until the block is taken. `None` if another offer may do better.
+    /// Waits until the block, which came at `start`, is taken. `None` if another offer may do better.
     async fn admit(
         &self,
         node: &Node,
         leader: Leadership,
         block: (Parent, Cost),
+        start: Instant,
     ) -> Result<Option<End>> {
-        let start = Instant::now();
+        let first_try = Instant::now();
         loop {
             drop(self.block_gate.read().await);
             if !can_log(node, leader) {
@@ -108,7 +112,8 @@ impl Incarnation {
                 Err(Refusal::Unheard) if has_waited => return Ok(None),
                 Err(_) => self.answers_wanted.notify_one(),
             }
-            tokio::time::sleep((start.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+            tokio::time::sleep((first_try.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
+                .await;
         }
     }
 

@@ -209,3 +209,22 @@ async fn no_more_layers_are_staged_behind_one_that_hangs() {
     };
     timeout(HUNG_AFTER / 2, proofs).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_gets_the_time_that_a_large_entry_takes() {
+    let voters = Voters::start().await;
+    let (cluster, (leader, _)) = (&voters.cluster, voters.cluster.leader().await);
+    let term = cluster.status(leader).term;
+    // One that loses its race has no layer, so the peers are done with it at once.
+    let (_fork, mut large) = cluster.propose(leader, 5).await;
+    large.candidate_mut().unwrap().steps = vec![0; 48 << 20].into();
+    let tip = cluster.commit(leader).await;
+    let hang = voters.hang(leader, "raft/log");
+    let (verdict, ()) = tokio::join!(cluster.settle(leader, large), async {
+        sleep(Duration::from_secs(8)).await;
+        drop(hang);
+    });
+    assert_eq!(verdict.unwrap_err().code, Code::StaleBase);
+    cluster.assert_all_at(&tip).await;
+    assert_eq!(cluster.status(leader).term, term);
+}

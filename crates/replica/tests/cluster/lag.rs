@@ -89,3 +89,29 @@ async fn a_leader_is_removed_under_a_load_that_the_other_stores_cannot_keep_up_w
     cluster.kill(leader).await;
     cluster.assert_all_at(&*cluster.commit(others[0]).await).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_that_wait_for_the_stores_are_taken_in_the_order_in_which_they_came() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    cluster.assert_all_at(&*cluster.commit(leader).await).await;
+    let layers = |id: &ServerId| cluster.data_dir(*id).join("layers");
+    let stalls =
+        Vec::from_iter(others.iter().map(|id| disks[id.0 as usize - 1].hang_under(&layers(id))));
+    for _ in 0..8 {
+        cluster.commit(leader).await;
+    }
+    let mut racers = Vec::new();
+    for _ in 0..12 {
+        racers.push(cluster.propose(leader, 5).await);
+    }
+    let replica = cluster.replica(leader);
+    let mut waiting = Vec::new();
+    for (at, (_fork, command)) in racers.iter().enumerate() {
+        let (replica, command) = (replica.clone(), command.clone());
+        waiting.push(tokio::spawn(async move { replica.submit(command).await }));
+        tokio::time::sleep(Duration::from_millis(if at == 0 { 500 } else { 1 })).await;
+    }
+    drop(stalls);
+    waiting.remove(0).await.unwrap().unwrap();
+}

@@ -73,8 +73,10 @@ pub enum Refusal {
 pub type End = Arc<OnceLock<u64>>;
 
 struct Taken {
-    /// Counts up. Commits that race for one base have the same.
+    /// Counts up, but for a commit on a base that an earlier one has taken.
     block: u64,
+    /// `None` if the tip may have gone back since.
+    base: Option<Parent>,
     cost: Cost,
     end: End,
 }
@@ -85,8 +87,6 @@ pub struct Intake {
     taken: VecDeque<Taken>,
     /// Nothing is known of the first this many entries.
     forgotten: u64,
-    /// That of the newest commit, unless the tip may have gone back since.
-    base: Option<Parent>,
     /// How many entries each voter had yet to apply when the newest block was taken.
     lags: HashMap<ServerId, u64>,
 }
@@ -109,11 +109,12 @@ impl Intake {
         let forgotten = logged - newest.len() as u64;
         let inherit = |(end, bytes): (u64, &u64)| Taken {
             block: end,
+            base: None,
             cost: Cost::guessed(*bytes),
             end: Arc::new(end.into()),
         };
         let taken = (forgotten + 1..).zip(newest).map(inherit).collect();
-        Self { leader, taken, forgotten, base: None, lags: HashMap::new() }
+        Self { leader, taken, forgotten, lags: HashMap::new() }
     }
 
     /// Takes a commit on `base` into a log of `logged` entries, or says why not.
@@ -124,7 +125,7 @@ impl Intake {
         voters: &Voters,
         reports: &HashMap<ServerId, Report>,
     ) -> Result<End, Refusal> {
-        let is_rival = self.base == Some(base);
+        let is_rival = self.taken.iter().any(|taken| taken.base == Some(base));
         let stand = |id| match reports.get(&id) {
             None => Stand::Unheard,
             Some(report) if report.room.for_blocks < cost.bytes() => Stand::NoRoom,
@@ -141,8 +142,7 @@ impl Intake {
             self.lags = reports.iter().map(|(id, report)| (*id, lag(report))).collect();
         }
         let (block, end) = (self.blocks() + u64::from(!is_rival), End::default());
-        self.base = Some(base);
-        self.taken.push_back(Taken { block, cost, end: end.clone() });
+        self.taken.push_back(Taken { block, base: Some(base), cost, end: end.clone() });
         if self.taken.len() > MOST_REMEMBERED {
             let oldest = self.taken.pop_front().and_then(|oldest| oldest.end.get().copied());
             self.forgotten = self.forgotten.max(oldest.unwrap_or(logged));
@@ -152,7 +152,7 @@ impl Intake {
 
     /// The next commit is a block of its own, whatever its base.
     pub fn note_rewind(&mut self) {
-        self.base = None;
+        self.taken.iter_mut().for_each(|taken| taken.base = None);
     }
 
     /// Rises by one with each block that is taken.

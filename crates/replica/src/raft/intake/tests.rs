@@ -159,3 +159,10 @@ fn silence_is_not_room_and_a_full_minority_is_no_matter() {
     leader.reports.remove(&ServerId(3));
     assert_eq!(leader.offer(), Err(Refusal::Unheard));
 }
+
+#[test]
+fn late_commits_of_earlier_races_are_no_blocks() {
+    let mut leader = Leader::new();
+    (0..20).for_each(|turn| leader.offer_on(turn % 2).unwrap());
+    assert_eq!(leader.intake.blocks_after(1), Some(2));
+}
