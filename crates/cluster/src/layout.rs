@@ -156,8 +156,9 @@ impl Layout {
         Ok(lists.into_iter().flatten().collect())
     }
 
-    /// Writes the directory of one more server, with the settings of the newest that is no archive
-    /// and all that is [revoked](Self::revoked). It gets no genesis, because it must copy the cluster's state and not found its own.
+    /// Writes the directory of one more server, with the settings of the newest ordinary one and
+    /// all that is [revoked](Self::revoked). It gets no genesis, because it must copy the cluster's
+    /// state and not found its own.
     pub fn add_server(
         &self,
         address: String,
@@ -166,9 +167,7 @@ impl Layout {
         adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
     ) -> Result<Member> {
         let newest = self.server_ids()?.pop().expect("the list is never empty");
-        let mut configs = self.server_ids()?.into_iter().rev().map(|id| self.server_config(id));
-        let template = configs.find(|config| !config.as_ref().is_ok_and(|config| config.archive));
-        let mut config = template.context("the directory has only archives")??;
+        let mut config = self.template()?;
         let id = ServerId(newest.0.max(self.last_id()?) + 1);
         let member = Member { id, address, role };
         config.members.retain(|other| other.role == Role::Voter && other.address != member.address);
@@ -192,6 +191,17 @@ impl Layout {
         config.validate()?;
         self.write_server(&self.authority()?, config)?;
         Ok(member)
+    }
+
+    /// The newest config that is no archive's. An ended archive's no longer says that it was one,
+    /// but still has a whole base and takes no clients.
+    fn template(&self) -> Result<ServerConfig> {
+        let configs = self.server_ids()?.into_iter().map(|id| self.server_config(id));
+        let configs = configs.collect::<Result<Vec<_>>>()?;
+        let rank =
+            |it: &ServerConfig| (it.spread.is_some(), it.spread.is_some() || it.takes_clients);
+        let template = configs.into_iter().filter(|it| !it.archive).max_by_key(rank);
+        template.context("the directory has only archives")
     }
 
     /// Writes a client config and its certificate into `out`, and gives the config's path.
