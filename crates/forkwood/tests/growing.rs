@@ -304,3 +304,57 @@ fn a_growth_ends_beside_a_lost_holder_and_gives_its_parts_to_a_new_one() {
     eventually("the growth ends", || grow.try_wait().unwrap().is_some());
     assert_eq!(parts_held(&shell, CLUSTER).iter().sum::<usize>(), 3 * 8);
 }
+
+/// Begins a growth on real hosts, and returns once it waits for the holders to be started.
+fn start_growth(shell: &Shell, holders: &str) -> Child {
+    let mut grow = shell.command(&format!("grow --dir c --holders {holders}"));
+    let grow = grow.stderr(std::fs::File::create(shell.path("errors")).unwrap()).spawn().unwrap();
+    eventually("it has begun", || shell.path("c/growing.toml").exists());
+    grow
+}
+
+#[test]
+fn a_growth_ends_though_an_older_server_is_removed_meanwhile() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1 --parts 2");
+    let [address] = free_addresses();
+    shell.kill("c/node-3/pid");
+    let mut grow = start_growth(&shell, &address);
+    shell.ok(&format!("admin remove 3 {CLUSTER}"));
+    let mut holder = shell.serve("c/node-4");
+    eventually("the growth ends", || grow.try_wait().unwrap().is_some());
+    assert!(grow.wait().unwrap().success());
+    assert!(holder.wait().unwrap().success());
+}
+
+#[test]
+fn a_growth_fails_if_a_new_holder_is_removed_meanwhile() {
+    let shell = Shell::with_cluster("--voters 1 --parts 2");
+    let [first, second] = free_addresses();
+    let mut grow = start_growth(&shell, &format!("{first},{second}"));
+    let mut holder = shell.serve("c/node-3");
+    eventually("it has joined", || shell.read("c/growing.toml").contains("joined = [3]"));
+    assert!(holder.wait().unwrap().success());
+    shell.ok(&format!("admin remove 3 {CLUSTER}"));
+    eventually("the growth ends", || grow.try_wait().unwrap().is_some());
+    assert!(!grow.wait().unwrap().success());
+    assert!(shell.read("errors").contains("server 3 was removed"));
+    shell.fails("grow --dir c", &["server 3 was removed"]);
+}
+
+#[test]
+fn a_new_server_does_not_take_after_an_ended_archive() {
+    for layout in ["--followers b --parts 2", "--followers b"] {
+        let shell = Shell::new();
+        shell.ok(&format!("init --dir c --voters a {layout}"));
+        shell.ok("issue server d --archive --dir c");
+        let ended = shell.read("c/node-3/server.toml").replace("archive = true", "");
+        shell.write("c/node-3/server.toml", ended);
+        shell.ok("issue server e --dir c");
+        let settings = |id| {
+            let config =
+                ServerConfig::load(shell.path(format!("c/node-{id}/server.toml"))).unwrap();
+            (config.takes_clients, config.spread.map(|spread| spread.parts))
+        };
+        assert_eq!(settings(4), settings(2));
+    }
+}

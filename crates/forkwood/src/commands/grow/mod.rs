@@ -1,10 +1,12 @@
 //! `forkwood grow` and `forkwood cluster grow`: more holders for a state, while it serves.
 
+mod departures;
 mod plan;
 
 use super::init::{Address, listen_where_reachable};
 use crate::{arguments::connect, output, progress};
 use anyhow::{Context, Result, ensure};
+use departures::Departures;
 use forkwood_client::{Client, Server, ServerStatus, read_settings};
 use forkwood_cluster::layout::{CLIENT_FILE, Holding, Layout, SERVER_FILE};
 use forkwood_cluster::local::LocalCluster;
@@ -42,6 +44,9 @@ struct Unfinished {
     /// An interruption may have left one of these stopped.
     #[serde(default)]
     older: Vec<ServerId>,
+    /// The new holders that have been members, and so were removed if they no longer are.
+    #[serde(default)]
+    joined: BTreeSet<ServerId>,
 }
 
 /// Who starts and restarts the servers.
@@ -82,7 +87,10 @@ async fn grow(dir: &Path, count: u64, hosts: Hosts) -> Result<()> {
         growth.take_up_hosts_edits().await?;
         let new_holders = growth.add_holders(count, &members)?;
         let older = members.iter().map(|server| ServerId(server.id)).collect();
-        write(&unfinished, &toml::to_string(&Unfinished { new_holders, older })?)?;
+        write(
+            &unfinished,
+            &toml::to_string(&Unfinished { new_holders, older, joined: BTreeSet::new() })?,
+        )?;
     }
     let new_holders = read_unfinished()?.new_holders;
     let listed = members.iter().map(|server| server.id);
@@ -177,8 +185,10 @@ impl Growth {
         let places = self.places(new_holders.iter().copied())?;
         let total = places.values().map(|place| place.holds.len() as u64).sum();
         let bar = progress::bar("Fetching parts", total);
+        let mut departures = Departures::default();
         loop {
             let mut statuses = self.statuses(new_holders).await?;
+            self.check_holders_stay(&mut departures)?;
             statuses.retain(|id, _| places.contains_key(id));
             let done = statuses.values().map(|status| status.parts.len() as u64).sum();
             if done == total && statuses.values().all(|status| status.ready) {
@@ -217,10 +227,16 @@ impl Growth {
         let all = older.len();
         let bar = progress::bar("Freeing the older servers' disks", all as u64);
         let (mut started, mut restarting) = (new_holders.to_vec(), None);
+        let mut departures = Departures::default();
         loop {
             let statuses = self.statuses(&started).await?;
+            self.check_holders_stay(&mut departures)?;
+            let listed = self.listed();
+            let removed = departures.among(older.keys().copied(), &listed);
+            started.retain(|id| listed.contains(id) || new_holders.contains(id));
             older.retain(|id, place| {
-                !statuses.get(id).is_some_and(|it| has_let_go(it, place, &taken))
+                !removed.contains(id)
+                    && !statuses.get(id).is_some_and(|it| has_let_go(it, place, &taken))
             });
             if older.is_empty() {
                 return Ok(());
@@ -235,7 +251,7 @@ impl Growth {
                 if down.is_empty() { older.keys().collect() } else { Vec::from_iter(&down) };
             bar.set_message(format!("Waiting for servers {awaited:?}"));
             if let Hosts::Local(cluster) = &self.hosts {
-                for &id in down.iter().filter(|&&id| cluster.pid(id).is_none()) {
+                for &id in down.intersection(&listed).filter(|&&id| cluster.pid(id).is_none()) {
                     if !started.contains(&id) {
                         cluster.start(id)?;
                         started.push(id);
@@ -253,6 +269,30 @@ impl Growth {
             }
             tokio::time::sleep(POLL_PERIOD).await;
         }
+    }
+
+    /// Fails if a new holder has been removed, since no other would fetch its parts.
+    fn check_holders_stay(&self, departures: &mut Departures) -> Result<()> {
+        let (path, listed) = (self.layout.dir().join(UNFINISHED_FILE), self.listed());
+        let mut unfinished = read_settings::<Unfinished>(&path, |_| Ok(()))?;
+        let joined_before = unfinished.joined.len();
+        unfinished.joined.extend(unfinished.new_holders.iter().filter(|id| listed.contains(id)));
+        if unfinished.joined.len() > joined_before {
+            write(&path, &toml::to_string(&unfinished)?)?;
+        }
+        if let Some(id) = departures.among(unfinished.joined.into_iter(), &listed).first() {
+            anyhow::bail!(
+                "server {id} was removed, and is one of the new holders; restart it and run this \
+                 again, or delete {} and begin another growth",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// The members, as of the last call of [`Self::statuses`].
+    fn listed(&self) -> BTreeSet<ServerId> {
+        self.client.servers().iter().map(|server| ServerId(server.id)).collect()
     }
 
     async fn restart(&self, id: ServerId, bar: &ProgressBar) -> Result<()> {
