@@ -177,3 +177,16 @@ fn commits_are_refused_while_layers_pile_up_for_a_holder_that_is_down() {
     shell.ok("cluster up --dir c");
     eventually("commits go on", || commit().get("error").is_none());
 }
+
+#[test]
+fn a_removed_voter_that_is_left_running_holds_back_no_fold() {
+    let shell = Shell::with_cluster("--parts 2 --history-blocks 2");
+    shell.ok(&format!("admin remove 3 {CLUSTER}"));
+    shell.commit_blocks(CLUSTER, 1..=12);
+    eventually("the others fold", || {
+        let status = shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
+        let Ok(status) = serde_json::from_slice::<Value>(&status) else { return false };
+        let has_folded = |it: &&Value| it["folded"].as_u64() >= Some(10);
+        status["servers"].as_array().unwrap().iter().filter(has_folded).count() == 5
+    });
+}

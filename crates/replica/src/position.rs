@@ -173,6 +173,12 @@ impl Position {
         self.voters = voters;
     }
 
+    /// Those that have not come back, whether as voters, to catch up or as followers.
+    pub fn removed_voters(&self) -> impl Iterator<Item = ServerId> {
+        let former = self.changes.former.iter().map(|(id, _)| *id);
+        former.filter(|id| self.voters.get_node(id).is_none() && !self.followers.contains_key(id))
+    }
+
     /// A config overrides the log, unless it only names the place of a voter since removed.
     pub fn address_of(&self, id: ServerId, config: &ReplicaConfig) -> Option<String> {
         let is_former = |at: &&String| self.changes.former.contains(&(id, (*at).clone()));

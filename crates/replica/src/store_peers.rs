@@ -95,6 +95,11 @@ impl Peers for StorePeers {
         self.other_members().map(|member| member.id).collect()
     }
 
+    fn removed_voters(&self) -> Vec<ServerId> {
+        let node = self.node.upgrade();
+        node.map_or(Vec::new(), |node| node.applier.position().removed_voters().collect())
+    }
+
     fn is_voter(&self, peer: ServerId) -> bool {
         self.other_members().any(|member| member.id == peer && member.role == Role::Voter)
     }

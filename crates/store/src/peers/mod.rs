@@ -35,6 +35,11 @@ pub trait Peers: Send + Sync + 'static {
         self.ids()
     }
 
+    /// The voters that have been removed. One that is left running gets no more blocks.
+    fn removed_voters(&self) -> Vec<ServerId> {
+        Vec::new()
+    }
+
     /// Whether a peer is one of the voters.
     fn is_voter(&self, _peer: ServerId) -> bool {
         true

@@ -98,8 +98,14 @@ impl PeerTable {
         peers.iter().filter(|peer| is_due(peer)).copied().collect()
     }
 
-    /// How far this server, which permits `own`, may fold its parts.
-    pub fn horizon(&mut self, own: BlockNumber, peers: &[ServerId], now: Instant) -> BlockNumber {
+    /// How far this server, which permits `own`, may fold its parts. The `removed` have no say.
+    pub fn horizon(
+        &mut self,
+        own: BlockNumber,
+        peers: &[ServerId],
+        removed: &[ServerId],
+        now: Instant,
+    ) -> BlockNumber {
         if self.own_low_water_mark.back().is_none_or(|&(_, last)| last < own) {
             self.own_low_water_mark.push_back((now, own));
         }
@@ -107,12 +113,14 @@ impl PeerTable {
         self.own_low_water_mark.drain(..old.saturating_sub(1));
         let overdue = if old > 0 { self.own_low_water_mark[0].1 } else { BlockNumber(0) };
 
-        let unheard = peers.iter().any(|peer| !self.reports.contains_key(peer));
+        let unheard =
+            peers.iter().any(|peer| !self.reports.contains_key(peer) && !removed.contains(peer));
         if unheard && now - self.born < self.silence {
             return BlockNumber(0);
         }
         let counts = |(id, (at, _)): &(&ServerId, &(Instant, Report))| {
-            now - *at < self.silence + self.deaf_for.get(id).copied().unwrap_or_default()
+            !removed.contains(id)
+                && now - *at < self.silence + self.deaf_for.get(id).copied().unwrap_or_default()
         };
         let marks = self.reports.iter().filter(counts).filter_map(|(_, (_, it))| it.low_water_mark);
         marks.map(|mark| mark.max(overdue)).fold(own, Ord::min)
@@ -179,7 +187,7 @@ mod tests {
                     .reports
                     .insert(ServerId(2), (start + heard_s * SECOND, report(ServerId(2), 2, 5, 0)));
             }
-            peer_table.horizon(BlockNumber(own), &[ServerId(2)], start + now_s * SECOND).0
+            peer_table.horizon(BlockNumber(own), &[ServerId(2)], &[], start + now_s * SECOND).0
         };
         assert_eq!(horizon(None, 8, 0), 0, "not heard yet");
         assert_eq!(horizon(Some(1), 9, 2), 5, "pinned");
@@ -194,7 +202,7 @@ mod tests {
         peer_table.hear(report(peers[0], 2, 5, 0), start);
         let mut horizon = |now| {
             peer_table.note_running(1, now);
-            peer_table.horizon(BlockNumber(9), &peers, now).0
+            peer_table.horizon(BlockNumber(9), &peers, &[], now).0
         };
         let resumed = start + 10 * SECOND;
         assert_eq!(horizon(resumed), 5);

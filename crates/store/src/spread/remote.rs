@@ -176,10 +176,10 @@ impl Holders for Remote {
 
     fn horizon(&self, base: &Base) -> BlockNumber {
         let Ok(link) = self.link() else { return BlockNumber(0) };
-        let (own, peers) = (base.started(), link.peers.ids());
+        let (own, peers, removed) = (base.started(), link.peers.ids(), link.peers.removed_voters());
         let (mut known, now) = (self.known.write(), Instant::now());
         known.peer_table.note_running(peers.len(), now);
-        known.peer_table.horizon(own, &peers, now)
+        known.peer_table.horizon(own, &peers, &removed, now)
     }
 
     fn folded_by_majority(&self, base: &Base) -> BlockNumber {
