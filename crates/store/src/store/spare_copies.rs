@@ -6,13 +6,16 @@ use crate::proposal::Sealed;
 use forkwood_trees::{Code, Result, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const SPARE_COPIES: usize = 2;
 /// When no peer has answered for this long, more are asked. If there are no more, one copy will do.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// How long a publish waits for its copies.
 const COPIES_TIMEOUT: Duration = Duration::from_secs(5);
+/// All links can break together, as when the servers' old certificates end. So while there is no
+/// copy, every peer is asked again after each of these pauses.
+const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(400)];
 
 impl Inner {
     /// Returns once two peers keep the proposal, or the only one that can. Dropping the future does
@@ -34,7 +37,15 @@ impl Inner {
             }
             let mut copies = 0;
             let request = Request::KeepProposal(id, publisher);
-            let _ = timeout(COPIES_TIMEOUT, ask_in_turn(&link, peers, &request, &mut copies)).await;
+            let ask = async {
+                let mut pauses = PAUSES.into_iter();
+                loop {
+                    ask_in_turn(&link, peers.clone(), &request, &mut copies).await;
+                    let Some(pause) = pauses.next().filter(|_| copies == 0) else { return };
+                    sleep(pause).await;
+                }
+            };
+            let _ = timeout(COPIES_TIMEOUT, ask).await;
             copies
         });
         if copying.await.is_ok_and(|copies| copies > 0) {

@@ -7,6 +7,7 @@ use forkwood_trees::{
     Answer, BlockNumber, Code, Field, Genesis, LeafIndex, MAX_PROPOSAL_DEPTH, Op, ProposalId, Read,
     Result, ServerId, SharedKeys, TreeId, Write,
 };
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -144,6 +145,23 @@ async fn no_proposal_is_called_lost_while_a_server_that_may_have_it_cannot_be_as
     assert_eq!(code(published).await, Some(Code::Unavailable));
     net.hook.lock().take();
     assert_eq!([code(published).await, code(secret).await], [None, Some(Code::ForkNotFound)]);
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_publish_outlasts_the_breaking_of_all_links_at_once() {
+    let (worlds, net) = ([0, 1, 2].map(|_| World::new(&Genesis::default(), 8)), Net::default());
+    (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
+    let id = seal(&mut worlds[0].fork_tip(), 1..9).await;
+    publish(worlds[0].store(), id).await;
+    // Published again, it only asks for copies. So those are the requests that the break meets.
+    let broken = parking_lot::Mutex::new(BTreeSet::from([ServerId(2), ServerId(3)]));
+    *net.hook.lock() = Some(Arc::new(move |peer, _| {
+        let cut = Err(Code::Unavailable.because("its connection broke"));
+        let is_cut = broken.lock().remove(&peer);
+        Box::pin(std::future::ready(if is_cut { cut } else { Ok(()) }))
+    }));
+    publish(worlds[0].store(), id).await;
     net.dissolve().await;
 }
 
