@@ -210,6 +210,7 @@ impl StateCopy<'_> {
                 let Borrower { link, donor: id, .. } = self.borrower;
                 match donor {
                     DonorKind::Archive => return unfit("an archive"),
+                    DonorKind::WholeAhead => return unfit("a whole base that may be ahead"),
                     // Whole voters are what a growth starts from.
                     DonorKind::Whole if !link.peers.is_voter(id) => {
                         return unfit("a follower with a whole base");

@@ -47,6 +47,8 @@ pub(crate) enum DonorKind {
     Whole,
     /// It folds without regard to any holder.
     Archive,
+    /// A whole base that has folded further than the holders, or cannot tell yet.
+    WholeAhead,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -75,11 +75,21 @@ impl Remote {
 }
 
 /// What a server with a whole base has heard from the holders that may take over from it.
-#[derive(Default)]
 pub(crate) struct Successors {
+    listening_since: Instant,
     heard: Mutex<BTreeMap<ServerId, (Instant, Report)>>,
     /// The block at which they stand behind this server's window, and since when.
     stuck_at: Mutex<Option<(BlockNumber, Instant)>>,
+}
+
+impl Default for Successors {
+    fn default() -> Self {
+        Self {
+            listening_since: Instant::now(),
+            heard: Mutex::default(),
+            stuck_at: Mutex::default(),
+        }
+    }
 }
 
 impl Successors {
@@ -95,6 +105,14 @@ impl Successors {
         stuck_at.take_if(|(block, _)| Some(*block) != behind_at);
         let (block, since) = *stuck_at.get_or_insert((behind_at?, Instant::now()));
         (since.elapsed() < options.pin_deadline + options.lease).then_some(block)
+    }
+
+    /// Whether they may still need layers that a base which has `started` these folds has let go.
+    /// A server folds as it starts, before they have had time to speak.
+    pub fn may_trail(&self, started: BlockNumber, options: &Options) -> bool {
+        let is_early = self.listening_since.elapsed() < late_after(self.heard.lock().len());
+        let unheard = is_early.then_some(BlockNumber(0));
+        self.folded(options).or(unheard).is_some_and(|folded| folded < started)
     }
 
     /// The newest block that they can take over at. `None` while they lack some part, or are silent.

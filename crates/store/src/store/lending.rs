@@ -40,6 +40,7 @@ impl Inner {
                     parts: self.storage.base.layouts[0].parts,
                     donor: match (&self.remote, &self.archived) {
                         (Some(_), _) => DonorKind::Spread,
+                        (None, None) if self.may_be_ahead_of_holders() => DonorKind::WholeAhead,
                         (None, None) => DonorKind::Whole,
                         (None, Some(_)) => DonorKind::Archive,
                     },

@@ -40,6 +40,10 @@ impl Inner {
         self.remote.is_none().then(|| taken_over_at >= Some(self.storage.base.started()))
     }
 
+    pub(super) fn may_be_ahead_of_holders(&self) -> bool {
+        self.successors.may_trail(self.storage.base.started(), &self.storage.options)
+    }
+
     pub(super) fn unassigned_parts(&self) -> Vec<(u16, u16)> {
         let places = self.remote.iter().flat_map(|it| it.unassigned_parts(&self.storage.base));
         places.map(|(copy, part)| (copy, part.0)).collect()

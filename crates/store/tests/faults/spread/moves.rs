@@ -4,7 +4,7 @@ use super::{Cluster, HASTY, PATIENT, place};
 use crate::history::{History, quick_options};
 use crate::net::eventually;
 use forkwood_store::base::PartId;
-use forkwood_store::{CopyError, Options, Spread, copy_state};
+use forkwood_store::{CopyError, Options, Spread, Store, copy_state};
 use forkwood_trees::{BlockNumber, Field, ServerId};
 use std::time::Duration;
 use tempfile::tempdir;
@@ -225,5 +225,37 @@ async fn a_whole_base_passes_over_holders_that_do_not_fold() {
     cluster.run_to(20).await;
     cluster.folded_to(cluster.up[&8].chain().oldest.number, 8..=8).await;
     assert!(!is_spare());
+    cluster.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_copies_from_no_whole_voter_that_has_folded_past_the_holders() {
+    let mut cluster = cluster(52, PATIENT).await;
+    cluster.add_whole(8, false);
+    cluster.run_to(4).await;
+    let pin = cluster.up[&7].snapshot(cluster.up[&7].tip().number).unwrap();
+    cluster.run_to(20).await;
+    cluster.folded_to(pin.header().number, 1..=7).await;
+    // As at any start, it folds before it hears of the holders.
+    cluster.stop(8).await;
+    let (dir, options) = &cluster.disks[&8];
+    let restarted = Store::open(dir.path(), options.clone()).unwrap();
+    restarted.prune().await.unwrap();
+    cluster.net.join(ServerId(8), &restarted);
+    cluster.up.insert(8, restarted);
+    cluster.folded_to(cluster.up[&8].chain().oldest.number, 8..=8).await;
+
+    let dir = tempdir().unwrap();
+    let spread = Some(Spread { from_whole_base: true, ..place(7) });
+    let options = Options { spread, ..quick_options(dir.path()) };
+    let peers = cluster.net.peers_of(ServerId(9));
+    let copy = || copy_state(dir.path(), &options, peers.clone(), ServerId(8), |_| ());
+    for pause in [Duration::ZERO, A_WHILE] {
+        tokio::time::sleep(pause).await;
+        let copied = copy().await;
+        assert!(matches!(copied, Err(CopyError::Failed(why)) if why.message.contains("ahead")));
+    }
+    drop(pin);
+    eventually("it is a donor again", async || copy().await.is_ok()).await;
     cluster.net.dissolve().await;
 }
