@@ -1,5 +1,6 @@
 //! Proposals through the protocol: on any server, by any identity, and across failures.
 
+use crate::proxy::Proxy;
 use crate::support::{Cluster, RawFork, note_count, notes, raw_notes, until};
 use forkwood_client::{AdminCommand, Client, ReplayableFork};
 use forkwood_proto::proto::{self, sealed::Sealed};
@@ -7,6 +8,11 @@ use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::{
     Answer, BlockNumber, Code, ExpectedRoots, Field, Parent, ProposalId, Read, TreeId, Write,
 };
+use std::time::Duration;
+
+fn is_lost(error: forkwood_trees::Error) -> bool {
+    error.code == Code::ForkNotFound
+}
 
 async fn code_of_fork(client: &Client, id: ProposalId) -> Option<Code> {
     client.fork_proposal(id).await.err().map(|error| error.code)
@@ -128,6 +134,58 @@ async fn a_proposal_is_in_doubt_until_its_silent_server_has_been_so_for_a_lease(
     assert_eq!(code().await, Code::Unavailable);
     until(async || code().await == Code::ForkNotFound).await;
     drop(silent.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "called lost, and then committed"]
+async fn a_proposal_that_is_kept_alive_behind_a_long_partition_is_not_called_lost() {
+    let mut cluster = Cluster::configured(1, 2, |config| config.limits.lease_ms = Some(8000)).await;
+    let mut links = Vec::new();
+    for (from, to) in [(1, 3), (2, 3), (3, 1), (3, 2)] {
+        let config = &mut cluster.configs[from - 1];
+        let address = &config.members[to - 1].address;
+        // A peer checks the certificate against the host that it dials.
+        let link = Proxy::on(address.rsplit_once(':').unwrap().0, address).await;
+        config.dial.insert(config.members[to - 1].id, link.address());
+        links.push(link);
+    }
+    for id in 1..=3 {
+        cluster.stop(id).await;
+        cluster.start(id);
+    }
+    let client = cluster.direct_client().await;
+    for id in 1..=3 {
+        until(async || {
+            client.refresh_servers().await.unwrap();
+            client.status_of(id).await.is_ok_and(|status| status.ready)
+        })
+        .await;
+    }
+    let id = client.on(3).fork(None).await.unwrap().seal().await.unwrap().id;
+    until(async || client.on(3).publish_proposal(id).await.is_ok()).await;
+    links.iter().for_each(Proxy::isolate);
+    links.iter().for_each(Proxy::freeze);
+
+    let renew = until(async || client.on(3).proposal(id).await.is_err_and(is_lost));
+    let ask = async {
+        // Asking would renew the other copies.
+        until(async || client.status_of(1).await.unwrap().counters["proposals"] == 0).await;
+        until(async || client.status_of(2).await.unwrap().counters["proposals"] == 0).await;
+        until(async || client.on(2).proposal(id).await.is_err_and(is_lost)).await;
+    };
+    tokio::select! {
+        () = renew => return,
+        () = tokio::time::sleep(Duration::from_secs(100)) => return,
+        () = ask => {}
+    }
+    links.iter().for_each(Proxy::rejoin);
+    let mut verdict = Ok(());
+    until(async || {
+        verdict = client.on(3).commit_proposal(id, vec![]).await.map(drop);
+        verdict.clone().err().is_none_or(is_lost)
+    })
+    .await;
+    assert!(verdict.is_err(), "called lost, and then committed");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -28,7 +28,11 @@ pub struct Proxy {
 
 impl Proxy {
     pub async fn to(server: &str) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        Self::on("127.0.0.1", server).await
+    }
+
+    pub async fn on(host: &str, server: &str) -> Self {
+        let listener = TcpListener::bind((host, 0)).await.unwrap();
         let proxy = Self { address: listener.local_addr().unwrap(), state: Arc::default() };
         let (server, state) = (server.to_owned(), proxy.state.clone());
         tokio::spawn(async move {
@@ -89,6 +93,13 @@ impl Proxy {
     /// From now on nothing reaches the server, on new connections too.
     pub fn isolate(&self) {
         self.state.send_modify(|state| state.requests_held_below = u64::MAX);
+    }
+
+    /// Ends [`Self::isolate`] and [`Self::freeze`].
+    #[allow(dead_code, reason = "`call_rules` does not use it")]
+    pub fn rejoin(&self) {
+        self.hold_requests();
+        self.thaw();
     }
 }
 
