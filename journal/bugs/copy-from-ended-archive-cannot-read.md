@@ -7,6 +7,7 @@
 **Cause.** Only archives were passed over as donors. But any whole base folds its backlog at a start, before it has heard from the holders.
 
 **Fix.** A server with `[spread]` takes a whole base only from a voter, which is what a growth needs. It then waits for the holders before it is ready.
+A voter can be [ahead too](copy-from-restarted-whole-voter.md).
 
 **Test.** `spread::moves::a_holder_copies_a_whole_base_only_from_a_voter` in the store's `faults`.
 

@@ -15,5 +15,7 @@ A peer now answers alike for a secret proposal and an unknown id. The search use
 **Cost.** For 70 s after a machine falls silent, a proposal that is really lost is `unavailable`. An unpublished one whose home lost power used to be `fork_not_found` after 6 s.
 
 **What is left.** The bound rests on time. A holder that is cut off from every server for over 70 s, while a client on its side renews the lease, still has a proposal that the others call lost.
+Its commit wins after the partition. `a_proposal_that_is_kept_alive_behind_a_long_partition_is_not_called_lost` in the server's `proposals.rs` shows that, and is expected to fail.
+A cut-off server cannot tell whether the others have a majority. So a fix needs the loss to be recorded in the log, where the commit would meet it. That was not tried.
 
 **Considered.** Having a cut-off server drop its proposals. A minute without a majority would then lose all that wait to be committed. No bound at all: no pipeline could then learn of a loss until the dead machine was removed. Leaving the home's silence to the client: the home may have the last copy.

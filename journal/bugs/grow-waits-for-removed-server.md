@@ -1,0 +1,13 @@
+# `grow` waited for ever for a server that was removed meanwhile
+
+**Found by** a model reading the command.
+
+**How it showed.** A dead follower was removed while `grow` waited for the new holder. The holder became ready, and the command never ended.
+
+**Cause.** It read the members once, and then waited for each of them.
+
+**Fix.** A server that is in no list of the members for 5 s has left. An older one is passed over. A new holder fails the command, which says what to do. `growing.toml` records which new holders have joined, so that a later run can tell a removed one from one that has yet to start.
+
+**Tests.** `a_growth_ends_though_an_older_server_is_removed_meanwhile` and `a_growth_fails_if_a_new_holder_is_removed_meanwhile` in the command line's `growing.rs`.
+
+**Cost.** None. A holder that both joins and is removed while no `grow` runs still looks like one that has yet to start.
