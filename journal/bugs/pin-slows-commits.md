@@ -8,6 +8,6 @@
 
 **Fix.** A commit lists only the layers that are due, and takes its block's ancestry from the parent. Pins keep at most 16,384 layers, which bounds the mappings and what is left of the cost: a commit still copies the table of layers.
 
-**Test.** `a_pin_keeps_only_so_many_layers_…` in the store's `faults/pacing.rs` shows the bound. The CPU time has no test in the suite, since timings belong in benchmarks.
+**Test.** `a_pin_keeps_only_so_many_layers_…` in the store's `faults/pacing.rs` shows the bound. `a_commit_visits_no_more_blocks_for_the_layers_that_a_pin_keeps` in the store's `upkeep.rs` counts the blocks that a commit's walks visit, beside 20 layers and beside 200. It does not count the copy of the table, which still grows up to the bound.
 
 **Cost.** On a chain of over 27 blocks a second, a pin ends before its default deadline.

@@ -77,6 +77,10 @@ pub(crate) struct Chain {
     proposals: BTreeMap<ProposalId, (u64, Arc<Header>)>,
     #[serde(skip)]
     chain_index: Arc<ChainIndex>,
+    /// How many blocks the walks of this chain have come by.
+    #[cfg(test)]
+    #[serde(skip)]
+    pub visits: Arc<parking_lot::Mutex<u64>>,
 }
 
 type Accepted<T> = std::result::Result<T, Refusal>;
@@ -147,12 +151,21 @@ impl Chain {
 
     /// Answers only for a block that is readable, folded last or has a layer.
     pub fn is_canonical(&self, block: BlockNumber) -> bool {
+        self.count_visit();
         self.canonical.binary_search(&block).is_ok()
     }
 
     /// The canonical blocks that follow `block`, which is the folded one or later.
     pub fn canonical_after(&self, block: BlockNumber) -> impl Iterator<Item = BlockNumber> {
-        self.canonical.range(self.canonical.partition_point(|&it| it <= block)..).copied()
+        let after = self.canonical.range(self.canonical.partition_point(|&it| it <= block)..);
+        after.copied().inspect(|_| self.count_visit())
+    }
+
+    fn count_visit(&self) {
+        #[cfg(test)]
+        {
+            *self.visits.lock() += 1;
+        }
     }
 
     pub fn is_readable(&self, block: BlockNumber) -> bool {
@@ -169,6 +182,7 @@ impl Chain {
     /// least to the folded one.
     pub fn lineage(&self, block: BlockNumber) -> impl Iterator<Item = &Arc<Header>> {
         std::iter::successors(self.headers.get(&block), |header| {
+            self.count_visit();
             self.headers.get(&header.parent).filter(|_| header.number != header.parent)
         })
     }

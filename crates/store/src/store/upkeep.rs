@@ -129,3 +129,41 @@ impl Inner {
         trails.iter().flat_map(|trails| trails.iter()).for_each(Trail::sweep);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Options, Store};
+    use forkwood_disk::Simulator;
+    use forkwood_trees::Genesis;
+
+    /// The blocks that an empty commit visits, after so many others beside one pin.
+    async fn visits_of_a_commit_after(blocks: usize) -> u64 {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Simulator::new(dir.path()).unwrap().disk();
+        let options = Options { disk, hash_cache_bytes: 1 << 14, ..Options::default() };
+        Store::create(dir.path(), &Genesis::default(), 4, &options, &|_| ()).unwrap();
+        let store = Store::open(dir.path(), options).unwrap();
+        let _pin = store.snapshot(store.tip().number).unwrap();
+        let commit = async || store.commit(&mut store.fork(None).unwrap(), vec![]).await.unwrap();
+        for _ in 0..blocks {
+            commit().await;
+        }
+        // Upkeep visits every layer at each tick, which must not count.
+        store._upkeep.open.store(false, Relaxed);
+        while !store._upkeep.threads.iter().all(JoinHandle::is_finished) {
+            tokio::time::sleep(TICK).await;
+        }
+        assert_eq!(store.inner.storage.layer_set.load().layers.len(), blocks);
+        let visits = || *store.inner.chain.read().visits.lock();
+        let before = visits();
+        commit().await;
+        visits() - before
+    }
+
+    #[tokio::test]
+    async fn a_commit_visits_no_more_blocks_for_the_layers_that_a_pin_keeps() {
+        let (few, many) = (visits_of_a_commit_after(20).await, visits_of_a_commit_after(200).await);
+        assert!(0 < few && many <= few, "{few} visits beside 20 layers, and {many} beside 200");
+    }
+}
