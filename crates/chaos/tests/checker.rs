@@ -323,6 +323,46 @@ fn only_a_named_server_may_fail_to_copy_a_proposal_and_only_on_a_pruned_base() {
 }
 
 #[test]
+fn the_server_that_sealed_a_proposal_has_it_until_its_lease_or_pin_ends() {
+    // Server 2 has the short pins.
+    for (home, asked, wait, is_sound) in
+        [(1, 1, 0, false), (1, 2, 0, true), (1, 1, 20, true), (2, 2, 0, true)]
+    {
+        let mut story = Story::new();
+        let fork = story.calm().wait(5).fork(0);
+        let proposal = story.seal(fork, 1, 1).id;
+        story.on(home).commit(0).commit(1).commit(2).commit(3).wait(wait);
+        let got = refused(Code::Unavailable);
+        story.then(Call::ForkProposal { fork: 99, proposal, by_stranger: false, got }).on(asked);
+        let broken = if is_sound { vec![] } else { vec![Promise::NoNeedlessErrors] };
+        assert_eq!(story.broken(), broken, "sealed on {home}, asked {asked} after {wait} s");
+    }
+}
+
+#[test]
+fn a_pruned_block_under_a_committed_proposal_excuses_no_missing_copy() {
+    let fork_fails = |proposal| {
+        let got = refused(Code::Unavailable);
+        Call::ForkProposal { fork: 99, proposal, by_stranger: false, got }
+    };
+    let publish_hangs = |proposal| Call::Publish { proposal, got: refused(Code::OutcomeUnknown) };
+    let publish_fails = |proposal| Call::Publish { proposal, got: refused(Code::BlockPruned) };
+    for call in [fork_fails, publish_hangs, publish_fails] {
+        // The parent becomes block 1, which leaves the window with block 4.
+        for (tip, names_child, is_sound) in [(3, true, false), (4, true, true), (4, false, false)] {
+            let mut story = Story::new();
+            let fork = story.calm().wait(5).fork(0);
+            let (parent, child) = (story.seal(fork, 1, 1), story.seal(fork, 2, 2));
+            story.commit_proposal(&parent, 0);
+            (1..tip).for_each(|base| _ = story.commit(base));
+            story.then(call(if names_child { child.id } else { parent.id })).on(2);
+            let broken = if is_sound { vec![] } else { vec![Promise::NoNeedlessErrors] };
+            assert_eq!(story.broken(), broken, "at block {tip}, of the child: {names_child}");
+        }
+    }
+}
+
+#[test]
 fn a_publish_lacks_its_copies_only_under_a_fault() {
     for (is_disturbed, broken) in [(false, vec![Promise::NoNeedlessErrors]), (true, vec![])] {
         let mut story = Story::new();

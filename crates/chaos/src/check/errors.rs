@@ -7,8 +7,8 @@ use super::{
     views::has_a_failed_write,
     window::Window,
 };
-use crate::history::{Call, Event, Label};
-use forkwood_trees::{Code, Parent, ProposalId};
+use crate::history::{Call, Calm, Event, Label};
+use forkwood_trees::{Code, Parent, ProposalId, ServerId};
 use std::collections::HashSet;
 
 pub struct Errors<'a> {
@@ -60,12 +60,15 @@ impl<'a> Errors<'a> {
         match code {
             // Only its holders can serve such a proposal, and this call could go to no other server.
             Code::Unavailable if event.server.is_some() => {
-                under_fault() || named.is_some_and(|id| self.may_stand_on_the_pruned(id, event))
+                under_fault()
+                    || named.is_some_and(|id| {
+                        self.may_be_past_copying(id, event) && self.may_lack(id, event)
+                    })
             }
             Code::Unavailable | Code::Overloaded => under_fault(),
-            // No other server can copy a proposal whose base it has pruned.
+            // The base may leave the window before the other servers have their copies.
             Code::OutcomeUnknown if matches!(event.call, Call::Publish { .. }) => {
-                under_fault() || named.is_some_and(|id| self.may_stand_on_the_pruned(id, event))
+                under_fault() || named.is_some_and(|id| self.may_be_past_copying(id, event))
             }
             Code::OutcomeUnknown => {
                 let changes = matches!(
@@ -125,6 +128,9 @@ impl<'a> Errors<'a> {
             Call::ReadProposal { .. } => code.is_about_content(),
             // The replay of the fork decides whether it had a checkpoint open.
             Call::Seal { .. } => code == Code::InvalidArgument,
+            Call::Publish { proposal, .. } => {
+                code == Code::BlockPruned && self.may_be_past_copying(proposal, event)
+            }
             Call::CommitProposal { .. } => code == Code::StaleBase,
             Call::Commit { .. } => {
                 code == Code::StaleBase
@@ -153,7 +159,6 @@ impl<'a> Errors<'a> {
     /// Whether the fork had become a block, or had outlived its lease or its pin.
     fn may_have_ended(&self, fork: &ForkHistory, event: &Event) -> bool {
         let Some(calm) = self.disturbances.calm_before(fork.opened.sent_us) else { return true };
-        let elapsed_ms = |from: &Event, to: &Event| to.got_us.saturating_sub(from.sent_us) / 1000;
         let mut last_use = fork.opened;
         for &(_, call) in fork.calls.iter().take_while(|(_, call)| call.sent_us <= event.got_us) {
             let has_won = matches!(call.call, Call::Commit { got: Ok(_), .. });
@@ -163,8 +168,7 @@ impl<'a> Errors<'a> {
             last_use = call;
         }
         let server = event.server.or(fork.opened.server);
-        let own_pin = calm.other_pins_ms.iter().find(|(id, _)| Some(*id) == server);
-        elapsed_ms(self.begun(fork), event) >= own_pin.map_or(calm.pin_ms, |&(_, ms)| ms)
+        elapsed_ms(self.begun(fork), event) >= pin_ms(calm, server)
             && self.window.may_be_pruned_by(fork.base, event)
     }
 
@@ -176,7 +180,7 @@ impl<'a> Errors<'a> {
         let is_shut_out = matches!(event.call, Call::ForkProposal { by_stranger: true, .. })
             || event.server.is_some_and(|server| Some(server) != sealed.seal.server);
         is_shut_out && !sealed.was_published_before(event)
-            || event.got_us.saturating_sub(sealed.seal.sent_us) / 1000 >= calm.lease_ms
+            || elapsed_ms(sealed.seal, event) >= calm.lease_ms
             || self.may_stand_on_the_pruned(id, event)
     }
 
@@ -186,6 +190,25 @@ impl<'a> Errors<'a> {
             proposals.lineage(id.into()).flat_map(|it| [it.proposal.id.into(), it.parent]);
         let mut blocks = stood_on.filter_map(|parent: Parent| proposals.block_of(parent));
         blocks.any(|block| self.window.may_be_pruned_by(block, event))
+    }
+
+    /// Whether the proposal can have been uncommitted, on a base that had left the window.
+    fn may_be_past_copying(&self, id: ProposalId, event: &Event) -> bool {
+        let bases = self.window.order.proposals.bases_during(id, event);
+        bases.into_iter().any(|base| self.window.may_be_pruned_by(base, event))
+    }
+
+    /// The server that sealed a proposal has it until a fault, or the end of its lease or its pin.
+    fn may_lack(&self, id: ProposalId, event: &Event) -> bool {
+        let proposals = self.window.order.proposals;
+        let Some((sealed, begun)) = proposals.get(id).zip(proposals.begun(id.into())) else {
+            return true;
+        };
+        let Some(calm) = self.disturbances.calm_before(begun.sent_us) else { return true };
+        event.server != sealed.seal.server
+            || self.disturbances.any(begun.sent_us, event)
+            || elapsed_ms(sealed.seal, event) >= calm.lease_ms
+            || elapsed_ms(begun, event) >= pin_ms(calm, event.server)
     }
 
     /// A fork of a proposal shares the fate of the forks that made that.
@@ -202,6 +225,15 @@ impl<'a> Errors<'a> {
             _ => None,
         }
     }
+}
+
+fn elapsed_ms(from: &Event, to: &Event) -> u64 {
+    to.got_us.saturating_sub(from.sent_us) / 1000
+}
+
+fn pin_ms(calm: &Calm, server: Option<ServerId>) -> u64 {
+    let own = calm.other_pins_ms.iter().find(|(id, _)| Some(*id) == server);
+    own.map_or(calm.pin_ms, |&(_, ms)| ms)
 }
 
 /// Whether the commit was sent before its caller could know that an earlier write was refused.

@@ -20,6 +20,8 @@ pub struct Sealed<'a> {
     pub block: Option<BlockNumber>,
     /// The calls that publish it or one of its descendants.
     publishes: Vec<&'a Event>,
+    /// The calls that were told of its block by committing it.
+    commits: Vec<&'a Event>,
 }
 
 pub struct Proposals<'a>(HashMap<ProposalId, Sealed<'a>>);
@@ -44,6 +46,9 @@ impl<'a> Proposals<'a> {
                     proposals.0.entry(id).and_modify(|sealed| sealed.publishes.push(event));
                 }
             }
+            if let Call::CommitProposal { proposal, got: Ok(_), .. } = event.call {
+                proposals.0.entry(proposal).and_modify(|sealed| sealed.commits.push(event));
+            }
         }
         for (header, seen) in blocks.after(BlockNumber(0)) {
             let sent = attempt_of(header).and_then(|label| Some(&attempts.get(&label)?.sent.call));
@@ -62,7 +67,8 @@ impl<'a> Proposals<'a> {
         for &(turn, seal) in &fork.calls {
             let Call::Seal { got: Ok(proposal), .. } = &seal.call else { continue };
             let (parent, opened) = (fork.parent_at(turn), fork.opened);
-            let sealed = Sealed { seal, proposal, parent, opened, block: None, publishes: vec![] };
+            let (block, publishes, commits) = Default::default();
+            let sealed = Sealed { seal, proposal, parent, opened, block, publishes, commits };
             if self.0.insert(proposal.id, sealed).is_some() {
                 let what = format!("proposal id {} was given out twice", proposal.id);
                 violations.push(Promise::ForkIsolation.broken(seal, what));
@@ -86,6 +92,13 @@ impl<'a> Proposals<'a> {
     pub fn lineage(&self, parent: Parent) -> impl Iterator<Item = &Sealed<'a>> {
         let sealed = |parent| if let Parent::Proposal(id) = parent { self.get(id) } else { None };
         std::iter::successors(sealed(parent), move |child| sealed(child.parent)).take(self.0.len())
+    }
+
+    /// The blocks that can have been the newest committed one under a proposal during `event`.
+    /// There is none if the proposal itself was known to be committed.
+    pub fn bases_during(&self, id: ProposalId, event: &Event) -> Vec<BlockNumber> {
+        let pending = self.lineage(id.into()).take_while(|it| !it.was_committed_before(event));
+        pending.filter_map(|it| self.block_of(it.parent)).collect()
     }
 
     /// The opening of the first fork whose writes `parent` holds, if it is a proposal.
@@ -161,9 +174,15 @@ impl Sealed<'_> {
     /// Whether a publish of it had been acknowledged when `event` was sent.
     pub fn was_published_before(&self, event: &Event) -> bool {
         self.publishes.iter().any(|publish| {
-            matches!(publish.call, Call::Publish { got: Ok(()), .. })
-                && publish.host == event.host
-                && publish.got_us < event.sent_us
+            matches!(publish.call, Call::Publish { got: Ok(()), .. }) && precedes(publish, event)
         })
     }
+
+    fn was_committed_before(&self, event: &Event) -> bool {
+        self.commits.iter().any(|commit| precedes(commit, event))
+    }
+}
+
+fn precedes(earlier: &Event, later: &Event) -> bool {
+    earlier.host == later.host && earlier.got_us < later.sent_us
 }
