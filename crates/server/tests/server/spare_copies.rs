@@ -1,6 +1,7 @@
 //! A published proposal outlives the server that sealed it.
 
 use crate::support::{Cluster, counter, notes, until};
+use forkwood_client::AdminCommand;
 use forkwood_trees::Code;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -31,4 +32,30 @@ async fn a_publish_that_made_no_copy_says_so_and_its_repeat_makes_them() {
     cluster.start(2);
     until(async || client.on(1).publish_proposal(id).await.is_ok()).await;
     assert_eq!(counter(&client, 2, "proposals").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_publish_on_a_pruned_base_has_a_definite_answer() {
+    let mut cluster = Cluster::configured(1, 1, |_| ()).await;
+    cluster.stop(2).await;
+    let client = cluster.admin().await;
+    let home = client.on(1);
+    let seal = async |from| {
+        let fork = home.fork(None).await.unwrap();
+        fork.write(notes(from..from + 3)).await.unwrap();
+        fork.seal().await.unwrap().id
+    };
+    let (secret, in_doubt) = (seal(1).await, seal(11).await);
+    let publish = async |id| home.publish_proposal(id).await.map_err(|error| error.code);
+    assert_eq!(publish(in_doubt).await, Err(Code::OutcomeUnknown));
+    client.administer(AdminCommand::SetHistoryBlocks(1)).await.unwrap();
+    home.fork(None).await.unwrap().commit(vec![]).await.unwrap();
+    cluster.start(2);
+    until(async || client.on(2).tip().await.is_ok_and(|tip| tip.number.0 == 1)).await;
+
+    assert_eq!([publish(secret).await, publish(in_doubt).await], [Err(Code::BlockPruned); 2]);
+    let elsewhere = async |id| client.on(2).proposal(id).await.unwrap_err().code;
+    assert_eq!(elsewhere(secret).await, Code::ForkNotFound, "the refusal published it");
+    assert_eq!(elsewhere(in_doubt).await, Code::Unavailable);
+    assert!(home.fork_proposal(secret).await.is_ok());
 }

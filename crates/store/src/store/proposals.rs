@@ -7,7 +7,7 @@ use crate::owner::Owner;
 use crate::proposal::{ProposalLease, Sealed, lost};
 use crate::sched::Share;
 use crate::view::{Extent, Snapshot, View};
-use forkwood_trees::{AttemptId, Code, Header, Parent, Proposal, ProposalId, Result};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Header, Parent, Proposal, ProposalId, Result};
 use std::sync::Arc;
 
 /// A proposal that its caller may use. Holding this keeps the proposal alive.
@@ -95,10 +95,25 @@ impl ProposalHandle {
     /// as [`Fork::publish`] does. Its uncommitted ancestors are published with it.
     ///
     /// It returns once peers keep it too, and is `outcome_unknown` if there are some and none does.
+    /// They cannot copy a proposal whose base has left the window. Then it is `block_pruned`, and
+    /// the proposal stays as secret or as open as it was.
     pub async fn publish(&self, share: &Share) -> Result<()> {
         let Found::Sealed(sealed) = &self.found else { return Ok(()) };
         let denied = || Code::PermissionDenied.because("only a committer can publish a proposal");
         let publisher = self.owner.publisher().ok_or_else(denied)?.to_owned();
+        if let Some(base) = self.store.inner.base_past_copying(sealed) {
+            let is_open = sealed.is_published();
+            // Peers may have taken their copies in time.
+            if is_open && self.store.inner.have_peers_keep(sealed, publisher).await.is_ok() {
+                return Ok(());
+            }
+            let state = if is_open { "published, with no known copy" } else { "secret" };
+            return Err(Code::BlockPruned.because(format!(
+                "proposal {} is on block {base}, which has left the window, so it can be neither \
+                 copied to another server nor committed; it stays {state}",
+                self.id
+            )));
+        }
         let (inner, name) = (self.store.inner.clone(), publisher.clone());
         let lineage = Vec::from_iter(sealed.uncommitted());
         let publish = async move {
@@ -173,6 +188,19 @@ impl Inner {
         // A peer may have a sound copy of a published proposal that is lost here.
         let secret = held.filter(|sealed| !sealed.is_published() || self.link.get().is_none());
         secret.map_or(Ok(()), |sealed| sealed.check_alive()).map(|()| None)
+    }
+
+    /// The committed block under a proposal, if there are peers and it is too old for them to read.
+    fn base_past_copying(&self, sealed: &Arc<Sealed>) -> Option<BlockNumber> {
+        self.link.get().filter(|link| !link.peers.ids().is_empty())?;
+        let first = sealed.uncommitted().last()?;
+        let base = match first.writes()? {
+            (_, Some(parent)) => parent.describe().block?,
+            (view, None) => view.block.header.number,
+        };
+        let is_pruned = self.view(Some(base)).is_err_and(|it| it.code == Code::BlockPruned);
+        // Its own commit may have moved the window just now.
+        (is_pruned && !first.is_committed()).then_some(base)
     }
 
     /// A view at the start of a proposal's trails, and the proposal unless it is committed.

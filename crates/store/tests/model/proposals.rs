@@ -124,6 +124,17 @@ impl Cluster {
         }
     }
 
+    /// The newest committed block among `parent` and its ancestors.
+    fn base_of(&self, parent: Parent) -> BlockNumber {
+        match parent {
+            Parent::Block(block) => block,
+            Parent::Proposal(id) => {
+                let sealed = self.proposal(id);
+                sealed.block.unwrap_or_else(|| self.base_of(sealed.parent))
+            }
+        }
+    }
+
     async fn seal(&mut self, at: usize) {
         let Open { pair, place, parent } = &mut self.forks[at];
         while pair.state.clone().run(&Op::Keep).is_ok() {
@@ -142,14 +153,14 @@ impl Cluster {
         let (store, share) = (self.worlds[home].store(), Share::default());
         let published =
             store.proposal_for(id, builder(), &share).await.unwrap().publish(&share).await;
+        if !self.worlds[0].block(self.base_of(id.into())).readable {
+            return assert_eq!(published.unwrap_err().code, Code::BlockPruned);
+        }
+        published.unwrap();
         let mut next = Parent::Proposal(id);
         while let Some(sealed) = self.proposals.iter_mut().find(|it| next == it.id.into()) {
             sealed.home = None;
             next = sealed.parent;
-        }
-        if let Err(error) = published {
-            assert_eq!(error.code, Code::OutcomeUnknown);
-            assert!(!self.must_be_found(self.proposal(id), home), "{error}");
         }
     }
 
