@@ -207,6 +207,36 @@ async fn an_old_data_directory_on_a_new_machine_without_its_voters_file_waits() 
     cluster.assert_all_at(&header).await;
 }
 
+/// Its machine is then bit for bit the cluster of one that it was.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "it leads a chain of its own"]
+async fn a_voter_that_is_restored_with_its_voters_file_from_when_it_was_alone_waits() {
+    let (cluster, first) = (Cluster::of(1).await, ServerId(1));
+    cluster.commit(first).await;
+    take_snapshots(&cluster, &[first]).await;
+    let file = cluster.config(first).voters_file;
+    let recorded = std::fs::read(&file).unwrap();
+    for id in [2, 3] {
+        cluster.start(ServerId(id)).await;
+        cluster.admin(first, add(id)).await.unwrap();
+    }
+    let header = cluster.commit(ServerId(2)).await;
+    put_snapshots_back(&cluster, &[first]).await;
+    std::fs::write(&file, recorded).unwrap();
+    cluster.wire.cut(&[first], &ids([2, 3]));
+    cluster.start(first).await;
+    let serves = || cluster.status(first).phase == Phase::Serving;
+    let waits = || cluster.status(first).reason.contains("the voters have changed");
+    cluster.until("it serves, or says why it waits", || serves() || waits()).await;
+    if !waits() {
+        assert_ne!(
+            cluster.commit(first).await.number,
+            header.number,
+            "it leads a chain of its own"
+        );
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn only_a_voter_is_refused_a_voters_file_in_its_data_directory_however_it_is_spelled() {
     let cluster = Cluster::founded(1, 1, |_| {}).await;

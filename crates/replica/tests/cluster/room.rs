@@ -5,6 +5,7 @@ use crate::{
     disks::{simulate, simulated},
     harness::{Cluster, dir_bytes},
 };
+use forkwood_disk::Simulator;
 use forkwood_replica::AdminCommand;
 use forkwood_store::Command;
 use forkwood_trees::{Code, Header, ServerId};
@@ -79,6 +80,45 @@ async fn the_reserve_sees_a_commit_through_when_another_program_takes_all_room()
     let header = cluster.replica(leader).submit(commit).await.unwrap();
     cluster.settle(leader, Command::SetHistory { blocks: 1 }).await.unwrap();
     cluster.assert_all_at(&header).await;
+}
+
+/// Once a block is in the logs, and before its layer is written, another program leaves each voter
+/// only as much room as its reserve has.
+async fn assert_the_tip_outlasts_the_loss_of_room(leaves: u64) {
+    const RESERVE_BYTES: u64 = 4 << 20;
+    let (cluster, disks) = simulated().await;
+    let (leader, _) = cluster.leader().await;
+    cluster.assert_all_at(&*cluster.commit(leader).await).await;
+    let voters = || (1..).map(ServerId).zip(&disks);
+    let hang = |(id, disk): (_, &Simulator)| disk.hang_under(&cluster.data_dir(id).join("layers"));
+    let hangs = Vec::from_iter(voters().map(hang));
+    let (_fork, commit) = cluster.propose(leader, leaves).await;
+    let logged = |id| dir_bytes(&cluster.data_dir(id).join("raft/log"));
+    let before = Vec::from_iter(voters().map(|(id, _)| (id, logged(id))));
+    let take_room = async {
+        let has_it = |(id, before): &(_, u64)| logged(*id) >= before + 64 * leaves;
+        cluster.until("all have logged it", || before.iter().all(has_it)).await;
+        for disk in &disks {
+            disk.set_capacity(disk.used_bytes() + RESERVE_BYTES);
+            disk.enforce_capacity();
+        }
+        drop(hangs);
+    };
+    let replica = cluster.replica(leader);
+    let (_verdict, ()) = tokio::join!(replica.submit(commit), take_room);
+    let tip = replica.current().await.map(|store| store.tip());
+    assert!(tip.is_ok(), "the tip waits for room: {tip:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_logged_block_within_the_reserve_leaves_the_tip_readable_when_the_room_is_taken() {
+    assert_the_tip_outlasts_the_loss_of_room(300).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "the tip waits for room"]
+async fn a_logged_block_larger_than_the_reserve_leaves_the_tip_readable_when_the_room_is_taken() {
+    assert_the_tip_outlasts_the_loss_of_room(64_000).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,7 +4,7 @@ use crate::history::{History, KeyShape, applied, flip, options, quick_options};
 use crate::net::{Net, eventually};
 use crate::past_blocks::{archive, archived, canonical, check, open, ranges, spans, until_whole};
 use forkwood_disk::Simulator;
-use forkwood_store::{Command, Options, Store, copy_state};
+use forkwood_store::{Command, Options, Store, copy_archive, copy_state};
 use forkwood_trees::{BlockNumber, Code, Field, Read, ServerId};
 use std::path::Path;
 use tempfile::{TempDir, tempdir};
@@ -57,6 +57,37 @@ async fn after_a_restore_it_serves_the_shared_blocks_and_the_new_chain_and_keeps
         assert_eq!(store.archive().unwrap().fault, None);
         assert!(std::fs::read(dir.path().join("archive/0/layers.0")).unwrap() == tape);
     }
+}
+
+/// An archive with a lost chain's blocks joins a window too late, and copies from a whole one.
+async fn assert_the_gap_is_filled(operator: impl FnOnce(&Path)) {
+    let other_keys: KeyShape = |n| Field::from_noise(if n < 60 { n } else { n << 20 });
+    let lost = History::new(31, 60, 30, 4, Field::from_noise).await;
+    let history = History::new(31, 60, 40, 4, other_keys).await;
+    let ([old, other], net) = ([(); 2].map(|()| tempdir().unwrap()), Net::default());
+    drop(archived(&lost, old.path()).await);
+    let dir = replaced(&history, 36, old.path()).await;
+    assert_eq!(ranges(&follow(&history, dir.path()).await).len(), 2);
+    operator(dir.path());
+    net.join(ServerId(2), &archived(&history, other.path()).await);
+    let options = archive(quick_options(dir.path()));
+    assert!(copy_archive(dir.path(), &options, net.peers_of(ServerId(1)), |_| ()).await.unwrap());
+    net.dissolve().await;
+    let store = open(dir.path());
+    check(&history, &store, 41).await;
+    assert_eq!(ranges(&store), [0..=store.tip().number.0], "the gap stays");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic = "the gap stays"]
+async fn a_gap_after_another_chains_blocks_is_filled() {
+    assert_the_gap_is_filled(|_| ()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gap_after_another_chains_blocks_is_filled_once_their_span_is_moved_away() {
+    let move_away = |dir: &Path| std::fs::rename(dir.join("archive/0"), dir.join("aside")).unwrap();
+    assert_the_gap_is_filled(move_away).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -9,7 +9,7 @@ mod state;
 mod steps;
 
 use state::{Config, Phase, Set, State};
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Path, Property};
 use steps::Step;
 
 const SAFE: &str = "every leader has every entry that was committed in an earlier term";
@@ -297,6 +297,15 @@ fn two_replaced_voters_may_return_beside_an_old_disk() {
     let replacement = replacement.with_only_founders_crashing().after(TWO_REPLACED);
     replacement.holds();
     replacement.with(Rule::WithoutWitnesses).breaks(REMEMBERS);
+}
+
+/// Only the leaver has the last step. It refuses every shorter log, and may not campaign.
+#[test]
+#[should_panic = "one of them can be elected"]
+fn a_leader_may_lose_its_disk_while_one_of_two_voters_is_replaced() {
+    let replacement = Cluster::of(2, 1, 1).changing_to(&[0, 2]);
+    let checked = replacement.run(HasDiscoveries::AnyFailures);
+    assert_eq!(checked.discovery(LIVE).map(Path::into_actions), None, "{LIVE}");
 }
 
 #[test]
