@@ -25,7 +25,7 @@ pub fn open_unchanged(dir: &Path, reading: Options, scratch: &Path) -> Result<St
     Store::open(&copy, reading)
 }
 
-/// Fails unless a copy has every block of its source's history.
+/// Fails unless a copy has every block of its source's history, and that reaches its state.
 ///
 /// The copy is one that has been opened for writing. That joins its history to its state, which
 /// could not be done once it is write-protected.
@@ -33,7 +33,14 @@ pub fn check_has_history(
     copy: Store,
     source: &[RangeInclusive<BlockNumber>],
 ) -> anyhow::Result<()> {
-    let copied = copy.archive().map(|archive| archive.blocks).unwrap_or_default();
+    let archive = copy.archive();
+    if archive.as_ref().is_some_and(|archive| !archive.reaches_state) {
+        bail!(
+            "its history could not be joined to its state; after a gap, that takes room for one \
+             more copy of the base"
+        );
+    }
+    let copied = archive.map(|archive| archive.blocks).unwrap_or_default();
     if let Some(lacking) = first_lacking(&copied, source) {
         bail!("the copy lacks some of the blocks {} to {}", lacking.start(), lacking.end());
     }
@@ -57,4 +64,30 @@ pub fn first_lacking<'a>(
                 && (has.end() >= wanted.end() || Some(has) == copied.last())
         })
     })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_with_no_room_to_join_its_history_to_its_state_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options { archive: true, ..Options::default() };
+    let [data, early] = ["data", "early"].map(|name| dir.path().join(name));
+    for dir in [&data, &early] {
+        Store::create(dir, &Default::default(), 2, &Options::default(), &|_| ()).unwrap();
+    }
+    drop(Store::open(&early, options.clone()).unwrap());
+    let store = Store::open(&data, Options::default()).unwrap();
+    for _ in 0..8 {
+        store.commit(&mut store.fork(None).unwrap(), Vec::new()).await.unwrap();
+    }
+    store.prune().await.unwrap();
+    drop(store);
+    std::fs::rename(early.join("archive"), data.join("archive")).unwrap();
+
+    let simulator = forkwood_disk::Simulator::new(&data).unwrap();
+    simulator.set_capacity(simulator.used_bytes());
+    let short = Options { disk: simulator.disk(), ..options.clone() };
+    let source = [BlockNumber(0)..=BlockNumber(0)];
+    let refusal = check_has_history(Store::open(&data, short).unwrap(), &source).unwrap_err();
+    assert!(refusal.to_string().contains("could not be joined"), "{refusal}");
+    check_has_history(Store::open(&data, options).unwrap(), &source).unwrap();
 }

@@ -170,6 +170,9 @@ fn a_history_that_is_damaged_or_gone_is_neither_verified_nor_left_out() {
         remove("short/archive");
         copy(&shell, "old/archive", "short/archive");
     });
+    shell.ok(&format!("init --dir new --voters {}", free_addresses::<1>()[0]));
+    let state_alone = shell.ok("restore --from short --config new/node-1/server.toml");
+    assert!(state_alone.contains("up to block 14"));
 }
 
 #[test]
@@ -190,4 +193,15 @@ fn a_backup_of_a_spread_base_that_has_lost_a_part_does_not_verify() {
     std::fs::remove_dir_all(shell.path("b/base/part-3")).unwrap();
     shell.fails("verify --data b", &["corrupt", "part-3"]);
     assert!(!verdict.contains("verify the others"));
+}
+
+/// Nothing in a holder's directory says which parts it should have.
+#[test]
+#[should_panic = "a holder that has lost a part verifies"]
+fn a_holder_that_has_lost_a_part_does_not_verify() {
+    let shell = Shell::with_cluster("--voters 1 --parts 2 --leaves 40000");
+    shell.ok("cluster down --dir c");
+    std::fs::remove_dir_all(shell.path("c/node-2/data/base/part-2")).unwrap();
+    let verdict = shell.output("verify --data c/node-2/data", b"");
+    assert!(!verdict.status.success(), "a holder that has lost a part verifies");
 }

@@ -60,6 +60,7 @@ impl Args {
         // Once a server has told the tip, it has all that was acknowledged before.
         client.on(donor).tip().await?;
         let status = client.status_of(donor).await?;
+        check_is_of_this_release(&status.version)?;
         let history = history_of(&status);
         let kind = if history.is_empty() { "a server that is no archive" } else { "an archive" };
         let source = format!("{kind} of the cluster `{}`", client.cluster_name().await?);
@@ -132,4 +133,22 @@ async fn least_busy(client: &Client) -> Result<u64> {
         );
     }
     Ok(least_busy.id)
+}
+
+/// A backup speaks the store's own encoding, which only a patch release is sure to keep.
+fn check_is_of_this_release(version: &str) -> Result<()> {
+    let own = env!("CARGO_PKG_VERSION");
+    ensure!(
+        version.split('.').take(2).eq(own.split('.').take(2)),
+        "the server runs {version}, and this is {own}: back it up with `forkwood` {version}"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_server_of_another_release_is_refused_with_the_program_to_use() {
+    let refusal = check_is_of_this_release("0.2.0").unwrap_err();
+    assert!(refusal.to_string().contains("with `forkwood` 0.2.0"));
+    let (release, _patch) = env!("CARGO_PKG_VERSION").rsplit_once('.').unwrap();
+    check_is_of_this_release(&format!("{release}.99")).unwrap();
 }

@@ -77,6 +77,10 @@ async fn restore(
     if let Some(fault) = history.as_ref().and_then(|history| history.fault.clone()) {
         bail!("its history is damaged: {fault}");
     }
+    ensure!(
+        history.as_ref().is_none_or(|history| history.reaches_state),
+        "its history ends before its state begins; only a server that is no archive can take it"
+    );
     let stats = backup.stats();
     let (held, parts) = options.spread.as_ref().map_or((1, 1), |it| (it.holds.len(), it.parts));
     let bytes = history.as_ref().map_or(0, |history| history.disk_bytes)

@@ -66,6 +66,9 @@ pub struct ArchiveSummary {
     /// The canonical blocks in these ranges can be read. The last ends with the tip, and there are
     /// several only if the store lacks the blocks between them.
     pub blocks: Vec<RangeInclusive<BlockNumber>>,
+    /// Whether the history is joined to the store's state. After a gap that takes a copy of the
+    /// base, for which the disk may have no room, or be write-protected.
+    pub reaches_state: bool,
     /// The archive's disk space, without the store's base and layers.
     pub disk_bytes: u64,
     /// Damage that is not repaired, or why the archive cannot take more blocks.

@@ -105,8 +105,7 @@ impl Archived {
         }
         match archived.start_growing(state, oldest, go_on) {
             // It serves what it has, and pruning tries again.
-            Err(error) if error.code == Code::Storage && last.is_some() && !disk.is_read_only() => {
-            }
+            Err(error) if error.code == Code::Storage && last.is_some() => {}
             started => started?,
         }
         for held in archive.held().iter().filter(|held| archive.is_before_growing(&held.span)) {

@@ -88,6 +88,7 @@ impl Store {
             .or_else(|| archived.unhealed.lock().clone().filter(|it| it.code == Code::Storage));
         Some(ArchiveSummary {
             blocks: archived.archive.ranges(self.tip().number),
+            reaches_state: archived.archive.growing().is_some(),
             disk_bytes: archived.archive.held().iter().map(Held::disk_bytes).sum(),
             fault,
         })
