@@ -151,11 +151,61 @@ fn a_follower_is_not_founded_again() {
 #[test]
 fn a_follower_that_the_first_release_left_in_mid_copy_joins() {
     let shell = Shell::with_cluster("--voters 1 --followers 1");
-    shell.kill("c/node-2/pid");
-    fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
-    fs::create_dir_all(shell.path("c/node-2/data/base/top")).unwrap();
-    shell.write("c/node-2/data/base/top/0.nodes", "half a file");
-    shell.write("c/node-2/data/copying", "");
-    assert!(shell.ok("upgrade --config c/node-2/server.toml").contains("needs no upgrade"));
+    for left in [&["copying"][..], &["copying", "chain.new"]] {
+        shell.kill("c/node-2/pid");
+        fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
+        fs::create_dir_all(shell.path("c/node-2/data/base/top")).unwrap();
+        shell.write("c/node-2/data/base/top/0.nodes", "half a file");
+        left.iter().for_each(|file| shell.write(&format!("c/node-2/data/{file}"), ""));
+        assert!(shell.ok("upgrade --config c/node-2/server.toml").contains("needs no upgrade"));
+        shell.ok("cluster up --dir c");
+    }
+}
+
+#[test]
+fn voters_of_two_clusters_with_their_configs_side_by_side_keep_their_own_voters_files() {
+    let shell = Shell::new();
+    fs::create_dir(shell.path("etc")).unwrap();
+    let voters_file = |name: &str| {
+        shell.ok(&format!("init --dir {name} --voters 127.0.0.1:1"));
+        let config = shell.path(format!("etc/{name}.toml"));
+        fs::copy(shell.path(name).join("node-1/server.toml"), &config).unwrap();
+        forkwood_server::ServerConfig::load(config).unwrap().voters_file
+    };
+    assert_ne!(voters_file("main"), voters_file("test"));
+}
+
+#[test]
+fn a_voter_does_not_write_over_another_clusters_voters_file() {
+    let shell = Shell::new();
+    for name in ["main", "test"] {
+        shell.ok(&format!("cluster up --dir {name} --voters 1"));
+        shell.ok(&format!("cluster down --dir {name}"));
+    }
+    let main = forkwood_server::ServerConfig::load(shell.path("main/node-1/server.toml"));
+    let file = main.unwrap().voters_file.unwrap();
+    shell.ok("cluster up --dir main");
+    eventually("it is written", || file.exists());
+    let (before, config) = (fs::read(&file).unwrap(), "test/node-1/server.toml");
+    shell.write(config, format!("voters_file = {file:?}\n{}", shell.read(config)));
+    fs::remove_dir_all(shell.path("test/node-1/data")).unwrap();
+    shell.ok(&format!("found --config {config}"));
+    let _server = shell.serve("test/node-1");
+    let refuses = || shell.read("test/node-1/log").contains("it belongs to the cluster");
+    eventually("it refuses or writes", || refuses() || fs::read(&file).unwrap() != before);
+    assert!(fs::read(&file).unwrap() == before);
+}
+
+/// It looks like lost layers, so the server copies the state into the mount point.
+#[test]
+#[should_panic = "listening"]
+fn a_server_does_not_start_before_its_layers_are_mounted() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    shell.ok("cluster down --dir c");
     shell.ok("cluster up --dir c");
+    shell.kill("c/node-2/pid");
+    fs::rename(shell.path("c/node-2/data/layers"), shell.path("aside")).unwrap();
+    fs::create_dir(shell.path("c/node-2/data/layers")).unwrap();
+    assert_does_not_start(&shell, "c/node-2", "Mount");
 }

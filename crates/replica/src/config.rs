@@ -76,18 +76,19 @@ pub struct ReplicaConfig {
     pub most_backlog_bytes: u64,
 }
 
-/// The name has the id, since several servers' files may share a directory.
-pub fn default_voters_file(id: ServerId) -> PathBuf {
-    format!("server-{id}.voters").into()
+/// The name stands for the server and its cluster, since several clusters' files may share a
+/// directory.
+pub fn default_voters_file(cluster: &str, id: ServerId) -> PathBuf {
+    format!("server-{id}-{}.voters", &blake3::hash(cluster.as_bytes()).to_hex()[..16]).into()
 }
 
 impl ReplicaConfig {
     /// A config with default settings and no TLS.
     pub fn new(cluster: String, id: ServerId, data_dir: PathBuf, members: Vec<Member>) -> Self {
         Self {
+            voters_file: data_dir.with_file_name(default_voters_file(&cluster, id)),
             cluster,
             id,
-            voters_file: data_dir.with_file_name(default_voters_file(id)),
             data_dir,
             members,
             dial: BTreeMap::new(),

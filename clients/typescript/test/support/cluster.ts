@@ -1,7 +1,7 @@
 // A local cluster of real server processes, with mutual TLS, for one test file.
 
 import { execFile } from 'node:child_process';
-import { mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
+import { mkdtemp, readdir, readFile, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -95,7 +95,9 @@ export class LocalCluster implements AsyncDisposable {
   /** Has the one server skip its catch-up. No block is lost, but the numbers leap. */
   async override(): Promise<void> {
     await this.down();
-    await rm(join(this.dir, 'node-1/server-1.voters'));
+    for (const name of await readdir(join(this.dir, 'node-1'))) {
+      if (name.endsWith('.voters')) await rm(join(this.dir, 'node-1', name));
+    }
     const skip = () =>
       this.operate('admin', 'skip-catch-up', '1').then(
         () => true,

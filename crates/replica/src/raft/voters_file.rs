@@ -20,14 +20,25 @@ pub fn read(config: &ReplicaConfig, files: &Files) -> Result<(Voters, u64)> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return absent(),
         read => read?,
     };
-    let checked = bytes.split_first_chunk().filter(|(sum, body)| blake3::hash(body) == **sum);
-    let (_, body) = checked.ok_or_else(|| Code::Corrupt.because("it fails its checksum"))?;
-    let (cluster, voters, era): (String, Voters, u64) = codec::decode("the voters", body)?;
+    let (cluster, voters, era) = decode(&bytes)?;
     if cluster == config.cluster { Ok((voters, era)) } else { absent() }
 }
 
-/// It blocks.
+fn decode(bytes: &[u8]) -> Result<(String, Voters, u64)> {
+    let checked = bytes.split_first_chunk().filter(|(sum, body)| blake3::hash(body) == **sum);
+    let (_, body) = checked.ok_or_else(|| Code::Corrupt.because("it fails its checksum"))?;
+    codec::decode("the voters", body)
+}
+
+/// It replaces a damaged file, but not another cluster's. It blocks.
 pub fn write(config: &ReplicaConfig, files: &Files, voters: &Voters, era: u64) -> io::Result<()> {
+    let present = std::fs::read(&config.voters_file).ok().and_then(|bytes| decode(&bytes).ok());
+    if let Some((other, ..)) = present.filter(|(cluster, ..)| *cluster != config.cluster) {
+        return Err(io::Error::other(format!(
+            "it belongs to the cluster `{other}`; set another `voters_file`, or delete it if that \
+             cluster is gone"
+        )));
+    }
     let body = codec::encode(&(&config.cluster, voters, era));
     let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();
     Disk::default().write_atomic(&config.voters_file, &bytes)?;

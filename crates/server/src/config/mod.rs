@@ -159,7 +159,8 @@ impl ServerConfig {
         let mut config = read_settings(path, Self::validate).map_err(explain)?;
         let dir = path.parent().unwrap_or(Path::new(""));
         config.data_dir = dir.join(config.data_dir);
-        let voters_file = config.voters_file.unwrap_or_else(|| default_voters_file(config.id));
+        let voters_file =
+            config.voters_file.unwrap_or_else(|| default_voters_file(&config.cluster, config.id));
         config.voters_file = Some(dir.join(voters_file));
         config.pid_file = config.pid_file.map(|file| dir.join(file));
         config.tls = config.tls.map(|tls| tls.beside(path));

@@ -141,7 +141,7 @@ impl Inspected {
     /// Whether a server was stopped here while it copied the state.
     pub fn has_a_cut_copy(&self) -> bool {
         let in_copy = |name| self.dir.join(INCOMING).join(name).is_file();
-        let is_of_format_1 = matches!(self.contents, Contents::Remains(_))
+        let is_of_format_1 = matches!(self.contents, Contents::Remains(_) | Contents::CutCreation)
             && self.dir.join(FORMAT_1_PROGRESS).is_file();
         in_copy(PROGRESS) || in_copy(CHECKED) || is_of_format_1
     }
