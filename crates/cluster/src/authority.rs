@@ -9,10 +9,9 @@ use rcgen::{
     Issuer, KeyPair, KeyUsagePurpose, SubjectPublicKeyInfo,
 };
 use std::{
-    fs::{self, OpenOptions},
-    io::Write,
+    fs::{self, OpenOptions, Permissions},
     net::IpAddr,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::Path,
     time::{Duration, SystemTime},
 };
@@ -28,20 +27,25 @@ pub const DEFAULT_DAYS: u32 = 3650;
 pub struct Authority {
     certificate_pem: String,
     issuer: Issuer<'static, KeyPair>,
+    disk: Disk,
 }
 
 impl Authority {
     /// Refuses to replace one that is there.
     pub fn create(dir: &Path, cluster: &str) -> Result<Self> {
+        Self::create_on(Disk::default(), dir, cluster)
+    }
+
+    fn create_on(disk: Disk, dir: &Path, cluster: &str) -> Result<Self> {
         let mut params = params(&format!("Forkwood {cluster}"), &[], DEFAULT_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = new_key().map_err(in_file(dir))?;
         let certificate_pem = params.self_signed(&key).map_err(in_file(dir))?.pem();
-        fs::create_dir_all(dir).map_err(in_file(dir))?;
-        write_private(&dir.join("ca.key"), &key.serialize_pem())?;
-        write_public(&dir.join("ca.pem"), &certificate_pem)?;
-        Ok(Self { certificate_pem, issuer: Issuer::new(params, key) })
+        disk.create_dir(dir)?;
+        write_private(&disk, &dir.join("ca.key"), &key.serialize_pem())?;
+        write_public(&disk, &dir.join("ca.pem"), &certificate_pem)?;
+        Ok(Self { certificate_pem, issuer: Issuer::new(params, key), disk })
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
@@ -51,7 +55,7 @@ impl Authority {
         let key = KeyPair::from_pem(&key_pem).map_err(in_file(&key))?;
         let issuer =
             Issuer::from_ca_cert_pem(&certificate_pem, key).map_err(in_file(&certificate))?;
-        Ok(Self { certificate_pem, issuer })
+        Ok(Self { certificate_pem, issuer, disk: Disk::default() })
     }
 
     /// Writes `NAME.pem`, `NAME.key` and `ca.pem` into `dir`, and gives their paths within it.
@@ -81,11 +85,11 @@ impl Authority {
         if fs::read_to_string(&ca).is_ok_and(|other| other != self.certificate_pem) {
             return Err(in_file(&ca)("it belongs to another authority"));
         }
-        fs::create_dir_all(dir).map_err(in_file(dir))?;
-        write_private(&dir.join(&files.key), &key.serialize_pem())?;
-        write_public(&dir.join(&files.cert), &certificate.pem())?;
+        self.disk.create_dir(dir)?;
+        write_private(&self.disk, &dir.join(&files.key), &key.serialize_pem())?;
+        write_public(&self.disk, &dir.join(&files.cert), &certificate.pem())?;
         if !ca.exists() {
-            write_public(&ca, &self.certificate_pem)?;
+            write_public(&self.disk, &ca, &self.certificate_pem)?;
         }
         Ok(files)
     }
@@ -117,7 +121,7 @@ impl Authority {
         let (before, after) = around.expect("a certificate was parsed from it");
         let text = [before, new.trim_end(), after].concat();
         let target = cert.canonicalize().map_err(in_file(cert))?;
-        Disk::default().write_atomic(&target, text.as_bytes()).map_err(in_file(cert))?;
+        self.disk.write_atomic(&target, text.as_bytes()).map_err(in_file(cert))?;
         Ok(identity)
     }
 }
@@ -172,11 +176,30 @@ fn params(name: &str, hosts: &[String], days: u32) -> Result<CertificateParams> 
 }
 
 /// The file is private from its first moment, and an existing key is never replaced.
-fn write_private(path: &Path, pem: &str) -> Result<()> {
-    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(pem.as_bytes())).map_err(in_file(path))
+fn write_private(disk: &Disk, path: &Path, pem: &str) -> Result<()> {
+    let taken = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+    taken.map_err(in_file(path))?;
+    Ok(disk.write_atomic(path, pem.as_bytes())?)
 }
 
-fn write_public(path: &Path, pem: &str) -> Result<()> {
-    fs::write(path, pem).map_err(in_file(path))
+fn write_public(disk: &Disk, path: &Path, pem: &str) -> Result<()> {
+    disk.write_atomic(path, pem.as_bytes())?;
+    fs::set_permissions(path, Permissions::from_mode(0o644)).map_err(in_file(path))
+}
+
+#[test]
+fn keys_and_certificates_outlast_a_power_cut() {
+    let dir = tempfile::tempdir().unwrap();
+    let simulator = forkwood_disk::Simulator::new(dir.path()).unwrap();
+    let authority = Authority::create_on(simulator.disk(), &dir.path().join("ca"), "c").unwrap();
+    authority.issue(&dir.path().join("clients/bob"), "bob", Access::Reader, &[], 1).unwrap();
+    let issued = ["clients/bob/bob.key", "clients/bob/bob.pem", "clients/bob/ca.pem"];
+    for seed in 0..8 {
+        let image = tempfile::tempdir().unwrap();
+        simulator.crash_image(image.path(), seed).unwrap();
+        for file in issued.into_iter().chain(["ca/ca.key", "ca/ca.pem"]) {
+            let read = |dir: &Path| fs::read(dir.join(file)).unwrap();
+            assert_eq!(read(image.path()), read(dir.path()), "{file}");
+        }
+    }
 }
