@@ -9,10 +9,10 @@
 
 use crate::{Authority, DEFAULT_DAYS};
 use anyhow::{Context, Result, ensure};
-use forkwood_client::{ClientConfig, read_settings};
-use forkwood_disk::Disk;
+use forkwood_client::ClientConfig;
+use forkwood_disk::{Disk, Scratch};
 use forkwood_server::credentials::{Access, Revoked};
-use forkwood_server::{Member, Role, ServerConfig};
+use forkwood_server::{Member, Role, ServerConfig, read_upgraded_config};
 use forkwood_store::{Spread, base::PartId, load::StripeRoots};
 use forkwood_trees::{Genesis, ServerId};
 use std::collections::BTreeSet;
@@ -97,7 +97,7 @@ impl Layout {
     }
 
     fn server_config(&self, id: ServerId) -> Result<ServerConfig> {
-        Ok(read_settings(&self.server_dir(id).join(SERVER_FILE), ServerConfig::validate)?)
+        Ok(read_upgraded_config(&self.server_dir(id).join(SERVER_FILE))?)
     }
 
     pub fn check_unused(&self) -> Result<()> {
@@ -238,14 +238,19 @@ impl Layout {
         }
     }
 
+    /// The directory is made aside, since every `node-K/` counts as a server's.
     fn write_server(&self, authority: &Authority, mut config: ServerConfig) -> Result<()> {
         write(&self.dir.join(LAST_ID_FILE), &format!("{}\n", config.id.0.max(self.last_id()?)))?;
-        let dir = self.server_dir(config.id);
+        let scratch = Scratch::new(&self.dir, "server")?;
         let name = format!("node-{}", config.id);
+        let dir = scratch.path().join(&name);
         let (host, _port) = config.member()?.address.rsplit_once(':').context("no port")?;
         config.tls =
             Some(authority.issue(&dir, &name, Access::Peer, &[host.into()], DEFAULT_DAYS)?);
-        write(&dir.join(SERVER_FILE), &config.to_toml()?)
+        write(&dir.join(SERVER_FILE), &config.to_toml()?)?;
+        let disk = Disk::default();
+        disk.rename(&dir, &self.server_dir(config.id))?;
+        Ok(disk.sync_dir(&self.dir)?)
     }
 }
 

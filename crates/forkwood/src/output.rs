@@ -20,10 +20,24 @@ pub fn json(value: &impl serde::Serialize) -> Result<()> {
 }
 
 pub fn table(columns: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> Result<()> {
+    line(tabulate(columns, rows))
+}
+
+/// Cells have names that others chose, which must not steer the terminal.
+fn tabulate(columns: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> String {
+    let shown = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.into() };
+    let escaped = |cell: &String| String::from_iter(cell.chars().map(shown));
+    let rows = rows.into_iter().map(|row| Vec::from_iter(row.iter().map(escaped)));
     let mut table = Table::new();
     table.load_preset(presets::NOTHING).set_header(columns).add_rows(rows);
     for column in table.column_iter_mut() {
         column.set_padding((0, 2));
     }
-    line(table.trim_fmt())
+    table.trim_fmt()
+}
+
+#[test]
+fn a_table_shows_control_characters_as_text() {
+    let table = tabulate(&["OWNER"], [vec!["é\x1b[2J\nve".into()]]);
+    assert_eq!(Vec::from_iter(table.lines()), ["OWNER", r"é\u{1b}[2J\nve"]);
 }

@@ -3,7 +3,8 @@
 mod support;
 
 use serde_json::json;
-use support::{CLUSTER, Shell, eventually, free_addresses};
+use std::process::Command;
+use support::{CLUSTER, FORKWOOD, Shell, eventually, free_addresses};
 
 #[test]
 fn hosts_found_one_cluster_and_clients_get_only_their_role() {
@@ -75,4 +76,42 @@ fn a_cluster_on_ipv6_addresses_commits_takes_a_voter_and_is_backed_up() {
     assert_eq!((&joined()["address"], &joined()["tip"]), (&json!(d), &json!(2)));
     assert!(shell.ok(&format!("backup {CLUSTER} --to b --server 4")).contains("up to block 2"));
     assert!(fourth.wait().unwrap().success());
+}
+
+#[test]
+fn servers_and_clients_are_issued_from_the_configs_of_the_first_release() {
+    let shell = Shell::new();
+    shell.ok("init --dir c --voters 127.0.0.1:1 --followers 127.0.0.1:2 --parts 2");
+    for config in ["c/node-1/server.toml", "c/node-2/server.toml"] {
+        let old = "[spread]\nwhole_keys = false\nall_keys = false\n";
+        shell.write(config, shell.read(config).replace("[spread]\n", old));
+        assert!(shell.read(config).contains("all_keys"));
+    }
+    shell.ok("issue client bob --role reader --dir c");
+    shell.ok("issue server 127.0.0.1:3 --dir c");
+    assert!(!shell.read("c/node-3/server.toml").contains("all_keys"));
+}
+
+#[test]
+fn a_server_whose_issue_stops_halfway_leaves_no_directory() {
+    let shell = Shell::new();
+    shell.ok("init --dir c --voters 127.0.0.1:1");
+    // A key and a certificate fit in the two blocks that a file may have, but this config does not.
+    let padding = format!("pid_file = {:?}\n", "x/".repeat(2000));
+    let config = shell.read("c/node-1/server.toml");
+    shell.write("c/node-1/server.toml", padding + &config);
+    let line =
+        format!("ulimit -c 0; ulimit -f 2; exec {FORKWOOD} issue server 127.0.0.1:2 --dir c");
+    let killed = Command::new("sh").args(["-c", &line]).current_dir(shell.path("")).output();
+    assert!(!killed.unwrap().status.success());
+    assert_eq!(shell.read("c/authority/last-id"), "2\n", "it had begun");
+    shell.ok("issue client bob --role reader --dir c");
+    shell.ok("issue server 127.0.0.1:2 --dir c");
+}
+
+#[test]
+fn cluster_down_does_not_claim_to_stop_servers_that_it_cannot_find() {
+    let shell = Shell::new();
+    shell.ok("init --dir c --voters 127.0.0.1:1");
+    shell.fails("cluster down --dir c", &["pid_file"]);
 }

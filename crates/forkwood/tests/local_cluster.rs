@@ -115,3 +115,13 @@ fn up_on_a_copy_does_not_take_the_originals_servers_for_its_own() {
     shell.ok("cluster up --dir c");
     shell.fails("cluster up --dir copy", &["server 1 has stopped", "in use"]);
 }
+
+#[test]
+fn a_cluster_comes_up_without_any_of_its_founding_voters() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("cluster add --dir c --voter");
+    shell.ok(&format!("admin remove 1 {CLUSTER}"));
+    shell.ok("cluster down --dir c");
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 1..=1);
+}

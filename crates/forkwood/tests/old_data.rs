@@ -90,6 +90,17 @@ fn a_backup_is_verified_restored_and_read() {
     }
 }
 
+/// Format 1 does not tell a backup from a follower that holds only some parts.
+#[test]
+#[should_panic = "a backup that has lost a part verifies"]
+fn a_backup_of_format_1_that_has_lost_a_part_does_not_verify() {
+    // Without its chain's index, this has the files of a backup with half of its parts.
+    let shell = unpack(FORMAT_1, "spread/node-4");
+    std::fs::remove_dir_all(shell.path("spread/node-4/data/chain-index")).unwrap();
+    let verdict = shell.output("verify --data spread/node-4/data", b"");
+    assert!(!verdict.status.success(), "a backup that has lost a part verifies");
+}
+
 #[test]
 fn a_write_protected_backup_is_verified_restored_and_read() {
     // Nothing is write-protected from root, unless it gives this up. That lasts for this thread's

@@ -1,7 +1,9 @@
 //! Takes the settings of earlier releases out of a `server.toml`, and leaves the rest as written.
 
+use crate::ServerConfig;
 use forkwood_disk::Disk;
-use forkwood_trees::{Code, Error, Result};
+use forkwood_proto::in_file;
+use forkwood_trees::{Code, Error, Result, parse_settings};
 use std::{fs, path::Path};
 use toml_edit::DocumentMut;
 
@@ -18,6 +20,13 @@ pub fn upgrade_config(path: &Path) -> Result<Vec<String>> {
         fs::set_permissions(&path, before.permissions())?;
     }
     Ok(removed)
+}
+
+/// The config as [`upgrade_config`] would leave it, with its paths as written.
+pub fn read_upgraded_config(path: &Path) -> Result<ServerConfig> {
+    let (document, _) = without_removed_settings(path)?;
+    let config = parse_settings(&document.to_string(), ServerConfig::validate);
+    config.map_err(|error| in_file(path)(error.message))
 }
 
 /// What to tell the user of a config that cannot be loaded, if it is that of an earlier release.

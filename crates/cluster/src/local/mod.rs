@@ -112,12 +112,36 @@ impl LocalCluster {
             }
         }
         try_join_all(members.iter().map(|&id| self.serving(id))).await?;
+        self.keep_reachable(&members)?;
         Ok(members)
+    }
+
+    /// The client config names the founding voters. Once they are all out, it gets the present
+    /// servers.
+    fn keep_reachable(&self, members: &[ServerId]) -> Result<()> {
+        let path = self.client_config_path();
+        let mut config: ClientConfig = read_settings(&path, |_| Ok(()))?;
+        for address in &config.servers {
+            if self.layout.server_at(address)?.is_none_or(|id| members.contains(&id)) {
+                return Ok(());
+            }
+        }
+        let address = |&id| Ok(self.config(id)?.member()?.address.clone());
+        config.servers = members.iter().map(address).collect::<Result<_>>()?;
+        layout::write(&path, &config.to_toml()?)
     }
 
     /// Stops every server, whoever started it.
     pub async fn down(&self) -> Result<()> {
-        join_all(self.servers().into_iter().map(|id| self.stop(id))).await.into_iter().collect()
+        let ids = self.servers();
+        join_all(ids.iter().map(|&id| self.stop(id))).await.into_iter().collect::<Result<()>>()?;
+        let has_no_pid_file = |id: &&_| self.config(**id).is_ok_and(|it| it.pid_file.is_none());
+        if let Some(id) = ids.iter().find(has_no_pid_file) {
+            bail!(
+                "server {id} has no `pid_file`, so it cannot be found; stop it as it was started"
+            );
+        }
+        Ok(())
     }
 
     /// Starts a server unless it runs, and does not wait for it to serve.
