@@ -190,9 +190,10 @@ fn a_voter_does_not_write_over_another_clusters_voters_file() {
     shell.write(config, format!("voters_file = {file:?}\n{}", shell.read(config)));
     fs::remove_dir_all(shell.path("test/node-1/data")).unwrap();
     shell.ok(&format!("found --config {config}"));
-    let _server = shell.serve("test/node-1");
+    let mut server = shell.serve("test/node-1");
     let refuses = || shell.read("test/node-1/log").contains("it belongs to the cluster");
     eventually("it refuses or writes", || refuses() || fs::read(&file).unwrap() != before);
+    server.wait().unwrap();
     assert!(fs::read(&file).unwrap() == before);
 }
 
