@@ -8,7 +8,7 @@
 
 **Fix.** The log and the layers that are kept for peers each get at most half of the room that there would be without them, and none on a nearly full disk. After a try that its own disk refused, a joiner asks for a hold only once the next has lasted 5 s.
 
-**Test.** `replica::room::the_log_that_is_kept_for_a_copy_that_never_ends_gives_way_to_blocks`, and `the_layers_that_are_kept_for_a_copy_that_fails_give_way_to_blocks`.
+**Test.** `replica::room::the_log_that_is_kept_for_a_copy_that_…` with a joiner whose disk is full and with one whose disk hangs, and `the_layers_that_are_kept_for_a_copy_that_fails_give_way_to_blocks`.
 
 **Cost.** Beside voters with little room, a slow copy may have to start again.
 

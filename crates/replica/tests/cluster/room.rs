@@ -121,21 +121,40 @@ async fn a_logged_block_larger_than_the_reserve_leaves_the_tip_readable_when_the
     assert_the_tip_outlasts_the_loss_of_room(64_000).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_log_that_is_kept_for_a_copy_that_never_ends_gives_way_to_blocks() {
+/// A voter with 12 MiB for its log, and the disk of a joiner that has not started.
+async fn voter_and_joiner() -> (Cluster, Simulator) {
     let cluster = Cluster::founded(1, 1, |config| config.log_keep_bytes = 64 << 10).await;
     let (voter, joiner) = (ServerId(1), ServerId(2));
     simulate(&cluster, voter).set_capacity_under(&cluster.data_dir(voter).join("raft"), 12 << 20);
     std::fs::create_dir(cluster.data_dir(joiner)).unwrap();
     let joiners_disk = simulate(&cluster, joiner);
     cluster.start_all([voter]).await;
+    (cluster, joiners_disk)
+}
+
+async fn commit_more_than_the_log_has_room_for(cluster: &Cluster) {
+    // Each entry has 256 kB. A refusal may come between two rounds of trimming, and must pass.
+    for _ in 0..48 {
+        cluster.commit_when_there_is_room(ServerId(1), 4000).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_that_is_kept_for_a_copy_that_fails_gives_way_to_blocks() {
+    let ((cluster, joiners_disk), joiner) = (voter_and_joiner().await, ServerId(2));
+    joiners_disk.set_full(true);
+    cluster.start(joiner).await;
+    cluster.until_says(joiner, "it must copy the state, but cannot yet").await;
+    commit_more_than_the_log_has_room_for(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_that_is_kept_for_a_copy_that_never_ends_gives_way_to_blocks() {
+    let ((cluster, joiners_disk), joiner) = (voter_and_joiner().await, ServerId(2));
     let _stall = joiners_disk.hang_under(&cluster.data_dir(joiner).join("incoming"));
     cluster.start(joiner).await;
     cluster.until_says(joiner, "it is copying the state").await;
-    // Each entry has 256 kB. A refusal may come between two rounds of trimming, and must pass.
-    for _ in 0..48 {
-        cluster.commit_when_there_is_room(voter, 4000).await;
-    }
+    commit_more_than_the_log_has_room_for(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
