@@ -6,10 +6,11 @@
 
 **Cause.** New files were used only for new connections.
 
-**Fix.** Both clients close a connection once their certificate has changed and its server has greeted the new one. Forks resume.
+**Fix.** Both clients close a connection a minute before its certificate ends, if they have a new one of the same name and its server has greeted that. Forks resume. The first version closed it at any change of the files,
+and [caused three bugs](renewal-to-other-identity.md).
 
 **Test.** `own_authority::a_client_that_has_renewed_in_time…`, and `an open connection gives way to a new certificate…` in `access.test.ts`.
 
-**Cost.** A look at the files each second, and one cut of each connection at a renewal. Files that are replaced by another identity's now take effect on open connections too, which ends their forks.
+**Cost.** The cut at a certificate's end comes a minute sooner. Generated clients must reconnect by themselves.
 
 **Tried.** Having the server cut older connections 3 s before the certificate's end. That serves any client, but an idle fork of one that had not renewed then got `outcome_unknown` for its commit, in place of `permission_denied`. So a generated client must still reconnect by itself, and the links between servers are still cut at their old certificates' end.

@@ -6,7 +6,7 @@ import { once } from 'node:events';
 import { copyFile, readFile, writeFile } from 'node:fs/promises';
 import { type AddressInfo, createServer } from 'node:net';
 import { join } from 'node:path';
-import { after, test } from 'node:test';
+import { after, type TestContext, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { promisify } from 'node:util';
 import { Client, loadConfig } from '../src/index.js';
@@ -104,35 +104,68 @@ test('a new connection has the certificate that the files have by then, if it is
   await client.finalize(0);
 });
 
-test('an open connection gives way to a new certificate, but only if its server takes that', async () => {
+/** To the client, though not to TLS, every certificate has run out. */
+function skipToTheEnd(t: TestContext): void {
+  const { now } = Date;
+  t.mock.method(Date, 'now', () => now() + 100 * 365 * 86_400_000);
+}
+
+test('an open connection gives way only at its end, to a certificate of its name that the server takes', async (t) => {
   await using other = await LocalCluster.start('--voters', '1');
-  const issue = (by: LocalCluster, name: string, role: string) =>
-    forkwood('issue', 'client', name, '--role', role, '--dir', by.dir);
+  const issue = (by: LocalCluster, name: string, role: string, out: string) =>
+    forkwood('issue', 'client', name, '--role', role, '--dir', by.dir, '--out', join(by.dir, out));
   await Promise.all([
-    issue(cluster, 'first', 'reader'),
-    issue(cluster, 'next', 'admin'),
-    issue(other, 'next', 'admin'),
+    issue(cluster, 'first', 'reader', 'used'),
+    issue(cluster, 'first', 'admin', 'renewed'),
+    issue(cluster, 'second', 'admin', 'stranger'),
+    issue(other, 'first', 'admin', 'foreign'),
   ]);
-  await using client = await Client.connect(join(cluster.dir, 'clients/first/client.toml'));
-  const renewBy = async ({ dir }: LocalCluster) => {
+  await using client = await Client.connect(join(cluster.dir, 'used/client.toml'));
+  const replaceBy = async ({ dir }: LocalCluster, files: string) => {
     for (const end of ['pem', 'key']) {
-      await copyFile(
-        join(dir, `clients/next/next.${end}`),
-        join(cluster.dir, `clients/first/first.${end}`),
-      );
+      await copyFile(join(dir, `${files}.${end}`), join(cluster.dir, `used/first.${end}`));
     }
   };
-  await client.tip();
-  await renewBy(other);
-  await sleep(3500);
-  await assert.rejects(client.finalize(0), { ...DENIED, message: /first/ });
-  await renewBy(cluster);
+  await using fork = await client.fork();
+  const staysWith = async (by: LocalCluster, files: string) => {
+    await replaceBy(by, files);
+    await sleep(3500);
+    await assert.rejects(client.finalize(0), { ...DENIED, message: /first/ });
+    await fork.roots();
+  };
+  await staysWith(cluster, 'renewed/first');
+  await replaceBy(other, 'foreign/first');
+  await sleep(1500);
+  skipToTheEnd(t);
+  await staysWith(other, 'foreign/first');
+  await staysWith(cluster, 'stranger/second');
+  await replaceBy(cluster, 'renewed/first');
   await until(() =>
     client.finalize(0).then(
       () => true,
       () => false,
     ),
   );
+});
+
+test('a certificate that cannot be read for a while ends no process and no connection', async (t) => {
+  const config = await loadConfig(join(cluster.dir, 'client.toml'));
+  const { ca, cert, key } = config.tls as Required<typeof config>['tls'];
+  let isMissing = false;
+  const tls = {
+    ca,
+    key,
+    get cert() {
+      if (isMissing) throw new Error('no such file');
+      return cert;
+    },
+  };
+  await using client = await Client.connect({ ...config, tls });
+  await client.tip();
+  isMissing = true;
+  skipToTheEnd(t);
+  await sleep(2500);
+  await client.tip();
 });
 
 test('a server is reached at an IPv6 address', async () => {

@@ -122,3 +122,13 @@ test('a client refuses each wrong argument', async () => {
   ];
   for (const call of wrongOptions) await assert.rejects(call, { code: 'invalid_argument' });
 });
+
+test('a view takes a field as a plain Uint8Array, as a fork does', async () => {
+  await using view = await ExecutorView.open(client);
+  await using fork = await client.fork();
+  const plain = Uint8Array.from(KEY) as Buffer;
+  assert.deepEqual(
+    await view.trees.lowLeaf('nullifiers', plain),
+    await fork.lowLeaf('nullifiers', plain),
+  );
+});

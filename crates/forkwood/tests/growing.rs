@@ -187,6 +187,10 @@ fn a_growth_keeps_what_was_revoked_and_moved_on_the_hosts() {
             && parts_held(&shell, "--cluster kept/client.toml") == [5, 3, 4]
     });
 
+    // As when the servers are of a release that lists none.
+    let mut only_kept = config("kept", 1).unwrap();
+    only_kept.revoked.insert("other".to_owned().try_into().unwrap());
+    shell.write("kept/node-1/server.toml", only_kept.to_toml().unwrap());
     let mut grow = shell.command(&format!("grow --dir kept --holders {fourth}")).spawn().unwrap();
     eventually("it has begun", || shell.path("kept/growing.toml").exists());
     let holder = shell.serve("kept/node-4");
@@ -196,7 +200,9 @@ fn a_growth_keeps_what_was_revoked_and_moved_on_the_hosts() {
     assert!(holds("kept", 1).contains(&moved) && !holds("kept", 2).contains(&moved));
     assert!(shell.ok(&format!("issue server {fifth} --dir kept")).contains("thief"));
     for id in 1..=5 {
-        assert_eq!(config("kept", id).unwrap().revoked, config("hosts", 1).unwrap().revoked);
+        let revoked = config("kept", id).unwrap().revoked.into_iter().map(String::from);
+        let expected = if [2, 3].contains(&id) { "thief" } else { "other thief" };
+        assert_eq!(Vec::from_iter(revoked).join(" "), expected);
     }
     servers.into_iter().chain([holder]).for_each(stop);
 }

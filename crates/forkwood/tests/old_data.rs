@@ -5,7 +5,7 @@ mod support;
 use forkwood_disk::Moment;
 use serde_json::{Value, json};
 use std::fs::Permissions;
-use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use support::{Shell, eventually, free_addresses};
@@ -142,6 +142,16 @@ fn another_users_data_is_not_upgraded_into_files_that_they_could_not_read() {
         chown(shell.path("embedded/chain"), Some(0), None).unwrap();
     }
     assert!(shell.ok("upgrade --data embedded").contains("is upgraded"));
+}
+
+#[test]
+fn an_upgraded_config_keeps_its_owner() {
+    let (shell, config) = (unpack(FORMAT_1, "spread"), "spread/node-1/server.toml");
+    let _only_root_may = chown(shell.path(config), Some(54321), None);
+    let owner = || shell.path(config).metadata().unwrap().uid();
+    let before = owner();
+    assert!(shell.ok(&format!("upgrade --config {config}")).contains("Removed"));
+    assert_eq!(owner(), before);
 }
 
 /// The first copy of the spread base, whose servers are 1 and 4, as a cluster with `copies` copies.

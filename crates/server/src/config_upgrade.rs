@@ -4,7 +4,11 @@ use crate::ServerConfig;
 use forkwood_disk::Disk;
 use forkwood_proto::in_file;
 use forkwood_trees::{Code, Error, Result, parse_settings};
-use std::{fs, path::Path};
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, chown},
+    path::Path,
+};
 use toml_edit::DocumentMut;
 
 /// Each as its table and its key.
@@ -18,6 +22,10 @@ pub fn upgrade_config(path: &Path) -> Result<Vec<String>> {
         let before = path.metadata()?;
         Disk::default().write_atomic(&path, document.to_string().as_bytes())?;
         fs::set_permissions(&path, before.permissions())?;
+        // Root may be doing this for the server's user.
+        if path.metadata()?.uid() != before.uid() {
+            chown(&path, Some(before.uid()), Some(before.gid()))?;
+        }
     }
     Ok(removed)
 }

@@ -9,7 +9,7 @@ export const PACKED_ZERO: Packed = '\0'.repeat(FIELD_BYTES);
 
 export function toPacked(field: Field): Packed {
   if (!isField(field)) throw invalid('a field is a buffer of 32 bytes, below the modulus');
-  return Buffer.prototype.toString.call(field, 'latin1');
+  return (Buffer.isBuffer(field) ? field : Buffer.from(field)).toString('latin1');
 }
 
 export function toField(packed: Packed): Field {

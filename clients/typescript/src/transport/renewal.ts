@@ -1,6 +1,7 @@
 // Moves a client to its renewed certificate. A connection under the old one would be refused when
 // that runs out.
 
+import { X509Certificate } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Settings } from '../config.js';
 import { Connection } from './connection.js';
@@ -8,21 +9,47 @@ import { Unreachable } from './failure.js';
 import { Health } from './health.js';
 
 const CHECK_PERIOD_MS = 1000;
+/** Leaves room for a server whose clock is ahead. */
+const NOTICE_MS = 60_000;
 
-/** Closes a new connection once the client has another certificate, and the server takes it. */
+interface Certificate {
+  name: string;
+  raw: Buffer;
+  endMs: number;
+}
+
+/**
+ * Closes a new connection shortly before its certificate ends, if the client has another of the same
+ * name that the server takes. That cuts its calls, and under another name no fork could be resumed.
+ */
 export async function closeOnRenewal(
   connection: Connection,
   address: string,
   settings: Settings,
 ): Promise<void> {
-  const used = settings.tls?.cert.toString();
-  while (used !== undefined && connection.isOpen) {
+  const used = certificate(settings);
+  while (used && connection.isOpen) {
     await sleep(CHECK_PERIOD_MS, undefined, { ref: false });
-    // A copy of all three is what looks at the files.
-    const { cert } = { ...settings.tls };
-    if (connection.isOpen && cert?.toString() !== used && (await isGreeted(address, settings))) {
+    if (Date.now() < used.endMs - NOTICE_MS) continue;
+    const present = certificate(settings);
+    const isRenewed = present?.name === used.name && !present.raw.equals(used.raw);
+    if (connection.isOpen && isRenewed && (await isGreeted(address, settings))) {
       connection.close(new Unreachable('cut', "the client's certificate was renewed"));
     }
+  }
+}
+
+/** What a handshake would now present, if that can be read. Nobody awaits the caller. */
+function certificate(settings: Settings): Certificate | undefined {
+  try {
+    // A copy of all three is what looks at the files.
+    const { cert } = { ...settings.tls };
+    if (cert === undefined) return undefined;
+    const { subject, raw, validTo } = new X509Certificate(cert);
+    const name = subject.split('\n').find((part) => part.startsWith('CN=')) ?? '';
+    return { name, raw, endMs: Date.parse(validTo) };
+  } catch {
+    return undefined;
   }
 }
 

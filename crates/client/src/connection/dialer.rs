@@ -17,7 +17,7 @@ use http::{HeaderValue, uri::Authority};
 use std::{
     io,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 use tokio::{
     net::TcpStream,
@@ -28,6 +28,8 @@ use tokio_rustls::{
 };
 
 const RENEWAL_CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// Leaves room for a server whose clock is ahead.
+const RENEWAL_NOTICE: Duration = Duration::from_secs(60);
 
 /// How to reach servers.
 pub(crate) struct Dialer {
@@ -143,13 +145,19 @@ impl Dialer {
         self.tls.as_ref()?.config().client_auth_cert_resolver.resolve(&[], &[])
     }
 
-    /// Returns once the client has another certificate than `used`, and the server takes it. A
-    /// connection under the old one would be refused when that runs out.
+    /// Returns shortly before `used` runs out, if the client has another of the same name that the
+    /// server takes. The connection's calls are then cut, and under another name no fork could be
+    /// resumed.
     async fn until_renewed(&self, used: Option<Arc<CertifiedKey>>, server: &Authority) {
-        let Some(used) = used else { return std::future::pending().await };
+        let Some((name, end)) = used.as_deref().and_then(name_and_end) else {
+            return std::future::pending().await;
+        };
         loop {
             sleep(RENEWAL_CHECK_PERIOD).await;
-            if self.certificate().is_some_and(|present| present.cert != used.cert)
+            if SystemTime::now() + RENEWAL_NOTICE > end
+                && let Some(present) = self.certificate().as_deref().and_then(name_and_end)
+                && present.0 == name
+                && present.1 > end
                 && let Ok(Ok(_)) =
                     timeout(2 * self.liveness(), Box::pin(self.greet(server, Arc::default()))).await
             {
@@ -216,4 +224,10 @@ fn io_error(error: h2::Error) -> io::Error {
     // The only thing that HTTP/2 keeps of a TLS alert is its kind.
     let kind = error.get_io().map_or(io::ErrorKind::Other, io::Error::kind);
     io::Error::new(kind, error)
+}
+
+fn name_and_end(key: &CertifiedKey) -> Option<(String, SystemTime)> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(key.cert.first()?).ok()?;
+    let name = certificate.subject().iter_common_name().next()?.as_str().ok()?.into();
+    Some((name, certificate.validity().not_after.to_datetime().into()))
 }

@@ -11,7 +11,6 @@ use crate::{
     raft::{Host, Incarnation, Raft},
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
-use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 use std::{collections::BTreeSet, time::Duration};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
@@ -19,16 +18,13 @@ const CHECK_EVERY: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How many times as fast as the leader a voter must be to count as better off.
 const LEAST_ADVANTAGE: u32 = 2;
-/// An entry that goes to the disk no slower than this is large, and no sign of a hang.
-const LEAST_BYTES_PER_S: f64 = (4 << 20) as f64;
 
 /// Never returns.
 pub async fn make_way(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     loop {
         tokio::time::sleep(CHECK_EVERY).await;
         let stuck_for = node.stuck_for();
-        let leads = raft.is_leader() && node.leader_id() == Some(node.me.id);
-        if !leads || stuck_for < HANG + time_for_size(run, raft) {
+        if stuck_for < HANG || !raft.is_leader() || node.leader_id() != Some(node.me.id) {
             continue;
         }
         let electors = electors(node, run, stuck_for / LEAST_ADVANTAGE);
@@ -39,14 +35,6 @@ pub async fn make_way(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()>
             tracing::warn!(successor = successor.0, ?stuck_for, "the disk hangs; handed over");
         }
     }
-}
-
-/// For the largest entry that the store has yet to sync. The leader starts on it first, so the others
-/// would seem quick beside it.
-fn time_for_size(run: &Incarnation, raft: &Raft) -> Duration {
-    let synced = raft.data_metrics().borrow_watched().snapshot.next_index();
-    let largest = run.log.index().slots(synced..).map(|slot| slot.bytes).max();
-    Duration::from_secs_f64(largest.unwrap_or(0) as f64 / LEAST_BYTES_PER_S)
 }
 
 /// Raft stands still while it saves a vote, so then only the peers can say who leads since `own`.

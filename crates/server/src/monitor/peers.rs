@@ -51,7 +51,9 @@ impl Peers {
                 Err(error) => Err(error.clone()),
             };
             let error = status.as_ref().err().map(|error| error.message.clone());
-            ServerRow { id, address, status: status.ok(), error }
+            // The monitor may ask for no certificate, so it names no client.
+            let status = status.ok().map(|status| ServerStatus { revoked: Vec::new(), ..status });
+            ServerRow { id, address, status, error }
         };
         let mut rows = join_all(members.into_iter().map(ask)).await;
         let applied = rows.iter().flat_map(|row| &row.status).map(|s| s.applied_entries).max();

@@ -84,6 +84,9 @@ async fn a_revoked_identity_is_turned_away_whatever_its_role() {
         let config = ClientConfig { retry_ms: 0, ..cluster.client_config("gone", role) };
         assert!(Client::connect(&config).await.is_err(), "{role}");
     }
+    assert_eq!(cluster.admin().await.status_of(1).await.unwrap().revoked, ["gone"]);
+    let public = monitor_page(&cluster, "status.json").await;
+    assert!(public.contains("\"tip\"") && !public.contains("gone"), "{public}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -146,6 +146,20 @@ async fn a_client_that_has_renewed_in_time_is_not_refused_at_the_old_certificate
     fork.commit(vec![]).await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn another_identitys_certificate_in_a_clients_files_ends_none_of_its_forks() {
+    let (_cluster, company, config) = cluster_of_a_company(1).await;
+    let [own, other] = [("Own", Duration::from_secs(59)), ("Other", DAY)]
+        .map(|(name, life)| company.issue(name, "committer", &[], life));
+    let client = connect(&config, own.clone()).await.unwrap();
+    let fork = client.fork(None).await.unwrap();
+    fs::copy(other.cert, own.cert).unwrap();
+    fs::copy(other.key, own.key).unwrap();
+    // Twice as long as the files take to be noticed.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    fork.commit(vec![]).await.unwrap();
+}
+
 /// Gives a connection on which the server has spoken HTTP/2, unless it refuses the certificate.
 async fn greet(server: &str, tls: &Arc<rustls::ClientConfig>) -> Option<TlsStream<TcpStream>> {
     let tcp = TcpStream::connect(server).await.ok()?;

@@ -215,3 +215,15 @@ pub async fn until(mut condition: impl AsyncFnMut() -> bool) {
     };
     tokio::time::timeout(Duration::from_secs(120), wait).await.expect("the condition never held");
 }
+
+/// What the first server's monitor serves at `path`, headers and all.
+pub async fn monitor_page(cluster: &Cluster, path: &str) -> String {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let address = cluster.admin().await.status_of(1).await.unwrap().monitor;
+    let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+    let request = format!("GET /{path} HTTP/1.1\r\nhost: localhost\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut text = String::new();
+    socket.read_to_string(&mut text).await.unwrap();
+    text
+}

@@ -2,16 +2,6 @@
 
 use crate::support::*;
 use forkwood_trees::*;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
-async fn metrics(cluster: &Cluster) -> String {
-    let address = cluster.admin().await.status_of(1).await.unwrap().monitor;
-    let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
-    socket.write_all(b"GET /metrics HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
-    let mut text = String::new();
-    socket.read_to_string(&mut text).await.unwrap();
-    text
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_that_asks_learns_where_its_requests_spent_their_time() {
@@ -35,7 +25,7 @@ async fn a_client_that_asks_learns_where_its_requests_spent_their_time() {
         assert!(times.requests == 1 && parts_ns <= server.total_ns, "{times:?}");
         assert!(u128::from(server.total_ns) < times.round_trips.as_nanos(), "{times:?}");
     }
-    let metrics = metrics(&cluster).await;
+    let metrics = monitor_page(&cluster, "metrics").await;
     assert!(metrics.contains("forkwood_requests_total 3"), "{metrics}");
     assert!(metrics.contains("forkwood_request_seconds_total{part=\"hashing\"} 0."), "{metrics}");
 }
@@ -50,7 +40,7 @@ async fn refusals_of_ops_commits_and_calls_are_counted_by_code() {
     loser.commit(vec![]).await.unwrap_err();
     client.header(BlockNumber(9)).await.unwrap_err();
     client.fork(Some(BlockNumber(9))).await.err().unwrap();
-    let metrics = metrics(&cluster).await;
+    let metrics = monitor_page(&cluster, "metrics").await;
     for (code, count) in [("no_checkpoint", 2), ("stale_base", 1), ("block_not_found", 2)] {
         let line = format!("forkwood_refusals_total{{code=\"{code}\"}} {count}");
         assert!(metrics.contains(&line), "{line} in {metrics}");

@@ -245,7 +245,7 @@ impl Inner {
             } else if pruned_at.elapsed() > options.pin_deadline {
                 format!("the deadline of {:?}", options.pin_deadline)
             } else if may_pass_budget
-                && let Some(budget) = self.budget_passed_by(&self.plan().pinned, 1)
+                && let Some(budget) = self.budget_passed_by(&self.plan().pinned)
             {
                 budget
             } else {
@@ -260,8 +260,8 @@ impl Inner {
         }
     }
 
-    /// The budget for pins that `layers` pass, if any, when each is taken so many `times`.
-    fn budget_passed_by(&self, layers: &[Arc<Layer>], times: u64) -> Option<String> {
+    /// The budget for pins that `layers` pass, if any.
+    fn budget_passed_by(&self, layers: &[Arc<Layer>]) -> Option<String> {
         let options = &self.storage.options;
         let used = |of: fn(&Layer) -> u64| layers.iter().map(|layer| of(layer)).sum::<u64>();
         let budgets = [
@@ -269,8 +269,6 @@ impl Inner {
             (used(Layer::all_keys), options.pin_budget_keys, "keys"),
             (layers.len() as u64, options.pin_budget_layers, "layers"),
         ];
-        let budgets =
-            budgets.map(|(used, budget, unit)| (used, budget.saturating_mul(times), unit));
         let passed = budgets.into_iter().find(|(used, budget, _)| used > budget);
         passed.map(|(_, budget, unit)| format!("the budget of {budget} {unit}"))
     }

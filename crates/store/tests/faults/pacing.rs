@@ -3,7 +3,7 @@
 use crate::history::{History, applied, options, quick_options};
 use crate::net::eventually;
 use forkwood_disk::Simulator;
-use forkwood_store::Options;
+use forkwood_store::{Command, NoPeers, Options};
 use forkwood_trees::{Code, Field, Read};
 use tempfile::tempdir;
 
@@ -43,4 +43,27 @@ async fn a_pin_keeps_only_so_many_layers_however_small_they_are() {
     history.run_to(&store, 30).await;
     eventually("all is folded", async || store.stats().folded == store.chain().oldest.number).await;
     assert_eq!(pin.read(&[Read::Roots]).await[0].as_ref().unwrap_err().code, Code::BlockPruned);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn layers_that_only_wait_their_turn_refuse_blocks_by_their_number_alone() {
+    let history = empty_blocks(1100).await;
+    for (pin_budget_layers, takes_blocks) in [(1000, true), (500, false)] {
+        let dir = tempdir().unwrap();
+        let disk = Simulator::new(dir.path()).unwrap();
+        let options = Options { pin_budget_bytes: 1, pin_budget_layers, ..options(disk.disk()) };
+        let store = history.create(dir.path(), &options).unwrap();
+        let set_history = async |blocks| {
+            let command = Command::SetHistory { blocks };
+            store.apply(store.stamp(), &command, &NoPeers).await.unwrap().unwrap();
+        };
+        set_history(2000).await;
+        history.run_to(&store, 1100).await;
+        let _folding_waits = disk.hang_under(&dir.path().join("base"));
+        set_history(4).await;
+        // The pile is looked at ten times a second.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let is_so = async || store.check_takes_blocks().is_ok() == takes_blocks;
+        eventually("it says whether it takes blocks", is_so).await;
+    }
 }

@@ -121,7 +121,10 @@ impl Growth {
             let (before, is_settled) = (self.config(id)?, is_up(&status) && is_spread(&status));
             let mut config = before.clone();
             let revoked = status.revoked.into_iter().map(Revoked::try_from);
-            config.revoked = revoked.collect::<Result<_, _>>().map_err(anyhow::Error::msg)?;
+            // It only adds, since a server of 0.2.0 lists none.
+            config
+                .revoked
+                .extend(revoked.collect::<Result<Vec<_>, _>>().map_err(anyhow::Error::msg)?);
             if let Some(spread) = config.spread.as_mut().filter(|_| is_settled) {
                 // A part that it should hold and lacks is among the missing ones.
                 spread.holds.retain(|part| status.missing_parts.contains(&part.0.into()));

@@ -20,7 +20,7 @@ const FOLDS_PER_COMMIT: usize = 2;
 /// Commits wait while they owe this much, which is what one step of folding pays.
 const MAX_FOLDS_OWED: usize = Base::MAX_LAYERS_PER_FOLD;
 /// Backlogs and batches stay below this, so fewer layers than this never count as a pile.
-const MIN_PILE_LAYERS: usize = 1024;
+const MIN_PILE_LAYERS: u64 = 1024;
 
 #[derive(Default)]
 pub(in crate::store) struct Pace {
@@ -97,16 +97,18 @@ impl Inner {
         }
     }
 
-    /// A pin on any server may hold back the budget for pins, and commits go on while that is
-    /// folded. So only twice as much is a pile, unless there is no majority to fold it.
+    /// With a majority to fold it, a pile lasts only as long as a pin or a laggard is waited for, and
+    /// by other servers' budgets. Then only the kernel's limit on mappings is a reason to refuse.
     fn check_pile(&self) -> Result<()> {
         let (base, oldest) = (&self.storage.base, self.chain.read().oldest().number);
         let short_part = base.holders.as_ref().and_then(|it| it.part_without_majority(base));
-        let (least_layers, budgets) =
-            if short_part.is_some() { (MAX_FOLDS_BEHIND, 1) } else { (MIN_PILE_LAYERS, 2) };
         let pile = self.layers_through(&self.chain.read(), oldest);
-        let passed = (pile.len() > least_layers).then(|| self.budget_passed_by(&pile, budgets));
-        let Some(budget) = passed.flatten() else { return Ok(()) };
+        let most = self.storage.options.pin_budget_layers.saturating_mul(2).max(MIN_PILE_LAYERS);
+        let passed = match short_part {
+            Some(_) if pile.len() > MAX_FOLDS_BEHIND => self.budget_passed_by(&pile),
+            _ => (pile.len() as u64 > most).then(|| format!("the limit of {most}")),
+        };
+        let Some(budget) = passed else { return Ok(()) };
         let cause = match (short_part, self.pruning_error.lock().clone()) {
             (Some(part), _) => format!(
                 "no majority of the copies of part {} answers; start its holders, or replace them",
