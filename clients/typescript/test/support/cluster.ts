@@ -55,8 +55,14 @@ export class LocalCluster implements AsyncDisposable {
     const pid = await this.pid(server);
     process.kill(pid, signal);
     // A process runs on until one of its threads has been scheduled to take this signal.
-    const state = () => promisify(execFile)('ps', ['-o', 'state=', '-p', String(pid)]);
-    if (signal === 'SIGSTOP') await until(async () => (await state()).stdout.startsWith('T'));
+    const threads = () =>
+      promisify(execFile)('ps', ['-L', '-o', 'state=', '-p', String(pid)]).then(
+        ({ stdout }) => stdout.trim(),
+        () => '',
+      );
+    if (signal === 'SIGSTOP') await until(async () => (await threads()).startsWith('T'));
+    // Until its last thread has gone, `up` would take it for running.
+    if (signal === 'SIGKILL') await until(async () => ['', 'Z'].includes(await threads()));
   }
 
   /** Starts the servers that are down, and waits until all serve. */
