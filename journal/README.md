@@ -62,5 +62,6 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md) | What the first version did, and the first release |
 | | [slot-on-separate-machines](slot-on-separate-machines.md), [scaling-out](scaling-out.md) | Where a slot's time goes on five machines, and on many |
 | | [overload](overload.md) | What slows the slots during and after a fault or an overrun |
-| Bugs | [bugs/](bugs/) | One file for each bug that testers found in 0.2.0 or in its fixes: how it showed, its cause, its fix and what that cost |
+| Bugs | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.3.0 cost the default slot |
+| | [bugs/](bugs/) | One file for each bug that testers found in 0.2.0 or in its fixes: how it showed, its cause, its fix and what that cost |
 | | [what-a-directory-is](what-a-directory-is.md) | How every command decides what it may create, resume or replace |
