@@ -14,3 +14,5 @@ is](../what-a-directory-is.md).
 **Test.** `forkwood/tests/directories.rs`: `a_server_without_a_state_keeps_all_others_out_of_its_directory`.
 
 **Cost.** None.
+
+The tester's script now stops in its set-up, after the second process has been refused: it needs a block to be acknowledged by a majority that is never alive together, which [no longer happens](override-drops-blocks-on-sound-disks.md).
