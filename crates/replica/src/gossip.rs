@@ -47,7 +47,7 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// Every voter that such a follower knows may have been replaced while it was away.
-pub async fn hail_silent_followers(node: Arc<Node>) {
+pub async fn hail_lost_followers(node: Arc<Node>) {
     loop {
         tokio::time::sleep(SILENCE).await;
         if node.leader_id() != Some(node.me.id) {
@@ -56,9 +56,10 @@ pub async fn hail_silent_followers(node: Arc<Node>) {
         let position = node.applier.position();
         let request = Request::Hail { address: node.me.address.clone() };
         let followers = position.followers.keys().copied();
-        let silent = followers.filter(|id| node.load_reports.of(*id, SILENCE).is_none());
-        join_all(silent.map(|id| node.links.call::<()>(id, Lane::Control, &request, SILENCE)))
-            .await;
+        // A removed voter may pass on the reports of one that it cannot help.
+        let is_ready = |id| node.load_reports.of(id, SILENCE).is_some_and(|it| it.is_ready);
+        let lost = followers.filter(|id| !is_ready(*id));
+        join_all(lost.map(|id| node.links.call::<()>(id, Lane::Control, &request, SILENCE))).await;
     }
 }
 

@@ -60,7 +60,7 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
     node.spawn(confirm::run(node.clone()));
     node.spawn(acknowledge::run(node.clone()));
     node.spawn(gossip::run(node.shared.clone()));
-    node.spawn(gossip::hail_silent_followers(node.shared.clone()));
+    node.spawn(gossip::hail_lost_followers(node.shared.clone()));
     node.spawn(become_current(node.clone()));
     node.spawn(reserve::run(node.shared.clone()));
     node.spawn(watch_disk(node.shared.clone()));

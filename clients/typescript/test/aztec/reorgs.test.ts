@@ -93,6 +93,17 @@ describe('reorgs', { concurrency: 4 }, () => {
     }
   });
 
+  test('a node that restarts halfway through a return goes on', { todo: true }, async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const a = await extend([], 4);
+    const b = await extend(a.slice(0, 1), 2);
+    const longer = await extend(a, 2);
+    const first = await start();
+    for (const chain of [a, b, a.slice(0, 2)]) await poll(first, chain);
+    await poll(await start(), longer);
+    assert.equal((await client.tip()).height, longer.length);
+  });
+
   test('each dropped and replaced block is `stale_base`, and its replacement syncs', async (context) => {
     const { client, start, extend } = await rigFor(context);
     const a = await extend([], 3);

@@ -75,7 +75,7 @@ pub enum Request {
     Abridged(Abridged),
     /// The receiver's own, by its config: `String`.
     Address,
-    /// The leader, at this address, has not heard of the receiver lately: `()`.
+    /// The leader, at this address, has not heard lately that the receiver is ready: `()`.
     Hail { address: String },
     /// This entry is committed: `()` once the receiver has it, and has synced that news.
     Committed(LogId),

@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, copy_dir, member};
 use forkwood_disk::Simulator;
-use forkwood_replica::{AdminCommand, Phase, Replica, ReplicaConfig, Role};
+use forkwood_replica::{AdminCommand, LoadReport, Phase, Replica, ReplicaConfig, Role};
 use forkwood_trees::{Code, ServerId};
 use std::path::PathBuf;
 
@@ -134,6 +134,26 @@ async fn followers_rejoin_with_old_or_empty_disks_though_every_voter_has_been_re
     let header = cluster.commit(ServerId(6)).await;
     cluster.start_all([4, 5]).await;
     cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_rejoins_though_a_removed_voter_passes_its_reports_on() {
+    let cluster = Cluster::founded(1, 1, |_| {}).await;
+    cluster.start_all(1..=2).await;
+    cluster.kill(ServerId(2)).await;
+    for (old, new) in [(1, 3), (3, 4)] {
+        cluster.start(ServerId(new)).await;
+        cluster.admin(ServerId(old), replace(old, new)).await.unwrap();
+    }
+    let knows_4 = || cluster.replica(ServerId(1)).members().iter().any(|it| it.id == ServerId(4));
+    cluster.until("the first voter has heard of the last", knows_4).await;
+    cluster.kill(ServerId(3)).await;
+    cluster.start(ServerId(2)).await;
+    let serves = || {
+        cluster.replica(ServerId(2)).report_load(LoadReport::default());
+        cluster.status(ServerId(2)).phase == Phase::Serving
+    };
+    cluster.until("the follower serves", serves).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
