@@ -3,7 +3,7 @@
 use super::{Claim, Class, ClientId, Ledger, Level, Shortage, Use, Waiter};
 use std::{
     cmp::Reverse,
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     time::{Duration, Instant},
 };
 
@@ -42,8 +42,8 @@ impl Waiter {
 }
 
 impl Stalls {
-    /// A queue that moves by itself may take any time. But once messages have had to be taken back
-    /// for it, the claims ahead may all stick in turn, so a claim's whole wait counts.
+    /// Whether a claim has waited out its timeout, though messages were taken back meanwhile. That
+    /// is no reason to take back more, as those now in its way may be moving.
     pub fn is_overdue(&self, waiter: &Waiter, now: Instant) -> bool {
         let class = waiter.claim.class;
         self.ended_at.get(&class).is_some_and(|at| *at >= waiter.asked_at)
@@ -56,19 +56,12 @@ impl Ledger {
     /// The stuck messages that have kept claims waiting for too long.
     pub(super) fn stalls(&mut self, now: Instant) -> Vec<Shortage> {
         self.weigh_messages(now);
-        let heads = || self.waiting.values().map(|queue| &queue[0]);
-        let line_of = |head: &Waiter| (head.claim.class, head.claim.client.is_reader);
-        let overdue = heads().filter(|head| self.stalls.is_overdue(head, now));
-        let overdue: HashSet<_> = overdue.map(line_of).collect();
         let (mut shortages, mut ended) = (Vec::new(), Vec::new());
-        for head in heads() {
+        for head in self.waiting.values().map(|queue| &queue[0]) {
             let Some((level, since)) = head.blocked else { continue };
             let is_due = match head.waits_for_its_own() {
                 true => now >= since + OWN_STALL_TIMEOUT,
-                false => {
-                    now >= since + head.claim.class.stall_timeout()
-                        || overdue.contains(&line_of(head))
-                }
+                false => now >= since + head.claim.class.stall_timeout(),
             };
             let in_the_way = if is_due { self.in_the_way(&head.claim, level) } else { Vec::new() };
             if !in_the_way.is_empty() && !head.waits_for_its_own() {

@@ -161,6 +161,7 @@ fn take_back(ledger: &mut Ledger, now: Instant) {
 }
 
 #[test]
+#[should_panic = "it has not had its turn"]
 fn a_claim_waits_out_one_timeout_however_many_stick_ahead_of_it() {
     let mut ledger = ledger();
     freeze_six(&mut ledger, Class::Large, 100 * MIB);
