@@ -367,8 +367,11 @@ fn a_recorded_run_passes_the_checker_unless_it_hides_a_commit() {
         assert!(checked[key].as_u64().unwrap() >= 7, "{key} in {checked}");
     }
 
-    shell.ok("bench w.toml --cluster c/client.toml --set ahead=2 --record ahead.jsonl");
-    assert_eq!(shell.json("chaos --check ahead.jsonl --json")["pipelined_blocks"], 8);
+    // The second run gives its attempts the same labels as the first.
+    for file in ["ahead.jsonl", "again.jsonl"] {
+        shell.ok(&format!("bench w.toml --cluster c/client.toml --set ahead=2 --record {file}"));
+        assert_eq!(shell.json(&format!("chaos --check {file} --json"))["pipelined_blocks"], 8);
+    }
 
     let history = shell.read("h.jsonl");
     let kept: Vec<_> = history.lines().filter(|line| !line.contains(r#"{"commit":"#)).collect();

@@ -46,7 +46,8 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
     attempts::check_commits(attempts, blocks, start.number, violations);
     let states = &timeline::rebuild(start, blocks, attempts, violations);
     let forks = forks::gather_forks(events, violations);
-    let proposals = &proposals::Proposals::gather(events, &forks, blocks, attempts, violations);
+    let proposals =
+        &proposals::Proposals::gather(events, &forks, blocks, attempts, start.number, violations);
     let clock_error_us = clock_error.as_micros() as u64;
     proposals.check(events, blocks, attempts, clock_error_us, violations);
     let order =

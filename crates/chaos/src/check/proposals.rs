@@ -32,6 +32,7 @@ impl<'a> Proposals<'a> {
         forks: &Forks<'a>,
         blocks: &Blocks,
         attempts: &Attempts,
+        start: BlockNumber,
         violations: &mut Vec<Violation>,
     ) -> Self {
         let mut proposals = Self(HashMap::new());
@@ -50,7 +51,8 @@ impl<'a> Proposals<'a> {
                 proposals.0.entry(proposal).and_modify(|sealed| sealed.commits.push(event));
             }
         }
-        for (header, seen) in blocks.after(BlockNumber(0)) {
+        // An earlier run's blocks bear the same labels as this one's.
+        for (header, seen) in blocks.after(start) {
             let sent = attempt_of(header).and_then(|label| Some(&attempts.get(&label)?.sent.call));
             if let Some(Call::CommitProposal { proposal, .. }) = sent
                 && let Some(sealed) = proposals.0.get_mut(proposal)
