@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use forkwood_client::ClientConfig;
 use forkwood_disk::{Disk, Scratch};
 use forkwood_server::credentials::{Access, Revoked};
-use forkwood_server::{Member, Role, ServerConfig, read_upgraded_config};
+use forkwood_server::{Member, Role, ServerConfig};
 use forkwood_store::{Spread, base::PartId, load::StripeRoots};
 use forkwood_trees::{Genesis, ServerId};
 use std::collections::BTreeSet;
@@ -97,7 +97,7 @@ impl Layout {
     }
 
     fn server_config(&self, id: ServerId) -> Result<ServerConfig> {
-        Ok(read_upgraded_config(&self.server_dir(id).join(SERVER_FILE))?)
+        Ok(ServerConfig::read_upgraded(&self.server_dir(id).join(SERVER_FILE))?)
     }
 
     pub fn check_unused(&self) -> Result<()> {

@@ -1,9 +1,7 @@
 //! Takes the settings of earlier releases out of a `server.toml`, and leaves the rest as written.
 
-use crate::ServerConfig;
 use forkwood_disk::Disk;
-use forkwood_proto::in_file;
-use forkwood_trees::{Code, Error, Result, parse_settings};
+use forkwood_trees::{Code, Error, Result};
 use std::{
     fs,
     os::unix::fs::{MetadataExt, chown},
@@ -30,11 +28,9 @@ pub fn upgrade_config(path: &Path) -> Result<Vec<String>> {
     Ok(removed)
 }
 
-/// The config as [`upgrade_config`] would leave it, with its paths as written.
-pub fn read_upgraded_config(path: &Path) -> Result<ServerConfig> {
-    let (document, _) = without_removed_settings(path)?;
-    let config = parse_settings(&document.to_string(), ServerConfig::validate);
-    config.map_err(|error| in_file(path)(error.message))
+/// The file as [`upgrade_config`] would leave it.
+pub(crate) fn upgraded_text(path: &Path) -> Result<String> {
+    Ok(without_removed_settings(path)?.0.to_string())
 }
 
 /// What to tell the user of a config that cannot be loaded, if it is that of an earlier release.

@@ -63,6 +63,6 @@ mod serve;
 mod upkeep;
 
 pub use config::{Limits, ServerConfig};
-pub use config_upgrade::{read_upgraded_config, upgrade_config};
+pub use config_upgrade::upgrade_config;
 pub use forkwood_replica::{Member, Role};
 pub use serve::{found, found_with, serve};

@@ -151,6 +151,13 @@ impl ServerConfig {
         }
     }
 
+    /// The config as [`crate::upgrade_config`] would leave it, with its paths as written.
+    pub fn read_upgraded(path: &Path) -> Result<Self> {
+        let text = crate::config_upgrade::upgraded_text(path)?;
+        let config = forkwood_trees::parse_settings(&text, Self::validate);
+        config.map_err(|error| forkwood_proto::in_file(path)(error.message))
+    }
+
     /// Paths in the file are relative to it.
     pub fn load(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
