@@ -71,6 +71,21 @@ test('a fork that is opening on a silent server opens elsewhere, and only there'
   });
 });
 
+test('a watch that a silent server opens too late is cancelled', { timeout: 90_000 }, async () => {
+  await using narrow = await LocalCluster.start();
+  // An identity's share is then one call, which a forgotten watch would keep.
+  await narrow.limit([1], { calls: 2 });
+  await using other = await narrow.connect();
+  const [{ id, address }] = other.servers as [Server];
+  await using client = await narrow.connect({ prefer: address, livenessMs: 8000 });
+  await client.tip();
+  await narrow.signal(id, 'SIGSTOP');
+  const tips = client.watchTip();
+  await tips.next().finally(() => narrow.signal(id, 'SIGCONT'));
+  await tips.return();
+  await until(() => client.status(id).then(Boolean, () => false));
+});
+
 for (const fault of ['loseReplies', 'loseRequests'] as const) {
   test(`a commit on a silent server makes one block: ${fault}`, async () => {
     await using network = await Network.before(cluster, WATCHFUL);

@@ -80,6 +80,20 @@ fn no_sync_succeeds_after_one_has_failed() {
 }
 
 #[test]
+fn a_journal_with_nothing_to_sync_fails_once_another_sync_on_its_disk_has() {
+    let dir = tempdir().unwrap();
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let disk = simulator.disk();
+    let [mut idle, mut busy] = ["idle", "busy"]
+        .map(|name| Journal::open(&disk, &dir.path().join(name), *b"test-log", 1).unwrap().0);
+    idle.sync().unwrap();
+    busy.append(b"lost").unwrap();
+    simulator.fail_next_sync();
+    assert!(busy.sync().is_err());
+    assert!(idle.sync().is_err());
+}
+
+#[test]
 fn records_whose_sync_failed_are_saved_by_the_next_start() {
     for resumes in [false, true] {
         let (dir, image) = (tempdir().unwrap(), tempdir().unwrap());

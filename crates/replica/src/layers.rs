@@ -28,14 +28,30 @@ const IDLE_PEERS: usize = 2;
 /// The source of one entry's layer.
 pub struct Peers<'a> {
     node: &'a Node,
+    turns: Turns,
+}
+
+/// Which peers are asked first, and how long each is given.
+struct Turns {
     /// The servers that will have the layer without waiting for this server, best first.
     sources: Vec<ServerId>,
     /// Servers that are asked before `sources`, while this server is catching up and so in no
     /// hurry.
     idle: Vec<ServerId>,
-    /// How long each of `sources` may take to apply the block first, and how long any other peer.
+    /// How long each of `sources` may take to apply the block first.
     wait: Duration,
-    brief_wait: Duration,
+    is_behind: bool,
+}
+
+impl Turns {
+    fn before(&self, others: impl Iterator<Item = ServerId>) -> Vec<(ServerId, Duration)> {
+        // A peer that lacks a block for which this server is late is a laggard too. Waiting for it
+        // at every block would keep both behind for as long as blocks come.
+        let brief_wait = if self.is_behind { Duration::ZERO } else { BRIEF_WAIT };
+        let wait_for = |peer| if self.sources.contains(&peer) { self.wait } else { brief_wait };
+        let peers = self.idle.iter().chain(&self.sources).copied().chain(others).unique();
+        peers.take(self.idle.len() + MOST_PEERS).map(|peer| (peer, wait_for(peer))).collect()
+    }
 }
 
 impl<'a> Peers<'a> {
@@ -51,24 +67,17 @@ impl<'a> Peers<'a> {
         let is_behind = !node.progress.lock().current || !node.in_touch();
         let mut idle = if is_behind && origin.is_some() { relay::idlest(node) } else { Vec::new() };
         idle.truncate(IDLE_PEERS);
-        // A peer that lacks a block for which this server is late is a laggard too. Waiting for it
-        // at every block would keep both behind for as long as blocks come.
-        let brief_wait = if is_behind { Duration::ZERO } else { BRIEF_WAIT };
-        Self { node, sources, idle, wait: (WAIT + per_mib) * hops, brief_wait }
+        Self { node, turns: Turns { sources, idle, wait: (WAIT + per_mib) * hops, is_behind } }
     }
 
     async fn download(&self, block: BlockNumber) -> Option<Bytes> {
         let links = &self.node.links;
         let others = relay::upstream(self.node).into_iter().filter(|id| !links.is_suspect(*id));
-        let peers = self.idle.iter().chain(&self.sources).copied().chain(others).unique();
-        let wait_for =
-            |peer| if self.sources.contains(&peer) { self.wait } else { self.brief_wait };
-        let peers = peers.take(self.idle.len() + MOST_PEERS).map(|peer| (peer, wait_for(peer)));
         let ask = |peer, wait| async move {
             let request = Request::StoreAfter { block, wait, request: layer_request(block) };
             links.fetch(peer, Lane::Layers, &request, wait + SLACK).await.map(Incoming::bytes)
         };
-        first_layer(block, peers.collect(), |peer| links.is_suspect(peer), ask).await
+        first_layer(block, self.turns.before(others), |peer| links.is_suspect(peer), ask).await
     }
 }
 
@@ -134,6 +143,16 @@ mod tests {
             ready(refusal.map_or(Ok(ready(Ok(LAYER))), |code| Err(code.because("a test"))))
         };
         (first_layer(BlockNumber(7), peers, |_| false, ask).await, waits.into_inner())
+    }
+
+    #[test]
+    fn a_server_that_is_behind_waits_only_for_the_layer_s_sources() {
+        let [idle, source, other] = [1, 2, 3].map(ServerId);
+        for (is_behind, brief) in [(false, BRIEF_WAIT), (true, Duration::ZERO)] {
+            let turns = Turns { sources: vec![source], idle: vec![idle], wait: WAIT, is_behind };
+            let asked = turns.before([source, other].into_iter());
+            assert_eq!(asked, [(idle, brief), (source, WAIT), (other, brief)]);
+        }
     }
 
     #[tokio::test]

@@ -1,9 +1,10 @@
 //! Leadership moves on request and on shutdown, while commits go on.
 
-use crate::harness::Cluster;
+use crate::{disks::simulate, harness::Cluster};
 use forkwood_replica::AdminCommand;
 use forkwood_trees::{Code, ServerId};
 use std::time::Duration;
+use tokio::time::timeout;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn any_server_hands_the_leadership_to_any_voter_under_load() {
@@ -73,4 +74,30 @@ async fn a_voter_that_is_slow_or_out_of_touch_for_a_moment_still_takes_over() {
         tokio::join!(hand_over, answers_late).0.unwrap();
         assert_eq!(cluster.leader().await.0, others[0]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_blocks_wait_while_a_named_successor_catches_up() {
+    let cluster = Cluster::founded(3, 0, |config| config.most_backlog_bytes = 4 << 10).await;
+    let [first, slow] = [1, 3].map(ServerId);
+    let disk = simulate(&cluster, slow);
+    cluster.start_all(1..=3).await;
+    let hand_over = |to| cluster.admin(first, AdminCommand::HandOver { to: Some(to) });
+    hand_over(first).await.unwrap();
+    cluster.current(slow).await;
+    let stall = disk.hang_under(&cluster.data_dir(slow).join("layers"));
+    for _ in 0..50 {
+        cluster.commit(first).await;
+    }
+    let mut commit = Box::pin(cluster.commit(first));
+    let until_a_block_waits = async {
+        while timeout(Duration::from_secs(2), &mut commit).await.is_ok() {
+            commit = Box::pin(cluster.commit(first));
+        }
+    };
+    tokio::select! {
+        refusal = hand_over(slow) => panic!("no block waited: {refusal:?}"),
+        () = until_a_block_waits => drop(stall),
+    }
+    cluster.assert_all_at(&*commit.await).await;
 }

@@ -2,9 +2,11 @@
 
 use crate::support::*;
 use forkwood_client::{Client, ClientConfig, proto};
-use forkwood_server::credentials::Access;
+use forkwood_server::{ServerConfig, credentials::Access};
+use forkwood_store::Spread;
 use forkwood_trees::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::time::Duration;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pipeline_that_is_cut_again_and_again_gives_the_answers_of_an_unbroken_one() {
@@ -53,6 +55,30 @@ async fn a_connection_that_goes_silent_is_replaced() {
     cluster.proxy(1).hold_requests();
     fork.write(notes(1..4)).await.unwrap();
     assert_eq!(note_count(&fork).await, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_whose_stream_breaks_under_a_running_request_can_resume_for_its_lease() {
+    let genesis = Genesis { seed: Some(Seed { seed: 1, leaves: 200_000 }), ..Genesis::default() };
+    let spread = |config: &mut ServerConfig| config.spread = Some(Spread::dealt(config.id.0, 1, 2));
+    let mut cluster = Cluster::founded_on(&genesis, 1, 1, spread).await;
+    let (observer, channel) = (cluster.admin().await, cluster.channel("a", Access::Reader).await);
+    let (fork, id) = RawFork::open(&channel).await;
+    cluster.stop(2).await;
+    // Each of these reads waits 5 s for the stopped holder, and a checkpoint keeps them apart.
+    let read_and_barrier = |round: u64| {
+        let keys = (0..64).flat_map(|n| *Field::from_noise(round << 32 | n).as_bytes()).collect();
+        let get = proto::Get { tree: TreeId::NULLIFIERS.at() as u32, keys, ..Default::default() };
+        [proto::op::Op::Get(get), proto::op::Op::Checkpoint(proto::Empty {})]
+    };
+    fork.send(1, (0..3).flat_map(read_and_barrier));
+    until(async || counter(&observer, 1, "reads").await > 0).await;
+    drop(fork);
+    // Well past the clients' default patience, and well short of the lease.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    let mut resumed = RawFork::resume(&channel, &id, 0).await;
+    assert!(resumed.next().await.unwrap().opened.is_some());
+    assert_eq!(resumed.next().await.unwrap().answers.len(), 6);
 }
 
 #[tokio::test(flavor = "multi_thread")]
