@@ -68,7 +68,7 @@ pub struct Testbed {
     pub required_counters: Vec<String>,
     pub(crate) disturbances: Arc<Disturbances>,
     pub(crate) program: PathBuf,
-    emptied_as_told: AtomicU64,
+    archives_emptied: AtomicU64,
     reached: Mutex<BTreeMap<String, u64>>,
     dir: PathBuf,
     _stall_watch: JoinSet<std::io::Result<()>>,
@@ -137,7 +137,7 @@ impl Testbed {
             required_counters: Vec::new(),
             disturbances,
             program: program.into(),
-            emptied_as_told: 0.into(),
+            archives_emptied: 0.into(),
             reached: Mutex::default(),
             dir: dir.into(),
             _stall_watch: stall_watch,
@@ -255,7 +255,7 @@ impl Testbed {
     }
 
     /// Does what an operator would: restarts a server that has ended, and empties the disk of a
-    /// damaged one that asks for it. Returns only if that does not help.
+    /// damaged archive that has no donor. Returns only if that does not help.
     async fn operate(&self) -> Result<()> {
         let mut exits = 0;
         loop {
@@ -263,9 +263,9 @@ impl Testbed {
                 let has_exited = self.cluster.notice_exit(id);
                 exits += u32::from(has_exited);
                 ensure!(exits < MOST_EXITS, "server {id} exits at every start");
-                if self.asks_to_be_emptied(id).await {
-                    self.probe.fault("emptied-as-told", format!("server {id}"));
-                    self.emptied_as_told.fetch_add(1, Relaxed);
+                if self.is_a_lost_archive(id).await {
+                    self.probe.fault("archive-emptied", format!("server {id}"));
+                    self.archives_emptied.fetch_add(1, Relaxed);
                     self.empty_disk(id).await?;
                     self.cluster.note_repair(id);
                     self.cluster.start(id)?;
@@ -277,19 +277,18 @@ impl Testbed {
         }
     }
 
-    /// How often a server has asked for its disk to be emptied.
-    pub fn emptied_as_told(&self) -> u64 {
-        self.emptied_as_told.load(Relaxed)
+    /// How often a damaged archive had no donor, and was emptied.
+    pub fn archives_emptied(&self) -> u64 {
+        self.archives_emptied.load(Relaxed)
     }
 
-    async fn asks_to_be_emptied(&self, id: ServerId) -> bool {
+    async fn is_a_lost_archive(&self, id: ServerId) -> bool {
         if !self.cluster.damaged().contains(&id) {
-            return self.cluster.has_given_up(id);
+            return false;
         }
-        let Ok(status) = self.status(id).await else { return self.cluster.has_given_up(id) };
+        let Ok(status) = self.status(id).await else { return false };
         let has_a_fault = status.counters.get("archive_faults").is_some_and(|count| *count > 0);
-        servers::names_the_cure(&status.waiting_for)
-            || has_a_fault && self.no_archive_is_whole().await
+        has_a_fault && self.no_archive_is_whole().await
     }
 
     /// Whether each archive is known to lack blocks, or may be damaged. An operator without a

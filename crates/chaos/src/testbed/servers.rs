@@ -30,8 +30,6 @@ struct State {
     paused: BTreeSet<ServerId>,
     /// The servers whose disks may still be damaged.
     damaged: BTreeSet<ServerId>,
-    /// Damaged servers that have exited, and told the operator to empty their data directory.
-    gave_up: BTreeSet<ServerId>,
 }
 
 impl std::ops::Deref for Servers {
@@ -118,13 +116,8 @@ impl Servers {
     fn explain_exit(&self, id: ServerId, status: ExitStatus) {
         let log = std::fs::read_to_string(self.log_path(id)).unwrap_or_default();
         let last_words = log.lines().last().unwrap_or_default();
-        let mut state = self.state.lock();
-        if state.damaged.contains(&id) && status.code() == Some(1) && names_the_cure(last_words) {
-            state.gave_up.insert(id);
-        } else {
-            let what = format!("it ended by itself ({status}), after: {last_words}");
-            self.recorder.record(self.recorder.now_us(), Some(id), Call::Crash { what });
-        }
+        let what = format!("it ended by itself ({status}), after: {last_words}");
+        self.recorder.record(self.recorder.now_us(), Some(id), Call::Crash { what });
     }
 
     /// For a disk that is about to refuse calls, and will need no repair.
@@ -139,17 +132,11 @@ impl Servers {
     }
 
     pub(crate) fn note_repair(&self, id: ServerId) {
-        let mut state = self.state.lock();
-        state.damaged.remove(&id);
-        state.gave_up.remove(&id);
+        self.state.lock().damaged.remove(&id);
     }
 
     pub(crate) fn damaged(&self) -> BTreeSet<ServerId> {
         self.state.lock().damaged.clone()
-    }
-
-    pub(crate) fn has_given_up(&self, id: ServerId) -> bool {
-        self.state.lock().gave_up.contains(&id)
     }
 
     pub(super) fn are_unharmed(&self, ids: &[ServerId]) -> bool {
@@ -157,10 +144,4 @@ impl Servers {
         let is_sound = |id| !state.paused.contains(id) && !state.damaged.contains(id);
         ids.iter().all(|id| state.running.contains(id) && is_sound(id))
     }
-}
-
-/// Whether a server's message tells the operator to empty its data directory.
-pub(crate) fn names_the_cure(message: &str) -> bool {
-    let message = message.to_lowercase();
-    message.contains("empt") && message.contains("data directory")
 }

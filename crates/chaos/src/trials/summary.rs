@@ -33,8 +33,8 @@ pub enum Cure {
     Repaired,
     #[strum(to_string = "copied from a peer")]
     Copied,
-    #[strum(to_string = "named the cure")]
-    Named,
+    #[strum(to_string = "emptied, as a lone archive")]
+    Emptied,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]

@@ -109,7 +109,7 @@ impl<'a> Trial<'a> {
         testbed.become_whole().await?;
         self.note_cures_since(before).await?;
         let had_a_donor = testbed.start.archives.len() > 1;
-        ensure!(!had_a_donor || self.record.cure != Cure::Named, "the archive was given up");
+        ensure!(!had_a_donor || self.record.cure != Cure::Emptied, "the archive was given up");
         Ok(())
     }
 
@@ -207,13 +207,13 @@ impl<'a> Trial<'a> {
         self.testbed.settle().await?;
         let status = self.testbed.status_when(self.record.victim, |_| true).await?;
         let counter = |name: &str| status.counters.get(name).copied().unwrap_or(0);
-        let emptied = self.testbed.emptied_as_told();
+        let emptied = self.testbed.archives_emptied();
         Ok(Cures { repairs: counter("repairs"), copied_bytes: counter("copied_bytes"), emptied })
     }
 
     async fn note_cures_since(&mut self, before: Cures) -> Result<()> {
         let cure = match self.cures_so_far().await? {
-            now if now.emptied > before.emptied => Cure::Named,
+            now if now.emptied > before.emptied => Cure::Emptied,
             now if now.copied_bytes > before.copied_bytes => Cure::Copied,
             now if now.repairs > before.repairs => Cure::Repaired,
             _ => Cure::None,
