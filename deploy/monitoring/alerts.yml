@@ -117,4 +117,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days"
-          action: Issue a new one, and restart the server.
+          action: Run `forkwood issue renewal`, and copy the file over the server's. It needs no restart.

@@ -1,0 +1,36 @@
+# Five fixes with no test, and pages that disagreed
+
+The review of 0.2.0 left two lists that were not bugs with a script.
+
+## The fixes
+
+Each new test was run with its fix taken out again, and failed.
+
+| Fix | Test | What it took |
+|---|---|---|
+| 1a008d1, a view's call that ended at its first poll | "a commit fails behind a refusal that its caller has not heard" in `call-rules.txt` | Nothing new. The fix was a `yield_now` that hid [a larger bug](bugs/view-call-order.md), and went with it |
+| ecdc890, an idle journal's sync on a failed disk | `a_journal_with_nothing_to_sync_…` in the disk crate | Two journals on one simulated disk |
+| 5c71552, a deserted fork's lease | `a_fork_whose_stream_breaks_under_a_running_request_…` in the server's `resume.rs` | A request that runs for over 10 s on any machine. Hashing would be too quick on one and starve the other tests on another, so it waits three times for a stopped holder |
+| 5c71552, the tip watch that lost its race | "a watch that a silent server opens too late…" in TypeScript's `failover.test.ts` | No metric counts calls, so the server allows only one, which a forgotten watch keeps |
+| e1580ca, two laggards that waited for each other | `a_server_that_is_behind_waits_only_…` in the replica's `layers.rs` | A unit test only. A cluster of five with one late and one slow voter caught up in 1.2 s with the fix and without it |
+| f33ceb5, blocks that wait for a successor | `new_blocks_wait_while_a_named_successor_catches_up` in `handover.rs` | A successor with a slow store is not enough, since fitness goes by the log. Its backlog must be full, so that its log lags too |
+
+## The pages
+
+| Where they disagreed | Which was right |
+|---|---|
+| Whether every code but `outcome_unknown` means that nothing changed | Both: a refusal speaks for its own call, and not for an earlier sending of the attempt. The `.proto` now says so |
+| Whether a script's fork outlives a write that fails for a fault | It must not, or later lines would run behind a missing write. The write answers `fork_not_found` |
+| A script's commit behind a refused line | It runs, as the conformance cases of 0.1.0 require: a script's lines act as if each answer had been read. A generated client with `acked` 0 [was a bug](bugs/acked-zero-commits-behind-refusal.md) |
+| Whether bad input can end a fork | A bad op cannot. A request that cannot be read must, for the same reason as above |
+| `overloaded` with no fault | The limits are meant. The guarantee left them out |
+| Whether a damaged server heals with no operator | It must. The checker emptied any damaged server that asked for it, and called that a cure. It now takes such an exit for a crash. Only a lone archive is still emptied |
+| What a copy deletes first on a short disk | format.md was right, and the changelog and the guarantee said less than the truth. The code stays: the other choice is a server that cannot rejoin. [An archive saves its window first](bugs/archive-drops-its-own-window.md) |
+| Events from block 0, and the window that a resume covers | api.md and protocol.md. The `.proto` was behind |
+| Clients of 0.1.0 | [Their exemptions were bugs](bugs/no-user-agent-misread.md), and are gone |
+| A view against a plain fork | A view does not wait for writes, so it cannot give a refusal to the write's own call. The guarantee now points to that |
+| `found` run again | operations.md. `deploy/load-test` no longer does it, and replication.md named the wrong command |
+| A restart after a renewal | None is needed. The alert was behind |
+| Aztec's window | 512 by default; 2,048 is advised for the socket, since Aztec 6 keeps more |
+| A dropped and replaced block on the adapter and on the socket | They do differ, and each page says what its connector does |
+| Whether an Aztec node runs unchanged | Not shown: no whole node has run. The page now says only that it needs no change |
