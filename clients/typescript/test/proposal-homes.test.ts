@@ -77,6 +77,7 @@ test('equal calls that are in doubt at once leave the verdict of the one that wo
     network.down = true;
     network.cut();
     await Promise.all(inDoubt);
+    await Promise.all([1, 2, 3].map(() => assert.rejects(call(), { code: 'outcome_unknown' })));
     network.down = false;
     await until(() => network.client.tip().then(Boolean, () => false));
     assert.equal((await call()).number, 1 - place);

@@ -17,14 +17,15 @@ struct Doubt<C> {
     attempt: AttemptId,
     /// Whether a caller has been given `outcome_unknown` for it.
     is_owed: bool,
+    is_claimed: bool,
 }
 
 /// An attempt that one call is working on. Unless that learns its verdict, it is in doubt again.
 pub(crate) struct Claim<'a, C> {
     doubts: &'a Doubts<C>,
-    doubt: Option<Doubt<C>>,
     pub attempt: AttemptId,
-    /// Whether an earlier call may have sent it.
+    /// Whether an earlier call may have sent it, or the one that its caller is owed, which an equal
+    /// call is working on.
     pub was_sent: bool,
 }
 
@@ -58,7 +59,7 @@ impl<C: PartialEq> Doubts<C> {
         call: &C,
         outcome: impl Fn(AttemptId) -> F,
     ) -> Result<Option<Header>> {
-        let is_owed = |it: &Doubt<C>| it.call == *call && it.is_owed;
+        let is_owed = |it: &Doubt<C>| it.is_free_for(call, true);
         while self.0.lock().iter().filter(|it| is_owed(it)).count() > 1
             && let Some(claim) = self.take(call, true)
         {
@@ -74,16 +75,24 @@ impl<C: PartialEq> Doubts<C> {
     pub fn claim(&self, call: C) -> Claim<'_, C> {
         self.take(&call, true).unwrap_or_else(|| {
             let attempt = AttemptId(rand::random());
-            let doubt = Some(Doubt { call, attempt, is_owed: false });
-            Claim { doubts: self, doubt, attempt, was_sent: false }
+            let mut doubts = self.0.lock();
+            let was_sent = doubts.iter().any(|it| it.call == call && it.is_owed);
+            doubts.push(Doubt { call, attempt, is_owed: false, is_claimed: true });
+            Claim { doubts: self, attempt, was_sent }
         })
     }
 
     fn take(&self, call: &C, is_owed: bool) -> Option<Claim<'_, C>> {
         let mut doubts = self.0.lock();
-        let place = doubts.iter().position(|it| it.call == *call && it.is_owed == is_owed)?;
-        let doubt = doubts.remove(place);
-        Some(Claim { doubts: self, attempt: doubt.attempt, doubt: Some(doubt), was_sent: true })
+        let doubt = doubts.iter_mut().find(|it| it.is_free_for(call, is_owed))?;
+        doubt.is_claimed = true;
+        Some(Claim { doubts: self, attempt: doubt.attempt, was_sent: true })
+    }
+}
+
+impl<C: PartialEq> Doubt<C> {
+    fn is_free_for(&self, call: &C, is_owed: bool) -> bool {
+        self.call == *call && self.is_owed == is_owed && !self.is_claimed
     }
 }
 
@@ -102,21 +111,24 @@ impl<C> Claim<'_, C> {
     }
 
     /// Call it only as `verdict` passes to the caller.
-    pub fn end_with(mut self, verdict: Result<Header>) -> Result<Header> {
+    pub fn end_with(self, verdict: Result<Header>) -> Result<Header> {
         let is_unknown = verdict.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown);
-        let doubt = self.doubt.take().filter(|_| is_unknown);
-        self.doubt = doubt.map(|doubt| Doubt { is_owed: true, ..doubt });
+        self.doubts.0.lock().retain_mut(|it| {
+            let is_own = it.attempt == self.attempt;
+            it.is_owed |= is_own;
+            !is_own || is_unknown
+        });
         verdict
     }
 }
 
 impl<C> Drop for Claim<'_, C> {
     fn drop(&mut self) {
-        let Some(doubt) = self.doubt.take() else { return };
         let mut doubts = self.doubts.0.lock();
-        doubts.push(doubt);
-        let mut dropped = (0..doubts.len()).filter(|place| !doubts[*place].is_owed);
-        if let Some(oldest) = dropped.nth_back(MAX_DROPPED) {
+        let Some(doubt) = doubts.iter_mut().find(|it| it.attempt == self.attempt) else { return };
+        doubt.is_claimed = false;
+        let is_dropped = |place: &usize| !doubts[*place].is_owed && !doubts[*place].is_claimed;
+        if let Some(oldest) = (0..doubts.len()).filter(is_dropped).nth_back(MAX_DROPPED) {
             doubts.remove(oldest);
         }
     }

@@ -32,3 +32,23 @@ async fn those_that_are_in_doubt_at_once_leave_no_verdict_for_a_later_one() {
     assert_eq!(commit().await.map(|block| block.parent), Ok(parent.number));
     assert_eq!(rewind().await, Ok(parent));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn none_beside_a_repeat_says_that_nothing_has_happened() {
+    const UNKNOWN: Result<Header, Code> = Err(Code::OutcomeUnknown);
+    let mut cluster = Cluster::of(1).await;
+    let mut config = cluster.client_config("admin", Access::Admin);
+    (config.liveness_ms, config.retry_ms, config.resume_ms) = (3000, 200, 200);
+    let client = Client::connect(&config).await.unwrap();
+    let id = client.fork(None).await.unwrap().seal().await.unwrap().id;
+    let commit = async || client.commit_proposal(id, vec![]).await.map_err(|error| error.code);
+    let rewind =
+        async || client.rewind(BlockNumber(1), BlockNumber(0)).await.map_err(|error| error.code);
+
+    cluster.proxy(1).freeze();
+    assert_eq!(<[_; 2]>::from(tokio::join!(commit(), rewind())), [UNKNOWN; 2]);
+    cluster.stop(1).await;
+    cluster.proxy(1).thaw();
+    let verdicts = tokio::join!(commit(), commit(), rewind(), rewind());
+    assert_eq!(<[_; 4]>::from(verdicts), [UNKNOWN; 4]);
+}
