@@ -9,6 +9,6 @@ the reason, at the fourth break with no answer in between, if 30 s have passed s
 
 **Tests.** "many writes cross a slow link" and "a write that its link is too slow for fails" in `crates/client/tests/call-rules.txt`.
 
-**Cost.** Such a write fails, after about a minute, where it could have arrived.
+**Cost.** Such a write fails, after about a minute, where it could have arrived. The 30 s also end a fork on a link of 8 kB/s, whose pings wait for longer than the client allows. At 12 and 16 kB/s, writes of 64 to 320 kB arrived.
 
 **Considered.** Letting the server wait for as long as bytes come. A slow client would then hold the memory for uploads at will.

@@ -131,7 +131,9 @@ impl Run {
             "replayable" => Subject::Replayable(replayable().await.into()),
             "rebuilding" => Subject::Replayable(replayable().await.rebuilding_when_lost().into()),
             "view" => {
-                Subject::View(ExecutorView::of(&client, replayable().await, ViewOptions::default()))
+                let retry_timeout = Duration::from_millis(setting("retry_timeout_ms", 0));
+                let options = ViewOptions { retry_timeout, ..ViewOptions::default() };
+                Subject::View(ExecutorView::of(&client, replayable().await, options))
             }
             _ => panic!("no kind is {kind}"),
         };

@@ -22,8 +22,8 @@ pub use key_list::KeyList;
 use crate::{Client, ReplayableFork};
 use base::BaseReader;
 use forkwood_trees::{
-    Answer, BlockNumber, Code, ExpectedRoots, Field, Header, Item, Op, Read, Result, TreeId,
-    TreeKind, TreeState,
+    Answer, AttemptId, BlockNumber, Code, ExpectedRoots, Field, Header, Item, Op, Read, Result,
+    TreeId, TreeKind, TreeState,
 };
 use futures::{FutureExt, future::BoxFuture};
 use index::{Key, KeySet};
@@ -258,6 +258,11 @@ impl ExecutorView {
     /// What the reads have cost so far.
     pub fn fetches(&self) -> Fetches {
         self.0.base.fetches()
+    }
+
+    /// The id of a commit that has ended `outcome_unknown`, for [`Client::outcome`].
+    pub fn attempt_in_doubt(&self) -> Option<AttemptId> {
+        self.writer().ok()?.attempt_in_doubt()
     }
 
     /// How often its writes have moved to a new fork.

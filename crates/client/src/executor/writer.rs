@@ -4,7 +4,7 @@ use super::base::{PendingParent, Unanswered};
 use crate::ReplayableFork;
 use crate::interest::Interest;
 use crate::refusals::{Refusals, Report};
-use forkwood_trees::{Answer, Code, Error, ExpectedRoots, Header, Op, Proposal, Result};
+use forkwood_trees::{Answer, AttemptId, Code, Error, ExpectedRoots, Header, Op, Proposal, Result};
 use futures::{FutureExt, future::OptionFuture};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -43,6 +43,7 @@ struct Progress {
     rebuilds: AtomicU64,
     /// Counts the view's commits from 1.
     last_refused_commit: AtomicU64,
+    attempt_in_doubt: Mutex<Option<AttemptId>>,
     proposal: Mutex<Option<Proposal>>,
     /// Whether the view has been used since its lease was last renewed.
     is_used: AtomicBool,
@@ -134,6 +135,10 @@ impl Writer {
     #[inline]
     pub fn last_refused_commit(&self) -> u64 {
         self.progress.last_refused_commit.load(Relaxed)
+    }
+
+    pub fn attempt_in_doubt(&self) -> Option<AttemptId> {
+        *self.progress.attempt_in_doubt.lock()
     }
 
     pub fn proposal(&self) -> Option<Proposal> {
@@ -292,6 +297,7 @@ impl Task {
                     Job::Commit { metadata, roots, serial, first_unheard, reply } => {
                         self.submit(std::mem::take(&mut together)).await;
                         let verdict = self.commit(metadata, roots, first_unheard).await;
+                        *self.progress.attempt_in_doubt.lock() = self.fork.attempt_in_doubt();
                         if !self.fork.may_have_won() {
                             self.progress.last_refused_commit.store(serial, Relaxed);
                         }
@@ -395,7 +401,8 @@ impl Task {
     }
 
     async fn submit_with_retries(&mut self, ops: Vec<Op>) -> Vec<Result<Answer>> {
-        if self.retry_timeout.is_zero() {
+        // A loss that is left over from an earlier call has been reported.
+        if self.retry_timeout.is_zero() || self.fork.is_lost() {
             return self.fork.submit(ops).await;
         }
         let started = Instant::now();

@@ -112,11 +112,11 @@ impl ReplayableFork {
     }
 
     async fn run(&mut self, ops: Vec<Op>) -> Vec<Result<Answer>> {
-        if let Standing::Committing(..) = self.standing {
-            let why = "a commit was abandoned: call it again to learn its outcome";
-            return vec![Err(Code::Unavailable.because(why)); ops.len()];
-        }
         let mut answers = match (self.prepare().await, &self.standing) {
+            (_, Standing::Committing(..)) => {
+                let why = "a commit was abandoned: call it again to learn its outcome";
+                vec![Err(Code::Unavailable.because(why)); ops.len()]
+            }
             (Err(error), _) => vec![Err(error); ops.len()],
             (Ok(()), Standing::InStep) => {
                 let (answers, rebuilt) = self.first_answers(&ops).await;
@@ -184,6 +184,15 @@ impl ReplayableFork {
     /// Whether a commit has won or still may, so that the next only asks for its verdict.
     pub(crate) fn may_have_won(&self) -> bool {
         !matches!(self.standing, Standing::InStep | Standing::Abandoned)
+    }
+
+    pub(crate) fn is_lost(&self) -> bool {
+        self.loss.is_some()
+    }
+
+    /// The commit that has ended `outcome_unknown`, until a repeat has learned its verdict.
+    pub(crate) fn attempt_in_doubt(&self) -> Option<AttemptId> {
+        matches!(self.standing, Standing::InDoubt).then(|| self.fork.attempt())
     }
 
     /// Like [`Fork::close`].
