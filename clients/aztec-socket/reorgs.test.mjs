@@ -9,8 +9,9 @@ import {
   poll,
   simulate,
 } from '../typescript/dist/test/support/lagging-nodes.js';
+import { LATE_CASES } from '../typescript/dist/test/support/late-changes.js';
 import { at, build, field, LATEST } from './drivers.mjs';
-import { Bed, FORKWOOD, forkwood, REAL } from './servers.mjs';
+import { Bed, FORKWOOD, forkwood, REAL, SHAPE } from './servers.mjs';
 
 const nodeOf = ({ call, stop }) => ({
   call,
@@ -24,11 +25,18 @@ const nodeOf = ({ call, stop }) => ({
   sync: (block) => call('SyncBlock', block),
 });
 
-async function rigFor(context, { isEmbedded = false } = {}) {
+async function rigFor(context, { isEmbedded = false, archives = 0 } = {}) {
   const bed = Bed.for(context);
   const cluster = isEmbedded
     ? undefined
-    : await LocalCluster.start('--voters', '1', '--profile', 'aztec-5');
+    : await LocalCluster.start(
+        '--voters',
+        '1',
+        '--profile',
+        'aztec-5',
+        '--archives',
+        `${archives}`,
+      );
   const client = await cluster?.connect();
   context.after(async () => {
     await client?.close();
@@ -59,15 +67,24 @@ async function rigFor(context, { isEmbedded = false } = {}) {
       [...common, await next(common)],
     ];
   };
-  const marks = (name, change) => {
-    const file = `${bed.dir}/${name}/forkwood-node.json`;
-    fs.writeFileSync(file, JSON.stringify(change(JSON.parse(fs.readFileSync(file)))));
+  const marksFile = (name) => `${bed.dir}/${name}/forkwood-node.json`;
+  const marksOf = (name) => JSON.parse(fs.readFileSync(marksFile(name)));
+  const marks = (name, change) =>
+    fs.writeFileSync(marksFile(name), JSON.stringify(change(marksOf(name))));
+  const startBehind = async ({ via }) => {
+    const config = `${cluster.dir}/behind.toml`;
+    const proxies = Object.entries(via).map(([server, proxy]) => `"${server}" = "${proxy}"`);
+    const settings = fs.readFileSync(cluster.configPath, 'utf8');
+    const hasty = settings.replace(/^(retry_ms|resume_ms) = .*/gm, '$1 = 1000');
+    fs.writeFileSync(config, [hasty, '[via]', ...proxies].join('\n'));
+    const isChanging = () => marksOf('behind').evidence.committing.length > 0;
+    return { ...(await start('behind', undefined, config)), isChanging };
   };
-  return { cluster, client, start, build: next, rivals, marks };
+  return { cluster, dir: bed.dir, client, start, startBehind, build: next, rivals, marks };
 }
 
 describe('reorgs', { concurrency: 4 }, () => {
-  for (const [name, run] of Object.entries(CASES))
+  for (const [name, run] of Object.entries({ ...CASES, ...LATE_CASES }))
     test(name, async (context) => run(await rigFor(context)));
 
   for (const [name, run] of Object.entries(OPEN_CASES))
@@ -105,19 +122,22 @@ describe('reorgs', { concurrency: 4 }, () => {
     assert.equal(await restarted.height(), 3);
   });
 
-  test('a node that missed a reorg and its return reads and forks its tip', async (context) => {
-    const { cluster, start, build } = await rigFor(context);
-    await cluster.operate('admin', 'history', '4');
-    const [first, late, a] = [await start('first'), await start('late'), [await build([])]];
-    const b = [...a];
-    for (const chain of [a, a, a, b, b, b]) chain.push(await build(chain));
-    for (const node of [first, late]) await poll(node, a);
-    for (const chain of [b, a]) await poll(first, chain);
-    const path = ({ call }) =>
-      call('GetSiblingPath', { treeId: 1, leafIndex: 0, revision: at(LATEST) });
-    assert.deepEqual(await path(late), await path(first));
-    await late.call('CreateFork', { latest: true, blockNumber: 0 });
-  });
+  for (const archives of [0, 1]) {
+    test(`a node that missed a reorg and its return reads and forks its tip${archives ? ', while the archive is down' : ''}`, async (context) => {
+      const { cluster, start, build } = await rigFor(context, { archives });
+      await cluster.operate('admin', 'history', '4');
+      const [first, late, a] = [await start('first'), await start('late'), [await build([])]];
+      const b = [...a];
+      for (const chain of [a, a, a, b, b, b]) chain.push(await build(chain));
+      for (const node of [first, late]) await poll(node, a);
+      for (const chain of [b, a]) await poll(first, chain);
+      if (archives) await cluster.signal(2, 'SIGKILL');
+      const path = ({ call }) =>
+        call('GetSiblingPath', { treeId: 1, leafIndex: 0, revision: at(LATEST) });
+      assert.deepEqual(await path(late), await path(first));
+      await late.call('CreateFork', { latest: true, blockNumber: 0 });
+    });
+  }
 
   test('a node that restarts after an unwind is still a witness', async (context) => {
     const { client, start, rivals } = await rigFor(context);
@@ -152,6 +172,24 @@ describe('reorgs', { concurrency: 4 }, () => {
     await poll(other, a);
     await poll(await start('node'), b);
     assert.equal((await client.tip()).metadata.toString('hex'), b[1].hash);
+  });
+
+  test('a node that is ahead of a restored cluster says what to do', async (context) => {
+    const { cluster, dir, start, rivals, marks } = await rigFor(context);
+    const [node, [a]] = [await start('node'), await rivals()];
+    await poll(node, a);
+    await node.stop();
+    marks('node', (saved) => ({ ...saved, tip: saved.tip + 1 }));
+    const places = ['--input', `${dir}/again.sock`, '--data-dir', `${dir}/node`];
+    const restart = forkwood(
+      'msgpack',
+      'run',
+      ...places,
+      ...SHAPE,
+      '--cluster',
+      cluster.configPath,
+    );
+    await assert.rejects(restart, /forkwood-node.json.*delete it to sync anew/s);
   });
 
   test("a directory of 0.2.0 makes its node a witness of that node's tip", async (context) => {

@@ -4,7 +4,7 @@ import { spawn } from 'node:child_process';
 import fs from 'node:fs';
 import { describe, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { at, field, on, random, recordings, replay } from './drivers.mjs';
+import { at, build, field, on, random, recordings, replay } from './drivers.mjs';
 import { Bed, FORKWOOD, forkwood } from './servers.mjs';
 import { unpack } from './wire.mjs';
 
@@ -101,6 +101,24 @@ describe('replies', { concurrency: 4 }, () => {
       }
     };
     await bed.compare(drive, { cluster: await bed.cluster('--voters', 1) });
+  });
+
+  test('a block with empty public writes', async (context) => {
+    const drive = async ({ call }) => {
+      for (const [parent, slots] of [[0], [0, 500, 0, 600], [700, 0]].entries()) {
+        const block = await build(call, {
+          blockNumber: parent + 1,
+          blockHeaderHash: field(1000 + parent),
+          paddedNoteHashes: [],
+          paddedL1ToL2Messages: [],
+          paddedNullifiers: [],
+          publicDataWrites: slots.map((slot) => ({ slot: field(slot), value: field(slot) })),
+        });
+        await call('SyncBlock', block);
+        await call('GetTreeInfo', { treeId: 2, revision: at(parent + 1) });
+      }
+    };
+    await Bed.for(context).compare(drive);
   });
 
   test('a genesis with prefilled slots and a timestamp', async (context) => {

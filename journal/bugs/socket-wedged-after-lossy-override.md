@@ -1,9 +1,13 @@
-# A socket node whose blocks an override lost never syncs again (open)
+# A socket node whose blocks an override lost never synced again
 
 **Found by** an independent model tester of the clients' fixes.
 
-**How it showed.** Its error names `FORKWOOD_WITNESS_OF` with a lost block, and that restart exits with "it is of another chain". The adapter goes on by itself.
+**How it showed.** Its error named `FORKWOOD_WITNESS_OF` with a lost block, and that restart exited with "it is of another chain". The adapter goes on by itself.
 
-**Cause.** From reading: `find_or_commit` searches from a lost number, and `load` takes a lost tip for another chain.
+**Cause.** `find_or_commit` searched from a lost number, and `load` took a lost tip for another chain.
 
-**Fix.** None has been tried, and it has no test.
+**Fix.** A running node goes back to its last block that the cluster still has, and refuses that one sync, so that Aztec gives it the blocks again. A node that starts on a lost tip syncs anew from genesis, since only the lost header named its ancestors.
+
+**Test.** `nodes whose blocks an override has lost go on…` in `lagging-nodes.ts`, for both connectors.
+
+**Cost.** One more request for a sync whose parent is not the tip.

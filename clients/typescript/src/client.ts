@@ -211,11 +211,15 @@ export class Client implements AsyncDisposable {
    */
   async rewind(from: number, to: number): Promise<Header> {
     const call = [whole('from', from), whole('to', to)].join();
-    const send = (attempt: Buffer, wasSent: boolean) =>
-      this.#askHeader('Rewind', [encode(proto.RewindRequest, { attempt, from, to })], {
-        change: wasSent ? 'in_doubt' : 'new',
-      });
+    const send = (attempt: Buffer, wasSent: boolean) => this.rewindAs(attempt, from, to, wasSent);
     return this.genesis.header(await this.#rewindsInDoubt.settle(call, send));
+  }
+
+  /** @internal */
+  rewindAs(attempt: Buffer, from: number, to: number, wasSent = false): Promise<proto.Header> {
+    return this.#askHeader('Rewind', [encode(proto.RewindRequest, { attempt, from, to })], {
+      change: wasSent ? 'in_doubt' : 'new',
+    });
   }
 
   /** Forbids rewinds to below this block. */

@@ -48,6 +48,8 @@ export class Chain {
   #hasHadBlock = false;
   readonly #tips: Batcher<Deferred<Header>>;
   #lastRead: Snapshot | undefined;
+  /** By the number of a block that could not be read, the copy that could. */
+  readonly #copies = new Map<number, Header>();
 
   private constructor(
     readonly client: Client,
@@ -169,13 +171,29 @@ export class Chain {
     return (await this.commits(tip.number)).at(-1) ?? tip;
   }
 
-  /** Whether the block is still in the window. */
-  async isReadable(block: Header): Promise<boolean> {
+  /**
+   * Reads a block. The cluster may have dropped that and committed it again, unseen by this node,
+   * and then keeps the newer copy for longer. An archive may have the older, and be down.
+   */
+  async atCopyOf<T>(block: Header, request: (view: Snapshot) => Promise<T>): Promise<T> {
+    const copy = this.#copies.get(block.number) ?? block;
     try {
-      await this.view(block).sizes();
-      return true;
+      return await request(this.view(copy));
     } catch (error) {
-      if (hasCode(error, 'block_pruned')) return false;
+      const twin = hasCode(error, 'block_pruned', 'unavailable') && (await this.twinOf(block));
+      if (!twin || twin.number === copy.number) throw error;
+      this.#copies.set(block.number, twin);
+      return request(this.view(twin));
+    }
+  }
+
+  /** The block or a newer copy of it, unless all have left the window. */
+  async readableCopyOf(block: Header): Promise<Header | undefined> {
+    try {
+      await this.atCopyOf(block, (view) => view.sizes());
+      return this.#copies.get(block.number) ?? block;
+    } catch (error) {
+      if (hasCode(error, 'block_pruned')) return undefined;
       throw error;
     }
   }
@@ -204,7 +222,7 @@ export class Chain {
   async holds(block: Header, header: BlockHeader): Promise<boolean> {
     if (!toStateReference(block.trees).equals(header.state)) return false;
     const archive = TREES[MerkleTreeId.ARCHIVE];
-    const leaf = await this.view(block).leaf(archive, this.numberOf(block));
+    const leaf = await this.atCopyOf(block, (view) => view.leaf(archive, this.numberOf(block)));
     return leaf?.key.equals((await header.hash()).toBuffer()) ?? false;
   }
 }

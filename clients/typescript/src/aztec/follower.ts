@@ -5,7 +5,7 @@
 
 import type { Fr } from '@aztec/foundation/curves/bn254';
 import type { L2Block } from '@aztec/stdlib/block';
-import { ForkwoodError } from '../errors.js';
+import { ForkwoodError, hasCode } from '../errors.js';
 import { invalid } from '../input.js';
 import type { Header } from '../types.js';
 import type { Chain } from './chain.js';
@@ -34,13 +34,11 @@ export class Follower {
   async head(): Promise<Header> {
     const head = this.#head ?? (await this.chain.tip());
     this.#head ??= head;
-    if (!(await this.chain.isReadable(head))) {
-      const twin = await this.chain.twinOf(head);
-      this.#moveTo(twin && twin.number !== head.number ? twin : await this.chain.tip());
-      this.shared.forgetSource();
-      return this.head();
-    }
-    return this.#head;
+    const copy = await this.chain.readableCopyOf(head);
+    if (copy?.number === head.number) return this.#head;
+    this.#moveTo(copy ?? (await this.chain.tip()));
+    this.shared.forgetSource();
+    return this.head();
   }
 
   /** The block with Aztec's number, on the node's own branch. */
@@ -66,6 +64,7 @@ export class Follower {
   }
 
   async sync(block: L2Block, messages: Fr[]): Promise<void> {
+    await this.shared.settle();
     const head = await this.head();
     // Until it has synced, a node reads the tip, which a rewind may have taken below its head.
     const reads = await this.latest();
@@ -94,6 +93,7 @@ export class Follower {
   }
 
   async unwind(number: number): Promise<void> {
+    await this.shared.settle();
     // A node that has yet to sync may be reading past the head that its status gave.
     const blocks = [await this.head(), await this.latest()];
     const top = Math.max(...blocks.map((block) => this.chain.numberOf(block)));
@@ -103,8 +103,12 @@ export class Follower {
     if (number < finalized) throw invalid(`block ${finalized} is finalized`);
     const to = await this.at(number);
     // Refuses a block that has left the window, to which no node can go back.
-    await this.chain.view(to).sizes();
-    await this.shared.withdraw(to);
+    await this.chain.atCopyOf(to, (view) => view.sizes());
+    await this.shared.withdraw(to).catch((error) => {
+      // Only a node that its source gives the dropped blocks again can bring them back.
+      if (hasCode(error, 'outcome_unknown')) this.#moveTo(to);
+      throw error;
+    });
     this.#moveTo(to);
   }
 

@@ -9,6 +9,7 @@
 //
 // Any other node reads a dropped block without committing it, or waits.
 
+import { randomBytes } from 'node:crypto';
 import type { Fr } from '@aztec/foundation/curves/bn254';
 import type { L2Block } from '@aztec/stdlib/block';
 import { MerkleTreeId } from '@aztec/stdlib/trees';
@@ -28,6 +29,8 @@ interface Route {
   shared: Header;
   /** The node's blocks after that, oldest first. */
   dropped: Header[];
+  /** The commits since the last one on the branch that starts with those. */
+  rivals: Header[];
 }
 
 /** Where a sync leaves the node. A refusal moves it too, or its source would give no other block. */
@@ -42,6 +45,8 @@ export class SharedChain {
    * several times counts as the first of those after this one, as the source may lag that far.
    */
   #seen: number | undefined;
+  /** The attempt of a rewind or commit that ended `outcome_unknown`, and so may still land. */
+  #inDoubt: string | undefined;
 
   private constructor(private readonly chain: Chain) {}
 
@@ -55,6 +60,15 @@ export class SharedChain {
   /** The node has moved to a block that its source did not give it. */
   forgetSource(): void {
     this.#seen = undefined;
+  }
+
+  /** Bars a change that is in doubt, or it could land after the source has moved on. */
+  async settle(): Promise<void> {
+    if (this.#inDoubt === undefined) return;
+    await this.chain.client.outcome(this.#inDoubt).catch((error) => {
+      if (hasCode(error, 'outcome_unknown')) throw error;
+    });
+    this.#inDoubt = undefined;
   }
 
   /** The source has given a block that the node already had. */
@@ -75,7 +89,7 @@ export class SharedChain {
     const twin = await this.chain.twinOf(to);
     if (this.#seen !== newest.number || !twin || twin.height >= tip.height) return;
     try {
-      await this.chain.client.rewind(tip.number, twin.number);
+      await this.#rewind(tip, twin);
     } catch (error) {
       if (hasCode(error, 'stale_base')) return this.withdraw(to);
       if (!hasCode(error, 'permission_denied')) throw error;
@@ -97,12 +111,12 @@ export class SharedChain {
 
     checkParent(base, block);
     const newest = commits.at(-1)?.number ?? after;
-    const route = { tip, newest, ...(await chain.branchOf(base)) };
-    const { shared, dropped } = route;
+    const { shared, dropped } = await chain.branchOf(base);
+    const route = { tip, newest, shared, dropped, rivals: rivalsOf(dropped, commits) };
     if (this.#seen !== newest || dropped.length > 0) {
       const copy = copies.at(-1);
       if (copy) checkState(copy.trees, block.header.state, 'synch block');
-      if (copy && (await chain.isReadable(copy))) {
+      if (copy && (await chain.readableCopyOf(copy))) {
         return { ...this.#take(copy, copies), refusal: replaced(copy, shared, tip) };
       }
       const step = operatorsStep(route, block, copy !== undefined);
@@ -143,24 +157,55 @@ export class SharedChain {
     const written = fork.write(blockLeaves(block, messages, hashOf({ metadata })));
     const [, roots] = await Promise.all([written, fork.roots()]);
     checkState(roots, block.header.state, 'synch block');
-    if (shared.number !== tip.number) await client.rewind(tip.number, shared.number);
-    return await fork.commit(metadata);
+    if (shared.number !== tip.number) await this.#rewind(tip, shared);
+    return await this.#change(fork.commit(metadata), () => fork.attempt);
   }
+
+  #rewind(from: Header, to: Header): Promise<unknown> {
+    const attempt = randomBytes(16);
+    const rewound = this.chain.client.rewindAs(attempt, from.number, to.number);
+    return this.#change(rewound, () => attempt.toString('hex'));
+  }
+
+  async #change<T>(verdict: Promise<T>, attempt: () => string): Promise<T> {
+    try {
+      return await verdict;
+    } catch (error) {
+      if (hasCode(error, 'outcome_unknown')) this.#inDoubt = attempt();
+      throw error;
+    }
+  }
+}
+
+/** Takes at least the commits since the last of `dropped`. */
+function rivalsOf(dropped: Header[], commits: Header[]): Header[] {
+  const [first, last] = [dropped[0], dropped.at(-1)];
+  if (!first || !last) return [];
+  const branch = new Set(dropped.map(({ number }) => number));
+  let rivals: Header[] = [];
+  for (const commit of commits.filter(({ number }) => number > last.number)) {
+    if (branch.has(commit.parent) || hashOf(commit).equals(hashOf(first))) {
+      branch.add(commit.number);
+      rivals = [];
+    } else rivals.push(commit);
+  }
+  return rivals;
 }
 
 /** What a node that is no witness waits for, unless its block extends the tip or is proof itself. */
 function operatorsStep(route: Route, block: L2Block, wasDropped: boolean): string | undefined {
-  const { tip, newest, shared, dropped } = route;
-  const extendsTip = shared.number === tip.number;
-  const tipSlot = slotOf(tip) ?? Infinity;
-  const isLater = block.header.globalVariables.slotNumber > tipSlot;
+  const { tip, newest, shared, dropped, rivals } = route;
+  const isLaterThan = (it: Header) =>
+    block.header.globalVariables.slotNumber > (slotOf(it) ?? Infinity);
+  const outranksTip = shared.number === tip.number || isLaterThan(tip);
   if (!wasDropped && dropped.length === 0) {
-    return extendsTip || isLater ? undefined : `run \`forkwood rewind --to ${shared.number}\``;
+    return outranksTip ? undefined : `run \`forkwood rewind --to ${shared.number}\``;
   }
-  // A tip that is older than the dropped blocks did not replace them, and is from a late node.
-  const tipReplacedThem =
-    !extendsTip && newest === tip.number && dropped.every((it) => (slotOf(it) ?? 0) <= tipSlot);
-  if (!wasDropped && isLater && tipReplacedThem) return undefined;
+  // A rival that is no later than the dropped blocks did not replace them, and is from a late node.
+  const replacedThem = (rival: Header) =>
+    dropped.every((it) => (slotOf(it) ?? 0) < (slotOf(rival) ?? 0));
+  const provesReturn = rivals.some(replacedThem) && rivals.every(isLaterThan);
+  if (!wasDropped && outranksTip && provesReturn) return undefined;
   return `restart this node with \`witnessOf: ${newest}\``;
 }
 

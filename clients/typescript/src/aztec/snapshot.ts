@@ -1,7 +1,6 @@
 // Aztec's views of committed blocks.
 
 import { WorldStateRevision } from '@aztec/stdlib/world-state';
-import { hasCode } from '../errors.js';
 import type { Header } from '../types.js';
 import type { View } from '../view.js';
 import type { Chain } from './chain.js';
@@ -45,15 +44,7 @@ export class BlockReader extends Reader {
   }
 
   protected async once<T>(request: (view: View) => Promise<T>): Promise<T> {
-    const block = await this.block();
-    try {
-      return await request(this.chain.view(block));
-    } catch (error) {
-      // The cluster may have dropped the block and committed it again, unseen by this node.
-      const twin = hasCode(error, 'block_pruned') && (await this.chain.twinOf(block));
-      if (!twin || twin.number === block.number) throw error;
-      return request(this.chain.view(twin));
-    }
+    return this.chain.atCopyOf(await this.block(), request);
   }
 
   protected atomically<T>(requests: (view: View) => Promise<T>): Promise<T> {

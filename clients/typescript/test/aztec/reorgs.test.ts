@@ -17,6 +17,8 @@ import {
   poll,
   simulate,
 } from '../support/lagging-nodes.js';
+import { LATE_CASES } from '../support/late-changes.js';
+import type { Network } from '../support/proxy.js';
 
 after(stopHasher);
 
@@ -34,8 +36,8 @@ function nodeOf<State extends MerkleTreeAdminDatabase>(state: State) {
   return { ...node, state };
 }
 
-async function rigFor(context: TestContext) {
-  const cluster = await LocalCluster.start('--voters', '1', '--profile', 'aztec');
+async function rigFor(context: TestContext, ...more: string[]) {
+  const cluster = await LocalCluster.start('--voters', '1', '--profile', 'aztec', ...more);
   const [client, native] = [await cluster.connect(), nodeOf(await openNative())];
   const [maker, started] = [new BlockMaker('reorgs'), [native as Node<Built>]];
   context.after(async () => {
@@ -47,6 +49,22 @@ async function rigFor(context: TestContext) {
     const node = nodeOf(await ForkwoodWorldState.open(client, { witnessOf }));
     started.push(node);
     return { ...node, client };
+  };
+  const startBehind = async ({ client }: Network) => {
+    let changes = 0;
+    const counted = <T, Args extends unknown[]>(change: (...args: Args) => Promise<T>) => {
+      return (...args: Args) => {
+        changes += 1;
+        return change(...args).finally(() => changes--);
+      };
+    };
+    client.rewindAs = counted(client.rewindAs.bind(client));
+    const open = client.fork.bind(client);
+    client.fork = async (options) => {
+      const fork = await open(options);
+      return Object.assign(fork, { commit: counted(fork.commit.bind(fork)) });
+    };
+    return { ...nodeOf(await ForkwoodWorldState.open(client)), isChanging: () => changes > 0 };
   };
   const build = async (parents: Block<Built>[], txs = 2): Promise<Block<Built>> => {
     await poll(native, parents);
@@ -61,13 +79,13 @@ async function rigFor(context: TestContext) {
     while (chain.length < parents.length + count) chain.push(await build(chain, txs));
     return chain;
   };
-  return { cluster, client, start, build, extend };
+  return { cluster, client, start, startBehind, build, extend };
 }
 
 const last = (chain: Block<Built>[]) => chain.at(-1)?.content ?? assert.fail();
 
 describe('reorgs', { concurrency: 4 }, () => {
-  for (const [name, run] of Object.entries(CASES)) {
+  for (const [name, run] of Object.entries({ ...CASES, ...LATE_CASES })) {
     test(name, async (context) => run(await rigFor(context)));
   }
 
@@ -93,17 +111,6 @@ describe('reorgs', { concurrency: 4 }, () => {
     }
   });
 
-  test('a node that restarts halfway through a return goes on', { todo: true }, async (context) => {
-    const { client, start, extend } = await rigFor(context);
-    const a = await extend([], 4);
-    const b = await extend(a.slice(0, 1), 2);
-    const longer = await extend(a, 2);
-    const first = await start();
-    for (const chain of [a, b, a.slice(0, 2)]) await poll(first, chain);
-    await poll(await start(), longer);
-    assert.equal((await client.tip()).height, longer.length);
-  });
-
   test('each dropped and replaced block is `stale_base`, and its replacement syncs', async (context) => {
     const { client, start, extend } = await rigFor(context);
     const a = await extend([], 3);
@@ -120,23 +127,27 @@ describe('reorgs', { concurrency: 4 }, () => {
     assert.deepEqual(await client.tip(), tip);
   });
 
-  test('a node that missed a reorg and its return reads its head, and builds on it', async (context) => {
-    const { cluster, client, start, extend } = await rigFor(context);
-    await cluster.operate('admin', 'history', '4');
-    const a = await extend([], 4);
-    const [b, longer] = [await extend(a.slice(0, 1), 3), await extend(a, 1)];
-    const [first, late] = [await start(), await start()];
-    await late.height();
-    for (const node of [first, late]) await poll(node, a);
-    const snapshot = late.state.getSnapshot(4);
-    await snapshot.getStateReference();
-    for (const chain of [b, a]) await poll(first, chain);
-    assert.equal(await late.hashAt(4), a[3]?.hash);
-    assert.ok((await snapshot.getStateReference()).equals(last(a).block.header.state));
-    await using fork = await late.state.fork();
-    await execute(fork, last(longer));
-    assert.deepEqual(await fork.commit(), await client.tip());
-  });
+  for (const archives of [0, 1]) {
+    test(`a node that missed a reorg and its return reads its head, and builds on it${archives ? ', while the archive is down' : ''}`, async (context) => {
+      const { cluster, client, start, extend } = await rigFor(context, '--archives', `${archives}`);
+      await cluster.operate('admin', 'history', '4');
+      const a = await extend([], 4);
+      const [b, longer] = [await extend(a.slice(0, 1), 3), await extend(a, 1)];
+      const [first, late] = [await start(), await start()];
+      await late.height();
+      for (const node of [first, late]) await poll(node, a);
+      const snapshot = late.state.getSnapshot(4);
+      await snapshot.getStateReference();
+      for (const chain of [b, a]) await poll(first, chain);
+      if (archives) await cluster.signal(2, 'SIGKILL');
+      assert.equal(await late.hashAt(4), a[3]?.hash);
+      assert.ok((await snapshot.getStateReference()).equals(last(a).block.header.state));
+      assert.equal(await late.height(), 4);
+      await using fork = await late.state.fork();
+      await execute(fork, last(longer));
+      assert.deepEqual(await fork.commit(), await client.tip());
+    });
+  }
 
   test("a late node's orphan at the tip lets no other bring pruned blocks back", async (context) => {
     const { client, start, extend } = await rigFor(context);

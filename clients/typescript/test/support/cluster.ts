@@ -1,7 +1,7 @@
 // A local cluster of real server processes, with mutual TLS, for one test file.
 
 import { execFile } from 'node:child_process';
-import { mkdtemp, readdir, readFile, rm, writeFile } from 'node:fs/promises';
+import { cp, mkdtemp, readdir, readFile, rename, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -98,9 +98,22 @@ export class LocalCluster implements AsyncDisposable {
     await this.up();
   }
 
-  /** Has the one server skip its catch-up. No block is lost, but the numbers leap. */
-  async override(): Promise<void> {
+  /** Copies the one server's data, and gives where to. */
+  async copyDisk(): Promise<string> {
+    const copy = join(this.dir, 'old-disk');
     await this.down();
+    await cp(join(this.dir, 'node-1/data'), copy, { recursive: true });
+    await this.up();
+    return copy;
+  }
+
+  /** Has the one server skip its catch-up. The numbers leap, and all that `oldDisk` lacks is lost. */
+  async override(oldDisk?: string): Promise<void> {
+    await this.down();
+    if (oldDisk) {
+      await rm(join(this.dir, 'node-1/data'), { recursive: true });
+      await rename(oldDisk, join(this.dir, 'node-1/data'));
+    }
     for (const name of await readdir(join(this.dir, 'node-1'))) {
       if (name.endsWith('.voters')) await rm(join(this.dir, 'node-1', name));
     }

@@ -4,6 +4,7 @@
 import assert from 'node:assert/strict';
 import type { Client } from '../../src/index.js';
 import type { LocalCluster } from './cluster.js';
+import type { Network } from './proxy.js';
 import { Random } from './random.js';
 
 export interface Block<Content> {
@@ -28,11 +29,13 @@ export interface Rig<Content> {
   client: Client;
   /** A name that was used before is a restart. `witnessOf` is the operator's word for its source. */
   start(name: string, witnessOf?: number): Promise<Node<Content>>;
+  /** A node that gives up soon, and says whether its next request is a rewind or a commit. */
+  startBehind(network: Network): Promise<Node<Content> & { isChanging(): boolean }>;
   /** A new block, of a later slot than all before it. */
   build(parents: Block<Content>[]): Promise<Block<Content>>;
 }
 
-/** The adapter has refused a block and moved its head, so the synchronizer's next round differs. */
+/** The node has refused a block and moved its head, so the synchronizer's next round differs. */
 const MOVED = /this node goes on from/;
 
 /** The synchronizer's rounds with a source that has this chain, until one ends or is stuck. */
@@ -83,7 +86,7 @@ async function history(client: Client): Promise<{ rewinds: number; commits: numb
 }
 
 /** A chain has one block for each letter. Chains that start with the same letters share blocks. */
-function lettered<T>(rig: Rig<T>) {
+export function lettered<T>(rig: Rig<T>) {
   const made = new Map<string, Block<T>>();
   const chain = async (letters: string): Promise<Block<T>[]> => {
     if (letters === '') return [];
@@ -107,7 +110,7 @@ function lettered<T>(rig: Rig<T>) {
   };
 }
 
-type Case = <T>(rig: Rig<T>) => Promise<void>;
+export type Case = <T>(rig: Rig<T>) => Promise<void>;
 
 export const CASES: Record<string, Case> = {
   'a node that lags on an orphan which the cluster never held drops nothing': async (rig) => {
@@ -224,6 +227,37 @@ export const CASES: Record<string, Case> = {
     assert.deepEqual(await history(rig.client), { rewinds: 2, commits: 6 });
   },
 
+  'a node that restarts halfway through a return goes on': async (rig) => {
+    const { follows, clusterIs } = lettered(rig);
+    const [first, other] = [await rig.start('first'), await rig.start('other')];
+    await follows(other, 'caaa');
+    await follows(first, 'caaa', 'cbb', 'ca');
+    await first.stop();
+    for (const node of [await rig.start('first'), other]) await follows(node, 'caaaaa');
+    await clusterIs('caaaaa');
+  },
+
+  'a node that restarts after the rewind of a return goes on': async (rig) => {
+    const { follows, clusterIs } = lettered(rig);
+    const first = await rig.start('first');
+    await follows(first, 'aa', 'b', '');
+    await first.stop();
+    await follows(await rig.start('first'), 'aaa');
+    await clusterIs('aaa');
+  },
+
+  'a node that lags on a return which the cluster has made and undone commits nothing': async (
+    rig,
+  ) => {
+    const { follows, waits, clusterIs } = lettered(rig);
+    const [first, lagging] = [await rig.start('first'), await rig.start('lagging')];
+    await follows(lagging, 'caa');
+    await follows(first, 'caa', 'cb', 'ca');
+    await rig.client.rewind(5, 1);
+    await waits(lagging, 'caaa', vouchFor(5));
+    await clusterIs('c');
+  },
+
   'a node that starts late and lags behind a return which the cluster has made drops nothing':
     async (rig) => {
       const { follows, clusterIs } = lettered(rig);
@@ -252,6 +286,22 @@ export const CASES: Record<string, Case> = {
     await follows(await rig.start('first', number), 'ccb');
     for (const node of [lagging, await rig.start('new')]) await follows(node, 'ccbb');
     await clusterIs('ccbb');
+  },
+
+  'nodes whose blocks an override has lost go on, whether they restart or not': async (rig) => {
+    const { follows, clusterIs } = lettered(rig);
+    const [first, second] = [await rig.start('first'), await rig.start('second')];
+    const stopped = await rig.start('stopped');
+    await follows(first, 'cc');
+    const oldDisk = await rig.cluster.copyDisk();
+    for (const node of [first, second, stopped]) await follows(node, 'ccaa');
+    await stopped.stop();
+    await rig.cluster.override(oldDisk);
+    await clusterIs('cc');
+    for (const node of [first, second, await rig.start('stopped')]) await follows(node, 'ccaaa');
+    await clusterIs('ccaaa');
+    await follows(second, 'ccb');
+    await clusterIs('ccb');
   },
 };
 

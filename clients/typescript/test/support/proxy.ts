@@ -28,13 +28,16 @@ export class Network implements AsyncDisposable {
   /** Caps what the client sends on new connections. */
   uplinkBytesPerMs: number | undefined;
   connections = 0;
+  /** Each server's address, and its proxy's. */
+  readonly via: Record<string, string> = {};
   readonly #listeners: Server[] = [];
   readonly #pairs = new Set<Pair>();
+  #intercept: ((pair: Pair) => void) | undefined;
 
   static async before(cluster: LocalCluster, changes?: Partial<ClientConfig>): Promise<Network> {
     const network = new Network();
     await using direct = await cluster.connect();
-    const via: Record<string, string> = {};
+    const { via } = network;
     for (const { address } of direct.servers) via[address] = await network.#listen(address);
     network.client = await cluster.connect({ via, ...changes });
     return network;
@@ -59,6 +62,7 @@ export class Network implements AsyncDisposable {
         .pipe(client);
       if (address === this.muted) this.loseReplies(address);
       if (address === this.isolated) this.loseRequests(address);
+      this.#intercept?.(pair);
     });
     this.#listeners.push(listener);
     await once(listener.listen(0, '127.0.0.1'), 'listening');
@@ -94,6 +98,37 @@ export class Network implements AsyncDisposable {
   /** Likewise for what the client sends. */
   loseRequests(address?: string): void {
     for (const { client, server } of this.#pairsTo(address)) client.unpipe(server).resume();
+  }
+
+  /**
+   * Goes down at the first request for which `isDue` holds, and keeps that request on its way. The
+   * function that it gives delivers it, and leaves the server time to act on it.
+   */
+  holdRequest(isDue: () => boolean): Promise<() => Promise<void>> {
+    const held = new Map<Pair, Buffer[]>();
+    const deliver = async () => {
+      for (const [{ server }, chunks] of held) server.write(Buffer.concat(chunks));
+      await sleep(1000);
+    };
+    return new Promise((resolve) => {
+      const hold = () => {
+        [this.down, this.#intercept] = [true, undefined];
+        for (const pair of this.#pairs) {
+          held.set(pair, []);
+          pair.client.removeAllListeners('close');
+          pair.server.unpipe(pair.client).resume();
+        }
+        resolve(deliver);
+      };
+      this.#intercept = (pair) => {
+        pair.client.unpipe(pair.server).resume();
+        pair.client.on('data', (chunk: Buffer) => {
+          if (held.size === 0 && isDue()) hold();
+          held.get(pair)?.push(chunk) ?? pair.server.write(chunk);
+        });
+      };
+      this.#pairs.forEach(this.#intercept);
+    });
   }
 
   async [Symbol.asyncDispose](): Promise<void> {

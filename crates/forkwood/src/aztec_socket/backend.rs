@@ -97,6 +97,15 @@ impl Backend {
         }
     }
 
+    /// Whether an override has skipped the number, and so lost the block that may have had it.
+    pub async fn is_lost(&self, block: BlockNumber) -> Result<bool> {
+        match self.header(block).await {
+            Err(Error { code: Code::BlockPruned, .. }) => Ok(true),
+            Ok(_) | Err(Error { code: Code::BlockNotFound, .. }) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
     /// The blocks with numbers above `after`, dropped ones too, oldest first. They end at `last`,
     /// or without one at the newest commit.
     pub async fn commits(
@@ -149,13 +158,13 @@ impl Backend {
         let read = |target: Target| async move {
             target.read(block, reads.clone()).await.into_iter().collect()
         };
-        retrying(|| self.on_holder_of(block, read)).await
+        self.on_holder_of(block, read).await
     }
 
     /// A fork that is not to be committed.
     pub async fn fork(&self, block: BlockNumber) -> Result<Fork> {
         let open = |target: Target| async move { Fork::open(&target, block, RETRY_TIMEOUT).await };
-        retrying(|| self.on_holder_of(block, open)).await
+        self.on_holder_of(block, open).await
     }
 
     pub async fn fork_to_commit(&self, block: BlockNumber) -> Result<Fork> {

@@ -7,7 +7,7 @@ use crate::target::Target;
 use forkwood_client::{ExecutorView, ReplayableFork, ViewOptions};
 use forkwood_store::{Share, Store};
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Error, Header, Op, Read, Result, TreeId, TreeState,
+    Answer, AttemptId, BlockNumber, Code, Error, Header, Op, Read, Result, TreeId, TreeState,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -65,6 +65,13 @@ impl Fork {
                 store.commit(fork, metadata).await.map(Arc::unwrap_or_clone)
             }
             Self::Cluster(view) => view.commit(metadata).await,
+        }
+    }
+
+    pub fn attempt_in_doubt(&self) -> Option<AttemptId> {
+        match self {
+            Self::Embedded(..) => None,
+            Self::Cluster(view) => view.attempt_in_doubt(),
         }
     }
 

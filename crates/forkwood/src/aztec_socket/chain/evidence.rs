@@ -6,7 +6,7 @@
 //! commit, and has withdrawn that since. Any other node reads a dropped block without committing it, or waits.
 
 use crate::aztec_socket::requests::invalid;
-use forkwood_trees::{BlockNumber, Field, Header, Result};
+use forkwood_trees::{AttemptId, BlockNumber, Field, Header, Result};
 use serde::{Deserialize, Serialize};
 
 /// What the node's source has given it. It outlasts a restart.
@@ -20,9 +20,16 @@ pub struct Evidence {
     /// The blocks whose commits the node has begun since then. One that it has not heard the outcome
     /// of may land behind the next.
     pub committing: Vec<Field>,
+    /// A rewind or commit that the node has not heard the outcome of.
+    pub in_doubt: Option<AttemptId>,
 }
 
 impl Evidence {
+    /// Of a source that has come just as far as this commit.
+    pub fn up_to(seen: BlockNumber, seen_hash: Field) -> Self {
+        Self { seen, seen_hash, ..Self::default() }
+    }
+
     /// The source has given this block. If that was committed several times, it counts as the
     /// first of those that is new to the node, as the source may lag that far.
     pub fn note(&mut self, hash: Field, commits: &[Header]) {

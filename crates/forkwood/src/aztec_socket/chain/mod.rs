@@ -4,6 +4,7 @@
 //! come from headers, so it can start and catch up when its tip has left the window.
 
 mod evidence;
+mod in_doubt;
 mod status;
 mod sync;
 
@@ -15,8 +16,8 @@ use crate::target::Target;
 use anyhow::{Context, ensure};
 use evidence::Evidence;
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Field, Header, LeafIndex, Result, TreeState};
-use parking_lot::RwLock;
+use forkwood_trees::{BlockNumber, Code, Error, Field, Header, LeafIndex, Result, TreeState};
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::HashMap,
@@ -42,6 +43,8 @@ pub struct Chain {
     backend: Arc<Backend>,
     marks_file: PathBuf,
     own: RwLock<Own>,
+    /// By the number of a block that could not be read, the copy that could.
+    copies: Mutex<HashMap<BlockNumber, BlockNumber>>,
 }
 
 #[derive(Default)]
@@ -100,9 +103,11 @@ impl Chain {
         dir: &Path,
         witness_of: Option<BlockNumber>,
     ) -> anyhow::Result<Self> {
-        let mut chain = Self { backend, marks_file: dir.join(MARKS_FILE), own: RwLock::default() };
+        let (own, copies) = Default::default();
+        let mut chain = Self { backend, marks_file: dir.join(MARKS_FILE), own, copies };
         let file = chain.marks_file.display().to_string();
         chain.own = RwLock::new(chain.load().await.context(file)?);
+        retrying(|| chain.settle()).await?;
         let tip = retrying(|| chain.backend.target.tip()).await?;
         let newest = chain.backend.commits(tip.number, None).await?.pop().unwrap_or(tip);
         if witness_of == Some(newest.number) || !chain.is_shared() {
@@ -113,8 +118,7 @@ impl Chain {
         }
         if witness_of == Some(newest.number) {
             let seen_hash = chain.synced(&newest)?.hash;
-            chain.own.write().evidence =
-                Evidence { seen: newest.number, seen_hash, committing: vec![] };
+            chain.own.write().evidence = Evidence::up_to(newest.number, seen_hash);
         }
         Ok(chain)
     }
@@ -124,10 +128,17 @@ impl Chain {
     }
 
     async fn load(&self) -> anyhow::Result<Own> {
-        let marks: Option<Marks> = match std::fs::read(&self.marks_file) {
+        let mut marks: Option<Marks> = match std::fs::read(&self.marks_file) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
             read => Some(serde_json::from_slice(&read?)?),
         };
+        if let Some(Marks { tip, .. }) = marks
+            && self.backend.is_lost(tip).await?
+        {
+            // Only its header would say which blocks came before it.
+            tracing::warn!("an override has lost block {tip}, so this node syncs anew");
+            marks = None;
+        }
         let tip = marks.as_ref().map_or(BlockNumber(0), |marks| marks.tip);
         ensure!(self.backend.find_header(tip).await?.is_some(), OF_ANOTHER_CHAIN);
         let genesis = self.backend.header(BlockNumber(0)).await?;
@@ -147,7 +158,7 @@ impl Chain {
             (own.finalized, own.oldest) = (finalized, oldest);
             own.evidence = match evidence {
                 Some(evidence) if self.is_of_this_chain(&evidence).await? => evidence,
-                _ => Evidence { seen: tip, seen_hash: tip_hash, committing: vec![] },
+                _ => Evidence::up_to(tip, tip_hash),
             };
         }
         Ok(own)
@@ -298,20 +309,27 @@ impl Chain {
         }
     }
 
-    /// Makes a call at one of the node's blocks. The cluster may have dropped that and committed it
-    /// again, unseen by the node, and then keeps the newer copy for longer.
+    /// Makes a call at one of the node's blocks, and repeats it while it fails in a way that may
+    /// pass. The cluster may have dropped the block and committed it again, unseen by the node, and
+    /// then keeps the newer copy for longer. An archive may have the older, and be down.
     pub async fn at_copy_of<T, F: Future<Output = Result<T>>>(
         &self,
         block: &Synced,
         call: impl Fn(BlockNumber) -> F,
     ) -> Result<T> {
-        match call(block.number).await {
-            Err(error) if error.code == Code::BlockPruned => {
-                let twin = retrying(|| self.shared_twin_of(block)).await?;
-                call(twin.filter(|twin| *twin != block.number).ok_or(error)?).await
+        retrying(|| async {
+            let copy = self.copies.lock().get(&block.number).copied().unwrap_or(block.number);
+            match call(copy).await {
+                Err(error @ Error { code: Code::BlockPruned | Code::Unavailable, .. }) => {
+                    let twin = self.shared_twin_of(block).await?;
+                    let twin = twin.filter(|twin| *twin != copy).ok_or(error)?;
+                    self.copies.lock().insert(block.number, twin);
+                    call(twin).await
+                }
+                result => result,
             }
-            result => result,
-        }
+        })
+        .await
     }
 
     /// The height of the last block up to the node's `top` that is of the cluster's chain, and its

@@ -1,0 +1,15 @@
+# An Aztec node's rewind or commit landed after its source had moved on
+
+**Found by** an independent model tester of the clients, as a lead from reading.
+
+**How it showed.** Both connectors gave up on a change after `outcome_unknown`, and it was still on its way. A rewind then dropped blocks that the chain had returned to, and a commit landed once a reorg had come back to its base. An adapter whose unwind had landed unheard stayed on the dropped blocks. Each left the nodes waiting for an operator.
+
+**Cause.** Nothing barred the attempt, and the adapter moved its head only after a verdict.
+
+**Fix.** A node asks for the attempt's outcome before its next sync, which bars it. The adapter's head moves with an unwind that ends `outcome_unknown`. `ExecutorView::attempt_in_doubt` gives the socket the id.
+
+**Test.** `late-changes.ts`, for both connectors. A proxy holds the request back.
+
+**Cost.** A socket saves its file once more before a rewind. A node that is killed cannot bar what it had not saved: on the socket a commit in flight, and on the adapter any change. If that lands late, the error names the operator's step.
+
+**Considered.** Repeating the change until it has a verdict. That drops or commits blocks on a word that the source has taken back.
