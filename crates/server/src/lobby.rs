@@ -34,6 +34,8 @@ struct Line {
     handshakes: Arc<Semaphore>,
     /// By the order of their coming.
     guests: BTreeMap<u64, Arc<Stay>>,
+    /// When it began, or one of its guests last got in.
+    moved_at: Instant,
 }
 
 struct Stay {
@@ -91,6 +93,7 @@ impl Lobby {
         let line = lines.entry(source).or_insert_with(|| Line {
             handshakes: Arc::new(Semaphore::new(self.handshakes_each)),
             guests: BTreeMap::new(),
+            moved_at: stay.came,
         });
         let number = line.guests.last_key_value().map_or(0, |(last, _)| last + 1);
         line.guests.insert(number, stay.clone());
@@ -100,15 +103,20 @@ impl Lobby {
 
     /// Turns a guest out if one has had its time, and says when to look again. Handshakes under way
     /// go on, or in a rush none might ever finish.
+    ///
+    /// Nobody is accepted meanwhile, from any address. So a line from which nobody gets in has its
+    /// time once, and not for each guest.
     fn make_room(&self) -> Instant {
         let (now, lines) = (Instant::now(), self.lines.lock());
         let longest = lines.values().max_by_key(|line| {
             (line.guests.len(), line.guests.values().next().map(|stay| now - stay.came))
         });
-        let mut guests = longest.into_iter().flat_map(|line| line.guests.values());
-        if let Some(oldest) = guests.find(|stay| !stay.has_its_turn.load(Relaxed)) {
-            if now < oldest.came + CROWDED_TIMEOUT {
-                return oldest.came + CROWDED_TIMEOUT;
+        if let Some(line) = longest
+            && let Some(oldest) = line.guests.values().find(|it| !it.has_its_turn.load(Relaxed))
+        {
+            let due = oldest.came.min(line.moved_at) + CROWDED_TIMEOUT;
+            if now < due {
+                return due;
             }
             oldest.turned_out.notify_one();
         }
@@ -119,6 +127,12 @@ impl Lobby {
 impl Guest {
     pub async fn until_turned_out(&self) {
         self.stay.turned_out.notified().await;
+    }
+
+    /// Its handshake has succeeded.
+    pub fn note_entry(&self) {
+        let mut lines = self.lobby.lines.lock();
+        lines.get_mut(&self.source).expect("a guest is in its line").moved_at = Instant::now();
     }
 
     /// Runs `handshake` in its turn. `None` if it takes too long.
@@ -174,4 +188,27 @@ async fn a_full_lobby_turns_out_the_oldest_of_the_address_with_the_most() {
         drop(older);
     };
     tokio::join!(enter("192.0.2.2"), one_leaves);
+}
+
+#[tokio::test]
+async fn a_line_from_which_nobody_gets_in_keeps_the_door_shut_once() {
+    let lobby = Lobby::new(2, 2);
+    let rush = async {
+        for _ in 0..200 {
+            let guest = lobby.enter("192.0.2.1".parse().unwrap()).await;
+            tokio::spawn(async move { guest.until_turned_out().await });
+        }
+    };
+    let in_time = tokio::time::timeout(20 * CROWDED_TIMEOUT, rush).await;
+    in_time.expect("other addresses would have waited while each guest had its time");
+}
+
+#[tokio::test]
+async fn guests_have_their_time_while_others_of_their_line_get_in() {
+    let lobby = Lobby::new(1, 2);
+    let guest = lobby.enter("192.0.2.1".parse().unwrap()).await;
+    lobby.lines.lock().values_mut().for_each(|line| line.moved_at -= CROWDED_TIMEOUT);
+    guest.note_entry();
+    assert!(lobby.make_room() >= guest.stay.came + CROWDED_TIMEOUT);
+    assert!(futures::FutureExt::now_or_never(guest.until_turned_out()).is_none());
 }
