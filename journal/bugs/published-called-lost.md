@@ -14,8 +14,20 @@ A peer now answers alike for a secret proposal and an unknown id. The search use
 
 **Cost.** For 70 s after a machine falls silent, a proposal that is really lost is `unavailable`. An unpublished one whose home lost power used to be `fork_not_found` after 6 s.
 
-**What is left.** The bound rests on time. A holder that is cut off from every server for over 70 s, while a client on its side renews the lease, still has a proposal that the others call lost.
-Its commit wins after the partition. `a_proposal_that_is_kept_alive_behind_a_long_partition_is_not_called_lost` in the server's `proposals.rs` shows that, and is expected to fail.
-A cut-off server cannot tell whether the others have a majority. So a fix needs the loss to be recorded in the log, where the commit would meet it. That was not tried.
-
 **Considered.** Having a cut-off server drop its proposals. A minute without a majority would then lose all that wait to be committed. No bound at all: no pipeline could then learn of a loss until the dead machine was removed. Leaving the home's silence to the client: the home may have the last copy.
+
+## Behind a long partition
+
+**How it showed.** That bound rested on time. A holder was cut off for over 70 s, while a client on its side renewed the lease. The others called the proposal lost, and its commit won after the partition.
+
+**Fix.** Time now decides only when to stop waiting. The server that was asked then logs `Command::GiveUp`, and says `fork_not_found` on that verdict. The chain refuses any later commit of the id, also one that was in flight.
+The holder ends its copy when it applies the entry, and a server that has applied it takes no copy from one that has not. A removed server that may still run is treated as a silent one.
+The verdict is kept under an attempt id that is derived from the proposal's, so the chain has no new table. If a server that answers has the proposal as a secret, another id is given up in its place: a stranger's question neither ends it nor shows that it exists.
+
+**Tests.** `a_proposal_that_is_called_lost_behind_a_long_partition_is_never_committed` in the server's `proposals.rs`, and `a_proposal_whose_holder_is_away_…` in the store's `proposal_rules.rs`.
+
+**Cost.** One log entry and one kept verdict for each id that is asked for in vain while a server is away. Readers can cause 4,096 on a server, and then one a second; past that they get `unavailable`. The log and the chain file each have a new variant.
+
+**Still so.** A refused connection is taken as proof that nothing runs there, as it is for forks. A firewall between servers must drop packets, and not reject them.
+
+**Rejected.** Logging the loss after a refused connection too. One wrong `dial` address would then let a client's own question end its live secret proposal.

@@ -124,16 +124,19 @@ impl Peers for StorePeers {
         })
     }
 
+    fn runs_no_store(&self, peer: ServerId, failure: &Error) -> bool {
+        [Links::refused_by(peer), Applier::no_store()].contains(failure)
+    }
+
     /// Load reports come by way of any server, so one broken link is no silence. Nor is this
     /// server's own being cut off.
-    fn is_lost(&self, peer: ServerId, failure: &Error, lease: Duration) -> bool {
+    fn is_away(&self, peer: ServerId, lease: Duration) -> bool {
         let silence = lease.saturating_add(NEWS_DELAY);
         let is_gone = |node: Arc<Node>| {
             let is_silent =
                 self.since.elapsed() > silence && node.load_reports.of(peer, silence).is_none();
             node.in_touch() && (is_silent || !self.members().contains(&peer))
         };
-        [Links::refused_by(peer), Applier::no_store()].contains(failure)
-            || self.node.upgrade().is_some_and(is_gone)
+        self.node.upgrade().is_some_and(is_gone)
     }
 }

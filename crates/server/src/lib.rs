@@ -14,6 +14,7 @@ pub mod credentials;
 mod lag;
 mod load;
 mod memory;
+mod ration;
 mod rebalancing;
 mod stats;
 mod steal;

@@ -8,6 +8,7 @@ use crate::{
     gate::Gate,
     lag::Lag,
     memory::Memory,
+    ration::Ration,
     stats::Counters,
     stats::Timings,
     stream::Decoder,
@@ -52,6 +53,8 @@ pub(crate) struct Node {
     /// The operators' commands that have set `draining`, so that a late copy of one does not.
     pub drains: Mutex<HashSet<AttemptId>>,
     pub lag: Lag,
+    /// Readers' calls can have a proposal given up, and the chain keeps each such verdict for good.
+    pub readers_entries: Ration,
     pub started: Instant,
     tasks: Tasks,
 }
@@ -98,6 +101,7 @@ impl Node {
             draining: AtomicBool::new(false),
             drains: Mutex::default(),
             lag: Lag::default(),
+            readers_entries: Ration::default(),
             started: Instant::now(),
             tasks,
             config,

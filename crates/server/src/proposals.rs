@@ -30,7 +30,15 @@ impl Node {
         caller: &Caller,
         max_lag: MaxLag,
     ) -> Result<ProposalHandle> {
-        let found = self.replica.store()?.proposal_for(id, caller.owner(), &caller.cpu).await;
+        let give_up = async |command| {
+            if matches!(caller.owner(), Owner::Reader(_)) {
+                self.readers_entries.take(Instant::now())?;
+            }
+            self.submit_in_turn(command, caller, ()).await
+        };
+        let store = self.replica.store()?;
+        let found = store.proposal_or_give_up(id, caller.owner(), &caller.cpu, give_up).await;
+        drop(store);
         if let Some(block) = found.as_ref().ok().and_then(|found| found.describe().block) {
             self.replica.store()?.load(block).await;
         }

@@ -62,6 +62,12 @@ pub enum Command {
         /// The proposal whose block is the verdict.
         proposal: ProposalId,
     },
+    /// Makes a proposal `fork_not_found` for good, unless it is committed. Then the verdict is that
+    /// of a [`Command::Recommit`].
+    GiveUp {
+        /// The proposal, which no server that can be reached has.
+        proposal: ProposalId,
+    },
 }
 
 /// How a candidate stands to proposals.
@@ -86,6 +92,11 @@ pub enum Setting {
 }
 
 impl Command {
+    /// Where the verdict on giving up a proposal is kept, so that its commit can look for it.
+    pub(crate) fn attempt_to_give_up(proposal: ProposalId) -> AttemptId {
+        AttemptId(xxhash_rust::xxh3::xxh3_128(&proposal.0.to_le_bytes()))
+    }
+
     /// The block that the command offers, if it offers one.
     pub fn candidate(&self) -> Option<&Candidate> {
         match self {
@@ -106,7 +117,9 @@ impl Command {
     pub fn links(&self) -> Links {
         match *self {
             Self::CommitLinked(_, ref links) => **links,
-            Self::Recommit { proposal, .. } => Links { id: Some(proposal), parent: None },
+            Self::Recommit { proposal, .. } | Self::GiveUp { proposal } => {
+                Links { id: Some(proposal), parent: None }
+            }
             _ => Links::default(),
         }
     }
@@ -120,6 +133,7 @@ impl Command {
             | Self::Rewind { attempt, .. }
             | Self::Administer { attempt, .. }
             | Self::Fence { attempt } => Some(attempt),
+            Self::GiveUp { proposal } => Some(Self::attempt_to_give_up(proposal)),
             Self::Finalize { .. }
             | Self::SetHistory { .. }
             | Self::SkipNumbers { .. }

@@ -8,7 +8,6 @@ use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::{
     Answer, BlockNumber, Code, ExpectedRoots, Field, Parent, ProposalId, Read, TreeId, Write,
 };
-use std::time::Duration;
 
 fn is_lost(error: forkwood_trees::Error) -> bool {
     error.code == Code::ForkNotFound
@@ -137,8 +136,7 @@ async fn a_proposal_is_in_doubt_until_its_silent_server_has_been_so_for_a_lease(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "called lost, and then committed"]
-async fn a_proposal_that_is_kept_alive_behind_a_long_partition_is_not_called_lost() {
+async fn a_proposal_that_is_called_lost_behind_a_long_partition_is_never_committed() {
     let mut cluster = Cluster::configured(1, 2, |config| config.limits.lease_ms = Some(8000)).await;
     let mut links = Vec::new();
     for (from, to) in [(1, 3), (2, 3), (3, 1), (3, 2)] {
@@ -174,8 +172,7 @@ async fn a_proposal_that_is_kept_alive_behind_a_long_partition_is_not_called_los
         until(async || client.on(2).proposal(id).await.is_err_and(is_lost)).await;
     };
     tokio::select! {
-        () = renew => return,
-        () = tokio::time::sleep(Duration::from_secs(100)) => return,
+        () = renew => panic!("its holder has lost it, though its lease was renewed"),
         () = ask => {}
     }
     links.iter().for_each(Proxy::rejoin);
@@ -186,6 +183,7 @@ async fn a_proposal_that_is_kept_alive_behind_a_long_partition_is_not_called_los
     })
     .await;
     assert!(verdict.is_err(), "called lost, and then committed");
+    assert_eq!(code_of_fork(&client.on(3), id).await, Some(Code::ForkNotFound));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,7 +19,7 @@ pub(crate) use indexer::Indexer;
 pub(crate) use rules::check_history;
 
 use crate::chain::refusal::Refusal;
-use crate::command::Verdict;
+use crate::command::{Command, Verdict};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Genesis, Header, Height, ProposalId, Result};
 use history::History;
 use numbering::Numbering;
@@ -141,6 +141,15 @@ impl Chain {
         match self.proposals.get(&proposal) {
             Some((_, header)) => Lookup::Held(Ok(Some(header.clone()))),
             None => self.chain_index.later(move |chain_index| chain_index.block_of(proposal)),
+        }
+    }
+
+    /// Whether a [`Command::GiveUp`] has ended the proposal.
+    pub fn is_given_up(&self, proposal: ProposalId) -> Lookup<bool> {
+        let says_so = |verdict: Option<Verdict>| matches!(verdict, Some(Err(refusal)) if refusal.code == Code::ForkNotFound);
+        match self.verdict(Command::attempt_to_give_up(proposal)) {
+            Lookup::Held(verdict) => Lookup::Held(verdict.map(says_so)),
+            Lookup::OnDisk(read) => Lookup::OnDisk(Box::new(move || read().map(says_so))),
         }
     }
 

@@ -14,6 +14,7 @@ pub(crate) enum Refusal {
     Skipped(BlockNumber),
     ParentUncommitted { tip: BlockNumber },
     ProposalDropped(BlockNumber),
+    GivenUp,
 }
 
 // `docs/limits.md` counts on this.
@@ -41,6 +42,8 @@ impl From<Refusal> for Error {
             Refusal::ProposalDropped(block) => Code::StaleBase.because(format!(
                 "the proposal became block {block}, which a rewind dropped; write it again"
             )),
+            Refusal::GivenUp => Code::ForkNotFound
+                .because("the proposal was given up while no server that had it could be reached"),
             Refusal::Fenced => Code::NotCommitted.because("the attempt did not happen"),
             Refusal::BadHistory { blocks } => {
                 let most = crate::chain::MAX_HISTORY_BLOCKS;

@@ -34,6 +34,10 @@ impl Chain {
             Command::Recommit { attempt, proposal } => {
                 self.accept_again(attempt, proposal)?.unwrap_or(Err(Refusal::Fenced))
             }
+            Command::GiveUp { proposal } => {
+                let attempt = Command::attempt_to_give_up(proposal);
+                self.accept_again(attempt, proposal)?.unwrap_or(Err(Refusal::GivenUp))
+            }
             _ => self.accept(command, self.if_canonical(named)?),
         };
         Ok(match (accepted, attempt) {
@@ -50,7 +54,7 @@ impl Chain {
         let tip = self.tip().clone();
         match *command {
             Command::Commit(ref candidate) => self.accept_commit(candidate, candidate.base, None),
-            Command::CommitLinked(..) | Command::Recommit { .. } => {
+            Command::CommitLinked(..) | Command::Recommit { .. } | Command::GiveUp { .. } => {
                 unreachable!("commands that name proposals are decided apart")
             }
             Command::Rewind { attempt, from, to } => {
@@ -106,10 +110,13 @@ impl Chain {
     /// A child's base is the block that its parent's id became, so a twin of the parent with the
     /// same roots does not count. It may block.
     fn accept_linked(&self, candidate: &Candidate, links: Links) -> Result<Decision> {
-        if let Some(id) = links.id
-            && let Some(decision) = self.accept_again(candidate.attempt, id)?
-        {
-            return Ok(decision);
+        if let Some(id) = links.id {
+            if let Some(decision) = self.accept_again(candidate.attempt, id)? {
+                return Ok(decision);
+            }
+            if self.is_given_up(id).read()? {
+                return Ok(Err(Refusal::GivenUp));
+            }
         }
         let base = match links.parent {
             Some(parent) => self.block_of(parent).read()?.map(|block| block.number),

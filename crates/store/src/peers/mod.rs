@@ -48,9 +48,14 @@ pub trait Peers: Send + Sync + 'static {
     /// Dropping the future gives the request up. The caller sets the deadline.
     fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>>;
 
-    /// Whether what a peer had in memory is lost, given that a request to it has just failed so:
-    /// it runs no store, has left the cluster, or has been heard by none for longer than a `lease`.
-    fn is_lost(&self, _peer: ServerId, _failure: &Error, _lease: Duration) -> bool {
+    /// Whether a request to a peer has failed because no store runs there.
+    fn runs_no_store(&self, _peer: ServerId, _failure: &Error) -> bool {
+        false
+    }
+
+    /// Whether a peer is waited for no longer: it has left the cluster, or has been heard by none
+    /// for longer than a `lease`. It may still run, and come back.
+    fn is_away(&self, _peer: ServerId, _lease: Duration) -> bool {
         false
     }
 }

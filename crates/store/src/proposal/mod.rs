@@ -141,6 +141,11 @@ impl Sealed {
         self.block.revoked().map_or(Ok(()), |reason| Err(lost(self.id(), reason)))
     }
 
+    /// Ends a proposal that the log has given up, with its forks and its descendants.
+    pub fn give_up(&self) {
+        self.block.revoke("it was given up while no server that had it could be reached".into());
+    }
+
     /// Makes the proposal read from `committed`, the block that it became.
     pub fn settle(&self, committed: View) {
         assert_eq!(committed.block.header.trees, self.block.header.trees, "an id has one content");

@@ -2,6 +2,7 @@
 
 use super::{Inner, Store};
 use crate::chain::Event;
+use crate::chain::refusal::Refusal;
 use crate::command::{Candidate, Command, LayerSource, Links, Verdict};
 use crate::drafts::{Draft, Staged};
 use crate::layer::Layer;
@@ -236,6 +237,9 @@ impl Inner {
     fn publish(&self, event: Event, layer: Option<NewLayer>, links: Links) {
         let (mut blocks, mut chain) = (self.blocks.write(), self.chain.write());
         let (proposal, has_block) = (event.proposal(), layer.is_some());
+        if let (Event::Refused { refusal: Refusal::GivenUp, .. }, Some(id)) = (&event, links.id) {
+            self.proposals.get(id).inspect(|sealed| sealed.give_up());
+        }
         chain.record(event);
         if let Some((layer, roots)) = layer {
             let number = layer.number();

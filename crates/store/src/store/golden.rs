@@ -133,6 +133,12 @@ fn what_names_a_proposal() {
     assert_stored_as(Command::Recommit { attempt, proposal }, "09b42441");
     assert_stored_as(Refusal::ParentUncommitted { tip: BlockNumber(7) }, "0707");
     assert_stored_as(Refusal::ProposalDropped(BlockNumber(7)), "0807");
+    assert_stored_as(Command::GiveUp { proposal }, "0a41");
+    assert_stored_as(Refusal::GivenUp, "09");
+    assert_stored_as(
+        Command::attempt_to_give_up(proposal),
+        "9fd6dce9ddf99682d68b82c0e5c3fbe6b0b901",
+    );
 
     let number = BlockNumber(7);
     let height = Height(4);

@@ -13,6 +13,7 @@ mod lending;
 mod open;
 mod past;
 mod peering;
+mod proposal_search;
 mod proposal_transfer;
 mod proposals;
 mod pruning;

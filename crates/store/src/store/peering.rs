@@ -71,7 +71,8 @@ impl Store {
             Request::ProposalSteps(id) => inner.proposal_steps(id).await,
             Request::KeepProposal(id, publisher) => {
                 let (owner, share) = (Owner::Committer(publisher), Share::default());
-                inner.find_proposal(id, &owner, &share).await.map(|_| encode(&()))
+                inner.find_proposal(id, &owner, &share).await?;
+                Ok(encode(&()))
             }
             Request::Offer(id, content) => {
                 Ok(encode(&inner.publications.offer(id, content).await?))

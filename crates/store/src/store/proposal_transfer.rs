@@ -4,6 +4,7 @@
 //! description is fetched. Otherwise its steps are, and they must give its roots here.
 
 use super::Inner;
+use super::proposal_search::{Located, Unheard, Whereabouts, locate};
 use super::proposals::Found;
 use crate::fork::Cost;
 use crate::options::{CopyClaim, CopyRoom};
@@ -14,32 +15,21 @@ use crate::sched::{self, Background, Share};
 use crate::view::{Steps, View, decode_steps, encode_steps};
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Error, Parent, Proposal, ProposalId, Result, ServerId};
+use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-/// How long the server that sealed a proposal is asked alone, before all the others are.
-const HOME_TIMEOUT: Duration = Duration::from_millis(50);
 /// How long this server waits to apply a block that a peer has.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long it waits for a publication that is being run here, before it runs the steps itself.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A holder can die, or see the proposal committed, between two requests.
 const MAX_FETCHES: usize = 3;
-
-/// What a peer knows of a proposal. A secret one is unknown, also in how long the search takes.
-#[derive(Serialize, Deserialize)]
-pub(super) enum Whereabouts {
-    Unknown,
-    Published(Proposal, Cost),
-    Committed(BlockNumber),
-}
 
 /// The fetches under way, so that all who need a proposal share one.
 #[derive(Default)]
@@ -49,7 +39,29 @@ pub(crate) struct Fetches {
     encoding: tokio::sync::Mutex<()>,
 }
 
-type Fetch = BoxFuture<'static, Result<Found>>;
+type Fetch = BoxFuture<'static, Fetched>;
+pub(super) type Fetched = Result<Found, Missing>;
+
+/// Why a proposal was not found.
+#[derive(Clone)]
+pub(super) enum Missing {
+    Failed(Error),
+    Unheard(Unheard),
+}
+
+impl From<Error> for Missing {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl From<Missing> for Error {
+    fn from(missing: Missing) -> Self {
+        match missing {
+            Missing::Failed(error) | Missing::Unheard(Unheard { doubt: error, .. }) => error,
+        }
+    }
+}
 
 impl Inner {
     pub(super) async fn fetch_proposal(
@@ -57,15 +69,16 @@ impl Inner {
         id: ProposalId,
         owner: &Owner,
         share: &Share,
-    ) -> Result<Found> {
+    ) -> Fetched {
         match self.join_fetch(id, owner, share) {
             (fetch, true) => fetch.await,
             (fetch, false) => match fetch.await {
                 // That fetch may have asked before the proposal was published, or for another
                 // identity, which had no room.
-                Err(error) if matches!(error.code, Code::ForkNotFound | Code::Overloaded) => {
-                    self.join_fetch(id, owner, share).0.await
-                }
+                Err(Missing::Unheard(_))
+                | Err(Missing::Failed(Error {
+                    code: Code::ForkNotFound | Code::Overloaded, ..
+                })) => self.join_fetch(id, owner, share).0.await,
                 fetched => fetched,
             },
         }
@@ -86,7 +99,7 @@ impl Inner {
         (fetch.boxed(), true)
     }
 
-    async fn fetch(self: Arc<Self>, id: ProposalId, owner: Owner, share: Share) -> Result<Found> {
+    async fn fetch(self: Arc<Self>, id: ProposalId, owner: Owner, share: Share) -> Fetched {
         let mut fetches_left = MAX_FETCHES;
         loop {
             // A fetch that has just ended may have brought it, or a commit overtaken it.
@@ -96,21 +109,26 @@ impl Inner {
             let link = self.link.get().ok_or_else(|| unknown(id))?;
             fetches_left -= 1;
             match locate(link, id, self.storage.options.lease).await? {
-                Some((holder, Whereabouts::Published(proposal, cost))) => {
+                Located::Published(holder, proposal, cost) => {
                     // The parent has had its own tries. More would multiply with each generation.
                     let parent = self.published_view(proposal.parent, &owner, &share).await;
                     let parent = parent.map_err(|error| out_of_reach(id, holder, error))?;
                     let room = self.room_for_copy(&owner, cost);
                     match self.copy_from(link, holder, proposal, parent, room, &share).await {
                         Err(error) if error.code == Code::Unavailable && fetches_left > 0 => {}
-                        copied => return copied,
+                        copied => return Ok(copied?),
                     }
                 }
-                Some((_, Whereabouts::Committed(block))) if fetches_left > 0 => {
+                Located::Committed(block) if fetches_left > 0 => {
                     self.wait_for_block(block).await?;
                 }
-                Some((_, Whereabouts::Committed(block))) => return Err(lacks(block)),
-                Some((_, Whereabouts::Unknown)) | None => return Err(unknown(id)),
+                Located::Committed(block) => return Err(lacks(block).into()),
+                Located::Nowhere => return Err(unknown(id).into()),
+                Located::Unheard(mut unheard) => {
+                    let here = self.proposal_here(id, &Owner::Local).await;
+                    unheard.is_secret |= matches!(here, Ok(Some(_)));
+                    return Err(Missing::Unheard(unheard));
+                }
             }
         }
     }
@@ -154,6 +172,10 @@ impl Inner {
         // A commit that came before the line above did not find it.
         if let Some(block) = self.look_up(|chain| chain.block_of(id)).fetch().await? {
             sealed.settle(self.view(Some(block.number)).map_err(not_here)?);
+        } else if self.look_up(|chain| chain.is_given_up(id)).fetch().await? {
+            // Nor did this entry, which its holder has yet to apply.
+            sealed.give_up();
+            return Err(unknown(id));
         }
         Ok(Found::Sealed(sealed))
     }
@@ -200,8 +222,9 @@ impl Inner {
                 let cost = sealed.writes().map(|(view, _)| Cost::of_copying(&view));
                 Ok(Whereabouts::Published(sealed.describe(), cost.unwrap_or_default()))
             }
+            Ok(Some(Found::Sealed(_))) => Ok(Whereabouts::Secret),
             Err(error) if error.code != Code::ForkNotFound => Err(error),
-            Ok(_) | Err(_) => Ok(Whereabouts::Unknown),
+            Ok(None) | Err(_) => Ok(Whereabouts::Unknown),
         }
     }
 
@@ -213,35 +236,6 @@ impl Inner {
         let encode = async move { encode_steps(&view.block, &view.cursors, Vec::new()).await };
         Ok(Background::start(None, encode).wait().await)
     }
-}
-
-/// The first peer that knows of the proposal, and what it knows. `None` needs the word or the loss
-/// of every peer, since any may have fetched a copy.
-async fn locate(
-    link: &Link,
-    id: ProposalId,
-    lease: Duration,
-) -> Result<Option<(ServerId, Whereabouts)>> {
-    let peers = link.peers.ids();
-    let has_home = peers.iter().any(|peer| id.may_be_from(*peer));
-    let ask = async |peer| {
-        if has_home && !id.may_be_from(peer) {
-            sleep(HOME_TIMEOUT).await;
-        }
-        let reply = link.runtime.spawn(link.ask(peer, &Request::FindProposal(id))).await;
-        (peer, reply.unwrap_or_else(|_| Err(Code::Unavailable.because("this server has stopped"))))
-    };
-    let mut replies: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
-    let mut verdict = Ok(None);
-    while let Some((peer, reply)) = replies.next().await {
-        match reply {
-            Ok(Whereabouts::Unknown) => {}
-            Ok(whereabouts) => return Ok(Some((peer, whereabouts))),
-            Err(failure) if link.peers.is_lost(peer, &failure, lease) => {}
-            Err(failure) => verdict = Err(in_doubt(id, peer, &failure)),
-        }
-    }
-    verdict
 }
 
 async fn run_steps(mut view: View, steps: Bytes) -> Result<View> {
@@ -263,19 +257,11 @@ fn out_of_reach(id: ProposalId, holder: ServerId, error: Error) -> Error {
     }
 }
 
-fn in_doubt(id: ProposalId, peer: ServerId, failure: &Error) -> Error {
-    Code::Unavailable.because(format!(
-        "server {peer} may have proposal {id}, and cannot be asked ({}); ask again when it is \
-         back, or has been away for longer than a lease",
-        failure.message
-    ))
-}
-
 fn lacks(block: BlockNumber) -> Error {
     Code::Unavailable.because(format!("this server lacks block {block}"))
 }
 
-fn unknown(id: ProposalId) -> Error {
+pub(super) fn unknown(id: ProposalId) -> Error {
     Code::ForkNotFound.because(format!(
         "proposal {id} is lost, has outlived its lease, or is not published and was not sealed by \
          this client on this server"

@@ -1,5 +1,6 @@
 //! Using a proposal by its id: forking, publishing and committing it.
 
+use super::proposal_transfer::{Fetched, Missing, unknown};
 use super::{Inner, Store};
 use crate::command::{Command, Verdict};
 use crate::fork::Fork;
@@ -7,7 +8,9 @@ use crate::owner::Owner;
 use crate::proposal::{ProposalLease, Sealed, lost};
 use crate::sched::Share;
 use crate::view::{Extent, Snapshot, View};
-use forkwood_trees::{AttemptId, BlockNumber, Code, Header, Parent, Proposal, ProposalId, Result};
+use forkwood_trees::{
+    AttemptId, BlockNumber, Code, Error, Header, Parent, Proposal, ProposalId, Result,
+};
 use std::sync::Arc;
 
 /// A proposal that its caller may use. Holding this keeps the proposal alive.
@@ -49,6 +52,32 @@ impl Store {
         share: &Share,
     ) -> Result<ProposalHandle> {
         let found = self.inner.find_proposal(id, &owner, share).await?;
+        Ok(ProposalHandle { store: self.clone(), owner, id, found })
+    }
+
+    /// [`Store::proposal_for`], which does not stay in doubt over servers that have long been away.
+    /// If no other has the proposal, it has `submit` log a command after which none can commit it.
+    pub async fn proposal_or_give_up(
+        &self,
+        id: ProposalId,
+        owner: Owner,
+        share: &Share,
+        submit: impl AsyncFnOnce(Command) -> Verdict,
+    ) -> Result<ProposalHandle> {
+        let found = match self.inner.find_proposal(id, &owner, share).await {
+            Err(Missing::Unheard(unheard)) => {
+                let proposal = unheard.to_give_up(id);
+                let is_lost = |refusal: Error| refusal.code == Code::ForkNotFound;
+                if self.inner.look_up(|chain| chain.is_given_up(proposal)).fetch().await?
+                    || submit(Command::GiveUp { proposal }).await.is_err_and(is_lost)
+                {
+                    return Err(unknown(id));
+                }
+                // Its commit may have come first.
+                Found::Committed(self.block_of(id).await?.ok_or(unheard.doubt)?)
+            }
+            found => found?,
+        };
         Ok(ProposalHandle { store: self.clone(), owner, id, found })
     }
 
@@ -162,7 +191,7 @@ impl Inner {
         id: ProposalId,
         owner: &Owner,
         share: &Share,
-    ) -> Result<Found> {
+    ) -> Fetched {
         let found = match self.proposal_here(id, owner).await? {
             Some(found) => found,
             None => self.fetch_proposal(id, owner, share).await?,

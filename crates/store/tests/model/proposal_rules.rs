@@ -2,10 +2,10 @@
 
 use crate::net::{Net, eventually};
 use crate::world::{Pair, World};
-use forkwood_store::{Fork, Options, Owner, Share, Store};
+use forkwood_store::{Command, Fork, NoPeers, Options, Owner, Share, Store};
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Field, Genesis, LeafIndex, MAX_PROPOSAL_DEPTH, Op, ProposalId, Read,
-    Result, ServerId, SharedKeys, TreeId, Write,
+    Answer, AttemptId, BlockNumber, Code, Field, Genesis, LeafIndex, MAX_PROPOSAL_DEPTH, Op,
+    ProposalId, Read, Result, ServerId, SharedKeys, TreeId, Write,
 };
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -146,6 +146,66 @@ async fn no_proposal_is_called_lost_while_a_server_that_may_have_it_cannot_be_as
     net.hook.lock().take();
     assert_eq!([code(published).await, code(secret).await], [None, Some(Code::ForkNotFound)]);
     net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_proposal_whose_holder_is_away_is_called_lost_only_once_the_log_has_given_it_up() {
+    let (worlds, net) = ([0, 1, 2].map(|_| World::new(&Genesis::default(), 8)), Net::default());
+    let [holder, asked, other] = worlds.each_ref().map(World::store);
+    let mut pair = worlds[0].fork_tip();
+    let [parent, child] = [seal(&mut pair, 1..9).await, seal(&mut pair, 9..20).await];
+    publish(holder, child).await;
+    let in_flight = holder.proposal(parent).await.unwrap();
+    let in_flight = in_flight.commit_command(AttemptId(1), vec![]).await.unwrap();
+    (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
+    let secrets = [
+        seal(&mut worlds[1].fork_tip(), 20..30).await,
+        seal(&mut worlds[2].fork_tip(), 30..40).await,
+    ];
+    *net.away.lock() = Some(ServerId(1));
+
+    let log = parking_lot::Mutex::new(Vec::new());
+    let submit = async |command: Command| {
+        log.lock().push(command.clone());
+        other.apply(vec![], &command, &NoPeers).await?.unwrap_err();
+        asked.apply(vec![], &command, &NoPeers).await?
+    };
+    let no_majority = async |_| Err(Code::OutcomeUnknown.because("there is no leader"));
+    let share = Share::default();
+    let in_doubt = asked.proposal_or_give_up(parent, committer("next"), &share, no_majority).await;
+    assert_eq!(in_doubt.err().unwrap().code, Code::Unavailable);
+    for id in [parent, secrets[0], secrets[1]].repeat(2) {
+        let found = asked.proposal_or_give_up(id, committer("next"), &share, &submit).await;
+        assert_eq!(found.err().unwrap().code, Code::ForkNotFound);
+    }
+    assert_eq!(log.lock().len(), 3, "a secret looks like any other id, and a repeat logs nothing");
+    assert!(asked.proposal(secrets[0]).await.is_ok() && other.proposal(secrets[1]).await.is_ok());
+
+    // Its holder is back, and has yet to catch up.
+    net.away.lock().take();
+    assert_eq!(fork_as(asked, parent, Owner::Local).await.err(), Some(Code::ForkNotFound));
+    let entries = log.lock().clone();
+    for command in &entries {
+        holder.apply(vec![], command, &NoPeers).await.unwrap().unwrap_err();
+    }
+    for store in [holder, asked] {
+        let verdict = store.apply(vec![], &in_flight, &NoPeers).await.unwrap();
+        assert_eq!(verdict.unwrap_err().code, Code::ForkNotFound);
+        for id in [parent, child] {
+            assert_eq!(fork_as(store, id, Owner::Local).await.err(), Some(Code::ForkNotFound));
+        }
+    }
+    net.dissolve().await;
+}
+
+#[tokio::test]
+async fn a_proposal_that_is_committed_is_not_given_up() {
+    let world = World::new(&Genesis::default(), 8);
+    let proposal = seal(&mut world.fork_tip(), 1..9).await;
+    assert_eq!(commit(world.store(), proposal).await, Ok(1));
+    let verdict = world.store().apply(vec![], &Command::GiveUp { proposal }, &NoPeers).await;
+    assert_eq!(verdict.unwrap().unwrap().number, BlockNumber(1));
+    assert_eq!(commit(world.store(), proposal).await, Ok(1));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -20,6 +20,8 @@ pub struct Net {
     pub hook: Arc<Mutex<Option<Hook>>>,
     /// A server whose requests reach no one.
     pub muted: Arc<Mutex<Option<ServerId>>>,
+    /// A server that no request reaches, and that nobody waits for any more.
+    pub away: Arc<Mutex<Option<ServerId>>>,
     /// The one server that is no voter.
     pub follower: Arc<Mutex<Option<ServerId>>>,
     /// Shared by the requests that are being answered.
@@ -66,7 +68,7 @@ impl Peers for Port {
 
     fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
         let (net, hook) = (self.0.clone(), self.0.hook.lock().clone());
-        let is_muted = *net.muted.lock() == Some(self.1);
+        let is_muted = *net.muted.lock() == Some(self.1) || *net.away.lock() == Some(peer);
         Box::pin(async move {
             if let Some(hook) = hook {
                 hook(peer, lane).await?;
@@ -77,8 +79,12 @@ impl Peers for Port {
         })
     }
 
-    fn is_lost(&self, peer: ServerId, _: &Error, _: Duration) -> bool {
+    fn runs_no_store(&self, peer: ServerId, _: &Error) -> bool {
         self.0.stores.read()[&peer].is_none()
+    }
+
+    fn is_away(&self, peer: ServerId, _: Duration) -> bool {
+        *self.0.away.lock() == Some(peer)
     }
 }
 
