@@ -6,8 +6,15 @@
 
 **Cause.** The fix of [frozen-identities-outlast-timeouts](frozen-identities-outlast-timeouts.md) let a claim's whole wait count once any message had been taken back. After a freeze the whole queue was overdue, and each new head took messages at once, moving or not.
 
-**Fix.** That part is undone, since a lost fork is worse than a wait. A response that has just been made looks the same to the ledger whether or not its client will take it. To have both, it must learn of each response's progress; that was not tried.
+**Fix.** The ledger could not tell a response that moves from one that does not. Now each connection has a pulse (`admission/pulse.rs`), and is pinged twice a second while claims wait.
 
-**Test.** None of its own. `a_claim_waits_out_one_timeout_…` in `ledger/tests.rs` is expected to fail again.
+- A claim's whole wait counts, but only against messages that are stuck: for 6 s their client has sent nothing at all, or has taken no part of any response on that connection.
+- A client that has been silent for 2 s steps out of line until it is heard again. That costs it no fork, and its queued requests never get memory to stick in.
 
-**Cost.** A large request can again wait 6 s for each round of frozen claims ahead of it, against the 6 s of docs/limits.md.
+**Test.** `crates/server/tests/frozen.rs`, and `a_late_claim_takes_back_only_what_is_stuck` in `ledger/tests.rs`.
+
+**Cost.** The pings. A client that pauses for 2 s while it waits for memory goes to the back of the line.
+
+**Still so.** A client that answers pings and takes nothing shows that only once it has a response. If more such identities wait than the memory has responses for, each memory-full of them costs one timeout.
+
+**Tried.** Undoing the first fix, which brought back a wait of 6 s for each frozen claim. **Rejected.** Taking a response back after a second without progress, which would end the forks of clients that pause for less than the 6 s that they may.

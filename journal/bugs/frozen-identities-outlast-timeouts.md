@@ -22,4 +22,4 @@ with 6 or 12 frozen identities of 12 to 150 forks each, the slowest large reques
 
 **Rejected.** Always counting a claim's whole wait. A long queue of clients on slow links, who all take their responses, would then have lost forks.
 
-**Since undone in part.** Counting a claim's whole wait [ended healthy forks](frozen-costs-healthy-forks.md), so the figures above no longer hold, and the bug is open again.
+**Since changed.** Counting a claim's whole wait against any message [ended healthy forks](frozen-costs-healthy-forks.md). It now counts only against those that are stuck.

@@ -1,7 +1,7 @@
 //! Admitting each call by its caller's role and budget, and starting what serves it.
 
 use crate::{
-    admission::{Permit, Seat, Use},
+    admission::{Permit, Pulse, Seat, Use},
     answers::Answers,
     blocks,
     credentials::Access,
@@ -146,7 +146,7 @@ impl Router {
             let room = entry_bytes.map(|bytes| blocks::room_for_entry(&peer, bytes));
             let _room = OptionFuture::from(room).await;
             // A broken stream leaves nobody to tell.
-            let _ = through_tonic(routes, request, respond, call, &refusals).await;
+            let _ = through_tonic(routes, request, respond, call, &peer.pulse, &refusals).await;
             drop(ahead);
         });
     }
@@ -183,6 +183,7 @@ async fn through_tonic(
     request: Request<Body>,
     mut respond: SendResponse<Bytes>,
     call: Option<Seat>,
+    pulse: &Pulse,
     refusals: &Refusals,
 ) -> Result<(), Broken> {
     let entry = request.body().entry.clone();
@@ -237,8 +238,8 @@ async fn through_tonic(
         refusals.count_among([&pieces]);
         match pieces {
             Ok([own, shared]) => {
-                outbox.send(own).await?;
-                outbox.send(shared).await?;
+                outbox.send(own, pulse).await?;
+                outbox.send(shared, pulse).await?;
             }
             Err(refusal) => return outbox.finish(Err(refusal)),
         }

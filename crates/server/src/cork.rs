@@ -3,13 +3,14 @@
 //! HTTP/2 flushes after every frame of some size, and each flush is a TLS record, a system call, a
 //! packet and a wake-up at the other end.
 
+use crate::admission::Holder;
 use forkwood_proto::wire::Socket;
 use parking_lot::Mutex;
 use std::{
     io::{self, IoSlice},
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 use tokio::io::{AsyncRead, AsyncWrite, BufWriter, ReadBuf};
 
@@ -19,11 +20,12 @@ const HELD_BYTES: usize = 8 << 10;
 /// A socket that flushes only when told to through [`Corked::poll_uncork`]. One task has all
 /// clones.
 #[derive(Clone)]
-pub(crate) struct Corked(Arc<Mutex<BufWriter<Box<dyn Socket>>>>);
+pub(crate) struct Corked(Arc<Mutex<BufWriter<Box<dyn Socket>>>>, Arc<Holder>);
 
 impl Corked {
-    pub fn new(socket: Box<dyn Socket>) -> Self {
-        Self(Arc::new(Mutex::new(BufWriter::with_capacity(HELD_BYTES, socket))))
+    /// What is read counts as a sign of life of `connection`.
+    pub fn new(socket: Box<dyn Socket>, connection: Arc<Holder>) -> Self {
+        Self(Arc::new(Mutex::new(BufWriter::with_capacity(HELD_BYTES, socket))), connection)
     }
 
     /// Call it whenever the connection has been polled.
@@ -34,7 +36,9 @@ impl Corked {
 
 impl AsyncRead for Corked {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_read(cx, to)
+        let read = ready!(Pin::new(&mut *self.0.lock()).poll_read(cx, to));
+        self.1.pulse.note_bytes();
+        Poll::Ready(read)
     }
 }
 

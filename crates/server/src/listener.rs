@@ -2,7 +2,7 @@
 
 use crate::{
     ServerConfig,
-    admission::{Holder, Use},
+    admission::{Holder, Pulse, Use},
     calls::Router,
     cork::Corked,
     credentials::{Access, Identity},
@@ -51,6 +51,8 @@ const TLS_BUFFER_BYTES: usize = 32 << 10;
 
 /// A connection is pinged this often, and closed if the answer takes as long.
 const PING_PERIOD: Duration = Duration::from_secs(60);
+/// While claims wait for memory, it is pinged this often.
+const SHORTEST_PING_PERIOD: Duration = Duration::from_millis(500);
 
 type Failure = Box<dyn Error + Send + Sync>;
 
@@ -100,7 +102,7 @@ async fn wait_and_admit(
     let tcp = TcpStream::from_std(tcp.into_std()?)?;
     timeout(HANDSHAKE_TIMEOUT, until_it_has_spoken(&tcp)).await??;
     let admitted = guest.in_its_turn(move || admit(router, tls, tcp)).await;
-    admitted.unwrap_or_else(|| Err("its handshake took too long".into()))
+    admitted.ok_or("its handshake took too long")?.inspect(|()| guest.note_entry())
 }
 
 /// Waits for a caller's first bytes, and for all of them if they start a handshake's record. Who
@@ -189,7 +191,7 @@ async fn serve_connection(
         if is_peer && timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await?? == [RPC_MARK] {
             return Ok(router.node.replica.rpc_connections().serve(socket).await?);
         }
-        let socket = Corked::new(Box::new(socket));
+        let socket = Corked::new(Box::new(socket), caller.connection.clone());
         let handshake = h2::server::Builder::new()
             .initial_window_size(window_bytes)
             .initial_connection_window_size(wire::CONNECTION_WINDOW_BYTES)
@@ -219,7 +221,7 @@ async fn serve_connection(
         tokio::select! {
             biased;
             ended = calls => ended,
-            dead = until_dead(pings) => Err(dead),
+            dead = until_dead(pings, &caller.connection.pulse) => Err(dead),
         }
     };
     let ended = tokio::select! {
@@ -228,6 +230,7 @@ async fn serve_connection(
         void = until_void(pass) => Err(void),
         evicted = caller.connection.until_evicted() => Err(evicted.into()),
     };
+    caller.connection.pulse.await_answer();
     if let Err(error) = ended {
         tracing::debug!(client = caller.identity.name, "connection ended: {error}");
     }
@@ -241,11 +244,13 @@ async fn until_void(pass: Option<Pass>) -> Failure {
 }
 
 /// Returns once the other end has gone deaf. Its forks stay, for as long as their leases.
-async fn until_dead(mut pings: PingPong) -> Failure {
+async fn until_dead(mut pings: PingPong, pulse: &Pulse) -> Failure {
     loop {
-        sleep(PING_PERIOD).await;
+        sleep(SHORTEST_PING_PERIOD).await;
+        let _or_it_is_time = timeout(PING_PERIOD, pulse.wanted.notified()).await;
+        pulse.await_answer();
         match timeout(PING_PERIOD, pings.ping(Ping::opaque())).await {
-            Ok(Ok(_)) => {}
+            Ok(Ok(_)) => pulse.note_answer(),
             Ok(Err(error)) => return error.into(),
             Err(_) => return "it does not answer pings".into(),
         }

@@ -1,6 +1,6 @@
 //! The sending half of a call, which hands HTTP/2 no more than the other end is ready for.
 
-use crate::intake::Entry;
+use crate::{admission::Pulse, intake::Entry};
 use bytes::Bytes;
 use forkwood_proto::wire::{self, Broken};
 use forkwood_trees::Result;
@@ -33,13 +33,15 @@ impl Outbox {
         Ok(Self { stream: respond.send_response(head, is_all)?, entry })
     }
 
-    pub async fn send(&mut self, mut bytes: Bytes) -> Result<(), Broken> {
+    /// Tells `pulse` each time that the client makes room.
+    pub async fn send(&mut self, mut bytes: Bytes, pulse: &Pulse) -> Result<(), Broken> {
         while !bytes.is_empty() {
             self.stream.reserve_capacity(bytes.len());
             let mut room = self.stream.capacity();
             while room == 0 {
                 let closed = || Broken::Transport("the stream was closed".into());
                 room = poll_fn(|cx| self.stream.poll_capacity(cx)).await.ok_or_else(closed)??;
+                pulse.note_movement();
             }
             let piece = bytes.split_to(room.max(LEAST_PIECE_BYTES).min(bytes.len()));
             self.stream.send_data(holding(piece, self.entry.clone()), false)?;

@@ -30,6 +30,14 @@ pub(crate) async fn serve(node: Arc<Node>, caller: Caller, max_lag: MaxLag, mut 
     stream.finish(result);
 }
 
+async fn unless_broken<T>(stream: &mut Stream, wait: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        done = wait => done,
+        () = stream.until_broken() => Err(Code::Unavailable.because("its client has gone")),
+    }
+}
+
 async fn answer(
     node: &Arc<Node>,
     caller: &Caller,
@@ -40,7 +48,8 @@ async fn answer(
     place.holder().responds_on(&stream.connection);
     let not_reads = || Code::InvalidArgument.because("`Read` takes one request, of reads only");
     let length = stream.next_length().await.map_err(refusal)?.ok_or_else(not_reads)?;
-    let memory = place.reserve_request(stream::request_bytes(length)).await?;
+    let memory =
+        unless_broken(stream, place.reserve_request(stream::request_bytes(length))).await?;
     let received = stream.receive(node.decoder(), caller.audience, place, length, memory).await;
     let (request, request_memory, _) = received.map_err(refusal)?;
     let Request { seq: block, acked: 0, proposal, body: RequestBody::Ops(Some(mut batch)) } =
@@ -61,7 +70,7 @@ async fn answer(
     if let Parent::Block(block) = at {
         drop(node.with_block(block, max_lag).await?);
     }
-    let memory = place.reserve_work(batch.answers_bytes(), 0, 0).await?;
+    let memory = unless_broken(stream, place.reserve_work(batch.answers_bytes(), 0, 0)).await?;
     let snapshot = match at {
         Parent::Block(block) => node.replica.store()?.snapshot(block)?,
         Parent::Proposal(id) => node.proposal(id, caller, max_lag).await?.snapshot()?,
@@ -88,5 +97,5 @@ async fn answer(
     let body = ResponseBody::Answers { answers, write_was_known: false };
     let response = stream::encode(Response { seq: 0, body }, None, memory, place).await;
     drop(request_memory);
-    stream.send(response.bytes).await.map_err(refusal)
+    stream.send(response.bytes, place.holder()).await.map_err(refusal)
 }

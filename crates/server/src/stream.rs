@@ -118,9 +118,10 @@ impl Stream {
         Ok((request, (memory, for_ops), stages))
     }
 
-    pub async fn send(&mut self, message: Bytes) -> Result<(), Broken> {
+    /// `holder` answers for the message's memory.
+    pub async fn send(&mut self, message: Bytes, holder: &Holder) -> Result<(), Broken> {
         self.is_in_mid_message = true;
-        self.outbox.send(message).await?;
+        holder.sending(self.outbox.send(message, &self.connection.pulse)).await?;
         self.is_in_mid_message = false;
         Ok(())
     }

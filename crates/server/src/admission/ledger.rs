@@ -8,6 +8,7 @@
 mod stalls;
 
 use crate::config::Sizes;
+pub(super) use stalls::LARGE_STALL_TIMEOUT;
 use stalls::Stalls;
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
@@ -109,8 +110,16 @@ impl Held {
 pub(crate) struct Shortage {
     pub client: ClientId,
     pub bytes: u64,
-    /// Whether its stuck messages are wanted, and not its forks' changes or its connections.
-    pub is_of_messages: bool,
+    pub of: Wanted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Wanted {
+    /// Its forks' changes, its proposals or its connections.
+    WhatLasts,
+    /// Only those messages that it is known not to move on.
+    StuckMessages,
+    AnyMessages,
 }
 
 pub(crate) type Ticket = u64;
@@ -470,7 +479,7 @@ impl Ledger {
         let wanted_bytes = self.held(level).lasting_bytes() + need_bytes;
         let bytes = wanted_bytes.checked_sub(self.limit_bytes(level)).filter(|bytes| *bytes > 0)?;
         let (client, _) = self.clients_at(level).max_by_key(|(_, held)| held.lasting_bytes())?;
-        Some(Shortage { client, bytes, is_of_messages: false })
+        Some(Shortage { client, bytes, of: Wanted::WhatLasts })
     }
 }
 

@@ -6,10 +6,12 @@
 
 mod leases;
 mod ledger;
+mod pulse;
 pub(crate) mod reclaim;
 mod reservation;
 
 pub(crate) use ledger::{Class, Held, Level, Use};
+pub(crate) use pulse::Pulse;
 pub(crate) use reservation::{Reservation, Reserved};
 
 use crate::{
@@ -117,6 +119,8 @@ impl Account {
             seat_bytes: AtomicU64::new(0),
             message_bytes: AtomicU64::new(0),
             connections: Mutex::default(),
+            pulse: Pulse::default(),
+            sending_since: Mutex::default(),
             evicted_at: OnceLock::new(),
             evicted: Notify::new(),
         })
@@ -141,6 +145,9 @@ pub(crate) struct Holder {
     message_bytes: AtomicU64,
     /// Those in which its responses may be stuck.
     connections: Mutex<Vec<Weak<Holder>>>,
+    /// Only a connection has one to speak of.
+    pub pulse: Pulse,
+    sending_since: Mutex<Option<Instant>>,
     evicted_at: OnceLock<Instant>,
     evicted: Notify,
 }
@@ -216,6 +223,34 @@ impl Holder {
         let (mut connections, connection) = (self.connections.lock(), Arc::downgrade(connection));
         connections.retain(|known| known.strong_count() > 0 && !known.ptr_eq(&connection));
         connections.push(connection);
+    }
+
+    /// The connection that it responds on, or else itself.
+    fn connection(self: &Arc<Self>) -> Arc<Self> {
+        self.connections.lock().last().and_then(Weak::upgrade).unwrap_or_else(|| self.clone())
+    }
+
+    /// Runs `send`, which waits for nothing but the client.
+    pub async fn sending<T>(&self, send: impl Future<Output = T>) -> T {
+        struct Sending<'a>(&'a Holder);
+        impl Drop for Sending<'_> {
+            fn drop(&mut self) {
+                *self.0.sending_since.lock() = None;
+            }
+        }
+        *self.sending_since.lock() = Some(Instant::now());
+        let _sending = Sending(self);
+        send.await
+    }
+
+    /// Whether its client has shown that it does not move its messages on: for longer than any pause
+    /// that loses no fork, it has said nothing at all, or has taken no part of any response.
+    fn is_stuck(self: &Arc<Self>, now: Instant) -> bool {
+        let (connection, time) = (self.connection(), ledger::LARGE_STALL_TIMEOUT);
+        let has_waited = self.sending_since.lock().is_some_and(|since| now >= since + time);
+        self.evicted_at.get().is_some()
+            || connection.pulse.is_silent_for(time, now)
+            || (has_waited && connection.pulse.is_still_for(time, now))
     }
 
     /// Returns once this holder must let go of all that it has.

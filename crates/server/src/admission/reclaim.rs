@@ -4,7 +4,7 @@
 use super::{
     Account, Admission, EVICTION_REASON, Holder, Level,
     leases::{self, Charged},
-    ledger::{ClientId, Shortage},
+    ledger::{ClientId, Shortage, Wanted},
 };
 use crate::memory::Memory;
 use forkwood_store::{ForkWatcher, Store, WINDOW_KEY_BYTES};
@@ -54,8 +54,11 @@ pub(crate) fn round<F: Evictable>(
     let mut changes = count(&forks, &leases);
     changes.insert(Level::Everyone, store.as_ref().map_or(0, |store| store.fork_bytes()));
     let server_bytes = store.as_ref().map_or(0, server_bytes);
+    let is_congested = admission.ledger.lock().is_congested(Instant::now());
+    let stuck_bytes = if is_congested { admission.find_stuck() } else { HashMap::new() };
 
     let mut ledger = admission.ledger.lock();
+    ledger.set_stuck(stuck_bytes);
     ledger.set_changes(&changes);
     ledger.server_bytes = server_bytes;
     if let Some(excess_bytes) = memory.excess_bytes() {
@@ -66,7 +69,7 @@ pub(crate) fn round<F: Evictable>(
     for mut shortage in shortages {
         let Some(account) = admission.find(shortage.client) else { continue };
         // Proposals that nothing builds on go before any fork.
-        if let Some(store) = store.as_ref().filter(|_| !shortage.is_of_messages) {
+        if let Some(store) = store.as_ref().filter(|_| shortage.of == Wanted::WhatLasts) {
             let own_forks = forks.iter().filter(|(fork, _)| fork.account().id == account.id);
             let kept = own_forks.flat_map(|(_, holdings)| holdings).map(|(id, _)| *id).collect();
             let covered_bytes = leases::release(store, &leases, &account, shortage.bytes, kept);
@@ -111,8 +114,9 @@ fn evict(account: &Account, shortage: Shortage, forks: &Forks<impl Evictable>) {
     }
     let fork_of: HashMap<_, _> =
         own_forks().map(|entry| (Arc::as_ptr(entry.0.holder()), entry)).collect();
+    let (is_of_messages, now) = (shortage.of != Wanted::WhatLasts, Instant::now());
     let bytes_of = |holder: &Arc<Holder>| {
-        if shortage.is_of_messages {
+        if is_of_messages {
             return holder.message_bytes.load(Relaxed);
         }
         let holdings = fork_of.get(&Arc::as_ptr(holder)).into_iter().flat_map(|entry| &entry.1);
@@ -120,26 +124,29 @@ fn evict(account: &Account, shortage: Shortage, forks: &Forks<impl Evictable>) {
         changes_bytes + holder.seat_bytes.load(Relaxed)
     };
 
-    let holders: Vec<_> = account.holders.lock().iter().filter_map(Weak::upgrade).collect();
-    let mut holders: Vec<_> = holders.into_iter().map(|it| (bytes_of(&it), it)).collect();
-    let timeout = if shortage.is_of_messages { MESSAGE_EVICTION_TIMEOUT } else { EVICTION_TIMEOUT };
-    let is_stuck =
+    let mut holders: Vec<_> = account.holders().into_iter().map(|it| (bytes_of(&it), it)).collect();
+    let timeout = if is_of_messages { MESSAGE_EVICTION_TIMEOUT } else { EVICTION_TIMEOUT };
+    let lingers =
         |holder: &Holder| holder.evicted_at.get().is_some_and(|at| at.elapsed() > timeout);
     holders.retain(|(bytes, holder)| {
-        *bytes > 0 && (!is_stuck(holder) || holder.message_bytes.load(Relaxed) > 0)
+        *bytes > 0 && (!lingers(holder) || holder.message_bytes.load(Relaxed) > 0)
     });
-    holders.sort_by_key(|(bytes, holder)| (holder.evicted_at.get().is_none(), Reverse(*bytes)));
+    holders.retain(|(_, holder)| shortage.of != Wanted::StuckMessages || holder.is_stuck(now));
+    holders.sort_by_cached_key(|(bytes, holder)| {
+        let may_move = is_of_messages && !holder.is_stuck(now);
+        (holder.evicted_at.get().is_none(), may_move, Reverse(*bytes))
+    });
 
     let mut covered_bytes = 0;
     for (bytes, holder) in holders {
         if covered_bytes >= shortage.bytes {
             break;
         }
-        if is_stuck(&holder) {
+        if lingers(&holder) {
             // Only closing a connection frees what is stuck in it, and its forks can resume.
             let connections = holder.connections.lock().clone();
             let open: Vec<_> =
-                connections.iter().filter_map(Weak::upgrade).filter(|it| !is_stuck(it)).collect();
+                connections.iter().filter_map(Weak::upgrade).filter(|it| !lingers(it)).collect();
             open.iter().for_each(|connection| connection.evict());
             covered_bytes += if open.is_empty() { 0 } else { bytes };
         } else {
@@ -152,7 +159,26 @@ fn evict(account: &Account, shortage: Shortage, forks: &Forks<impl Evictable>) {
     }
 }
 
+impl Account {
+    fn holders(&self) -> Vec<Arc<Holder>> {
+        self.holders.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+}
+
 impl Admission {
+    /// Has every connection pinged, and counts the messages that are stuck by what is known so far.
+    fn find_stuck(&self) -> HashMap<ClientId, u64> {
+        let accounts: Vec<_> = self.accounts.lock().values().filter_map(Weak::upgrade).collect();
+        let now = Instant::now();
+        let stuck_of = |account: &Arc<Account>| {
+            let holders = account.holders();
+            holders.iter().for_each(|holder| holder.pulse.wanted.notify_one());
+            let stuck = holders.iter().filter(|holder| holder.is_stuck(now));
+            (account.id, stuck.map(|holder| holder.message_bytes.load(Relaxed)).sum())
+        };
+        accounts.iter().map(stuck_of).collect()
+    }
+
     fn find(&self, client: ClientId) -> Option<Arc<Account>> {
         self.accounts.lock().values().filter_map(Weak::upgrade).find(|it| it.id == client)
     }
@@ -191,7 +217,7 @@ mod tests {
             memory.resize(bytes).map(|()| memory).unwrap()
         });
         let evicted_by_a_round = || {
-            let shortage = Shortage { client: account.id, bytes: 1 << 20, is_of_messages: true };
+            let shortage = Shortage { client: account.id, bytes: 1 << 20, of: Wanted::AnyMessages };
             evict(&account, shortage, &[] as &Forks<NoFork>);
             holders.map(|holder| holder.evicted_at.get().is_some())
         };

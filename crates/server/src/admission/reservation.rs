@@ -2,15 +2,21 @@
 
 use super::{Account, Class, Holder, Permit, Seat, Use};
 use forkwood_trees::{Code, Result};
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
 };
+use tokio::time::sleep;
 
 /// What a place may hold of messages without asking the account: a write and a dozen reads.
 pub(super) const ALLOWANCE_BYTES: u64 = 64 << 10;
 /// A request that takes more than this while it arrives is an upload, which has a deadline.
 const SMALL_REQUEST_BYTES: u64 = 1 << 20;
+/// A client that leaves a ping unanswered for this long loses its place in line, and nothing else.
+const SILENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Reservation {
     seat: Seat,
@@ -59,9 +65,11 @@ impl Reservation {
         }
         self.check_size(bytes)?;
         if bytes <= SMALL_REQUEST_BYTES {
-            self.holder().reserve(Class::Small, Use::Message, bytes, 0).await.map(Reserved::Small)
+            let claim = || self.holder().reserve(Class::Small, Use::Message, bytes, 0);
+            self.while_heard(claim).await.map(Reserved::Small)
         } else {
-            self.holder().reserve(Class::Upload, Use::Upload, bytes, 0).await.map(Reserved::Large)
+            let claim = || self.holder().reserve(Class::Upload, Use::Upload, bytes, 0);
+            self.while_heard(claim).await.map(Reserved::Large)
         }
     }
 
@@ -80,9 +88,32 @@ impl Reservation {
             return Ok(own);
         }
         self.check_size(answers_bytes)?;
-        let permit = self.holder().reserve_work(bytes, growth_bytes).await?;
+        let permit = self.while_heard(|| self.holder().reserve_work(bytes, growth_bytes)).await?;
         let is_small = bytes <= self.holder().account.sizes().small_claim_bytes();
         Ok(if is_small { Reserved::Small(permit) } else { Reserved::Large(permit) })
+    }
+
+    /// Waits for a claim, but out of line while its client is silent. Memory that it got then would
+    /// only stick, and hold up those behind it for one more timeout.
+    async fn while_heard<F: Future<Output = Result<Permit>>>(
+        &self,
+        claim: impl Fn() -> F,
+    ) -> Result<Permit> {
+        loop {
+            let fallen_silent = async {
+                let connection = self.holder().connection();
+                while !connection.pulse.is_silent_for(SILENCE, Instant::now()) {
+                    Box::pin(sleep(SILENCE / 4)).await;
+                }
+                connection
+            };
+            let connection = tokio::select! {
+                biased;
+                permit = claim() => return permit,
+                connection = fallen_silent => connection,
+            };
+            connection.pulse.until_heard(SILENCE).await;
+        }
     }
 
     /// Notes what a request added to the fork, while the memory for its work is still held.

@@ -290,7 +290,8 @@ impl Session {
     }
 
     async fn send(&mut self, stream: &mut Stream, response: Bytes) -> Result<(), Stop> {
-        Ok(unless_signalled(&mut self.signals, stream.send(response)).await??)
+        Ok(unless_signalled(&mut self.signals, stream.send(response, self.place.holder()))
+            .await??)
     }
 }
 

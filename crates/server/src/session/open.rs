@@ -67,7 +67,7 @@ pub(crate) async fn serve(
         }
         Ok(Start::Busy { load_percent }) => {
             let busy = Response { seq: 0, body: ResponseBody::Busy { load_percent } };
-            let sent = stream.send(holding(busy.encode(), call)).await;
+            let sent = stream.send(holding(busy.encode(), call), &caller.connection).await;
             stream.finish(sent.map_err(refusal));
         }
         Err(error) => stream.finish(Err(error)),

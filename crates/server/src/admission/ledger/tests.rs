@@ -116,7 +116,7 @@ fn the_client_that_holds_the_most_gives_way() {
     let shortages = ledger.review(Instant::now());
     assert_eq!(answer(&mut ledger, greedy), Some(Err(Level::Client(FIRST))));
     assert_eq!(answer(&mut ledger, modest), None);
-    let [Shortage { client: FIRST, bytes, is_of_messages: false }] = shortages[..] else {
+    let [Shortage { client: FIRST, bytes, of: Wanted::WhatLasts }] = shortages[..] else {
         panic!("{shortages:?}");
     };
 
@@ -138,7 +138,10 @@ fn stuck_messages_are_taken_back_only_after_a_pause_that_is_too_long() {
     assert_eq!(ledger.review(started + Duration::from_secs(5)), []);
     let shortages = ledger.review(Instant::now() + LARGE_STALL_TIMEOUT);
     assert!(!shortages.is_empty());
-    assert!(shortages.iter().all(|it| it.client == FIRST && it.is_of_messages), "{shortages:?}");
+    assert!(
+        shortages.iter().all(|it| it.client == FIRST && it.of == Wanted::AnyMessages),
+        "{shortages:?}"
+    );
 }
 
 /// Six identities whose responses fill the readers' memory, each with more claims in line.
@@ -161,7 +164,6 @@ fn take_back(ledger: &mut Ledger, now: Instant) {
 }
 
 #[test]
-#[should_panic = "it has not had its turn"]
 fn a_claim_waits_out_one_timeout_however_many_stick_ahead_of_it() {
     let mut ledger = ledger();
     freeze_six(&mut ledger, Class::Large, 100 * MIB);
@@ -171,8 +173,10 @@ fn a_claim_waits_out_one_timeout_however_many_stick_ahead_of_it() {
         waiter.asked_at -= LARGE_STALL_TIMEOUT;
         waiter.blocked = waiter.blocked.map(|(level, since)| (level, since - LARGE_STALL_TIMEOUT));
     }
+    let all_of = |(client, held): (&ClientId, &Held)| (*client, held.message_bytes());
     for asked in own {
         let is_granted = |_| {
+            ledger.set_stuck(ledger.clients.iter().map(all_of).collect());
             take_back(&mut ledger, Instant::now());
             answer(&mut ledger, asked) == Some(Ok(()))
         };
@@ -190,6 +194,18 @@ fn a_long_queue_that_moves_by_itself_loses_no_message() {
         waiter.asked_at -= 2 * LARGE_STALL_TIMEOUT;
     }
     assert_eq!(ledger.review(Instant::now()), []);
+}
+
+#[test]
+fn a_late_claim_takes_back_only_what_is_stuck() {
+    let mut ledger = ledger();
+    freeze_six(&mut ledger, Class::Large, 100 * MIB);
+    let client = ClientId { number: 12, is_reader: true };
+    ledger.set_stuck([(client, MIB)].into());
+    assert_eq!(ledger.review(Instant::now()), []);
+    ledger.waiting.values_mut().flatten().for_each(|it| it.asked_at -= LARGE_STALL_TIMEOUT);
+    let stuck = Shortage { client, bytes: MIB, of: Wanted::StuckMessages };
+    assert_eq!(ledger.review(Instant::now()), [stuck]);
 }
 
 #[test]

@@ -1,0 +1,64 @@
+//! What a connection shows of its client: whether it is there, and whether it takes responses.
+
+use parking_lot::Mutex;
+use std::time::{Duration, Instant};
+use tokio::sync::Notify;
+
+#[derive(Default)]
+pub(crate) struct Pulse {
+    state: Mutex<State>,
+    /// Asks the connection for a ping.
+    pub wanted: Notify,
+    heard: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Set while the client owes an answer: when it was asked, or last sent anything.
+    silent_since: Option<Instant>,
+    /// When a response that had to wait last went on.
+    moved_at: Option<Instant>,
+}
+
+impl Pulse {
+    /// A ping is on its way, or the connection has ended.
+    pub fn await_answer(&self) {
+        self.state.lock().silent_since.get_or_insert_with(Instant::now);
+    }
+
+    /// On a slow link the answer can be far behind other bytes, so those count too.
+    pub fn note_bytes(&self) {
+        if let Some(since) = &mut self.state.lock().silent_since {
+            *since = Instant::now();
+            self.heard.notify_waiters();
+        }
+    }
+
+    pub fn note_answer(&self) {
+        self.state.lock().silent_since = None;
+        self.heard.notify_waiters();
+    }
+
+    pub fn note_movement(&self) {
+        self.state.lock().moved_at = Some(Instant::now());
+    }
+
+    pub(super) fn is_silent_for(&self, time: Duration, now: Instant) -> bool {
+        self.state.lock().silent_since.is_some_and(|since| now >= since + time)
+    }
+
+    pub(super) fn is_still_for(&self, time: Duration, now: Instant) -> bool {
+        self.state.lock().moved_at.is_none_or(|at| now >= at + time)
+    }
+
+    /// Returns once the client has been heard within the last `time`.
+    pub(super) async fn until_heard(&self, time: Duration) {
+        loop {
+            let heard = self.heard.notified();
+            if !self.is_silent_for(time, Instant::now()) {
+                return;
+            }
+            heard.await;
+        }
+    }
+}

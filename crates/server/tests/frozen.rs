@@ -1,0 +1,217 @@
+//! Clients that take no responses, beside others that do. A server counts all of its process's
+//! memory, so these have their own.
+
+#[allow(dead_code, reason = "the other tests use the rest")]
+#[path = "server/proxy.rs"]
+mod proxy;
+#[allow(dead_code, reason = "the other tests use the rest")]
+#[path = "server/support.rs"]
+mod support;
+
+use bytes::Bytes;
+use forkwood_client::{Client, ClientConfig, proto, wire};
+use forkwood_server::{Limits, credentials::Access};
+use futures::future::join_all;
+use h2::{RecvStream, SendStream, client::SendRequest};
+use std::{sync::Arc, time::Duration};
+use support::*;
+use tokio::{
+    sync::{Mutex, oneshot},
+    time::{sleep, timeout},
+};
+
+/// About this many responses fill the readers' memory.
+const ROOM: usize = 24;
+
+static ALONE: Mutex<()> = Mutex::const_new(());
+
+async fn small_server() -> (Cluster, Client) {
+    let limits = Limits {
+        memory_bytes: Some(4 << 30),
+        // A size that nothing here fills, so that it only takes from the account.
+        commit_budget_bytes: Some(1850 << 20),
+        lease_ms: Some(600_000),
+        ..Limits::default()
+    };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let admin = cluster.admin().await;
+    (cluster, admin)
+}
+
+/// A reader of its own identity, which takes responses only when told to.
+struct Reader {
+    calls: SendRequest<Bytes>,
+    address: String,
+    /// Stops it as a signal would stop its process, with the connection open.
+    stop: oneshot::Sender<()>,
+}
+
+struct SlowFork {
+    requests: SendStream<Bytes>,
+    responses: RecvStream,
+    seq: u64,
+}
+
+impl Reader {
+    async fn connect(cluster: &Cluster, name: String) -> Self {
+        let ClientConfig { servers, tls, .. } = cluster.client_config(&name, Access::Reader);
+        let tcp = tokio::net::TcpStream::connect(&servers[0]).await.unwrap();
+        tcp.set_nodelay(true).unwrap();
+        let host = tcp.peer_addr().unwrap().ip().into();
+        let tls = tokio_rustls::TlsConnector::from(Arc::new(tls.unwrap().for_client().unwrap()));
+        let tls = tls.connect(host, tcp).await.unwrap();
+        let mut settings = h2::client::Builder::new();
+        settings.initial_window_size(1 << 20).initial_connection_window_size(1 << 30);
+        let (calls, mut connection) = settings.handshake(tls).await.unwrap();
+        let (stop, stopped) = oneshot::channel();
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = &mut connection => {}
+                Ok(()) = stopped => std::future::pending().await,
+            }
+        });
+        Self { calls, address: servers[0].clone(), stop }
+    }
+
+    async fn fork(&self) -> SlowFork {
+        let call =
+            http::Request::post(format!("https://{}/forkwood.v1.Forkwood/Fork", self.address));
+        let call = call.header("content-type", "application/grpc").body(()).unwrap();
+        let mut calls = self.calls.clone().ready().await.unwrap();
+        let (response, mut requests) = calls.send_request(call, false).unwrap();
+        let open = proto::ForkRequest { open: Some(Default::default()), ..Default::default() };
+        requests.send_data(wire::frame(&open), false).unwrap();
+        let mut fork =
+            SlowFork { requests, responses: response.await.unwrap().into_body(), seq: 0 };
+        fork.take(Duration::ZERO).await;
+        fork
+    }
+}
+
+impl SlowFork {
+    /// Asks for about 14 MB.
+    fn ask(&mut self) {
+        let get = proto::Get { tree: 1, keys: vec![1; 32 * 8000], form: 1, ..Default::default() };
+        let ops = vec![proto::Op { op: Some(proto::op::Op::Get(get)) }];
+        let (seq, acked) = (self.seq + 1, self.seq);
+        let request = proto::ForkRequest { seq, acked, ops, ..Default::default() };
+        self.requests.send_data(wire::frame(&request), false).unwrap();
+        self.seq = seq;
+    }
+
+    /// Takes one response, with a pause after each MiB, and acknowledges it. Gives its length.
+    async fn take(&mut self, pause: Duration) -> usize {
+        let (mut head, mut taken) = (Vec::new(), 0);
+        let length =
+            |head: &[u8]| Some(u32::from_be_bytes(*head.get(1..)?.first_chunk()?) as usize);
+        while length(&head).is_none_or(|length| taken < 5 + length) {
+            let piece = self.responses.data().await.and_then(Result::ok);
+            let piece = piece.expect("a fork that takes its responses has ended");
+            head.extend(piece.iter().take(5 - head.len()));
+            if (taken + piece.len()) >> 20 > taken >> 20 {
+                sleep(pause).await;
+            }
+            taken += piece.len();
+            self.responses.flow_control().release_capacity(piece.len()).unwrap();
+        }
+        let acknowledge = proto::ForkRequest { acked: self.seq, ..Default::default() };
+        self.requests.send_data(wire::frame(&acknowledge), false).unwrap();
+        taken
+    }
+
+    async fn ask_and_take(&mut self, pause: Duration) {
+        self.ask();
+        assert!(self.take(pause).await > 10 << 20, "it was refused");
+    }
+}
+
+async fn readers(cluster: &Cluster, name: &str, count: usize) -> Vec<(Reader, SlowFork)> {
+    let mut readers = Vec::new();
+    for number in 0..count {
+        let reader = Reader::connect(cluster, format!("{name}-{number}")).await;
+        let fork = reader.fork().await;
+        readers.push((reader, fork));
+    }
+    readers
+}
+
+async fn waiters(cluster: &Cluster) -> usize {
+    let metrics = monitor_page(cluster, "metrics").await;
+    let line = metrics.lines().find(|line| line.starts_with("forkwood_memory_waiters"));
+    line.unwrap().rsplit_once(' ').unwrap().1.parse::<f64>().unwrap() as usize
+}
+
+/// Readers whose requests would fill the memory several times over.
+async fn ask_for_too_much(cluster: &Cluster, count: usize) -> Vec<(Reader, SlowFork)> {
+    let mut readers = readers(cluster, "frozen", count).await;
+    readers.iter_mut().for_each(|(_, fork)| fork.ask());
+    until(async || waiters(cluster).await >= count - ROOM).await;
+    readers
+}
+
+async fn stop_many(cluster: &Cluster, count: usize) -> Vec<SlowFork> {
+    let frozen = ask_for_too_much(cluster, count).await;
+    frozen.into_iter().map(|(reader, fork)| reader.stop.send(()).map(|()| fork).unwrap()).collect()
+}
+
+/// Has one more reader ask, and checks that the requests ahead of it have filled the memory once.
+async fn assert_one_timeout_is_enough(cluster: &Cluster, admin: &Client) {
+    let (_other, mut fork) = readers(cluster, "other", 1).await.remove(0);
+    fork.ask_and_take(Duration::ZERO).await;
+    let run = counter(admin, 1, "reads").await as usize;
+    assert!(run < 2 * ROOM, "it has waited for {run} responses to stick in turn");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stopped_clients_that_wait_for_memory_get_none_and_so_cost_no_further_timeout() {
+    let _alone = ALONE.lock().await;
+    let (cluster, admin) = small_server().await;
+    let _frozen = stop_many(&cluster, 3 * ROOM).await;
+    assert_one_timeout_is_enough(&cluster, &admin).await;
+}
+
+/// Until they have a response, nothing tells them from clients that will take theirs.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "to stick in turn"]
+async fn any_number_of_identities_that_answer_pings_and_take_nothing_cost_one_timeout() {
+    let _alone = ALONE.lock().await;
+    let (cluster, admin) = small_server().await;
+    let _idle = ask_for_too_much(&cluster, 3 * ROOM).await;
+    assert_one_timeout_is_enough(&cluster, &admin).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn identities_that_take_nothing_hold_up_a_request_for_one_timeout_and_not_one_each() {
+    const IDENTITIES: u32 = 12;
+    let _alone = ALONE.lock().await;
+    let (cluster, _) = small_server().await;
+    let (_other, mut fork) = readers(&cluster, "other", 1).await.remove(0);
+    let (idle, mut untaken) = (readers(&cluster, "idle", IDENTITIES as usize).await, Vec::new());
+    for _ in 0..8 {
+        untaken.extend(join_all(idle.iter().map(|(reader, _)| reader.fork())).await);
+    }
+    untaken.iter_mut().for_each(SlowFork::ask);
+    let line_stands = async || {
+        let before = waiters(&cluster).await;
+        sleep(Duration::from_secs(1)).await;
+        before > 0 && before == waiters(&cluster).await
+    };
+    until(line_stands).await;
+    let half_of_one_each = IDENTITIES / 2 * Duration::from_secs(6);
+    timeout(half_of_one_each, fork.ask_and_take(Duration::ZERO)).await.expect("it still waits");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_readers_keep_their_forks_while_stopped_clients_lose_theirs() {
+    let _alone = ALONE.lock().await;
+    let (cluster, admin) = small_server().await;
+    let mut slow = readers(&cluster, "slow", 3 * ROOM).await;
+    let _frozen = stop_many(&cluster, 2 * ROOM).await;
+    // Their line is longer than a timeout, and each response takes a part of one.
+    let read = async |(_, fork): &mut (Reader, SlowFork)| {
+        fork.ask_and_take(Duration::from_millis(150)).await;
+    };
+    let all = timeout(Duration::from_secs(120), join_all(slow.iter_mut().map(read)));
+    all.await.expect("the stopped clients have kept most of the memory");
+    assert!(counter(&admin, 1, "forks_lost").await > 0);
+}
