@@ -8,7 +8,7 @@ This is also the account of [damaged-archive-not-passed-over](damaged-archive-no
 
 **Cause.** What goes wrong during a `Read` came back as the answer of each op, in a call that had succeeded. The clients turn to another server only when a call fails.
 
-**Fix.** The server fails the whole call if any answer is `block_pruned` or `corrupt`, since neither says anything about that one read. This mends every client at once. `unavailable` stays with its op: a read of a part that has no holder is to fail alone, and no other server would do better.
+**Fix.** The server fails the whole call if any answer is `block_pruned` or `corrupt`, since neither says anything about that one read. This mends every client at once. `unavailable` stays with its op: a read of a part that has no holder is to fail alone, and no other server would do better. That was [wrong for a server that is cut off](cut-off-server-keeps-reads.md).
 
 **Test.** `server`: `chain::a_read_whose_block_is_pruned_while_it_runs_fails_whole_and_so_can_go_to_an_archive`. The case of `corrupt` has no test of its own.
 

@@ -30,8 +30,12 @@ impl Node {
         self.wait_within(max_lag, self.replica.current()).await
     }
 
-    /// The store, once it has had `block`. If it has already, its lag does not matter.
+    /// The store, once it has had `block`. If it has already, its lag matters only on a spread
+    /// base, where a server that is cut off may not reach the block's leaves.
     pub async fn with_block(&self, block: BlockNumber, max_lag: MaxLag) -> Result<Store> {
+        if self.config.spread.is_some() {
+            self.check_lag(max_lag)?;
+        }
         let store = self.wait_within(max_lag, self.replica.with_block(block)).await?;
         store.load(block).await;
         Ok(store)

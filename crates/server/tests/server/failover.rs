@@ -1,8 +1,9 @@
 //! A pause loses no fork, and holds up neither a replayable fork nor a caller with a deadline.
 
-use crate::support::*;
+use crate::{proxy::Proxy, support::*};
 use forkwood_client::{Client, ClientConfig, ReplayableFork};
-use forkwood_server::credentials::Access;
+use forkwood_server::{ServerConfig, credentials::Access};
+use forkwood_store::Spread;
 use forkwood_trees::*;
 use futures::FutureExt;
 use std::time::Duration;
@@ -163,4 +164,27 @@ async fn a_slow_upload_is_not_taken_for_a_dead_connection() {
     cluster.proxy(1).slow_uplink(110_000);
     fork.write(notes(1..8000)).await.unwrap();
     assert_eq!(cluster.proxy(1).connections_accepted(), before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_leave_a_server_that_is_cut_off_from_the_holders() {
+    let genesis = Genesis { seed: Some(Seed { seed: 1, leaves: 20_000 }), ..Genesis::default() };
+    let spread = |config: &mut ServerConfig| config.spread = Some(Spread::dealt(config.id.0, 1, 1));
+    let mut cluster = Cluster::founded_on(&genesis, 1, 1, spread).await;
+    let [holder, other] = [0, 1].map(|at| cluster.configs[0].members[at].address.clone());
+    let link = Proxy::on(holder.rsplit_once(':').unwrap().0, &holder).await;
+    cluster.configs[1].dial.insert(ServerId(1), link.address());
+    cluster.stop(2).await;
+    cluster.start(2);
+    let config = cluster.client_config("a", Access::Reader);
+    let config = ClientConfig { prefer: Some(other), liveness_ms: 1000, ..config };
+    let client = Client::connect(&config).await.unwrap();
+    let is_ready = async || client.status_of(2).await.map(|status| status.ready);
+    until(async || is_ready().await == Ok(true)).await;
+    link.isolate();
+    until(async || is_ready().await == Ok(false)).await;
+    // It may be cut off for as long as the client's liveness.
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    let read = Read::LowLeaf { tree: TreeId::NULLIFIERS, key: Field::from_noise(7) };
+    client.read(BlockNumber(0), vec![read]).await.remove(0).unwrap();
 }

@@ -1,0 +1,15 @@
+# A cut-off server of a spread base failed every read of its clients
+
+**Found by** an independent model tester of the clients.
+
+**How it showed.** One follower of six was cut off from its peers, and its clients still reached it. Each of their reads at a block waited 5 s and was `unavailable`, and so was every repeat, while five servers would have answered.
+
+**Cause.** A server that has a block answers reads at it however far it lags, which is right for a whole base. On a spread base it has only part of the block. The failure was one op's answer in a call that had succeeded, so the clients tried no other server.
+
+**Fix.** On a spread base a call at a block is sent on like a fork, once the server has been cut off for as long as the caller allows. A caller with nowhere else to go is still served.
+
+**Considered.** To fail the whole call for any `unavailable` answer would also cover a server that reaches the leader but no holder. But a read of a part whose holders are all dead would then try six servers for 5 s each, where it is promised to fail alone after 5 s.
+
+**Test.** `reads_leave_a_server_that_is_cut_off_from_the_holders` in the server's `failover.rs`.
+
+**Cost.** While a spread cluster has no leader, a read at a block is refused by up to five servers, at once, before one serves it.
