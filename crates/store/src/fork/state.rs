@@ -15,6 +15,10 @@ use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeSta
 use smallvec::SmallVec;
 use std::sync::{Arc, Weak};
 
+/// A change that no holder of a spread base answers ends its fork, so it waits as long as this many
+/// reads. A link that was broken for one read's wait can take TCP as long again to use.
+const TRIES_FOR_HOLDERS: u32 = 3;
+
 pub(super) struct State {
     pub view: View,
     /// The proposal whose block the view is on.
@@ -141,7 +145,7 @@ impl State {
     pub async fn run(&mut self, ops: &[Op], answers: &mut Vec<Result<Answer>>) -> Result<()> {
         let mut time_slice = TimeSlice::new();
         let mut end_of_span = 0;
-        while let Some(op) = ops.get(answers.len()) {
+        while answers.len() < ops.len() {
             time_slice.yield_if_due().await;
             let done = answers.len();
             if done >= end_of_span {
@@ -152,19 +156,34 @@ impl State {
                     continue;
                 }
             }
-            let reads: SmallVec<[&Read; 16]> = ops[done..].iter().map_while(as_read).collect();
-            let mut deferred = Deferred::default();
-            if reads.is_empty() {
-                self.change_or_refuse(op, &mut deferred, answers).await?;
-            } else {
-                self.view.read(&reads, answers).await;
+            let mut tries = 1;
+            while let Err(error) = self.run_next(ops, answers).await {
+                answers.truncate(done);
+                if error.code != Code::Unavailable || tries == TRIES_FOR_HOLDERS {
+                    return Err(error);
+                }
+                tries += 1;
             }
-            let settled = match deferred.is_empty() {
-                true => Ok(()),
-                false => Box::pin(self.view.settle(deferred, answers)).await,
-            };
-            let valid = settled.and_then(|()| self.check_still_valid(&answers[done..]));
-            valid.inspect_err(|_| answers.truncate(done))?;
+            self.check_still_valid(&answers[done..]).inspect_err(|_| answers.truncate(done))?;
+        }
+        Ok(())
+    }
+
+    /// Runs the next change, or the next run of reads. After `unavailable` nothing has changed.
+    async fn run_next(&mut self, ops: &[Op], answers: &mut Vec<Result<Answer>>) -> Result<()> {
+        let ops = &ops[answers.len()..];
+        let reads: SmallVec<[&Read; 16]> = ops.iter().map_while(as_read).collect();
+        // Of the changes, only an insert defers work, and so can fail after it has been made.
+        let saved = matches!(ops[0], Op::Insert { .. }).then(|| self.view.cursors.clone());
+        let mut deferred = Deferred::default();
+        if reads.is_empty() {
+            self.change_or_refuse(&ops[0], &mut deferred, answers).await?;
+        } else {
+            self.view.read(&reads, answers).await;
+        }
+        if !deferred.is_empty() {
+            let settled = Box::pin(self.view.settle(deferred, answers)).await;
+            settled.inspect_err(|_| saved.into_iter().for_each(|saved| self.go_back(saved)))?;
         }
         Ok(())
     }

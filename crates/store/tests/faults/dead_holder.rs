@@ -3,10 +3,13 @@
 use crate::history::{History, quick_options};
 use crate::net::Net;
 use forkwood_store::{Options, Spread, Store};
-use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Op, Read, ServerId, TreeId, Write};
-use futures::{StreamExt, stream::FuturesUnordered};
-use std::sync::Arc;
+use forkwood_trees::{
+    BlockNumber, Code, Field, LeafIndex, Op, Read, ServerId, TreeId, WitnessKind, Write,
+};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use std::{sync::Arc, time::Duration};
 use tempfile::{TempDir, tempdir};
+use tokio::time::{Instant, sleep_until};
 
 /// One copy on two servers.
 async fn pair(history: &History) -> (Net, Store, Vec<TempDir>) {
@@ -57,5 +60,25 @@ async fn a_fork_does_not_wait_for_a_look_up_that_only_another_needs() {
     let both: FuturesUnordered<_> = [stuck, free].into_iter().collect();
     let order: Vec<_> = both.map(|answer| answer.err().map(|error| error.code)).collect().await;
     assert_eq!(order, [None, Some(Code::ForkNotFound)]);
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fork_outlives_a_break_of_five_seconds_that_tcp_notices_late() {
+    let history = History::new(42, 60_000, 0, 1, Field::from_noise).await;
+    let (net, store, _dirs) = pair(&history).await;
+    // TCP doubles its wait after each loss, so its next try may come as late again.
+    let mended = Instant::now() + Duration::from_secs(10);
+    *net.hook.lock() = Some(Arc::new(move |_, _| Box::pin(sleep_until(mended).map(Ok))));
+    let keys = |first: u64| (first..first + 50).map(|n| Field::from_noise(u64::MAX - n));
+    let (tree, witness) = (TreeId::NULLIFIERS, WitnessKind::Sequential);
+    let write = Write::default().with(tree, keys(0)).into();
+    let insert = Op::Insert { tree, items: keys(50).map(Into::into).collect(), witness };
+    let answers_alike = async |op| {
+        let ops = [op, Read::Roots.into()];
+        let expected = history.reference.fork(None).unwrap().run(&ops).await;
+        assert_eq!(store.fork(None).unwrap().run(&ops).await, expected);
+    };
+    tokio::join!(answers_alike(write), answers_alike(insert));
     net.dissolve().await;
 }
