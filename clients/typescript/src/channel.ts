@@ -3,6 +3,7 @@
 import { Deferred } from './batcher.js';
 import type * as proto from './generated/forkwood.js';
 import type { PendingOp } from './request.js';
+import type { Routing } from './transport/cluster.js';
 import type { Link } from './transport/link.js';
 
 /** Runs operations, seals and commits in the order of the calls. */
@@ -59,5 +60,5 @@ export class Seal extends Deferred<proto.Proposal> implements Change {
 /** Questions that any server can answer. */
 export interface Elsewhere {
   outcome(attempt: Buffer): Promise<proto.Header>;
-  tip(): Promise<proto.Header>;
+  tip(routing?: Routing): Promise<proto.Header>;
 }

@@ -14,7 +14,7 @@ import { Proposals } from './proposals.js';
 import { Replayer, type Spares } from './replay/replayer.js';
 import { NamedView, Snapshot } from './snapshot.js';
 import { watchTip } from './tip-watch.js';
-import { Cluster, type Routing } from './transport/cluster.js';
+import { Cluster, type Routing, SERVER_LIST_LIFE_MS } from './transport/cluster.js';
 import { encode } from './transport/codec.js';
 import type { Link } from './transport/link.js';
 import { releasingLosers } from './transport/tries.js';
@@ -46,7 +46,7 @@ export class Client implements AsyncDisposable {
     open: (parent) => this.#open(parent),
     hasOthers: () => this.servers.length > 1,
     outcome: (attempt) => this.#outcome(attempt),
-    tip: () => this.#askHeader('Tip', []),
+    tip: (routing) => this.#askHeader('Tip', [], routing),
   };
   /** By `from` and `to`, so that asking again learns the outcome and does not rewind again. */
   readonly #rewindsInDoubt = new Doubts((attempt) => this.#outcome(attempt));
@@ -102,8 +102,10 @@ export class Client implements AsyncDisposable {
     const fork = new Fork(this.genesis, channel, (id) => this.#proposals.noteSealed(id));
     const renew = () => void fork.sizes().catch(() => {});
     const timer = keepAliveMs ? setInterval(renew, keepAliveMs).unref() : undefined;
+    const stopRefreshing = this.#cluster.keepListFresh(SERVER_LIST_LIFE_MS);
     this.#channels.add(channel);
     void channel.ended.then(() => {
+      stopRefreshing();
       clearInterval(timer);
       this.#channels.delete(channel);
     });
@@ -123,7 +125,25 @@ export class Client implements AsyncDisposable {
     const server = wholeOrUnset('server', options('`atProposal`', given, 'server').server);
     const proposal = proposalId(id);
     return new NamedView(this.genesis, { proposal }, (call) =>
-      this.#proposals.onReader(proposal, call, { server }),
+      this.#proposals.onReaderOrArchive(proposal, call, { server }),
+    );
+  }
+
+  /**
+   * Reads at what a fork builds on. A fork keeps a base that is pruned under it, so these wait for
+   * no archive, unless it was opened on one.
+   * @internal
+   */
+  atParentOf({ proposal, base }: Fork, server?: number): View {
+    if (proposal) {
+      const id = proposalId(proposal.id);
+      return new NamedView(this.genesis, { proposal: id }, (call) =>
+        this.#proposals.onReader(id, call, { server }),
+      );
+    }
+    const block = this.#cluster.archives.hasTaken(base.number) ? base.number : undefined;
+    return new Snapshot(this.genesis, base.number, (call) =>
+      this.#cluster.onFirst(call, { server, block }),
     );
   }
 
@@ -271,7 +291,7 @@ export class Client implements AsyncDisposable {
       (link, maxLagMs) => Pipeline.open(link, parent, this.#spares, maxLagMs),
       (open) =>
         parent.proposal
-          ? this.#proposals.onReader(parent.proposal, open, routing)
+          ? this.#proposals.onReaderOrArchive(parent.proposal, open, routing)
           : this.#cluster.onFirst(open, routing),
       (late) => late.close(),
     );

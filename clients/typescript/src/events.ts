@@ -5,7 +5,7 @@ import { FIELD_BYTES, type Field } from './field.js';
 import * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
 import { options, whole } from './input.js';
-import type { Cluster } from './transport/cluster.js';
+import { type Cluster, FOLLOWING_LIST_LIFE_MS } from './transport/cluster.js';
 import { encode } from './transport/codec.js';
 import type { Header, Leaf } from './types.js';
 
@@ -48,6 +48,7 @@ export async function* events(
   if (cursor !== undefined) from = { $case: 'cursor', value: whole('cursor', cursor) };
   if (afterBlock !== undefined) from = { $case: 'afterBlock', value: whole('block', afterBlock) };
   while (!signal?.aborted) {
+    cluster.refreshIfDue(FOLLOWING_LIST_LIFE_MS);
     const request = [encode(proto.EventsRequest, { from })];
     const page = await cluster.onFirst((link, maxLagMs) =>
       link.unary('Events', request, proto.EventsPage, maxLagMs),

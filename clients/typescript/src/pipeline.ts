@@ -11,6 +11,7 @@ import {
   type Elsewhere,
   Seal,
 } from './channel.js';
+import { untilCutOff } from './cut-off.js';
 import { errorFromWire, ForkwoodError, hasCode } from './errors.js';
 import * as proto from './generated/forkwood.js';
 import { invalid } from './input.js';
@@ -151,6 +152,7 @@ export class Pipeline implements Channel {
       if (job instanceof Seal && this.#refuseSeal(job)) continue;
       if (job instanceof Request) this.#unansweredBytes += job.bytes;
       this.#send(job, this.#acked + this.#unanswered.push(job));
+      if (job instanceof Commit) void this.#giveUpIfCutOff(job);
     }
     this.#call.unansweredBytes = this.#unansweredBytes;
     this.#call.setWaiting(this.#unanswered.length > 0 || this.#closing);
@@ -297,6 +299,11 @@ export class Pipeline implements Channel {
       );
     const isStuck = tip.number !== this.base.number || (this.inDoubt && (await isCutOff()));
     return isStuck ? `its server is stuck: ${error.reason}` : undefined;
+  }
+
+  async #giveUpIfCutOff(commit: Commit): Promise<void> {
+    const loss = await untilCutOff(this.link, this.elsewhere, () => this.#unanswered[0] === commit);
+    if (loss) this.#call?.cancel(loss);
   }
 
   /** Takes the fork up on a new stream, or says why it is lost. */

@@ -35,11 +35,36 @@ export class Proposals {
     return onHolder(this.cluster, id, this.#secrets.has(id.toString('hex')), call, routing);
   }
 
+  /** Like `onReader`, but a committed proposal's id names its block while an archive has that. */
+  async onReaderOrArchive<T>(id: Buffer, call: CallOn<T>, routing: Routing): Promise<T> {
+    try {
+      return await this.onReader(id, call, routing);
+    } catch (error) {
+      const mayBeArchived = hasCode(error, 'fork_not_found') && routing.server === undefined;
+      const found = mayBeArchived && (await this.#onArchives(id, call));
+      if (!found) throw error;
+      return found.answer;
+    }
+  }
+
+  /** Nothing if the proposal is not committed, or no archive has its block. */
+  async #onArchives<T>(id: Buffer, call: CallOn<T>): Promise<{ answer: T } | undefined> {
+    const described = await this.cluster.onFirst(describe(id)).catch(() => undefined);
+    if (described?.block === undefined) return undefined;
+    const asOfItsBlock: CallOn<T> = (link, maxLagMs) =>
+      call(link, maxLagMs).catch((error) => {
+        throw hasCode(error, 'fork_not_found')
+          ? new ForkwoodError('block_pruned', error.reason)
+          : error;
+      });
+    return this.cluster.archives.onAny(asOfItsBlock).catch((error) => {
+      if (!hasCode(error, 'block_pruned')) throw error;
+      return undefined;
+    });
+  }
+
   get(id: Buffer): Promise<proto.Proposal> {
-    const request = [encode(proto.ProposalId, { id })];
-    return onHolder(this.cluster, id, true, (link, maxLagMs) =>
-      link.unary('GetProposal', request, proto.Proposal, maxLagMs),
-    );
+    return onHolder(this.cluster, id, true, describe(id));
   }
 
   async publish(id: Buffer): Promise<void> {
@@ -93,6 +118,11 @@ export class Proposals {
       });
     }
   }
+}
+
+function describe(id: Buffer): CallOn<proto.Proposal> {
+  const request = [encode(proto.ProposalId, { id })];
+  return (link, maxLagMs) => link.unary('GetProposal', request, proto.Proposal, maxLagMs);
 }
 
 /** A change that is tried on several servers, some of them at once. */

@@ -2,7 +2,7 @@
 
 import { setTimeout as sleep } from 'node:timers/promises';
 import * as proto from './generated/forkwood.js';
-import type { Cluster } from './transport/cluster.js';
+import { type Cluster, FOLLOWING_LIST_LIFE_MS } from './transport/cluster.js';
 import { decode } from './transport/codec.js';
 import { releasingLosers } from './transport/tries.js';
 
@@ -26,6 +26,7 @@ export async function* watchTip(
     );
     const cancel = () => call.cancel();
     signal?.addEventListener('abort', cancel);
+    const stopRefreshing = cluster.keepListFresh(FOLLOWING_LIST_LIFE_MS);
     try {
       let message: Buffer | undefined = first;
       while (message && !signal?.aborted) {
@@ -39,6 +40,7 @@ export async function* watchTip(
       }
     } finally {
       signal?.removeEventListener('abort', cancel);
+      stopRefreshing();
       cancel();
     }
     await sleep(REWATCH_PAUSE_MS);

@@ -4,10 +4,14 @@ import assert from 'node:assert/strict';
 import { rm } from 'node:fs/promises';
 import { join } from 'node:path';
 import { test } from 'node:test';
-import { type Client, field } from '../src/index.js';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { type Client, ExecutorView, ForkwoodError, field } from '../src/index.js';
+import { Archives, type CallOn } from '../src/transport/archives.js';
+import type { Link } from '../src/transport/link.js';
 import { forkwood, LocalCluster, until } from './support/cluster.js';
 
 const PRUNED = { code: 'block_pruned' };
+const WITH_ARCHIVE = ['--voters', '1', '--archives', '1', '--history-blocks', '2'];
 
 async function commit(client: Client, blocks: number): Promise<void> {
   for (let count = 0; count < blocks; count++) {
@@ -15,6 +19,14 @@ async function commit(client: Client, blocks: number): Promise<void> {
     await fork.write({ nullifiers: [field(1000 + fork.base.number)] });
     await fork.commit();
   }
+}
+
+/** Commits until the block has left the voter's window. */
+async function prune(client: Client, block: number): Promise<void> {
+  await until(async () => {
+    await commit(client, 1);
+    return (await client.status(1)).oldestReadable > block;
+  });
 }
 
 async function answers(client: Client, block: number): Promise<unknown[]> {
@@ -56,8 +68,7 @@ test('reads, changes and forks outlive the window, also on an archive that joine
 });
 
 test('an archive that is down is known after the other servers have restarted', async () => {
-  const shape = ['--voters', '1', '--archives', '1', '--history-blocks', '2'];
-  await using cluster = await LocalCluster.start(...shape);
+  await using cluster = await LocalCluster.start(...WITH_ARCHIVE);
   await using builder = await cluster.connect();
   await commit(builder, 4);
   await cluster.down();
@@ -65,4 +76,38 @@ test('an archive that is down is known after the other servers have restarted', 
   await cluster.up();
   await using client = await cluster.connect({ retryMs: 200 });
   await assert.rejects(client.at(1).roots(), { code: 'unavailable', message: /only an archive/ });
+});
+
+test('a committed proposal is forked and read by its id on an archive', async () => {
+  await using cluster = await LocalCluster.start(...WITH_ARCHIVE);
+  await using client = await cluster.connect();
+  const { id: proposal } = await (await client.fork({ server: 1 })).seal();
+  const block = await client.commitProposal(proposal);
+  await prune(client, block.number);
+  assert.deepEqual((await client.fork({ proposal })).base, block);
+  assert.deepEqual(await client.atProposal(proposal).roots(), block.trees);
+  await assert.rejects(client.fork({ proposal, server: 1 }), { code: 'fork_not_found' });
+});
+
+test('a view reads its pruned base without the archive', async () => {
+  await using cluster = await LocalCluster.start(...WITH_ARCHIVE);
+  await using builder = await cluster.connect();
+  await commit(builder, 1);
+  // A read that waited for the archive would outlast the test.
+  await using client = await cluster.connect({ retryMs: 600_000 });
+  await using view = await ExecutorView.open(client, { server: 1 });
+  await prune(builder, 1);
+  await cluster.signal(2, 'SIGKILL');
+  await view.dryRun([1001], (state, key) => state.get('nullifiers', field(key)));
+  assert.ok(await view.get('nullifiers', field(1000)));
+});
+
+test('a slow archive that lacks a block does not speak for the one that raced it', async () => {
+  const [slow, other] = [{ isArchive: true }, { isArchive: true }] as [Link, Link];
+  const pruned = () => Promise.reject(new ForkwoodError('block_pruned', 'it starts later'));
+  const goRound = <T>(links: Link[], call: CallOn<T>) =>
+    Promise.race(links.map((link) => call(link)));
+  const archives = new Archives({ links: () => [slow, other], refresh: pruned, goRound }, 0);
+  const read = (link: Link) => (link === slow ? pruned() : sleep(10, 'the answer'));
+  assert.equal(await archives.route(1, read, pruned), 'the answer');
 });

@@ -70,3 +70,13 @@ test('a commit without a majority is unknown, and its outcome is learned once th
   assert.equal(block.parent, fork.base.number);
   assert.deepEqual(await client.tip(), block);
 });
+
+test('a replayable fork that cannot be rebuilt says why', async () => {
+  await using small = await LocalCluster.start('--voters', '1', '--history-blocks', '1');
+  await using client = await small.connect({ retryMs: 30_000 });
+  const fork = await client.fork({ replayable: true });
+  for (const _ of [1, 2, 3]) await (await client.fork()).commit();
+  await small.down();
+  await small.up();
+  await assert.rejects(fork.roots(), { ...LOST, message: /a rebuild gave block_pruned/ });
+});

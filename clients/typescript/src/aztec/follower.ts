@@ -36,7 +36,7 @@ export class Follower {
     this.#head ??= head;
     const copy = await this.chain.readableCopyOf(head);
     if (copy?.number === head.number) return this.#head;
-    this.#moveTo(copy ?? (await this.chain.tip()));
+    this.#head = copy ?? (await this.chain.tip());
     this.shared.forgetSource();
     return this.head();
   }
@@ -59,7 +59,7 @@ export class Follower {
   /** Takes note of a block that one of the node's forks has become. */
   committed(block: Header): void {
     if (!this.#head || this.#head.number >= block.number) return;
-    this.#moveTo(block);
+    this.#head = block;
     this.shared.forgetSource();
   }
 
@@ -123,6 +123,7 @@ export class Follower {
     }
   }
 
+  /** For a sync or an unwind. Any other move leaves a node that only reads with the tip. */
   #moveTo(head: Header): void {
     this.#head = head;
     this.#isSynced = true;

@@ -9,7 +9,6 @@ import { ForkwoodError } from '../errors.js';
 import type { Fork } from '../fork.js';
 import { invalid, list, options, whole } from '../input.js';
 import type { ExpectedRoots, Header, Proposal, Roots } from '../types.js';
-import type { View } from '../view.js';
 import { Base, type Fetches, KEYS_PER_READ, type KeyList } from './base.js';
 import { Cache, type Value } from './cache.js';
 import { dryRun, type Execute } from './dry-run.js';
@@ -56,7 +55,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     this.#writer = new Writer(fork, this.overlay, (client.leaseMs || Number.POSITIVE_INFINITY) / 4);
     this.trees = new ViewTrees(client.genesis, this.overlay, this.#writer);
     const fetches = { roundTrips: 0, keys: 0, misses: 0 };
-    const state = Promise.resolve(this.#parentOn(undefined));
+    const state = Promise.resolve(client.atParentOf(fork));
     this.#base = new Base(client.genesis, state, new Cache(cachedKeys), fetches);
   }
 
@@ -173,7 +172,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   publishKeys(): KeyList {
     const list = this.keysRead();
     for (const server of this.client.validatorServers.slice(0, MAX_SERVERS_TOLD)) {
-      const parent = this.#parentOn(server);
+      const parent = this.client.atParentOf(this.fork, server);
       for (const [tree, keys] of Object.entries(list)) {
         for (let at = 0; at < keys.length; at += KEYS_PER_READ) {
           // A server that misses it is sent the list by a validator.
@@ -229,13 +228,6 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
       this.#writer.mustYield = true;
     }
     return changed;
-  }
-
-  #parentOn(server: number | undefined): View {
-    const { proposal, base } = this.fork;
-    return proposal
-      ? this.client.atProposal(proposal.id, { server })
-      : this.client.at(base.number, { server });
   }
 
   async #readOnFork(key: Key): Promise<Value> {

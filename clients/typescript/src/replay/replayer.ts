@@ -243,10 +243,13 @@ export class Replayer implements Channel {
         this.#rebuilding = undefined;
         this.#take(spare);
       },
-      () => {
+      (why: Error) => {
         this.#rebuilding = undefined;
         if (!this.#loss || this.inDoubt) return;
-        void (this.#rebuildsInARow < MAX_REBUILDS ? this.#rebuild() : this.#finish(this.#loss));
+        if (this.#rebuildsInARow < MAX_REBUILDS) return void this.#rebuild();
+        const { code, reason } = this.#loss;
+        const told = why === this.#loss ? reason : `${reason}; a rebuild gave ${why.message}`;
+        void this.#finish(new ForkwoodError(code, told));
       },
     );
     return this.#rebuilding;

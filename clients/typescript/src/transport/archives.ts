@@ -29,7 +29,7 @@ export class Archives {
   /** For a call that reads `block`, and changes nothing. `usual` gets it to any server. */
   async route<T>(block: number, call: CallOn<T>, usual: () => Promise<T>): Promise<T> {
     // Going there at once saves the round trip of a refusal.
-    if (block < this.#archivedBelow) {
+    if (this.hasTaken(block)) {
       const found = await this.#ask(call, 0).catch(() => undefined);
       if (found) return found.answer;
     }
@@ -37,12 +37,22 @@ export class Archives {
       return await usual();
     } catch (error) {
       if (!hasCode(error, 'block_pruned')) throw error;
-      if (this.#known().length === 0) await this.#seek();
-      const found = await this.#ask(call, this.retryMs);
+      const found = await this.onAny(call);
       if (!found) throw error;
       this.#archivedBelow = Math.max(this.#archivedBelow, block + 1);
       return found.answer;
     }
+  }
+
+  /** Whether this block, or a later one, has had to be read from an archive. */
+  hasTaken(block: number): boolean {
+    return block < this.#archivedBelow;
+  }
+
+  /** For a call that the other servers have failed. Nothing if the cluster has no archive. */
+  async onAny<T>(call: CallOn<T>): Promise<{ answer: T } | undefined> {
+    if (this.#known().length === 0) await this.#seek();
+    return this.#ask(call, this.retryMs);
   }
 
   #known(): Link[] {
@@ -61,11 +71,13 @@ export class Archives {
   /** Nothing if the cluster has none. Archives start at different blocks, so each is asked. */
   async #ask<T>(call: CallOn<T>, timeoutMs: number): Promise<{ answer: T } | undefined> {
     let archives = this.#known();
-    let askedLast: Link | undefined;
-    const noting: CallOn<T> = (link, maxLagMs) => {
-      askedLast = link;
-      return call(link, maxLagMs);
-    };
+    // Not the last to be asked: a try on a silent archive goes on beside the next.
+    const refusers = new Map<unknown, Link>();
+    const noting: CallOn<T> = (link, maxLagMs) =>
+      call(link, maxLagMs).catch((error) => {
+        refusers.set(error, link);
+        throw error;
+      });
     while (archives.length > 0) {
       try {
         return { answer: await this.servers.goRound(archives, noting, timeoutMs) };
@@ -75,7 +87,7 @@ export class Archives {
           const why = `only an archive can have that block: ${error.reason}`;
           throw new ForkwoodError(error.code, why);
         }
-        archives = archives.filter((link) => link !== askedLast);
+        archives = archives.filter((link) => link !== refusers.get(error));
         if (archives.length === 0) throw error;
       }
     }

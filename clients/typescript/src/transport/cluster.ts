@@ -11,7 +11,9 @@ import { rank } from './ranking.js';
 import { Tries } from './tries.js';
 
 /** A call that finds the list of servers older than this has it fetched again, without waiting. */
-const SERVER_LIST_LIFE_MS = 30_000;
+export const SERVER_LIST_LIFE_MS = 30_000;
+/** The same while the chain is followed, which must go on however fast the servers are replaced. */
+export const FOLLOWING_LIST_LIFE_MS = 2000;
 /**
  * For a list whose servers take no call, and for a first one from a server that has just started
  * and does not know what all others offer.
@@ -54,10 +56,10 @@ export class Cluster {
   /** The ways to the configured addresses, while they are being asked. */
   readonly #seeds = new Set<Link>();
 
-  readonly #archives: Archives;
+  readonly archives: Archives;
 
   constructor(readonly settings: Settings) {
-    this.#archives = new Archives(
+    this.archives = new Archives(
       {
         links: () => this.#links,
         refresh: () => this.describe(0),
@@ -119,6 +121,20 @@ export class Cluster {
     return described;
   }
 
+  /** Fetches a list that is older than this again, without waiting. */
+  refreshIfDue(lifeMs: number): void {
+    const ageMs = performance.now() - this.#list.askedMs;
+    if (ageMs > Math.min(this.#list.lifeMs, lifeMs)) this.describe(0).catch(() => {});
+  }
+
+  /** For as long as a stream is open, since that makes no calls. Gives the function that stops it. */
+  keepListFresh(lifeMs: number): () => void {
+    const stop = () => clearInterval(timer);
+    const refresh = () => (this.#closed ? stop() : this.refreshIfDue(lifeMs));
+    const timer = setInterval(refresh, lifeMs / 2).unref();
+    return stop;
+  }
+
   #takeList(described: proto.Description): void {
     const { servers, offeredCores, validatorServers, archives, mayCommit } = described;
     this.#mayCommit = mayCommit;
@@ -143,17 +159,13 @@ export class Cluster {
   /** Gets a call to a server that can take it. */
   onFirst<T>(call: CallOn<T>, routing: Routing = {}): Promise<T> {
     const links = (round: number) => {
-      const lifeMs = Math.min(
-        this.#list.lifeMs,
-        round > 0 ? SHORT_LIST_LIFE_MS : Number.POSITIVE_INFINITY,
-      );
-      if (performance.now() - this.#list.askedMs > lifeMs) this.describe(0).catch(() => {});
+      this.refreshIfDue(round > 0 ? SHORT_LIST_LIFE_MS : SERVER_LIST_LIFE_MS);
       return this.#ranked(this.#links, routing);
     };
     const { server, others, block } = routing;
     if (server !== undefined || others) return this.#goRound(links, call, 0, routing);
     const usual = () => this.#goRound(links, call, this.settings.retryMs, routing);
-    return block === undefined ? usual() : this.#archives.route(block, call, usual);
+    return block === undefined ? usual() : this.archives.route(block, call, usual);
   }
 
   /**
@@ -166,7 +178,8 @@ export class Cluster {
     timeoutMs: number,
     { change, isQuestion }: Routing = {},
   ): Promise<T> {
-    const deadlineMs = performance.now() + timeoutMs;
+    const startedMs = performance.now();
+    const deadlineMs = startedMs + timeoutMs;
     let mayHaveHappened = change === 'in_doubt';
     const why = this.#closed ? 'the client is closed' : 'the cluster has no such server';
     let last = new ForkwoodError('unavailable', why);
@@ -202,7 +215,11 @@ export class Cluster {
         mayHaveHappened ||= rule.mayHaveHappened || (rule.retry === 'never' && tries.size > 0);
         // One server's own fault must not hide that the others are worth trying later.
         if (rule.retry !== 'elsewhere' || !worthRepeating) last = error;
-        if (rule.retry === 'never') throw failure();
+        // This server has waited for a majority for as long as any would.
+        const hasWaitedInVain =
+          error.code === 'outcome_unknown' &&
+          performance.now() - startedMs >= Math.max(timeoutMs, SERVER_TIMEOUT_MS);
+        if (rule.retry === 'never' || hasWaitedInVain) throw failure();
         worthRepeating ||= rule.retry === 'later';
       }
       if (!worthRepeating || (performance.now() >= deadlineMs && detours === detoursBefore)) break;
@@ -234,9 +251,7 @@ export class Cluster {
   chooseFavouriteAnew(crowded: Link): void {
     for (const link of this.#links) link.drawAgain();
     crowded.distance.noteCrowded();
-    if (performance.now() - this.#list.askedMs > SHORT_LIST_LIFE_MS) {
-      this.describe(0).catch(() => {});
-    }
+    this.refreshIfDue(SHORT_LIST_LIFE_MS);
   }
 
   close(): void {

@@ -188,6 +188,23 @@ describe('reorgs', { concurrency: 4 }, () => {
     assert.deepEqual([await builder.height(), await client.tip()], [2, tip]);
   });
 
+  test('a node that never syncs follows the tip, though its head has had to move', async (context) => {
+    const { cluster, start, extend } = await rigFor(context);
+    await cluster.operate('admin', 'history', '2');
+    const chain = await extend([], 7);
+    const [first, builder, reader] = [await start(), await start(), await start()];
+    for (const node of [builder, reader]) await node.height();
+    await using fork = await builder.state.fork();
+    await execute(fork, last(chain.slice(0, 1)));
+    await fork.commit();
+    await poll(first, chain.slice(0, 2));
+    assert.equal(await builder.hashAt(2), chain[1]?.hash);
+    await poll(first, chain.slice(0, 6));
+    assert.equal(await reader.height(), 6);
+    await poll(first, chain);
+    assert.equal(await reader.hashAt(7), chain[6]?.hash);
+  });
+
   test("a block is not committed on another branch's parent with the same state", async (context) => {
     const { client, start, extend } = await rigFor(context);
     const a = await extend([], 2, 0);

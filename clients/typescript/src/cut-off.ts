@@ -1,0 +1,35 @@
+// Telling that a commit waits on a server that has lost its peers while they go on. That server
+// would hold the commit for its whole timeout and still not know the outcome, which they can give.
+
+import { setTimeout as sleep } from 'node:timers/promises';
+import type { Elsewhere } from './channel.js';
+import { ForkwoodError } from './errors.js';
+import * as proto from './generated/forkwood.js';
+import { kindOf } from './transport/failure.js';
+import type { Link } from './transport/link.js';
+
+/** Gives the fork's loss, or nothing once the commit has its answer. */
+export async function untilCutOff(
+  link: Link,
+  elsewhere: Elsewhere,
+  isWaiting: () => boolean,
+): Promise<ForkwoodError | undefined> {
+  for (;;) {
+    await sleep(link.settings.livenessMs, undefined, { ref: false });
+    if (!isWaiting()) return undefined;
+    const why = await whyCutOff(link, elsewhere).catch(() => undefined);
+    if (why !== undefined && isWaiting()) {
+      link.health.shun('long');
+      return new ForkwoodError('fork_not_found', `its server is cut off from the others: ${why}`);
+    }
+  }
+}
+
+async function whyCutOff(link: Link, elsewhere: Elsewhere): Promise<string | undefined> {
+  // The server waits 5 s for a leader before it refuses, so a shorter break loses no fork.
+  const refusal = await link.unary('Tip', [], proto.Header).catch((error) => error);
+  if (!(refusal instanceof ForkwoodError) || kindOf(refusal) !== 'unavailable') return undefined;
+  if ((await link.unary('Status', [], proto.ServerStatus)).ready) return undefined;
+  await elsewhere.tip({ others: { except: link.server.id } });
+  return refusal.reason;
+}

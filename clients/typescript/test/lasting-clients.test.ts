@@ -1,0 +1,42 @@
+// A client keeps up with a cluster that changes or splits while the client only waits.
+
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { forkwood, LocalCluster, until } from './support/cluster.js';
+import { Network } from './support/proxy.js';
+
+test('a watch or an open fork learns of new servers without making a call', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1');
+  await using watcher = await cluster.connect();
+  await using builder = await cluster.connect();
+  const tips = watcher.watchTip();
+  await tips.next();
+  await builder.fork();
+  await forkwood('cluster', 'add', '--dir', cluster.dir);
+  for (const client of [watcher, builder]) await until(() => client.servers.length === 2);
+  await tips.return();
+});
+
+test('a commit on a server that is cut off gets its verdict from the others', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1', '--followers', '1');
+  await using peers = await Network.before(cluster);
+  const [first, second] = Object.values(peers.via);
+  await cluster.configure([1, 2], { dial: { 1: first, 2: second } });
+  await using client = await cluster.connect({ retryMs: 30_000 });
+  const fork = await client.fork({ server: 2 });
+  peers.down = true;
+  peers.cut();
+  await until(async () => !(await client.status(2)).ready);
+  await assert.rejects(fork.commit(), { code: 'fork_not_found', message: /cut off/ });
+  await assert.rejects(client.outcome(fork.attempt), { code: 'not_committed' });
+});
+
+test('without a majority a change ends when one server has waited in vain', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1', '--followers', '3');
+  await using client = await cluster.connect();
+  await cluster.signal(1, 'SIGKILL');
+  const startedMs = performance.now();
+  await assert.rejects(client.rewind(0, 0), { code: 'outcome_unknown' });
+  // To ask each follower takes 45 s.
+  assert.ok(performance.now() - startedMs < 35_000);
+});
