@@ -4,15 +4,15 @@
 //! replaced any other. Without this, the leader alone might know that of an acknowledged block.
 
 use crate::{
-    consensus::{LogId, Voters},
+    consensus::{LogId, Voters, are_majority},
     peer::{Lane, Request},
     position::Position,
     raft::Host,
+    watched,
 };
 use forkwood_trees::{Code, Result, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::sync::watch;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -22,15 +22,16 @@ pub async fn wait(node: &Host) -> Result<()> {
     // The store shows a verdict a moment before the applier's position moves past it.
     let count = Position::from_stamp(&node.applier.store()?.stamp())?.applied();
     node.to_acknowledge.send_modify(|wanted| *wanted = count.max(*wanted));
-    reach(&node.acknowledged, count).await;
+    watched::until(&node.acknowledged, |noted| *noted >= count).await;
     Ok(())
 }
 
 /// One round serves all who wait, and goes on if they give up.
 pub async fn run(node: Arc<Host>) {
     loop {
-        let next = *node.acknowledged.borrow() + 1;
-        node.applier.reach(reach(&node.to_acknowledge, next).await).await;
+        let noted = *node.acknowledged.borrow();
+        let wanted = watched::until(&node.to_acknowledge, |wanted| *wanted > noted).await;
+        node.applier.reach(wanted).await;
         let position = node.applier.position();
         let Some(last) = position.last else { continue };
         tokio::select! {
@@ -40,10 +41,6 @@ pub async fn run(node: Arc<Host>) {
             () = node.applier.until(|now| now.voters != position.voters) => {}
         }
     }
-}
-
-async fn reach(count: &watch::Sender<u64>, least: u64) -> u64 {
-    *count.subscribe().wait_for(|count| *count >= least).await.expect("the sender is borrowed")
 }
 
 async fn tell_a_majority(node: &Host, voters: &Voters, committed: LogId) {
@@ -57,7 +54,7 @@ async fn tell_a_majority(node: &Host, voters: &Voters, committed: LogId) {
     let mut told = BTreeSet::new();
     while let Some(voter) = telling.next().await {
         told.insert(voter);
-        if voters.get_joint_config().iter().all(|set| (set & &told).len() > set.len() / 2) {
+        if are_majority(voters, |id| told.contains(id)) {
             return;
         }
     }

@@ -8,6 +8,7 @@ use crate::{
     pace::{Allowance, Pace, Timed},
     position::Position,
     recent::Recent,
+    watched,
 };
 use forkwood_store::{Candidate, Command, LayerSource, Store, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result};
@@ -140,9 +141,7 @@ impl Applier {
     }
 
     pub async fn until(&self, mut done: impl FnMut(&Position) -> bool) {
-        let mut positions = self.position.subscribe();
-        let reached = positions.wait_for(|position| done(position)).await;
-        reached.expect("the sender is part of this applier");
+        watched::until(&self.position, |position| done(position)).await;
     }
 
     /// The attempt's verdict, once `count` entries are applied.

@@ -121,6 +121,12 @@ pub fn voters(entry: &Entry) -> Option<Voters> {
     }
 }
 
+/// Whether those that `count` are a majority of each set of the voters.
+pub fn are_majority(voters: &Voters, counts: impl Fn(&ServerId) -> bool) -> bool {
+    let sets = voters.get_joint_config();
+    sets.iter().all(|set| set.iter().filter(|id| counts(id)).count() > set.len() / 2)
+}
+
 /// Moves Raft's own account of what is applied past `entry`.
 pub fn advance(applied: &mut alias::SnapshotMetaOf<Types>, entry: &Entry) {
     applied.last_log_id = Some(entry.log_id);

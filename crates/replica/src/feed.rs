@@ -6,7 +6,7 @@ use crate::{
     layers::Peers,
     peer::{Feed, Lane, Request},
     raft::Host,
-    relay,
+    relay, watched,
 };
 use forkwood_trees::{Code, Result, ServerId};
 use std::{
@@ -24,11 +24,9 @@ const ARCHIVE_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub async fn run(node: Arc<Host>) {
-    let mut wanted = node.applier.wanted.subscribe();
     let mut short_since = None;
     loop {
-        let behind = wanted.wait_for(|wanted| *wanted > node.applier.applied()).await.map(drop);
-        behind.expect("the sender is part of this node");
+        watched::until(&node.applier.wanted, |wanted| *wanted > node.applier.applied()).await;
         node.applier.reach(1).await;
         // A store that replaces this one may be at another position.
         let mut stores = node.applier.store.subscribe();

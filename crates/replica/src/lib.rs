@@ -58,6 +58,7 @@ mod store_peers;
 mod submit;
 mod unsettled;
 mod voter;
+mod watched;
 
 pub use config::{AdmitPeer, Member, ReplicaConfig, Role, default_voters_file};
 pub use founding::{found, found_with};

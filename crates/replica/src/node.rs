@@ -12,6 +12,7 @@ use crate::{
     room::Room,
     roster::HeardRoster,
     unsettled::Unsettled,
+    watched,
 };
 use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
 use parking_lot::Mutex;
@@ -119,9 +120,8 @@ impl Node {
 
     /// The first leader heard of that is not `stale`.
     pub async fn leader_other_than(&self, stale: Option<Leadership>) -> Leadership {
-        let mut leaders = self.leader.subscribe();
-        let found = leaders.wait_for(|leader| leader.is_some() && *leader != stale).await;
-        found.ok().and_then(|leader| *leader).expect("the sender is part of this node")
+        let found = watched::until(&self.leader, |leader| leader.is_some() && *leader != stale);
+        found.await.expect("it has waited for one")
     }
 
     /// Whether a block that is committed now would soon be applied here.

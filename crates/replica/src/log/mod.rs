@@ -10,6 +10,7 @@ use crate::{
     consensus::{self, Entry, LogId, Types, Vote},
     era,
     pace::Pace,
+    watched,
 };
 use forkwood_disk::Disk;
 use futures::{Stream, stream};
@@ -106,9 +107,7 @@ impl Log {
     }
 
     pub async fn until_unwritten_within(&self, bytes: u64) {
-        let mut unwritten = self.shared.unwritten_bytes.subscribe();
-        let within = unwritten.wait_for(|unwritten| *unwritten <= bytes).await;
-        within.expect("the sender is part of this log");
+        watched::until(&self.shared.unwritten_bytes, |unwritten| *unwritten <= bytes).await;
     }
 
     /// Whether a read has met a bad checksum.

@@ -3,12 +3,12 @@
 
 use super::Incarnation;
 use crate::{
-    consensus::{Action, Leadership},
+    consensus::{Action, Leadership, Voters, are_majority},
     node::Node,
 };
 use forkwood_trees::ServerId;
 use openraft::LogIdOptionExt;
-use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::sync::OwnedSemaphorePermit;
 
 /// Entries stay in memory until they are written.
@@ -51,7 +51,7 @@ impl Incarnation {
     pub(super) async fn keep<T>(
         self: Arc<Self>,
         charge: Charge,
-        voters: Vec<BTreeSet<ServerId>>,
+        voters: Voters,
         settled: impl Future<Output = T>,
     ) -> T {
         let mut settled = pin!(settled);
@@ -64,13 +64,13 @@ impl Incarnation {
         settled.await
     }
 
-    async fn until_peers_apply_the_log(&self, voters: &[BTreeSet<ServerId>]) {
+    async fn until_peers_apply_the_log(&self, voters: &Voters) {
         tokio::time::sleep(CHECK_PEERS_EVERY).await;
         let logged = self.log.index().last().next_index();
-        let has_applied = |id: &&ServerId| {
+        let has_applied = |id: &ServerId| {
             self.answers.lock().get(id).is_some_and(|answer| answer.standing.applied >= logged)
         };
-        while !voters.iter().all(|set| set.iter().filter(has_applied).count() > set.len() / 2) {
+        while !are_majority(voters, has_applied) {
             tokio::time::sleep(CHECK_PEERS_EVERY).await;
         }
     }

@@ -338,10 +338,9 @@ impl Incarnation {
     /// Whether the other voters can commit without this one.
     fn is_spare(&self, node: &Node) -> bool {
         let (voters, answers) = (self.voters(node), self.answers.lock());
-        let works = |id: &&ServerId| {
+        consensus::are_majority(&voters, |id| {
             answers.get(id).is_some_and(|it| it.standing.caught_up && it.standing.can_write)
-        };
-        voters.get_joint_config().iter().all(|set| set.iter().filter(works).count() > set.len() / 2)
+        })
     }
 
     async fn until_log_is_stuck(&self) -> String {

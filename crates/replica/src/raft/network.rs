@@ -6,7 +6,7 @@
 use super::{Incarnation, incarnation::SKIP_TIMEOUT};
 use crate::{
     abridge,
-    consensus::{Types, Vote},
+    consensus::{Types, Vote, are_majority},
     node::Node,
     peer::{Ballot, Lane, Request},
 };
@@ -22,7 +22,7 @@ use openraft::{
     },
 };
 use serde::de::DeserializeOwned;
-use std::{collections::BTreeSet, fmt::Display, sync::Arc, time::Duration};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Long enough for the peer to sync a vote to a very slow disk. No step of an election takes longer.
@@ -58,11 +58,8 @@ impl Network {
     /// A leader that reaches only a minority would keep that minority from electing another.
     fn is_cut_off(&self) -> bool {
         let suspects = self.node.links.suspects();
-        let lacks_majority = |set: &BTreeSet<ServerId>| {
-            set.iter().filter(|id| !suspects.contains_key(id)).count() <= set.len() / 2
-        };
         !suspects.is_empty()
-            && self.run.voters(&self.node).get_joint_config().iter().any(lacks_majority)
+            && !are_majority(&self.run.voters(&self.node), |id| !suspects.contains_key(id))
     }
 }
 

@@ -66,7 +66,7 @@ impl Incarnation {
         let (responder, committed, completed) = ProgressResponder::new();
         raft.write(submission).with_leader(leader).responder(responder).await.map_err(stopped)?;
         drop(turn);
-        let voters = self.voters(node).get_joint_config().clone();
+        let voters = self.voters(node);
         let completed = node.runtime.spawn(self.clone().keep(charge, voters, completed));
         // The leader's own apply may wait for a layer from the very server that asks.
         if committed.await.is_ok() {

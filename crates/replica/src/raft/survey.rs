@@ -4,7 +4,7 @@
 //! `docs/replication.md` argues each clause.
 
 use crate::{
-    consensus::{LogId, Vote, Voters},
+    consensus::{LogId, Vote, Voters, are_majority},
     era,
     room::Room,
 };
@@ -106,13 +106,12 @@ pub fn surely_committed(own: &Standing, heard: &Heard) -> Option<LogId> {
     let Some(last) = own.last else { return own.committed };
     let has_been_cut = era::of(own.vote) > era::of_entry(own.last);
     // Raft's own rule: a majority took the entry from the leader that wrote it.
-    let took_it = |id: &&ServerId| {
+    let took_it = |id: &ServerId| {
         heard.get(id).is_some_and(|s| {
             s.last >= own.last && s.vote.is_some_and(|vote| vote.leader_id == last.leader_id)
         })
     };
-    let has_majority = |set: &VoterSet| set.iter().filter(took_it).count() > set.len() / 2;
-    let is_held = own.knows_voters() && own.voters.get_joint_config().iter().all(has_majority);
+    let is_held = own.knows_voters() && are_majority(&own.voters, took_it);
     if has_been_cut || is_held { own.last } else { own.committed }
 }
 

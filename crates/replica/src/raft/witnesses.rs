@@ -3,7 +3,7 @@
 //! A survey of the old voters must always learn of the change, though removed servers are wiped
 //! and a minority of the rest loses its disks. `docs/replication.md` argues each clause.
 
-use crate::consensus::Voters;
+use crate::consensus::{Voters, are_majority};
 use forkwood_trees::ServerId;
 use std::collections::BTreeSet;
 
@@ -29,12 +29,11 @@ impl Witnesses {
                 Vec::from_iter(unaware)
             ));
         }
-        let is_recorded = |set: &BTreeSet<_>| (set & &self.recorded).len() > set.len() / 2;
         for newcomer in next.difference(&voters) {
             if present.get_node(newcomer).is_none() {
                 return Err(format!("server {newcomer} was removed while it caught up"));
             }
-            if !present.get_joint_config().iter().all(is_recorded) {
+            if !are_majority(present, |id| self.recorded.contains(id)) {
                 return Err(format!(
                     "voters {:?} have not recorded server {newcomer}; they must be up, and able to \
                      write the `voters_file` of their configs",

@@ -5,7 +5,7 @@
 
 use super::handover::hand_over_to;
 use crate::{
-    consensus::{Leadership, Vote},
+    consensus::{Leadership, Vote, are_majority},
     node::HANGS,
     pace::HANG,
     raft::{Host, Incarnation, Raft},
@@ -28,8 +28,7 @@ pub async fn make_way(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()>
             continue;
         }
         let electors = electors(node, run, stuck_for / LEAST_ADVANTAGE);
-        let can_elect = |set: &BTreeSet<_>| set.intersection(&electors).count() > set.len() / 2;
-        if run.voters(node).get_joint_config().iter().all(can_elect)
+        if are_majority(&run.voters(node), |id| electors.contains(id))
             && let Ok(successor) = hand_over_to(node, |id| electors.contains(&id)).await
         {
             tracing::warn!(successor = successor.0, ?stuck_for, "the disk hangs; handed over");

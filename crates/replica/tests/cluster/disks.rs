@@ -21,6 +21,17 @@ pub fn simulate(cluster: &Cluster, id: ServerId) -> Simulator {
     simulator
 }
 
+/// Three voters that take little log ahead of their stores. The first leads, and the disk is the last's.
+pub async fn with_short_backlogs() -> (Cluster, [ServerId; 3], Simulator) {
+    let cluster = Cluster::founded(3, 0, |config| config.most_backlog_bytes = 16 << 10).await;
+    let ids @ [first, _, last] = [1, 2, 3].map(ServerId);
+    let disk = simulate(&cluster, last);
+    cluster.start_all(ids).await;
+    cluster.admin(first, AdminCommand::HandOver { to: Some(first) }).await.unwrap();
+    cluster.current(last).await;
+    (cluster, ids, disk)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn after_a_failed_sync_a_voter_stops_and_acknowledges_nothing() {
     let (cluster, disks) = simulated().await;
@@ -94,12 +105,7 @@ async fn a_voter_with_a_full_disk_does_not_count_towards_the_majority_after_a_re
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_that_restarts_with_a_backlog_catches_up_under_another_leader() {
-    let cluster = Cluster::founded(3, 0, |config| config.most_backlog_bytes = 16 << 10).await;
-    let [first, second, slow] = [1, 2, 3].map(ServerId);
-    let disk = simulate(&cluster, slow);
-    cluster.start_all(1..=3).await;
-    cluster.admin(first, AdminCommand::HandOver { to: Some(first) }).await.unwrap();
-    cluster.current(slow).await;
+    let (cluster, [first, second, slow], disk) = with_short_backlogs().await;
     disk.set_full_under(Some(&cluster.data_dir(slow).join("layers")));
     let logged = cluster.status(slow).log_bytes;
     while cluster.status(slow).log_bytes <= logged + (16 << 10) {

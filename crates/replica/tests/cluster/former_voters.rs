@@ -3,8 +3,8 @@
 use crate::harness::{Cluster, copy_dir, member};
 use forkwood_disk::Simulator;
 use forkwood_replica::{AdminCommand, LoadReport, Phase, Replica, ReplicaConfig, Role};
-use forkwood_trees::{Code, ServerId};
-use std::path::PathBuf;
+use forkwood_trees::{Code, Header, ServerId};
+use std::{path::PathBuf, sync::Arc};
 
 fn add(id: u64) -> AdminCommand {
     AdminCommand::AddVoter { id: ServerId(id), address: member(ServerId(id), Role::Voter).address }
@@ -53,21 +53,26 @@ async fn assert_wait_for_later_voters(cluster: &Cluster, waiting: &[ServerId]) {
     assert!(waiting.iter().all(|id| cluster.status(*id).phase == Phase::Waiting));
 }
 
-/// No config names a voter that was added later.
-async fn founders_with_old_disks_wait(founders: u64, grown_to: u64) {
-    let cluster = Cluster::of(founders).await;
-    let (old, new) = (ids(1..=founders), ids(founders + 1..=grown_to));
+/// Leaves the founders stopped and cut off, with their data from before the growth. Returns a block
+/// from after it. No config names a voter that was added later.
+async fn grow_and_put_founders_back(cluster: &Cluster, founders: u64, to: u64) -> Arc<Header> {
+    let (old, new) = (ids(1..=founders), ids(founders + 1..=to));
     cluster.commit(ServerId(1)).await;
-    take_snapshots(&cluster, &old).await;
+    take_snapshots(cluster, &old).await;
     for &id in &new {
         cluster.start(id).await;
         cluster.admin(ServerId(1), add(id.0)).await.unwrap();
     }
     let header = cluster.commit(new[0]).await;
-
-    put_snapshots_back(&cluster, &old).await;
+    put_snapshots_back(cluster, &old).await;
     cluster.wire.cut(&old, &new);
-    assert_wait_for_later_voters(&cluster, &old).await;
+    header
+}
+
+async fn founders_with_old_disks_wait(founders: u64, grown_to: u64) {
+    let cluster = Cluster::of(founders).await;
+    let header = grow_and_put_founders_back(&cluster, founders, grown_to).await;
+    assert_wait_for_later_voters(&cluster, &ids(1..=founders)).await;
     cluster.wire.heal();
     cluster.assert_all_at(&header).await;
 }
@@ -190,16 +195,9 @@ async fn no_voter_is_added_until_the_others_can_record_it() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_voters_file_is_not_taken_for_none_and_is_written_again() {
     let cluster = Cluster::of(1).await;
-    take_snapshots(&cluster, &ids([1])).await;
-    for id in [2, 3] {
-        cluster.start(ServerId(id)).await;
-        cluster.admin(ServerId(1), add(id)).await.unwrap();
-    }
-    let header = cluster.commit(ServerId(2)).await;
-    put_snapshots_back(&cluster, &ids([1])).await;
+    let header = grow_and_put_founders_back(&cluster, 1, 3).await;
     let file = cluster.config(ServerId(1)).voters_file;
     std::fs::write(&file, "damage").unwrap();
-    cluster.wire.cut(&ids([1]), &ids([2, 3]));
     cluster.start(ServerId(1)).await;
     cluster.until_says(ServerId(1), "no majority of the voters has its log").await;
     cluster.wire.heal();
@@ -210,15 +208,8 @@ async fn a_damaged_voters_file_is_not_taken_for_none_and_is_written_again() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_data_directory_on_a_new_machine_without_its_voters_file_waits() {
     let cluster = Cluster::of(1).await;
-    take_snapshots(&cluster, &ids([1])).await;
-    for id in [2, 3] {
-        cluster.start(ServerId(id)).await;
-        cluster.admin(ServerId(1), add(id)).await.unwrap();
-    }
-    let header = cluster.commit(ServerId(2)).await;
-    put_snapshots_back(&cluster, &ids([1])).await;
+    let header = grow_and_put_founders_back(&cluster, 1, 3).await;
     std::fs::remove_file(cluster.config(ServerId(1)).voters_file).unwrap();
-    cluster.wire.cut(&ids([1]), &ids([2, 3]));
     cluster.start(ServerId(1)).await;
     let tip = cluster.replica(ServerId(1)).current().await.map(|store| store.tip());
     assert_eq!(tip.unwrap_err().code, Code::Unavailable);
@@ -232,18 +223,10 @@ async fn an_old_data_directory_on_a_new_machine_without_its_voters_file_waits() 
 #[should_panic = "it leads a chain of its own"]
 async fn a_voter_that_is_restored_with_its_voters_file_from_when_it_was_alone_waits() {
     let (cluster, first) = (Cluster::of(1).await, ServerId(1));
-    cluster.commit(first).await;
-    take_snapshots(&cluster, &[first]).await;
     let file = cluster.config(first).voters_file;
     let recorded = std::fs::read(&file).unwrap();
-    for id in [2, 3] {
-        cluster.start(ServerId(id)).await;
-        cluster.admin(first, add(id)).await.unwrap();
-    }
-    let header = cluster.commit(ServerId(2)).await;
-    put_snapshots_back(&cluster, &[first]).await;
+    let header = grow_and_put_founders_back(&cluster, 1, 3).await;
     std::fs::write(&file, recorded).unwrap();
-    cluster.wire.cut(&[first], &ids([2, 3]));
     cluster.start(first).await;
     let serves = || cluster.status(first).phase == Phase::Serving;
     let waits = || cluster.status(first).reason.contains("the voters have changed");

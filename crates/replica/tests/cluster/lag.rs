@@ -1,7 +1,7 @@
 //! The stores of a majority stay close behind the log, and a minority that lags holds nobody up.
 
 use crate::{
-    disks::{simulate, simulated},
+    disks::{simulated, with_short_backlogs},
     harness::{Cluster, HUNG_AFTER},
 };
 use forkwood_replica::AdminCommand;
@@ -33,12 +33,7 @@ async fn blocks_wait_for_a_majority_of_the_stores_and_commands_do_not() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_whose_store_is_far_behind_takes_the_log_once_the_majority_needs_it() {
-    let cluster = Cluster::founded(3, 0, |config| config.most_backlog_bytes = 16 << 10).await;
-    let [first, second, slow] = [1, 2, 3].map(ServerId);
-    let disk = simulate(&cluster, slow);
-    cluster.start_all(1..=3).await;
-    cluster.admin(first, AdminCommand::HandOver { to: Some(first) }).await.unwrap();
-    cluster.current(slow).await;
+    let (cluster, [first, second, slow], disk) = with_short_backlogs().await;
     let stall = disk.hang_under(&cluster.data_dir(slow).join("layers"));
     for _ in 0..30 {
         cluster.commit(first).await;
