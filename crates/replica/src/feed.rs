@@ -100,7 +100,7 @@ async fn take(node: &Arc<Host>, relay: ServerId, feed: Feed) -> bool {
     if feed.in_touch {
         node.links.trust(relay);
     } else {
-        let why = format!("server {relay} is not in touch with a leader");
+        let why = format!("server {relay} has lost the leader, or its disk holds it up");
         node.links.suspect(relay, &Code::Unavailable.because(why));
     }
     for entry in &entries {

@@ -128,7 +128,7 @@ impl Node {
     pub fn in_touch(&self) -> bool {
         self.follows_leader()
             && self.applier.applying.busy_for() < self.touch_limit()
-            && !self.hangs()
+            && !self.holds_up_entries()
     }
 
     /// Whether followers would get both blocks and the tip from this server.
@@ -192,13 +192,27 @@ impl Node {
     }
 
     fn slowest(&self, time: fn(&Pace) -> Duration) -> Duration {
+        self.slowest_for_entries(time).max(time(&self.applier.syncing))
+    }
+
+    fn slowest_for_entries(&self, time: fn(&Pace) -> Duration) -> Duration {
         let of_log = self.log.lock().as_ref().map(|log| time(log.pace())).unwrap_or_default();
-        of_log.max(time(&self.applier.applying)).max(time(&self.applier.syncing))
+        of_log.max(time(&self.applier.applying))
     }
 
     /// Unlike [`Self::trouble`], this is no reason to refuse a command: the disk may only be slow.
     pub fn hangs(&self) -> bool {
-        self.stuck_for() >= HANG && self.trouble().is_none()
+        self.is_a_hang(self.slowest(Pace::busy_for))
+    }
+
+    /// Whether it [hangs](Self::hangs) in a job that entries wait for. None waits for a sync of the
+    /// store, so a server that is slow only in that still serves.
+    fn holds_up_entries(&self) -> bool {
+        self.is_a_hang(self.slowest_for_entries(Pace::busy_for))
+    }
+
+    fn is_a_hang(&self, busy_for: Duration) -> bool {
+        busy_for >= HANG + self.applier.allowance.now() && self.trouble().is_none()
     }
 
     /// Damage to the store that is not repaired yet.
@@ -278,7 +292,7 @@ impl Node {
         let is_voter = self.me.role == Role::Voter;
         let stranger = is_voter
             && (!position.is_voter(self.me.id) || self.roster.leaves_out(self.me.id, &position));
-        let (uncallable, hangs) = (self.why_leader_is_uncallable(), self.hangs());
+        let (uncallable, hangs) = (self.why_leader_is_uncallable(), self.holds_up_entries());
         let problem = (self.trouble())
             .or_else(|| self.damage().map(|error| error.message))
             .or_else(|| hangs.then(|| HANGS.into()))
@@ -288,6 +302,7 @@ impl Node {
         let problem = problem.or_else(|| self.read_index.lasting_failure(self.touch_limit()));
         let is_short = self.room().is_some_and(|room| room.is_short());
         let problem = problem.or_else(|| is_short.then(|| "its disk is nearly full".into()));
+        let problem = problem.or_else(|| self.hangs().then(|| HANGS.into()));
         let can_apply = position.last.is_some() && self.applier.trouble().is_none() && !hangs;
         let once_caught_up = if self.is_cut_off() { Phase::CutOff } else { Phase::Serving };
         let progress = self.progress.lock();

@@ -1,6 +1,9 @@
 //! A disk that hangs on a minority stops nobody else, and slow disks everywhere depose no leader.
 
-use crate::harness::{Cluster, HUNG_AFTER};
+use crate::{
+    disks::simulate,
+    harness::{Cluster, HUNG_AFTER},
+};
 use forkwood_disk::Simulator;
 use forkwood_replica::{AdminCommand, Phase};
 use forkwood_store::Command;
@@ -17,14 +20,13 @@ struct Voters {
 
 impl Voters {
     async fn start() -> Self {
-        let cluster = Cluster::founded(3, 0, |_| {}).await;
-        let simulate = |id| {
-            let simulator = Simulator::new(&cluster.data_dir(id)).unwrap();
-            cluster.edit(id, |config| config.store.disk = simulator.disk());
-            simulator
-        };
-        let disks = (1..=3).map(ServerId).map(simulate).collect();
-        cluster.start_all(1..=3).await;
+        Self::start_with_followers(0).await
+    }
+
+    async fn start_with_followers(followers: u64) -> Self {
+        let cluster = Cluster::founded(3, followers, |_| {}).await;
+        let disks = (1..=3).map(|id| simulate(&cluster, ServerId(id))).collect();
+        cluster.start_all(1..=3 + followers).await;
         cluster.assert_all_at(&*cluster.commit(ServerId(1)).await).await;
         Self { cluster, disks }
     }
@@ -227,4 +229,22 @@ async fn a_leader_gets_the_time_that_a_large_entry_takes() {
     assert_eq!(verdict.unwrap_err().code, Code::StaleBase);
     cluster.assert_all_at(&tip).await;
     assert_eq!(cluster.status(leader).term, term);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_stay_ready_while_only_the_syncs_of_the_voters_stores_are_slow() {
+    let voters = Voters::start_with_followers(1).await;
+    let (cluster, follower) = (&voters.cluster, ServerId(4));
+    let ids = [1, 2, 3].map(ServerId);
+    let _hangs = ids.map(|id| voters.hang(id, "chain"));
+    cluster.commit(follower).await;
+    for id in ids {
+        cluster.until_says(id, "its disk may hang").await;
+    }
+    // A follower is out of touch after three.
+    sleep(cluster.config(follower).leader_lease * 4).await;
+    for id in cluster.ids() {
+        cluster.until_serving(id).await;
+    }
+    cluster.assert_all_at(&*cluster.commit(follower).await).await;
 }
