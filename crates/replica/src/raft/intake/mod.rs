@@ -22,6 +22,8 @@ use std::{
 pub const MOST_BLOCKS_BEHIND: u64 = 8;
 /// Commits that lose a race make no block, and are soon applied. So many may wait for each block.
 const MOST_RIVALS: usize = 32;
+/// Twice what a close voter can owe, as its word on its room may be older than that on its store.
+const MOST_LAYERS_OWED: u64 = 2 * MOST_BLOCKS_BEHIND;
 const MOST_REMEMBERED: usize = 1024;
 
 /// What a voter has lately said of itself.
@@ -170,15 +172,18 @@ impl Intake {
         self.taken.iter().filter(move |taken| taken.end.get().is_none_or(|end| *end > applied))
     }
 
-    /// The room that the voter had yet to give to earlier commits when it measured.
+    /// The room that the voter had yet to give to earlier commits when it measured. Of a long
+    /// backlog only the newest layers count: it folds the others as it goes, and measures again.
     fn owed(&self, report: &Report) -> u64 {
         if report.applied == 0 {
             // It takes room for a state, of which most of those are part.
             return 0;
         }
         let blocks = self.after(report.room.applied).chunk_by(|taken| taken.block);
-        let costs = blocks.into_iter().map(|(_, rivals)| {
-            rivals.map(|taken| taken.cost).fold(Cost::default(), Cost::with_rival)
+        let costs = blocks.into_iter().map(|(block, rivals)| {
+            let cost = rivals.map(|taken| taken.cost).fold(Cost::default(), Cost::with_rival);
+            let is_far_back = block + MOST_LAYERS_OWED <= self.blocks();
+            if is_far_back { Cost { layer_bytes: 0, ..cost } } else { cost }
         });
         costs.map(Cost::bytes).fold(0, u64::saturating_add)
     }

@@ -166,3 +166,15 @@ fn late_commits_of_earlier_races_are_no_blocks() {
     (0..20).for_each(|turn| leader.offer_on(turn % 2).unwrap());
     assert_eq!(leader.intake.blocks_after(1), Some(2));
 }
+
+#[test]
+fn a_voter_that_is_far_behind_needs_room_for_its_entries_and_only_the_newest_layers() {
+    let mut leader = Leader::new();
+    leader.leave_behind(500);
+    leader.reports.remove(&ServerId(2));
+    let needed = 499 * COST.entry_bytes + (MOST_LAYERS_OWED + 1) * 2 * COST.layer_bytes;
+    leader.hear(3, 3, needed - 1);
+    assert_eq!(leader.offer(), Err(Refusal::Behind(ids(&[3]))));
+    leader.hear(3, 3, needed);
+    assert_eq!(leader.offer(), Ok(()));
+}
