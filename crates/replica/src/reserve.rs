@@ -9,7 +9,7 @@ use crate::{
     room::Room,
 };
 use forkwood_disk::{Disk, Reserve, Volume};
-use forkwood_store::{Inspected, RAFT};
+use forkwood_store::{Inspected, LAYERS, RAFT};
 use std::{
     collections::HashMap,
     path::{Path, PathBuf},
@@ -65,17 +65,19 @@ fn measure(node: &Node, mut before: Volumes) -> Volumes {
     }
 
     let for_blocks = |it: &Watched| if it.is_short { 0 } else { it.free_bytes - wanted };
-    let spare = |for_blocks: u64| for_blocks.saturating_sub(wanted);
-    let of_log = disk.volume(&log_dir).ok().and_then(|volume| volumes.get(&volume));
+    let spare_under = |dir: &Path| {
+        let watched = disk.volume(dir).ok().and_then(|volume| volumes.get(&volume));
+        watched.map_or(0, for_blocks).saturating_sub(wanted)
+    };
     let room = Room {
         for_blocks: volumes.values().map(for_blocks).min().unwrap_or(0),
-        for_log: spare(of_log.map_or(0, for_blocks)),
+        for_log: spare_under(&log_dir),
         applied,
     };
     *node.room.lock() = Some(room);
     if let Ok(store) = node.applier.store() {
         // As with the log, a peer gets at most half of the room that there would be without it.
-        store.limit_lending(spare(room.for_blocks));
+        store.limit_lending(spare_under(&data_dir.join(LAYERS)));
     }
     volumes
 }

@@ -74,6 +74,7 @@ pub use copy::{
 };
 pub use directory::{Claim, Contents, Inspected, RAFT, RAFT_LOG, Work};
 pub use fork::{Fork, ForkWatcher};
+pub use layer::files::LAYERS;
 pub use options::{AdmitCopy, CopyClaim, CopyRoom, Options, WINDOW_KEY_BYTES, memory_bytes};
 pub use owner::Owner;
 pub use proposal::ProposalLease;

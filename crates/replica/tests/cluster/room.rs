@@ -9,6 +9,7 @@ use forkwood_disk::Simulator;
 use forkwood_replica::AdminCommand;
 use forkwood_store::Command;
 use forkwood_trees::{Code, Header, ServerId};
+use std::{path::Path, time::Duration};
 
 /// The commit is refused for good, and the cluster still has its tip and takes an operator's word.
 async fn assert_refused(cluster: &Cluster, via: ServerId, commit: Command, tip: &Header) {
@@ -179,7 +180,11 @@ async fn the_layers_that_are_kept_for_a_copy_that_fails_give_way_to_blocks() {
         maps.lines().filter(|map| map.contains(&layers) && map.ends_with("(deleted)")).count()
     };
     assert!(kept() >= 15, "{} layers are kept", kept());
-    disk.set_capacity(1 << 20);
+    disk.set_capacity_under(&cluster.data_dir(voter).join("raft"), 1 << 20);
+    cluster.until_says(voter, "nearly full").await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert!(kept() >= 15, "they take no room on the log's volume, yet {} are kept", kept());
+    disk.set_capacity_under(Path::new(&layers), 1 << 20);
     cluster.until("no deleted layer is kept", || kept() == 0).await;
 }
 

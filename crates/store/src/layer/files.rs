@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, mpsc};
 use tokio::sync::OwnedSemaphorePermit;
 
-pub(crate) const LAYERS: &str = "layers";
+/// The directory of the layers, within a data directory.
+pub const LAYERS: &str = "layers";
 
 /// Staged files are dropped on any thread, which a disk that hangs must not hold up.
 static REMOVALS: LazyLock<mpsc::Sender<Removal>> = LazyLock::new(|| {
