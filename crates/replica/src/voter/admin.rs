@@ -34,8 +34,14 @@ const START_TIMEOUT: Duration = Duration::from_secs(5);
 const FITNESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// A successor that answers but still lags after this cannot keep up, so new blocks wait for it.
 const CATCH_UP_PATIENCE: Duration = Duration::from_millis(500);
+/// For any one wait on the other voters. Only a newcomer's catching up may take longer.
+const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 /// For one look at the voters' stores.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(1);
+
+const NOT_APPLIED: &str = "what the leader has logged is not being committed and applied";
+const NOT_FINISHED: &str =
+    "the change is accepted, and will be finished once enough of its voters are healthy";
 
 /// Returns the count of entries after which the command has taken effect. After `Unavailable` or
 /// `OutcomeUnknown`, send it again to whoever leads by then.
@@ -64,14 +70,13 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
     let change = MemberChange { add, remove };
     let mut leaders = node.leader.subscribe();
     let is_done = async {
-        match verdict(node, &run, attempt).await? {
+        match in_time(NOT_APPLIED, verdict(node, &run, attempt)).await?? {
             Some(verdict) => verdict?,
             None => decide(node, &run, attempt, &change).await?,
         };
         let is_met =
             |at: &Position| change.servers().all(|id| at.goal().is_met_for(id, &at.voters));
-        node.applier.until(is_met).await;
-        Ok::<_, Error>(())
+        in_time(NOT_FINISHED, node.applier.until(is_met)).await
     };
     tokio::select! {
         // What this leader has checked must not be offered to the next.
@@ -85,6 +90,11 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
     let applied = node.applier.applied();
     node.applier.make_durable(applied).await;
     Ok(applied)
+}
+
+async fn in_time<T>(otherwise: &str, wait: impl Future<Output = T>) -> Result<T> {
+    let late = format!("{otherwise}; `forkwood status` shows which voters are not ready");
+    tokio::time::timeout(STEP_TIMEOUT, wait).await.map_err(|_| Code::OutcomeUnknown.because(late))
 }
 
 /// The verdict that another copy of the command has had.
@@ -181,7 +191,7 @@ async fn decide(
     }
     let _turn = run.change_turn.lock().await;
     let start = Instant::now();
-    while let Err(error) = check(node, run, change).await {
+    while let Err(error) = in_time(NOT_APPLIED, check(node, run, change)).await? {
         if error.code != Code::InvalidArgument || start.elapsed() > FITNESS_TIMEOUT {
             return refuse(node, attempt, error).await;
         }
@@ -250,7 +260,8 @@ async fn bring_up(node: &Host, run: &Incarnation, id: ServerId, address: &str) -
         Some(_) => {}
         None => {
             check_address(node, run, id, address).await?;
-            let added = run.raft()?.add_learner(id, BasicNode::new(address), false).await;
+            let added = run.raft()?.add_learner(id, BasicNode::new(address), false);
+            let added = in_time(NOT_APPLIED, added).await?;
             added.map_err(|error| Code::Unavailable.because(error.to_string()))?;
         }
     }

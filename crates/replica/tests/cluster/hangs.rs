@@ -130,6 +130,32 @@ async fn an_operator_is_answered_while_every_store_hangs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_operator_is_answered_while_an_earlier_entry_cannot_be_committed() {
+    let voters = Voters::start().await;
+    let (cluster, (leader, others)) = (&voters.cluster, voters.cluster.leader().await);
+    let hangs = Vec::from_iter(others.iter().map(|id| voters.hang(*id, "raft/log")));
+    let verdict = cluster.replica(leader).submit(fence()).await;
+    assert_eq!(verdict.unwrap_err().code, Code::OutcomeUnknown);
+    let remove = AdminCommand::Remove { id: others[0] };
+    let removal = soon(cluster.admin(leader, remove.clone())).await;
+    assert_eq!(removal.unwrap_err().code, Code::OutcomeUnknown);
+    drop(hangs);
+    cluster.admin(leader, remove).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_is_answered_while_a_leader_that_is_removed_has_no_successor() {
+    let voters = Voters::start().await;
+    let (cluster, (leader, others)) = (&voters.cluster, voters.cluster.leader().await);
+    // The others can log the change, and nobody can be elected among them.
+    cluster.wire.cut(&others[..1], &others[1..]);
+    let removal = soon(cluster.admin(leader, AdminCommand::Remove { id: leader })).await;
+    assert_eq!(removal.unwrap_err().code, Code::OutcomeUnknown);
+    cluster.wire.heal();
+    cluster.until("it is gone", || cluster.replica(others[0]).members().len() == 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_late_copy_of_a_hand_over_does_nothing_on_a_leader_whose_store_lags() {
     let voters = Voters::start().await;
     let (cluster, (slow, others)) = (&voters.cluster, voters.cluster.leader().await);

@@ -2,7 +2,7 @@
 
 use crate::{
     disks::{simulated, with_short_backlogs},
-    harness::{Cluster, HUNG_AFTER},
+    harness::HUNG_AFTER,
 };
 use forkwood_replica::AdminCommand;
 use forkwood_store::Command;
