@@ -156,16 +156,28 @@ fn the_parts_of_a_removed_voter_are_listed_as_missing_also_after_a_restart() {
 
 #[test]
 fn commits_are_refused_while_layers_pile_up_for_a_holder_that_is_down() {
-    let shell = Shell::with_cluster("--voters 1 --parts 2 --history-blocks 2");
+    assert_a_pile_stops_commits(1, &[1]);
+}
+
+#[test]
+fn commits_are_refused_while_layers_pile_up_too_high_for_all_voters_but_the_leader() {
+    assert_a_pile_stops_commits(3, &[2, 3]);
+}
+
+/// Server 1 leads, and the voters in `tight` have no budget for layers outside the window.
+fn assert_a_pile_stops_commits(voters: u64, tight: &[u64]) {
+    let shell = Shell::with_cluster(&format!("--voters {voters} --parts 2 --history-blocks 2"));
     shell.ok("cluster down --dir c");
-    let config = shell.read("c/node-1/server.toml");
-    let mut config: toml::Table = config.parse().unwrap();
-    let limits = config.entry("limits").or_insert(toml::Table::new().into());
-    let limits = limits.as_table_mut().unwrap();
-    limits.extend([("lease_ms".into(), 8000.into()), ("pin_budget_bytes".into(), 1.into())]);
-    shell.write("c/node-1/server.toml", config.to_string());
+    for path in tight.iter().map(|id| format!("c/node-{id}/server.toml")) {
+        let mut config: toml::Table = shell.read(&path).parse().unwrap();
+        let limits = config.entry("limits").or_insert(toml::Table::new().into());
+        let limits = limits.as_table_mut().unwrap();
+        limits.extend([("lease_ms".into(), 8000.into()), ("pin_budget_bytes".into(), 1.into())]);
+        shell.write(&path, config.to_string());
+    }
     shell.ok("cluster up --dir c");
-    shell.kill("c/node-2/pid");
+    shell.ok(&format!("admin hand-over 1 {CLUSTER}"));
+    (voters + 1..=2 * voters).for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
 
     let block = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];
     let commit = || shell.script(CLUSTER, &block).remove(1);

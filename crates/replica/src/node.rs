@@ -180,6 +180,11 @@ impl Node {
         Some(if is_refused { Room { for_blocks: 0, for_log: 0, ..room } } else { room })
     }
 
+    /// Why the store wants no more blocks, while too many layers wait to be folded.
+    pub fn pile(&self) -> Option<Error> {
+        self.applier.store().ok()?.check_takes_blocks().err()
+    }
+
     /// How long a write of the log, an entry or a sync of the store has been under way, at most,
     /// beyond what a large entry explains.
     pub fn stuck_for(&self) -> Duration {

@@ -71,6 +71,8 @@ pub struct Incarnation {
     pub(super) block_turn: tokio::sync::Mutex<()>,
     /// The vote of a newer era for which the run before this one ended.
     pub new_era: Option<Vote>,
+    /// Whether an override ended this run's survey, here or on a peer.
+    pub(super) is_overridden: AtomicBool,
     /// Of this voter's latest leadership. It is locked before the log's index.
     pub(super) intake: Mutex<Option<Intake>>,
     pub(super) unapplied_commands: Arc<Semaphore>,
@@ -123,6 +125,7 @@ impl Incarnation {
             block_gate: RwLock::default(),
             block_turn: tokio::sync::Mutex::default(),
             new_era,
+            is_overridden: AtomicBool::new(false),
             intake: Mutex::default(),
             unapplied_commands: Arc::new(Semaphore::new(MOST_UNAPPLIED_COMMANDS)),
             raft: OnceLock::new(),
@@ -203,7 +206,7 @@ impl Incarnation {
         let recorded = self.recorded.lock().clone();
         let leaving = node.progress.lock().leaving;
         let (can_write, room) = (node.trouble().is_none() && !node.hangs(), node.room());
-        let job_time = node.job_time();
+        let (job_time, pile) = (node.job_time(), node.pile());
         let fit = caught_up && !leaving && can_write && node.in_touch();
         let unreachable = node.links.suspects().into_keys().collect();
         let position = node.applier.position();
@@ -220,6 +223,7 @@ impl Incarnation {
             can_write,
             job_time,
             room,
+            pile,
             applied: position.applied(),
             vote: index.vote,
             last: match position.last {

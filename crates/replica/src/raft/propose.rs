@@ -12,7 +12,7 @@ use crate::{
     node::{Node, joined},
 };
 use forkwood_store::Command;
-use forkwood_trees::{Code, Parent, Result, ServerId};
+use forkwood_trees::{Code, Error, Parent, Result, ServerId};
 use openraft::{LogIdOptionExt, errors::ClientWriteError, impls::ProgressResponder};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use std::{
@@ -93,7 +93,7 @@ impl Incarnation {
             if !can_log(node, leader) {
                 return Ok(None);
             }
-            node.applier.store().map_or(Ok(()), |store| store.check_takes_blocks())?;
+            node.pile().or_else(|| self.pile_on_peers(node)).map_or(Ok(()), Err)?;
             let has_waited = start.elapsed() > PATIENCE;
             let doubted = self.doubted(start);
             match self.take(node, leader, block) {
@@ -115,6 +115,15 @@ impl Incarnation {
             tokio::time::sleep((first_try.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
                 .await;
         }
+    }
+
+    /// If layers pile up on so many voters that the rest are no majority. The leader may have no
+    /// pile, as with a base that is still whole.
+    fn pile_on_peers(&self, node: &Node) -> Option<Error> {
+        let (voters, answers) = (self.voters(node), self.answers.lock());
+        let pile = |id: &ServerId| answers.get(id)?.standing.pile.clone();
+        let is_borne = consensus::are_majority(&voters, |id| pile(id).is_none());
+        voters.voter_ids().find_map(|id| pile(&id)).filter(|_| !is_borne)
     }
 
     /// The voters whose last word may be from before room was made, for a commit that came at `start`.

@@ -8,7 +8,7 @@ use crate::{
     era,
     room::Room,
 };
-use forkwood_trees::ServerId;
+use forkwood_trees::{Error, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,6 +33,8 @@ pub struct Standing {
     pub job_time: Duration,
     /// `None` until it has measured its disks.
     pub room: Option<Room>,
+    /// Why its store wants no more blocks, while too many layers wait to be folded.
+    pub pile: Option<Error>,
     /// The entries in its store. 0 without one.
     pub applied: u64,
     pub vote: Option<Vote>,
@@ -56,6 +58,10 @@ pub struct Standing {
 impl Standing {
     fn knows_voters(&self) -> bool {
         self.voters.voter_ids().next().is_some()
+    }
+
+    pub fn leaves_out(&self, id: ServerId) -> bool {
+        self.knows_voters() && self.voters.get_node(&id).is_none()
     }
 }
 
