@@ -90,16 +90,16 @@ pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Incarnation>) -> Result<&'
         _ => {}
     }
 
+    let is_below = log.index().last() < floor.last;
+    let holder = if is_below { tail::source(node, run, floor, &heard).await } else { None };
     // Raft needs a state that reaches its log.
-    let holder = tail::stuck_holder(floor, &heard).filter(|_| log.index().last() < floor.last);
-    let purged = log.index().purged.max(holder.and_then(|(_, standing)| standing.purged));
-    let needed = purged.next_index().max(1);
+    let needed = log.index().purged.next_index().max(1);
     node.applier.want(needed);
     node.applier.reach(needed).await;
     let position = node.applier.position();
     node.applier.make_durable(position.applied()).await;
     log.skip_to(position.last.ok_or_else(|| stopped("the state was just discarded"))?).await?;
-    if let Some(((holder, _), last)) = holder.zip(floor.last)
+    if let Some((holder, last)) = holder.zip(floor.last)
         && let Err(error) = tail::copy(node, run, holder, position.applied(), last).await
     {
         tracing::warn!(%error, holder = holder.0, "the longest log could not be copied");

@@ -89,6 +89,10 @@ impl RaftNetworkV2<Types> for Network {
         }
         let result: StreamAppendResult<Types> = if request.entries.is_empty() {
             self.control(Request::Append(request)).await?
+        } else if self.run.voters(&self.node).get_node(&self.target).is_none() {
+            // Were a leaver alone to keep the entry that removes it, it could neither campaign nor
+            // vote for a shorter log. Raft stops sending to it, but only a moment after that entry.
+            return Err(unreachable("it is no member any more").into());
         } else {
             let request = Request::Append(request);
             let sent = abridge::call(&self.node, self.target, request, APPEND_TIMEOUT);
@@ -143,5 +147,36 @@ impl RaftNetworkV2<Types> for Network {
         _: RPCOption,
     ) -> Sent<TransferLeaderResponse<Types>> {
         self.control(Request::HandOver(request)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Member, ReplicaConfig, Role, log::tests::entry};
+    use openraft::{EntryPayload, Membership, storage::RaftLogStorageExt};
+
+    #[tokio::test]
+    async fn a_leaver_is_not_sent_the_entry_that_removes_it() {
+        let (dir, [me, leaver]) = (tempfile::tempdir().unwrap(), [1, 2].map(ServerId));
+        let members = vec![Member { id: me, address: "a.invalid:1".into(), role: Role::Voter }];
+        let config = ReplicaConfig::new("test".into(), me, dir.path().join("data"), members);
+        let run = Arc::new(Incarnation::open(&config, None).unwrap());
+        let node = Arc::new(Node::new(config, tokio::runtime::Handle::current()).unwrap());
+        let mut removal = entry(1, 0);
+        removal.payload =
+            EntryPayload::Membership(Membership::new_with_defaults(vec![[me].into()], []));
+        run.log.clone().blocking_append([removal.clone()]).await.unwrap();
+
+        let request = AppendEntriesRequest {
+            vote: Vote::new_committed(1, me),
+            prev_log_id: None,
+            entries: vec![removal],
+            leader_commit: None,
+        };
+        let mut network = Network { node, run, target: leaver };
+        let sent = network.append_entries(request, RPCOption::new(CONTROL_TIMEOUT)).await;
+        let refusal = sent.unwrap_err().to_string();
+        assert!(refusal.contains("no member"), "{refusal}");
     }
 }

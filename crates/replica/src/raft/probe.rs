@@ -143,6 +143,7 @@ pub async fn survey(node: &Node, run: &Incarnation) -> (Floor, Heard) {
                 tracing::info!(heard = ?heard.keys(), overruled, "heard enough to start Raft");
                 node.progress.lock().waiting = None;
                 node.skip_catch_up.store(false, Ordering::SeqCst);
+                run.is_overridden.store(overruled || run.new_era.is_some(), Ordering::SeqCst);
                 run.set_floor(floor);
                 return (floor, heard);
             }
@@ -161,9 +162,20 @@ pub fn survey_again(node: &Node, run: &Incarnation) {
             node.progress.lock().waiting = None;
             run.set_floor(floor);
         }
-        Err(why) if !node.in_touch() => report(node, why),
+        Err(why) if !node.in_touch() && !override_stands(node, run) => report(node, why),
         Err(_) => node.progress.lock().waiting = None,
     }
+}
+
+/// Whether an override has ended the survey, and a voter that is heard still reaches the floor.
+/// Another override would then only begin the recovery again.
+pub fn override_stands(node: &Node, run: &Incarnation) -> bool {
+    let Some(floor) = run.floor().filter(|_| run.is_overridden.load(Ordering::SeqCst)) else {
+        return false;
+    };
+    let mut heard = Heard::from([(node.me.id, run.standing(node, 0))]);
+    heard.extend(run.answers.lock().iter().map(|(id, answer)| (*id, answer.standing.clone())));
+    survey::floor_with(floor.vote, &heard).last >= floor.last
 }
 
 pub fn heard(node: &Node, run: &Incarnation) -> Heard {

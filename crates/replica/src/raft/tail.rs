@@ -15,19 +15,47 @@ use crate::{
     peer::{Lane, Request},
 };
 use forkwood_trees::{Result, ServerId};
-use openraft::storage::{IOFlushed, RaftLogStorage};
-use std::time::Duration;
+use openraft::{
+    LogIdOptionExt,
+    storage::{IOFlushed, RaftLogStorage},
+};
+use std::{sync::atomic::Ordering, time::Duration};
+use tokio::time::timeout;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+const CHECK_EVERY: Duration = Duration::from_millis(100);
 
-/// A peer whose log ends at the floor, if nobody that reaches the floor can write.
-pub fn stuck_holder(floor: Floor, heard: &Heard) -> Option<(ServerId, &Standing)> {
+/// A peer whose log ends at the floor, if nobody that reaches the floor can write. As from
+/// a leader, a server gets no log of which it is no member.
+pub fn stuck_holder(me: ServerId, floor: Floor, heard: &Heard) -> Option<(ServerId, &Standing)> {
     let mut holders = heard.iter().filter(|(_, standing)| standing.last >= floor.last);
     let are_all_stuck = holders.clone().all(|(_, standing)| !standing.can_write);
     // The tail of an earlier era may have to be cut.
-    let is_source =
-        |it: &Standing| it.last == floor.last && era::of(it.vote) == era::of(floor.vote);
+    let is_source = |it: &Standing| {
+        it.last == floor.last && era::of(it.vote) == era::of(floor.vote) && !it.leaves_out(me)
+    };
     holders.find(|(_, it)| are_all_stuck && is_source(it)).map(|(id, standing)| (*id, standing))
+}
+
+/// The stuck holder in `heard`, once this voter's state reaches its log. `None` if it stops being
+/// that first, or an operator overrides: then perhaps nobody has such a state.
+pub async fn source(
+    node: &Node,
+    run: &Incarnation,
+    floor: Floor,
+    heard: &Heard,
+) -> Option<ServerId> {
+    let (holder, standing) = stuck_holder(node.me.id, floor, heard)?;
+    let needed = standing.purged.next_index();
+    node.applier.want(needed);
+    while timeout(CHECK_EVERY, node.applier.reach(needed)).await.is_err() {
+        let now = run.answers.lock().get(&holder).map(|it| (holder, it.standing.clone()));
+        stuck_holder(node.me.id, floor, &Heard::from_iter(now))?;
+        if node.skip_catch_up.load(Ordering::SeqCst) {
+            return None;
+        }
+    }
+    Some(holder)
 }
 
 /// Makes the log end with `last`, while Raft is not running. The store has the first `next` entries.

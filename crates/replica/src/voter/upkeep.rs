@@ -77,7 +77,7 @@ async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let mut stuck = None;
     while let Some(floor) = run.floor().filter(|floor| is_below(*floor)) {
         probe::survey_again(node, run);
-        let is_stuck = tail::stuck_holder(floor, &probe::heard(node, run)).is_some();
+        let is_stuck = tail::stuck_holder(node.me.id, floor, &probe::heard(node, run)).is_some();
         let last = run.log.index().last();
         stuck.take_if(|(at, _)| !is_stuck || *at != last);
         if stuck.get_or_insert((last, std::time::Instant::now())).1.elapsed() > STUCK_PATIENCE {
@@ -86,7 +86,10 @@ async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
         }
         // Whoever had the longest log may be gone for good, so hear again who is left.
         if node.skip_catch_up.load(Ordering::SeqCst) {
-            return Err(Code::Unavailable.because("an operator told it to skip its catch-up"));
+            if !probe::override_stands(node, run) {
+                return Err(Code::Unavailable.because("an operator told it to skip its catch-up"));
+            }
+            node.skip_catch_up.store(false, Ordering::SeqCst);
         }
         sleep(CATCH_UP_CHECK_EVERY).await;
     }

@@ -1,11 +1,15 @@
 //! An override commits no entry that the lost voters may have replaced, and drops none that it can
 //! prove to be committed.
 
-use crate::harness::{Cluster, copy_dir, dir_bytes};
+use crate::{
+    disks::{simulate, simulated},
+    harness::{Cluster, copy_dir, dir_bytes},
+};
 use forkwood_disk::Simulator;
 use forkwood_replica::AdminCommand;
-use forkwood_trees::{Code, Header, ServerId};
-use std::sync::Arc;
+use forkwood_trees::{BlockNumber, Code, Header, ServerId};
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
 
 const FOLLOWER: ServerId = ServerId(4);
 
@@ -248,4 +252,82 @@ async fn an_override_knows_of_the_one_before_by_the_store() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_override_knows_of_the_one_before_by_the_voters_file() {
     a_second_override_gives_no_number_twice(true).await;
+}
+
+/// Two of three voters wait for the last. The second has a block that the first lacks.
+async fn waiting_with_logs_of_two_lengths() -> (Cluster, [ServerId; 2], Arc<Header>) {
+    let cluster = Cluster::of(3).await;
+    let [short, long, lost] = [1, 2, 3].map(ServerId);
+    cluster.admin(long, AdminCommand::HandOver { to: Some(long) }).await.unwrap();
+    cluster.kill(short).await;
+    let header = cluster.commit(long).await;
+    cluster.kill(lost).await;
+    cluster.kill(long).await;
+    for id in [long, short] {
+        cluster.start(id).await;
+    }
+    cluster.until_says(short, "[3] have not answered").await;
+    (cluster, [short, long], header)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_override_does_not_begin_the_recovery_again() {
+    let (cluster, [short, long], kept) = waiting_with_logs_of_two_lengths().await;
+    for _ in 0..2 {
+        cluster.admin(short, AdminCommand::SkipCatchUp).await.unwrap();
+        // Longer than Raft would take to start again.
+        sleep(Duration::from_secs(3)).await;
+        cluster.until_says(short, "not in touch with a leader").await;
+    }
+    cluster.admin(long, AdminCommand::SkipCatchUp).await.unwrap();
+    let next = cluster.commit(short).await;
+    assert_eq!((next.parent, next.number.0 / BlockNumber::LEAP), (kept.number, 2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_override_is_asked_for_again_if_the_longest_log_is_lost_after_it() {
+    let (cluster, [short, long], _) = waiting_with_logs_of_two_lengths().await;
+    cluster.admin(short, AdminCommand::SkipCatchUp).await.unwrap();
+    cluster.until_says(short, "not in touch with a leader").await;
+    cluster.wipe(long).await;
+    cluster.start(long).await;
+    for id in [short, long] {
+        cluster.until_says(id, "[3] have not answered").await;
+        cluster.admin(id, AdminCommand::SkipCatchUp).await.unwrap();
+    }
+    cluster.assert_all_at(&*cluster.commit(short).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_waits_for_the_state_of_a_full_one_takes_an_override_once_it_is_lost() {
+    let (cluster, disks) = simulated().await;
+    let (full, others) = cluster.leader().await;
+    let (old, emptied) = (others[0], others[1]);
+    let kept = cluster.commit(full).await;
+    cluster.assert_all_at(&kept).await;
+    cluster.shut_down(old).await;
+    let applied = cluster.status(full).applied_entries;
+    while cluster.status(full).purged_entries <= applied {
+        cluster.commit_leaves(full, 1000).await;
+    }
+    cluster.wipe(emptied).await;
+    std::fs::create_dir(cluster.data_dir(emptied)).unwrap();
+    cluster.shut_down(full).await;
+    disks[full.0 as usize - 1].set_full(true);
+    let hang = |id| simulate(&cluster, id).hang_under(&cluster.data_dir(id).join("incoming"));
+    let hangs = [old, emptied].map(hang);
+    for id in [full, old, emptied] {
+        cluster.start(id).await;
+    }
+    cluster.until_says(old, &format!("copying the state from server {full}")).await;
+    cluster.kill(full).await;
+    drop(hangs);
+    cluster.wipe(emptied).await;
+    cluster.edit(emptied, |config| config.store.disk = <_>::default());
+    cluster.start(emptied).await;
+    cluster.until_says(emptied, "have not answered").await;
+    for id in [old, emptied] {
+        cluster.admin(id, AdminCommand::SkipCatchUp).await.unwrap();
+    }
+    assert_eq!(cluster.commit(old).await.parent, kept.number);
 }

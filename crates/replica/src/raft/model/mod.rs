@@ -9,7 +9,7 @@ mod state;
 mod steps;
 
 use state::{Config, Phase, Set, State};
-use stateright::{Checker, HasDiscoveries, Model, Path, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 use steps::Step;
 
 const SAFE: &str = "every leader has every entry that was committed in an earlier term";
@@ -55,6 +55,9 @@ struct Cluster {
     crashing: Set,
     /// The servers that survey one peer at a time. For the others a survey is one step.
     stepwise: Set,
+    /// Whether a server can get the entry that removes it. Servers withhold it, but a log from an
+    /// earlier version may have it.
+    tells_leavers: bool,
     /// The search starts after these, where it would otherwise be too large.
     opening: &'static [&'static [Step]],
     rule: Rule,
@@ -72,6 +75,7 @@ impl Cluster {
             crashes,
             crashing,
             stepwise,
+            tells_leavers: true,
             opening,
             rule,
         }
@@ -299,13 +303,12 @@ fn two_replaced_voters_may_return_beside_an_old_disk() {
     replacement.with(Rule::WithoutWitnesses).breaks(REMEMBERS);
 }
 
-/// Only the leaver has the last step. It refuses every shorter log, and may not campaign.
+/// A leaver that alone had the last step would refuse every shorter log, and could not campaign.
 #[test]
-#[should_panic = "one of them can be elected"]
 fn a_leader_may_lose_its_disk_while_one_of_two_voters_is_replaced() {
-    let replacement = Cluster::of(2, 1, 1).changing_to(&[0, 2]);
-    let checked = replacement.run(HasDiscoveries::AnyFailures);
-    assert_eq!(checked.discovery(LIVE).map(Path::into_actions), None, "{LIVE}");
+    let replacement = Cluster::of(2, 2, crashes(2)).changing_to(&[0, 2]);
+    Cluster { tells_leavers: false, ..replacement }.holds();
+    replacement.breaks(LIVE);
 }
 
 #[test]

@@ -67,6 +67,7 @@ impl Cluster {
             // The flaws of the other rules are found sooner without it.
             if let (Phase::Below(floor), Rule::Whole) = (server.phase, self.rule)
                 && self.ids().any(|holder| state.contains(state.servers[holder].log, floor))
+                && self.may_send(state, floor, id)
             {
                 let lacking = state.entries(floor).filter(|it| !state.contains(server.log, *it));
                 steps.extend(lacking.map(|entry| Step::CopyTail { by: id, entry }));
@@ -92,13 +93,17 @@ impl Cluster {
                 }
                 Role::Leader { .. } => {
                     steps.push(Step::ChangeVoters { leader: id });
-                    for to in others {
+                    for to in others.filter(|to| self.may_send(state, server.log, *to)) {
                         let append = |entries| Step::Append { leader: id, to, entries };
                         steps.extend((0..=server.log.1).map(append));
                     }
                 }
             }
         }
+    }
+
+    fn may_send(&self, state: &State, log: Entry, to: usize) -> bool {
+        self.tells_leavers || state.config(log) != Config::New || self.is_voter(Config::New, to)
     }
 
     fn is_stepwise(&self, state: &State, id: usize) -> bool {
