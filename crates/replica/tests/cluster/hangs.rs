@@ -147,11 +147,18 @@ async fn an_operator_is_answered_while_an_earlier_entry_cannot_be_committed() {
 async fn an_operator_is_answered_while_a_leader_that_is_removed_has_no_successor() {
     let voters = Voters::start().await;
     let (cluster, (leader, others)) = (&voters.cluster, voters.cluster.leader().await);
-    // The others can log the change, and nobody can be elected among them.
-    cluster.wire.cut(&others[..1], &others[1..]);
+    let (_fork, mut large) = cluster.propose(leader, 5).await;
+    large.candidate_mut().unwrap().steps = vec![0; 48 << 20].into();
+    let hangs = Vec::from_iter(others.iter().map(|id| voters.hang(*id, "layers")));
+    cluster.commit(leader).await;
+    // Beside a large entry they do not count as hung for a while, but they are unfit to lead.
+    cluster.settle(leader, large).await.unwrap_err();
+    for id in &others {
+        cluster.until_says(*id, "not in touch").await;
+    }
     let removal = soon(cluster.admin(leader, AdminCommand::Remove { id: leader })).await;
-    assert_eq!(removal.unwrap_err().code, Code::OutcomeUnknown);
-    cluster.wire.heal();
+    assert!(removal.unwrap_err().message.contains("the change is accepted"));
+    drop(hangs);
     cluster.until("it is gone", || cluster.replica(others[0]).members().len() == 2).await;
 }
 
