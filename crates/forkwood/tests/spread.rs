@@ -191,6 +191,34 @@ fn assert_a_pile_stops_commits(voters: u64, tight: &[u64]) {
 }
 
 #[test]
+fn a_server_that_cannot_read_the_base_becomes_no_voter() {
+    let (shell, [address]) = (Shell::with_cluster("--voters 1"), free_addresses());
+    shell.ok(&format!("issue server {address} --voter --dir c"));
+    let spread = "[spread]\nparts = 4\ncopies = 1\ncopy = 1\nholds = []\nfrom_whole_base = true\n";
+    shell.write("c/node-2/server.toml", shell.read("c/node-2/server.toml") + spread);
+    let _newcomer = shell.serve("c/node-2");
+    for change in ["replace-voter 1 2", "add-voter 2"] {
+        shell.fails(&format!("admin {change} {address} {CLUSTER}"), &["have no holder"]);
+    }
+}
+
+#[test]
+fn a_voter_is_replaced_only_once_the_newcomer_has_its_parts() {
+    let (shell, [address]) = (Shell::with_cluster("--voters 1 --parts 2"), free_addresses());
+    // No other has part 2.
+    shell.kill("c/node-2/pid");
+    shell.ok(&format!("issue server {address} --voter --dir c --copy 1 --holds 1,2,3,5,7"));
+    let _newcomer = shell.serve("c/node-3");
+    let replace = format!("admin replace-voter 1 3 {address} {CLUSTER}");
+    let mut replacing = shell.command(&replace).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    assert_eq!(replacing.try_wait().unwrap(), None);
+    let _holder = shell.serve("c/node-2");
+    assert!(replacing.wait().unwrap().success());
+    await_parts(&shell, CLUSTER, 3, &[1, 2, 3, 5, 7]);
+}
+
+#[test]
 fn a_removed_voter_that_is_left_running_holds_back_no_fold() {
     let shell = Shell::with_cluster("--parts 2 --history-blocks 2");
     shell.ok(&format!("admin remove 3 {CLUSTER}"));

@@ -1,7 +1,7 @@
 //! Answers peers: refuses strangers, and hands each request to the part that owns it.
 
 use crate::peer::{
-    MAX_MESSAGE_BYTES, PIECE_BYTES, Request, Socket, VERSION, pieces,
+    LackedParts, MAX_MESSAGE_BYTES, PIECE_BYTES, Request, Socket, VERSION, pieces,
     proto::{
         Envelope, Piece,
         peer_server::{Peer, PeerServer},
@@ -154,6 +154,11 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             encode(&node.applier.verdict_after(attempt, count).await?)
         }
         Request::Address => encode(&node.me.address),
+        Request::LackedParts => {
+            let store = node.applier.store()?;
+            let own = store.stats().missing_parts;
+            encode(&LackedParts { own, unreadable: store.awaited_parts() })
+        }
         Request::Ping => encode(&node.health()),
         Request::HoldLog => encode(&node.run().map(|run| run.hold_log())?),
         Request::Store(request) => return node.applier.store()?.answer(request).await,

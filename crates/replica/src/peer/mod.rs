@@ -7,7 +7,7 @@ mod rpc;
 
 pub use dial::Socket;
 pub use links::{Incoming, Lane, Links};
-pub use message::{Abridged, Ballot, Feed, Health, LOG_HOLD, Request};
+pub use message::{Abridged, Ballot, Feed, Health, LOG_HOLD, LackedParts, Request};
 pub use rpc::{RPC_MARK, serve_rpc};
 
 #[allow(clippy::all)]
