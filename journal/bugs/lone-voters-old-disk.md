@@ -34,7 +34,7 @@ cluster as it was, and no rule that lets that cluster start can stop them. The m
 [removed-voter-vouches](removed-voter-vouches.md); with the file rolled back it finds this one again, and not the last. It grows a cluster by several voters in one step, and has no room for seven.
 It showed two more things. A new machine that has caught up but not yet written the newest voters to its file, and then gets the old machine's data, is unprotected; the model assumes that moment away. And if half of the old voters or more leave in
 one step, and only they and the leader have the last step when the leader loses it, nobody can be elected: they refuse every shorter log, and cannot campaign. That takes a replacement among two
-voters, or two commands that merge into one step. It loses nothing, and [stands](leaver-blocks-election.md).
+voters, or two commands that merge into one step. It loses nothing, and has [its own fix](leaver-blocks-election.md).
 
 **Cost.** One small synced file for each change of members. Its directory must be writable before a voter can be added, so the systemd unit and the compose file
 allow that. Founding anew under the same name, after a change of voters, needs the file deleted. `Standing` has a new field. No stored format changes.

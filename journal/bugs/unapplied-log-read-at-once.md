@@ -8,6 +8,6 @@
 
 **Fix.** What it gathers has no submissions. The state machine reads those from the log as it goes, 4 MiB at a time.
 
-**Test.** `what_raft_gathers_to_apply_holds_no_submission_but_every_change_of_voters`, in the log's tests.
+**Test.** `what_raft_gathers_to_apply_holds_no_submission_but_every_change_of_voters`, in the log's tests. It fails with openraft's own way of gathering.
 
 **Cost.** None.
