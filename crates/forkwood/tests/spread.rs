@@ -196,10 +196,11 @@ fn a_server_that_cannot_read_the_base_becomes_no_voter() {
     shell.ok(&format!("issue server {address} --voter --dir c"));
     let spread = "[spread]\nparts = 4\ncopies = 1\ncopy = 1\nholds = []\nfrom_whole_base = true\n";
     shell.write("c/node-2/server.toml", shell.read("c/node-2/server.toml") + spread);
-    let _newcomer = shell.serve("c/node-2");
+    let mut newcomer = shell.serve("c/node-2");
     for change in ["replace-voter 1 2", "add-voter 2"] {
         shell.fails(&format!("admin {change} {address} {CLUSTER}"), &["have no holder"]);
     }
+    newcomer.wait().unwrap();
 }
 
 #[test]
@@ -208,14 +209,15 @@ fn a_voter_is_replaced_only_once_the_newcomer_has_its_parts() {
     // No other has part 2.
     shell.kill("c/node-2/pid");
     shell.ok(&format!("issue server {address} --voter --dir c --copy 1 --holds 1,2,3,5,7"));
-    let _newcomer = shell.serve("c/node-3");
+    let mut newcomer = shell.serve("c/node-3");
     let replace = format!("admin replace-voter 1 3 {address} {CLUSTER}");
     let mut replacing = shell.command(&replace).spawn().unwrap();
     std::thread::sleep(std::time::Duration::from_secs(8));
     assert_eq!(replacing.try_wait().unwrap(), None);
-    let _holder = shell.serve("c/node-2");
+    let mut holder = shell.serve("c/node-2");
     assert!(replacing.wait().unwrap().success());
     await_parts(&shell, CLUSTER, 3, &[1, 2, 3, 5, 7]);
+    newcomer.wait().and(holder.wait()).unwrap();
 }
 
 #[test]
