@@ -28,7 +28,8 @@ impl Storage {
     /// One pass over the checksums. It blocks.
     pub fn scrub(&self, throttle: Throttle) -> Result<()> {
         self.base.mend_manifests();
-        let blocks: Vec<_> = self.layer_set.load().layers.keys().copied().collect();
+        let blocks: Vec<_> =
+            self.layer_set.load().layers.values().map(|layer| layer.number()).collect();
         for block in blocks {
             let Some(layer) = self.layer_set.load().layers.get(&block).cloned() else { continue };
             self.scrub_layer(&layer);

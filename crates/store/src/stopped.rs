@@ -11,7 +11,6 @@ use crate::stored::StoredState;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Result};
 use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
@@ -55,7 +54,7 @@ impl Stopped {
             let message = format!("{} is newer than its chain file", paths.base.display());
             return Err(Code::Corrupt.because(message));
         }
-        let mut layer_set = LayerSet { folded: base.folded(), layers: FxHashMap::default() };
+        let mut layer_set = LayerSet { folded: base.folded(), layers: Default::default() };
         chain.recall(layer_set.folded)?;
         let with_layers = blocks_with_layers(&chain, layer_set.folded)?;
         base.check_chain(|block| {

@@ -7,10 +7,10 @@ use super::layout::{self, Layout, STRIPE_LEVEL};
 use super::parts::PartSet;
 use super::{Base, PartId, Record, part::Part};
 use crate::keys::{Entry, FoldedKeys, KeysBuilder, Leaves, Scope};
-use crate::layer::Layer;
+use crate::layer::{Layer, table::LayerTable};
 use crate::record::{Group, group_level};
 use arc_swap::ArcSwapOption;
-use forkwood_trees::{BlockNumber, Code, Error, Field, Leaf, LeafIndex, Result, TreeId};
+use forkwood_trees::{Code, Error, Field, Leaf, LeafIndex, Result, TreeId};
 use rayon::{ThreadPoolBuilder, prelude::*};
 use rustc_hash::FxHashMap;
 use std::iter::successors;
@@ -29,8 +29,6 @@ pub(crate) struct Index {
 
 /// By tree. `None` until an index has been built.
 pub(super) type Indexes = Vec<ArcSwapOption<Index>>;
-
-type LayerMap = FxHashMap<BlockNumber, Arc<Layer>>;
 
 pub fn keys_path(base_dir: &Path, tree: TreeId) -> PathBuf {
     base_dir.join(KEYS).join(tree.to_string())
@@ -253,7 +251,7 @@ impl Base {
 
     /// Builds each index that lacks a part. One that cannot be built is noted as damaged, so that
     /// it is tried again once its leaves have been repaired. It blocks.
-    pub(crate) fn index_all_parts(&self, layers: &LayerMap) -> Result<()> {
+    pub(crate) fn index_all_parts(&self, layers: &LayerTable) -> Result<()> {
         let rebuild = |tree: TreeId| {
             let rebuilt = self.rebuild_keys(&self.layouts[tree.at()], layers);
             rebuilt.inspect_err(|_| self.damage.lock().keys.extend([tree]))
@@ -263,14 +261,14 @@ impl Base {
 
     /// Builds a tree's index again from the parts that are here. `layers` must have those that the
     /// parts have begun to fold. Folding waits meanwhile. It blocks.
-    pub(crate) fn rebuild_keys(&self, layout: &Layout, layers: &LayerMap) -> Result<()> {
+    pub(crate) fn rebuild_keys(&self, layout: &Layout, layers: &LayerTable) -> Result<()> {
         // Commits use the shared pool, and would wait there until this was over.
         let pool = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().div_ceil(2));
         let pool = pool.build().map_err(|error| Code::Overloaded.because(error.to_string()))?;
         pool.install(|| self.build_keys(layout, layers))
     }
 
-    fn build_keys(&self, layout: &Layout, layers: &LayerMap) -> Result<()> {
+    fn build_keys(&self, layout: &Layout, layers: &LayerTable) -> Result<()> {
         let _writer = self.writer.lock();
         let (tree, held) = (layout.tree, &self.held()[1..]);
         let Some(block) = held.iter().map(|part| part.folding().started).max() else {

@@ -79,7 +79,7 @@ impl CopySessions {
         layer_set: &LayerSet,
     ) -> Result<Rest> {
         let bodies: BTreeMap<_, _> =
-            layer_set.layers.iter().map(|(&block, layer)| (block, layer.body())).collect();
+            layer_set.layers.values().map(|layer| (layer.number(), layer.body())).collect();
         let layers = bodies.iter().map(|(&block, body)| (block, body.len() as u64)).collect();
         let rest = Rest { oldest, chain_bytes: chain.len() as u64, layers };
         let files = bodies.into_iter().map(|(block, body)| (LentFile::LayerBody(block), body));

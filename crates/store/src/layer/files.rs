@@ -1,10 +1,9 @@
 //! The directory of layer files, each named by its block's number.
 
-use super::{Layer, links};
+use super::{Layer, links, table::LayerTable};
 use bytes::Bytes;
 use forkwood_disk::{Disk, File, Map, PAGE_BYTES};
 use forkwood_trees::{BlockNumber, Code, Header, Result, TreeId};
-use rustc_hash::FxHashMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, mpsc};
 use tokio::sync::OwnedSemaphorePermit;
@@ -139,7 +138,7 @@ impl LayerFiles {
     }
 
     /// Every layer that is here and can be opened, with no header to check it by.
-    pub fn open_all(&self) -> Result<FxHashMap<BlockNumber, Arc<Layer>>> {
+    pub fn open_all(&self) -> Result<LayerTable> {
         let open = |name: String| {
             let block = BlockNumber(name.parse().ok()?);
             Some((block, Arc::new(map(&self.disk.open(&self.path(block)).ok()?).ok()?)))

@@ -17,6 +17,7 @@ pub(crate) mod links;
 pub(crate) mod outline;
 mod records;
 pub(crate) mod set;
+pub(crate) mod table;
 pub(crate) mod write;
 
 pub(crate) use records::Sweep;

@@ -1,16 +1,14 @@
 //! The set of unfolded layers, which readers hold and commits replace.
 
-use super::{Layer, links::NodePointer};
+use super::{Layer, links::NodePointer, table::LayerTable};
 use forkwood_trees::{BlockNumber, Code, Result, TreeId};
-use rustc_hash::FxHashMap;
-use std::sync::Arc;
 
 /// The layers at one moment. An old layer set stays good for a view for as long as the view is
 /// valid.
 #[derive(Clone)]
 pub(crate) struct LayerSet {
     pub folded: BlockNumber,
-    pub layers: FxHashMap<BlockNumber, Arc<Layer>>,
+    pub layers: LayerTable,
 }
 
 impl LayerSet {

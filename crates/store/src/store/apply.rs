@@ -244,7 +244,7 @@ impl Inner {
         if let Some((layer, roots)) = layer {
             let number = layer.number();
             self.storage
-                .change_layer_set(|layer_set| drop(layer_set.layers.insert(number, layer.clone())));
+                .change_layer_set(|layer_set| layer_set.layers.insert(number, layer.clone()));
             let header = chain.tip().clone();
             let mut block = TrailedBlock::new(blocks.readable[&header.parent].child(header, roots));
             let sealed = proposal.and_then(|id| self.proposals.get(id));

@@ -282,7 +282,7 @@ impl Store {
             .await
     }
 
-    /// The store's sizes and counts. It takes time in proportion to the forks and layers.
+    /// The store's sizes and counts. It takes time in proportion to the forks and pins.
     pub fn stats(&self) -> Stats {
         let (inner, storage) = (&self.inner, &self.inner.storage);
         let layer_set = storage.layer_set.load();
@@ -293,8 +293,8 @@ impl Store {
             pins: pins as u64,
             fork_bytes: storage.fork_bytes.load(Relaxed),
             layers: layer_set.layers.len() as u64,
-            layer_bytes: layer_set.layers.values().map(|layer| layer.disk_bytes()).sum(),
-            window_keys: layer_set.layers.values().map(|layer| layer.all_keys()).sum(),
+            layer_bytes: layer_set.layers.disk_bytes(),
+            window_keys: layer_set.layers.all_keys(),
             hash_cache_bytes: storage.group_hashes.filled_bytes.load(Relaxed),
             base_bytes: storage.base.disk_bytes(),
             folded_bytes: storage.base.written_bytes(),
@@ -352,6 +352,6 @@ impl Store {
 
     /// The keys of the unfolded blocks, which are indexed in memory.
     pub fn window_keys(&self) -> u64 {
-        self.inner.storage.layer_set.load().layers.values().map(|layer| layer.all_keys()).sum()
+        self.inner.storage.layer_set.load().layers.all_keys()
     }
 }

@@ -176,7 +176,7 @@ impl Inner {
         if !blocks.is_empty() {
             self.storage.trees().for_each(|tree| self.storage.window_keys(tree).remove_all(blocks));
             self.storage.change_layer_set(|layer_set| {
-                layer_set.layers.retain(|block, _| !blocks.contains(block))
+                blocks.iter().for_each(|block| layer_set.layers.remove(block))
             });
         }
         blocks.iter().try_for_each(|&block| self.layer_files.remove(block))
@@ -188,7 +188,8 @@ impl Inner {
         let fold_to = shared_by(&pins, &chain);
         let fold = self.foldable_through(&chain, fold_to);
         let mut plan = Plan { fold, delete: Vec::new(), pinned: Vec::new() };
-        for (&number, layer) in &self.storage.layer_set.load().layers {
+        for layer in self.storage.layer_set.load().layers.values() {
+            let number = layer.number();
             if chain.is_canonical(number) {
                 if fold_to < number && number <= oldest {
                     plan.pinned.push(layer.clone());

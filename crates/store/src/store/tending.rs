@@ -205,18 +205,19 @@ impl Inner {
     /// A layer can be repaired only until the peers fold it, and one pass over a large base
     /// outlasts many layers. So each is also checked a little before it is due.
     fn scrub_next_to_fold(&self, checked: &mut BlockNumber) {
-        let near_due = {
+        let newly_near = {
             let chain = self.chain.read();
             let history = chain.summary().history_blocks;
             let height = (chain.tip().height.0 + BLOCKS_BEFORE_DUE).saturating_sub(history);
             let mut blocks = chain.lineage(chain.tip().number);
-            blocks.find(|block| block.height.0 <= height).unwrap_or(chain.oldest()).number
+            let near_due =
+                blocks.find(|block| block.height.0 <= height).unwrap_or(chain.oldest()).number;
+            let unchecked = chain.canonical_after(std::mem::replace(checked, near_due));
+            Vec::from_iter(unchecked.take_while(|&block| block <= near_due))
         };
-        let after = std::mem::replace(checked, near_due);
         let layer_set = self.storage.layer_set.load_full();
-        let newly_near =
-            layer_set.layers.values().filter(|l| after < l.number() && l.number() <= near_due);
-        newly_near.for_each(|layer| self.storage.scrub_layer(layer));
+        let layers = newly_near.iter().filter_map(|block| layer_set.layers.get(block));
+        layers.for_each(|layer| self.storage.scrub_layer(layer));
     }
 }
 

@@ -137,8 +137,9 @@ mod tests {
     use forkwood_disk::Simulator;
     use forkwood_trees::Genesis;
 
-    /// The blocks that an empty commit visits, after so many others beside one pin.
-    async fn visits_of_a_commit_after(blocks: usize) -> u64 {
+    /// The blocks that an empty commit visits and the layers whose entries it copies, after so many
+    /// others beside one pin.
+    async fn work_of_a_commit_after(blocks: usize) -> (u64, usize) {
         let dir = tempfile::tempdir().unwrap();
         let disk = Simulator::new(dir.path()).unwrap().disk();
         let options = Options { disk, hash_cache_bytes: 1 << 14, ..Options::default() };
@@ -154,16 +155,23 @@ mod tests {
         while !store._upkeep.threads.iter().all(JoinHandle::is_finished) {
             tokio::time::sleep(TICK).await;
         }
-        assert_eq!(store.inner.storage.layer_set.load().layers.len(), blocks);
+        let old = store.inner.storage.layer_set.load_full();
+        assert_eq!(old.layers.len(), blocks);
+        let entries = || old.layers.values().map(Arc::strong_count).sum::<usize>();
         let visits = || *store.inner.chain.read().visits.lock();
-        let before = visits();
+        let before = (visits(), entries());
+        let walks = old.layers.walks.load(Relaxed);
+        // A server asks this before each commit, and for the others several times a second.
+        assert_eq!((store.window_keys(), store.stats().layers), (0, blocks as u64));
         commit().await;
-        visits() - before
+        assert_eq!(old.layers.walks.load(Relaxed), walks, "all layers were listed");
+        (visits() - before.0, entries() - before.1)
     }
 
     #[tokio::test]
-    async fn a_commit_visits_no_more_blocks_for_the_layers_that_a_pin_keeps() {
-        let (few, many) = (visits_of_a_commit_after(20).await, visits_of_a_commit_after(200).await);
-        assert!(0 < few && many <= few, "{few} visits beside 20 layers, and {many} beside 200");
+    async fn a_commit_does_no_more_work_for_the_layers_that_a_pin_keeps() {
+        let (few, many) = (work_of_a_commit_after(100).await, work_of_a_commit_after(600).await);
+        let is_flat = 0 < few.0 && many.0 <= few.0 && many.1 <= few.1;
+        assert!(is_flat, "{few:?} visits and copies beside 100 layers, and {many:?} beside 600");
     }
 }

@@ -15,10 +15,9 @@ impl StoredState<'_> {
     /// If each piece of the base was proved at some block up to the oldest, this proves the whole
     /// state: a record that no layer has is the same at all those blocks.
     pub fn verify_window(self, go_on: &(dyn Fn() -> Result<()> + Sync)) -> Result<()> {
-        let verify = |(_, layer): (_, &std::sync::Arc<Layer>)| {
-            go_on().and_then(|()| self.verify_layer(layer))
-        };
-        self.layer_set.layers.par_iter().try_for_each(verify)
+        let verify =
+            |layer: &std::sync::Arc<Layer>| go_on().and_then(|()| self.verify_layer(layer));
+        Vec::from_iter(self.layer_set.layers.values()).into_par_iter().try_for_each(verify)
     }
 
     /// Of a layer whose fold has begun, only what is still to be read is hashed.

@@ -83,7 +83,7 @@ impl Stopped {
             self.verify_base(&stored.with_only(is_written), &advance)
         });
         let base_leaves = base_leaves.sum::<Result<u64>>()?;
-        self.layer_set.layers.par_iter().try_for_each(|(_, layer)| {
+        Vec::from_iter(self.layer_set.layers.values()).into_par_iter().try_for_each(|layer| {
             self.state().verify_layer_over(layer, is_written)?;
             advance(layer_work(layer))
         })?;
