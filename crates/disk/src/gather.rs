@@ -12,6 +12,7 @@
 use crate::direct::{self, DirectFile};
 use crate::page_read::Arrival;
 use crate::pressure::Pressure;
+use crate::stalls::{Reader, spawn_batch};
 use crate::{File, Map, PAGE_BYTES, map::note_cold_page, pages_of};
 use std::{fs, io, ops::Range, os::unix::fs::FileExt, sync::Arc};
 use tokio::runtime::Handle;
@@ -85,27 +86,32 @@ impl Gather {
         };
         self.plan();
         let coming = self.start_direct_reads(&runtime);
-        // The last was queued last, so the others have mostly arrived by the time that it has.
-        for (.., arrival) in coming.iter().rev() {
-            arrival.wait().await;
+        if !coming.is_empty() {
+            let reader = Reader::of_batch();
+            // The last was queued last, so the others have mostly arrived by the time that it has.
+            for (.., arrival) in coming.iter().rev() {
+                arrival.wait().await;
+                reader.step();
+            }
         }
         self.copy_arrived(&coming);
         if self.copy_while_cached() {
             return Ok(());
         }
         let mut gather = std::mem::take(self);
-        let read = move || {
-            gather.read_rest();
+        let read = move |reader: &Reader| {
+            gather.read_rest(reader);
             gather
         };
-        *self = runtime.spawn_blocking(read).await?;
+        *self = spawn_batch(&runtime, read).await?;
         Ok(())
     }
 
     pub fn wait_blocking(&mut self) {
         self.plan();
-        self.copy_while_cached();
-        self.read_rest();
+        if !self.copy_while_cached() {
+            self.read_rest(&Reader::of_batch());
+        }
     }
 
     /// Has the disk start on all that is wanted, for a later gather. Nothing waits for it.
@@ -220,13 +226,15 @@ impl Gather {
     }
 
     /// Queues every read before it waits for any.
-    fn read_rest(&mut self) {
+    fn read_rest(&mut self, reader: &Reader) {
         for span in self.spans.iter().filter(|span| !span.is_read) {
+            reader.step();
             note_cold_page();
             request(&self.sources[span.source].file, &span.in_file);
         }
         // The last was queued last, so the others have mostly arrived by the time that it has.
         for span in self.spans.iter_mut().rev().filter(|span| !span.is_read) {
+            reader.step();
             let bytes = &mut self.bytes[span.start..][..span.in_file.len()];
             let file = &self.sources[span.source].file;
             span.is_read = file.read_exact_at(bytes, span.in_file.start as u64).is_ok();

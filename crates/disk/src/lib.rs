@@ -26,6 +26,7 @@ mod reserve;
 mod resident;
 mod scratch;
 mod sim;
+mod stalls;
 mod unreadable;
 
 pub use disk::Disk;
@@ -37,6 +38,7 @@ pub use prefetch::Prefetch;
 pub use reserve::{Reserve, Volume};
 pub use scratch::Scratch;
 pub use sim::{Harm, Moment, Simulator, WriteFault};
+pub use stalls::{Reader, longest_stall};
 
 use std::{io, ops::Range, path::Path};
 

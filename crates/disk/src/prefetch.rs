@@ -1,6 +1,7 @@
 //! Brings the mapped pages that a batch of reads needs into memory, all at once.
 
 use crate::map::{MAX_READ_PAGES, now_s};
+use crate::stalls::{Reader, spawn_batch};
 use crate::{Map, PAGE_BYTES};
 use std::{io, ops::Range};
 
@@ -65,17 +66,24 @@ impl Prefetch {
             return Ok(());
         }
         match tokio::runtime::Handle::try_current() {
-            Ok(runtime) => runtime.spawn_blocking(|| self.wait_blocking()).await?,
+            Ok(runtime) => Ok(spawn_batch(&runtime, move |reader| self.load(reader)).await?),
             Err(_) => self.wait_blocking(),
         }
     }
 
     pub fn wait_blocking(self) -> io::Result<()> {
-        for reads in self.cold.chunks(READS_IN_FLIGHT) {
-            reads.iter().for_each(|(map, pages)| map.request(pages));
-            reads.iter().for_each(|(map, pages)| map.load(pages));
+        if !self.is_warm() {
+            self.load(&Reader::of_batch());
         }
         Ok(())
+    }
+
+    fn load(&self, reader: &Reader) {
+        for reads in self.cold.chunks(READS_IN_FLIGHT) {
+            let steps = || reads.iter().inspect(|_| reader.step());
+            steps().for_each(|(map, pages)| map.request(pages));
+            steps().for_each(|(map, pages)| map.load(pages));
+        }
     }
 }
 

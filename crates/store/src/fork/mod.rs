@@ -13,7 +13,7 @@ use crate::command::Candidate;
 use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::Publications;
-use crate::sched::Share;
+use crate::sched::{Share, unless_reads_hang};
 use crate::storage::Storage;
 use crate::view::{Extent, View, encode_steps, stretches};
 use forkwood_trees::{
@@ -151,7 +151,8 @@ impl Fork {
         if expected.0.is_empty() {
             return Ok(());
         }
-        expected.check(&self.roots(share).await?)
+        let roots = unless_reads_hang(self.roots(share)).await;
+        expected.check(&roots.inspect_err(|hang| drop(self.revoke(&hang.message)))??)
     }
 
     async fn roots(&mut self, share: &Share) -> Result<Vec<TreeState>> {
@@ -199,7 +200,9 @@ impl Fork {
             let parent = if let Parent::Proposal(id) = block.name() { Some(id) } else { None };
             Ok((Candidate { attempt, base: block.header.number, trees, metadata, steps }, parent))
         };
-        let proved = proving.await;
+        // Work that was dropped half way leaves no state to go on from.
+        let proved = unless_reads_hang(proving).await;
+        let proved = proved.inspect_err(|hang| drop(self.revoke(&hang.message)))?;
         self.watcher.put_back(state);
         self.touch()?;
         proved

@@ -7,6 +7,7 @@ mod bulk;
 mod discard;
 mod fair_queue;
 mod give_way;
+mod hang;
 mod machine;
 mod parallel;
 mod pool;
@@ -17,6 +18,7 @@ mod work;
 
 pub(crate) use discard::{discard, discard_in_pieces};
 pub(crate) use give_way::{give_way, pages_at_once};
+pub(crate) use hang::unless_reads_hang;
 pub(crate) use task::Background;
 pub use timeline::{HolderRounds, TimeSplit, Timeline};
 pub(crate) use timeline::{Phase, enter, wait_for_pages};

@@ -4,6 +4,7 @@ use super::fair_queue::FairQueue;
 use super::work::Work;
 use super::{cores, idle_cores};
 use async_task::Runnable;
+use forkwood_disk::Reader;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -70,6 +71,8 @@ impl Pool {
     fn serve(&self) {
         let _runtime = self.runtime.enter();
         let mut last_class = Class::Awaited;
+        // A page that was evicted after its prefetch is read right here.
+        let reader = Reader::of_thread();
         loop {
             let room = room_for_background();
             let mut jobs = self.jobs.lock();
@@ -80,7 +83,9 @@ impl Pool {
                 Some((job, class)) => {
                     self.wake_for_next(jobs, room);
                     last_class = class;
+                    reader.step();
                     job.run();
+                    reader.rest();
                 }
                 None => self.queued.wait(&mut jobs),
             }

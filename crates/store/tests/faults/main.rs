@@ -12,7 +12,6 @@ mod batches;
 mod dead_holder;
 mod failed_syncs;
 mod failing_disk;
-mod hung_reads;
 mod outlived_stores;
 mod pacing;
 mod padding;

@@ -1,0 +1,88 @@
+//! Noticing reads that hang. They give no error and cannot be interrupted, so only the time tells.
+//!
+//! A batch of reads may rightly take any time on a slow disk. So what is timed is each of its steps.
+
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+
+const RESTING: u64 = u64::MAX;
+
+static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// By their addresses.
+static READERS: Mutex<BTreeMap<usize, Arc<Step>>> = Mutex::new(BTreeMap::new());
+
+struct Step {
+    began_ms: AtomicU64,
+    /// It waits for a thread, which is no stall while the batches that have one get on.
+    is_queued: AtomicBool,
+    is_of_a_batch: bool,
+}
+
+/// Work that may wait for the disk. It counts for [`longest_stall`] until it is dropped.
+pub struct Reader(Arc<Step>);
+
+impl Reader {
+    /// For a thread whose short jobs touch mapped pages. It begins at rest.
+    pub fn of_thread() -> Self {
+        Self::new(RESTING, false)
+    }
+
+    pub(crate) fn of_batch() -> Self {
+        Self::new(now_ms(), true)
+    }
+
+    fn new(began_ms: u64, is_of_a_batch: bool) -> Self {
+        let step = Step { began_ms: began_ms.into(), is_queued: false.into(), is_of_a_batch };
+        let step = Arc::new(step);
+        READERS.lock().insert(Arc::as_ptr(&step).addr(), step.clone());
+        Self(step)
+    }
+
+    /// Begins something that a sound disk ends soon, such as one read.
+    pub fn step(&self) {
+        self.0.began_ms.store(now_ms(), Relaxed);
+    }
+
+    pub fn rest(&self) {
+        self.0.began_ms.store(RESTING, Relaxed);
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        READERS.lock().remove(&Arc::as_ptr(&self.0).addr());
+    }
+}
+
+/// Runs a batch of reads on one of the runtime's blocking threads.
+pub(crate) fn spawn_batch<T: Send + 'static>(
+    runtime: &Handle,
+    read: impl FnOnce(&Reader) -> T + Send + 'static,
+) -> JoinHandle<T> {
+    let reader = Reader::of_batch();
+    reader.0.is_queued.store(true, Relaxed);
+    runtime.spawn_blocking(move || {
+        reader.step();
+        reader.0.is_queued.store(false, Relaxed);
+        read(&reader)
+    })
+}
+
+/// The longest that any read of this process has been waited for so far, of those under way.
+pub fn longest_stall() -> Duration {
+    let readers = READERS.lock();
+    let is_queued = |step: &Step| step.is_queued.load(Relaxed);
+    let has_a_thread = readers.values().any(|step| step.is_of_a_batch && !is_queued(step));
+    let counted = readers.values().filter(|step| !(has_a_thread && is_queued(step)));
+    let oldest_ms = counted.map(|step| step.began_ms.load(Relaxed)).min().unwrap_or(RESTING);
+    Duration::from_millis(now_ms().saturating_sub(oldest_ms))
+}
+
+fn now_ms() -> u64 {
+    EPOCH.elapsed().as_millis() as u64
+}

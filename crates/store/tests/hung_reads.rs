@@ -1,0 +1,53 @@
+//! A disk whose reads hang. Cold pages are read on the runtime's blocking threads, so a runtime
+//! whose only one is held stands for such a disk. A hang is the whole process's, so this test has
+//! its own.
+
+use forkwood_disk::{Disk, Simulator};
+use forkwood_store::{Options, Store};
+use forkwood_trees::{AttemptId, Code, Field, Genesis, Seed, TreeId, Write};
+use std::{path::Path, sync::mpsc, time::Duration};
+
+/// A little more than a commit has once it is proved.
+const PATIENCE: Duration = Duration::from_secs(12);
+
+fn make_cold(path: &Path) {
+    if path.is_dir() {
+        return path.read_dir().unwrap().for_each(|entry| make_cold(&entry.unwrap().path()));
+    }
+    let file = Disk::default().open(path).unwrap();
+    file.sync().unwrap();
+    file.drop_cached_pages();
+}
+
+#[test]
+fn a_proof_whose_cold_reads_hang_is_answered() {
+    // The system's temporary directory may be in memory, where no page is cold.
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (disk, base) = (Simulator::new(dir.path()).unwrap().disk(), dir.path().join("base"));
+    let options = Options { disk, hash_cache_bytes: 0, scrub_bytes_per_s: 0, ..Options::default() };
+    let genesis = Genesis { seed: Some(Seed { seed: 1, leaves: 20_000 }), ..Genesis::default() };
+    Store::create(dir.path(), &genesis, 8, &options, &|_| ()).unwrap();
+    make_cold(&base);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(2).max_blocking_threads(1).enable_all().build().unwrap();
+    runtime.block_on(async {
+        let store = Store::open(dir.path(), options).unwrap();
+        let mut fork = store.fork(None).unwrap();
+        let keys = (0..16).map(|n| Field::from_noise(u64::MAX - n));
+        let write = Write::default().with(TreeId::NULLIFIERS, keys);
+        fork.run_one(write.clone()).await.unwrap();
+
+        make_cold(&base);
+        let (hang, until_dropped) = mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || until_dropped.recv());
+        let answer = tokio::time::timeout(PATIENCE, fork.propose(AttemptId(1), vec![])).await;
+        let refusal = answer.expect("the proof has no deadline").unwrap_err();
+        assert_eq!(refusal.code, Code::Unavailable, "{refusal}");
+        assert_eq!(fork.lost().unwrap().code, Code::ForkNotFound);
+
+        drop(hang);
+        let mut fork = store.fork(None).unwrap();
+        fork.run_one(write).await.unwrap();
+        store.commit(&mut fork, vec![]).await.unwrap();
+    });
+}
