@@ -183,7 +183,9 @@ impl Copier {
         // The donor may lack parts of the base, which then come from holders that do not vote.
         learn_members(&node, [donor]).await;
         let peers = StorePeers::new(&node);
-        let copied = copy_state(&config.data_dir, &config.store, peers, donor, fetched).await;
+        let copy = copy_state(&config.data_dir, &config.store, peers.clone(), donor, fetched);
+        let copied =
+            Store::while_layers_are_kept(&config.store, node.me.id, peers, donor, copy).await;
         self.had_donor_at = Instant::now();
         copied.map_err(|error| match error {
             // A follower with a whole base says nothing of how the cluster's base is cut.

@@ -80,6 +80,8 @@ pub(crate) struct Successors {
     heard: Mutex<BTreeMap<ServerId, (Instant, Report)>>,
     /// The block at which they stand behind this server's window, and since when.
     stuck_at: Mutex<Option<(BlockNumber, Instant)>>,
+    /// For each one that is behind: where this server's window began at some moment, and when.
+    to_reach: Mutex<BTreeMap<ServerId, (BlockNumber, Instant)>>,
 }
 
 impl Default for Successors {
@@ -88,6 +90,7 @@ impl Default for Successors {
             listening_since: Instant::now(),
             heard: Mutex::default(),
             stuck_at: Mutex::default(),
+            to_reach: Mutex::default(),
         }
     }
 }
@@ -100,11 +103,40 @@ impl Successors {
     /// How far this server, whose window starts at `oldest`, may fold and still be replaced. They
     /// are passed over once they have stood still for longer than any pin lasts.
     pub fn limit(&self, oldest: BlockNumber, options: &Options) -> Option<BlockNumber> {
-        let behind_at = self.folded(options).filter(|&folded| folded < oldest);
+        let folded = self.folded(options);
+        let behind_at = folded.filter(|&folded| folded < oldest);
         let mut stuck_at = self.stuck_at.lock();
         stuck_at.take_if(|(block, _)| Some(*block) != behind_at);
+        if folded.is_none() {
+            return self.permitted(oldest, options);
+        }
+        self.to_reach.lock().clear();
         let (block, since) = *stuck_at.get_or_insert((behind_at?, Instant::now()));
         (since.elapsed() < options.pin_deadline + options.lease).then_some(block)
+    }
+
+    /// Until they hold every part, they can get a block only as a layer from a whole base, which so
+    /// folds no further than each permits. One that trails for longer than a pin lasts has no say.
+    fn permitted(&self, oldest: BlockNumber, options: &Options) -> Option<BlockNumber> {
+        let mark = |report: Report| Some((report.server, report.low_water_mark?));
+        let marks = BTreeMap::from_iter(self.recent(options).into_iter().filter_map(mark));
+        let mut to_reach = self.to_reach.lock();
+        to_reach.retain(|server, (block, _)| marks.get(server).is_some_and(|mark| mark < block));
+        let counts = |(server, mark): &(ServerId, BlockNumber)| {
+            *mark < oldest && {
+                let (_, since) = to_reach.entry(*server).or_insert((oldest, Instant::now()));
+                since.elapsed() < options.pin_deadline + options.lease
+            }
+        };
+        marks.into_iter().filter(counts).map(|(_, mark)| mark).min()
+    }
+
+    /// The reports of the holders that are not silent.
+    fn recent(&self, options: &Options) -> Vec<Report> {
+        let heard = self.heard.lock();
+        let silence = (options.lease / 2).max(2 * late_after(heard.len()));
+        let recent = heard.values().filter(|(at, _)| at.elapsed() < silence);
+        recent.map(|(_, it)| it).filter(|it| it.is_of_a_holder()).cloned().collect()
     }
 
     /// Whether they may still need layers that a base which has `started` these folds has let go.
@@ -117,10 +149,8 @@ impl Successors {
 
     /// The newest block that they can take over at. `None` while they lack some part, or are silent.
     pub fn folded(&self, options: &Options) -> Option<BlockNumber> {
-        let heard = self.heard.lock();
-        let silence = (options.lease / 2).max(2 * late_after(heard.len()));
-        let recent = heard.values().filter(|(at, _)| at.elapsed() < silence);
-        let reports = Vec::from_iter(recent.map(|(_, it)| it).filter(|it| it.is_of_a_holder()));
+        let reports = self.recent(options);
+        let reports = Vec::from_iter(&reports);
         let of_cut = |cut: Cut| {
             let folds = (1..=cut.parts).map(|id| served_by_majority(cut, PartId(id), &reports));
             folds.min().flatten()

@@ -9,6 +9,7 @@
 
 mod batcher;
 mod growing;
+mod notice;
 mod peer_table;
 mod read;
 mod rebuild;
@@ -17,6 +18,7 @@ mod round;
 mod routes;
 
 pub(crate) use growing::{Successors, give_up_whole_base, is_to_be_spread};
+pub(crate) use notice::while_layers_are_kept;
 pub(crate) use peer_table::report_period;
 pub(crate) use rebuild::PartMover;
 pub(crate) use remote::Remote;

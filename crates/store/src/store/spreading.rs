@@ -2,7 +2,7 @@
 
 use super::{Inner, Store};
 use crate::options::Options;
-use crate::peers::{Peers, with_link};
+use crate::peers::{Link, Peers, with_link};
 use crate::spread;
 use forkwood_trees::{Result, ServerId};
 use std::path::Path;
@@ -24,6 +24,19 @@ impl Store {
     ) -> Result<()> {
         let (dir, options) = (dir.to_owned(), options.clone());
         with_link(peers, move |link| spread::give_up_whole_base(&dir, &options, me, link)).await
+    }
+
+    /// Runs `copy`, a [`crate::copy_state`] from `donor` for the server `me`. On a spread base the
+    /// peers meanwhile keep the layers that the new store will need in order to catch up.
+    pub async fn while_layers_are_kept<T>(
+        options: &Options,
+        me: ServerId,
+        peers: Arc<dyn Peers>,
+        donor: ServerId,
+        copy: impl Future<Output = T>,
+    ) -> T {
+        let Some(spread) = &options.spread else { return copy.await };
+        spread::while_layers_are_kept(&Link::new(peers), spread, [me, donor], copy).await
     }
 
     /// The parts that a server which began beside whole bases cannot read yet from any holder.

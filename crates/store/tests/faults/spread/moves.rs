@@ -2,10 +2,12 @@
 
 use super::{Cluster, HASTY, PATIENT, place};
 use crate::history::{History, quick_options};
-use crate::net::eventually;
+use crate::net::{Net, eventually};
+use forkwood_disk::Simulator;
 use forkwood_store::base::PartId;
 use forkwood_store::{CopyError, Options, Spread, Store, copy_state};
 use forkwood_trees::{BlockNumber, Field, ServerId};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tempfile::tempdir;
 
@@ -24,6 +26,23 @@ impl Cluster {
         drop(self.history.create(dir.path(), &options).unwrap());
         self.disks.insert(id, (dir, options));
         self.start(id);
+    }
+
+    /// A new holder copies server 2's state, and the others take all further blocks before it opens.
+    async fn join_late(&mut self, id: u64, spread: Spread) {
+        let dir = tempdir().unwrap();
+        let options = Options { spread: Some(spread), ..quick_options(dir.path()) };
+        let (me, donor) = (ServerId(id), ServerId(2));
+        let copy = || copy_state(dir.path(), &options, self.net.peers_of(me), donor, |_| ());
+        let slow_copy = async {
+            eventually("it has a copy", async || copy().await.is_ok()).await;
+            self.run_to(self.history.commands.len()).await;
+            tokio::time::sleep(A_WHILE).await;
+        };
+        Store::while_layers_are_kept(&options, me, self.net.peers_of(me), donor, slow_copy).await;
+        self.disks.insert(id, (dir, options));
+        self.start(id);
+        while self.history.step_with(&self.up[&id], self).await.expect("a layer is gone") {}
     }
 
     async fn folded_to(&self, block: BlockNumber, ids: impl Iterator<Item = u64> + Clone) {
@@ -258,4 +277,64 @@ async fn a_holder_copies_from_no_whole_voter_that_has_folded_past_the_holders() 
     drop(pin);
     eventually("it is a donor again", async || copy().await.is_ok()).await;
     cluster.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whole_bases_keep_the_layers_that_their_first_holder_needs_to_catch_up() {
+    let history = History::new(53, 20_000, 20, 50, Field::from_noise).await;
+    let (up, disks) = (BTreeMap::new(), BTreeMap::new());
+    let mut cluster = Cluster { history, net: Net::default(), up, disks };
+    (1..=2).for_each(|id| cluster.add_whole(id, false));
+    cluster.run_to(4).await;
+    cluster.join_late(8, Spread { from_whole_base: true, ..place(1) }).await;
+    cluster.holds(8, &[1, 3, 5, 7]).await;
+    cluster.folded_to(cluster.up[&1].chain().oldest.number, 1..=2).await;
+    cluster.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn holders_keep_the_layers_that_a_new_server_needs_to_catch_up() {
+    let mut cluster = cluster(54, PATIENT).await;
+    cluster.run_to(4).await;
+    cluster.join_late(8, place(7)).await;
+    cluster.check().await;
+    cluster.folded().await;
+    cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_whole_base_passes_over_a_first_holder_that_does_not_catch_up() {
+    let history = History::new(55, 20_000, 20, 50, Field::from_noise).await;
+    let (up, disks) = (BTreeMap::new(), BTreeMap::new());
+    let mut cluster = Cluster { history, net: Net::default(), up, disks };
+    cluster.add_whole(2, false);
+    cluster.stop(2).await;
+    let options = &mut cluster.disks.get_mut(&2).unwrap().1;
+    (options.lease, options.pin_deadline) = (HASTY, HASTY);
+    cluster.start(2);
+    cluster.join(8, Spread { from_whole_base: true, ..place(1) }).await;
+    cluster.holds(8, &[1, 3, 5, 7]).await;
+    cluster.history.run_to(&cluster.up[&2], usize::MAX).await;
+    cluster.folded_to(cluster.up[&2].chain().oldest.number, 2..=2).await;
+    cluster.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_copies_the_state_and_its_parts_on_a_disk_that_cannot_hold_them_twice() {
+    let history = History::new(56, 150_000, 20, 50, Field::from_noise).await;
+    let mut cluster = Cluster::new(history, HASTY).await;
+    cluster.run_to(4).await;
+    cluster.stop(4).await;
+    cluster.run_to(20).await;
+    cluster.folded().await;
+    let (dir, options) = cluster.disks.get_mut(&4).unwrap();
+    let simulator = Simulator::new(dir.path()).unwrap();
+    simulator.set_capacity(simulator.used_bytes() * 21 / 20);
+    options.disk = simulator.disk();
+    cluster.rejoin(4).await;
+    cluster.holds(4, &[2, 4, 6, 8]).await;
+    let is_indexed = async || cluster.up[&4].stats().missing_parts.is_empty();
+    eventually("its parts are indexed", is_indexed).await;
+    cluster.check().await;
+    cluster.stop_and_verify().await;
 }
