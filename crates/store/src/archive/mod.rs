@@ -12,6 +12,7 @@ mod keys;
 mod lows;
 mod manifest;
 mod read;
+mod renew;
 mod span;
 mod tape;
 mod verify;
@@ -98,6 +99,7 @@ impl Archive {
         if !disk.is_read_only() {
             disk.create_dir(&archive.dir)?;
             disk.remove_all(&archive.dir.join(frozen::UNFINISHED))?;
+            archive.install_all_renewed()?;
         }
         let spans = archive.open_spans(state)?;
         let mut strangers = archive.admit(spans, state.chain)?;

@@ -131,7 +131,57 @@ impl ArchiveCopy<'_> {
                 outcome = outcome.and(extended);
             }
         }
+        for held in self.archive.held().iter().filter(|held| self.keeps_a_gap_open(held)) {
+            outcome = outcome.and(self.renew(held, until(held.span.first())));
+        }
         outcome
+    }
+
+    /// Whether a gap follows this span, and another chain's blocks lie where the missing ones belong.
+    fn keeps_a_gap_open(&self, held: &Held) -> bool {
+        let (last, mut later) = (held.span.last(), self.archive.held());
+        later.retain(|it| it.span.origin() != held.span.origin());
+        later.retain(|it| it.is_growing() || it.span.last() > last);
+        held.span.has_foreign_blocks()
+            && held.span.is_sound()
+            && !held.is_growing()
+            && later.iter().map(|it| it.span.first()).min() > Some(last)
+    }
+
+    /// Makes the span again without the other chain's blocks, if anyone has the layer that follows.
+    fn renew(&self, old: &Held, until: BlockNumber) -> Result<()> {
+        let span = &old.span;
+        let lookup = self.chain.read().canonical_at(Height(self.header(span.last())?.height.0 + 1));
+        let Some(next) = lookup.read()?.filter(|next| next.number <= until) else { return Ok(()) };
+        if self.fetch(&next)?.is_none() {
+            return Ok(());
+        }
+        let layers = self.layers_between(span.origin(), span.first())?.unwrap_or_default();
+        let seed = Seed {
+            chain: self.chain,
+            first: &*self.header(span.first())?,
+            files: &span.base_files()?,
+            read: &|file, offset| span.read_base_file(file, offset),
+            layers: &Vec::from_iter(&layers),
+            go_on: self.go_on,
+        };
+        let new = self.archive.renew_span(old, &seed, |draft| self.extend(draft, next.number))?;
+        self.extend(&new.span, until)
+    }
+
+    /// All layers after `origin` and up to `last`, or `None` if one cannot be had.
+    fn layers_between(&self, origin: BlockNumber, last: BlockNumber) -> Result<Option<Vec<Layer>>> {
+        let mut layers: Vec<Layer> = Vec::new();
+        while let reached = layers.last().map_or(origin, Layer::number)
+            && reached < last
+        {
+            let batch = self.layers_after(reached, last)?;
+            if batch.is_empty() {
+                return Ok(None);
+            }
+            layers.extend(batch);
+        }
+        Ok(Some(layers))
     }
 
     fn wants_base_of(&self, lent: &LentSpan) -> bool {
@@ -150,16 +200,9 @@ impl ArchiveCopy<'_> {
 
     fn take_base(&self, Offer { link, donor, span: lent }: &Offer) -> Result<Held> {
         let files = lent.files.as_ref().map_err(Clone::clone)?;
-        let mut layers: Vec<Layer> = Vec::new();
-        let last = |layers: &[Layer]| layers.last().map_or(lent.origin, Layer::number);
-        while last(&layers) < lent.first {
-            let batch = self.layers_after(last(&layers), lent.first)?;
-            if batch.is_empty() {
-                let why = format!("the archive of server {donor} is of another chain");
-                return Err(Code::Corrupt.because(why));
-            }
-            layers.extend(batch);
-        }
+        let layers = self.layers_between(lent.origin, lent.first)?.ok_or_else(|| {
+            Code::Corrupt.because(format!("the archive of server {donor} is of another chain"))
+        })?;
         let read = |file: &BaseFile, offset| {
             let request =
                 ArchiveRequest::BaseFile { origin: lent.origin, file: file.clone(), offset };

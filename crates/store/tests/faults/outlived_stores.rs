@@ -40,9 +40,7 @@ fn has(store: &Store, block: BlockNumber) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn after_a_restore_it_serves_the_shared_blocks_and_the_new_chain_and_keeps_the_lost_one() {
-    let other_keys: KeyShape = |n| Field::from_noise(if n < 60 { n } else { n << 20 });
-    let lost = History::new(31, 60, 30, 4, Field::from_noise).await;
-    let history = History::new(31, 60, 40, 4, other_keys).await;
+    let (history, lost) = restored_and_lost().await;
     let mut shared = canonical(&history.reference);
     shared.retain(|block| history.reference.header(*block) == lost.reference.header(*block));
     assert!((5..15).contains(&shared.len()), "{shared:?}");
@@ -59,35 +57,134 @@ async fn after_a_restore_it_serves_the_shared_blocks_and_the_new_chain_and_keeps
     }
 }
 
-/// An archive with a lost chain's blocks joins a window too late, and copies from a whole one.
-async fn assert_the_gap_is_filled(operator: impl FnOnce(&Path)) {
+/// A chain, and the one that it has replaced after a few shared blocks.
+async fn restored_and_lost() -> (History, History) {
     let other_keys: KeyShape = |n| Field::from_noise(if n < 60 { n } else { n << 20 });
     let lost = History::new(31, 60, 30, 4, Field::from_noise).await;
-    let history = History::new(31, 60, 40, 4, other_keys).await;
-    let ([old, other], net) = ([(); 2].map(|()| tempdir().unwrap()), Net::default());
-    drop(archived(&lost, old.path()).await);
-    let dir = replaced(&history, 36, old.path()).await;
-    assert_eq!(ranges(&follow(&history, dir.path()).await).len(), 2);
-    operator(dir.path());
-    net.join(ServerId(2), &archived(&history, other.path()).await);
-    let options = archive(quick_options(dir.path()));
-    assert!(copy_archive(dir.path(), &options, net.peers_of(ServerId(1)), |_| ()).await.unwrap());
-    net.dissolve().await;
+    (History::new(31, 60, 40, 4, other_keys).await, lost)
+}
+
+/// The directory of an archive with a lost chain's blocks that has joined a window too late.
+async fn with_a_gap_after(lost: &History, history: &History) -> TempDir {
+    let old = tempdir().unwrap();
+    drop(archived(lost, old.path()).await);
+    let dir = replaced(history, 36, old.path()).await;
     let store = open(dir.path());
+    history.run_to(&store, usize::MAX).await;
+    assert_eq!(ranges(&store).len(), 2);
+    dir
+}
+
+async fn until_without_a_gap(store: &Store) {
+    let is_whole = async || {
+        ranges(store) == [0..=store.tip().number.0] && store.archive().unwrap().fault.is_none()
+    };
+    eventually("the gap is filled", is_whole).await;
+}
+
+fn has_set_aside(dir: &Path, tape: &[u8]) -> bool {
+    let aside = spans(dir).into_iter().find(|name| name.starts_with("0.set-aside"));
+    let tape_in = |name| std::fs::read(dir.join("archive").join(name).join("layers.0")).unwrap();
+    aside.is_some_and(|name| tape_in(name) == tape)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gap_after_another_chains_blocks_is_filled_while_the_shared_ones_are_served() {
+    let (history, lost) = restored_and_lost().await;
+    let (dir, other) = (with_a_gap_after(&lost, &history).await, tempdir().unwrap());
+    let tape = std::fs::read(dir.path().join("archive/0/layers.0")).unwrap();
+    let (store, net) = (open(dir.path()), Net::default());
+    let shared = BlockNumber(*ranges(&store)[0].end());
+    let (snapshot, (reads, expected)) =
+        (store.snapshot(shared).unwrap(), history.expected(shared, 7).await);
+    net.join(ServerId(2), &archived(&history, other.path()).await);
+    net.join(ServerId(1), &store);
+    let is_one_span = async || {
+        assert!(has(&store, shared));
+        assert_eq!(snapshot.read(&reads).await, expected);
+        spans(dir.path()).len() == 2 && has_set_aside(dir.path(), &tape)
+    };
+    eventually("the gap is filled", is_one_span).await;
+    until_without_a_gap(&store).await;
     check(&history, &store, 41).await;
-    assert_eq!(ranges(&store), [0..=store.tip().number.0], "the gap stays");
+    net.dissolve().await;
+    drop((snapshot, store));
+    Store::verify(dir.path(), &|_, _| ()).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic = "the gap stays"]
-async fn a_gap_after_another_chains_blocks_is_filled() {
-    assert_the_gap_is_filled(|_| ()).await;
+async fn filling_such_a_gap_costs_no_block_of_either_chain_wherever_the_power_is_cut() {
+    let (history, lost) = restored_and_lost().await;
+    let (start, other) = (with_a_gap_after(&lost, &history).await, tempdir().unwrap());
+    let tape = std::fs::read(start.path().join("archive/0/layers.0")).unwrap();
+    let (had, net) = (ranges(&open(start.path())), Net::default());
+    net.join(ServerId(2), &archived(&history, other.path()).await);
+    let copy = async |dir: &Path, options| {
+        copy_archive(dir, &archive(options), net.peers_of(ServerId(1)), |_| ()).await
+    };
+    // A change of names takes few calls, so near it each one is tried.
+    let (mut calls, mut step, mut was_renamed) = (0, 16, false);
+    loop {
+        let (dir, image) = (tempdir().unwrap(), tempdir().unwrap());
+        Simulator::new(start.path()).unwrap().crash_image(dir.path(), 0).unwrap();
+        let simulator = Simulator::new(dir.path()).unwrap();
+        simulator.cut_power_after(calls);
+        let has_ended = copy(dir.path(), options(simulator.disk())).await.is_ok();
+        simulator.crash_image(image.path(), calls).unwrap();
+        let store = open(image.path());
+        let mut blocks = had.iter().flat_map(Clone::clone).map(BlockNumber);
+        assert!(blocks.all(|block| has(&store, block)), "{:?} after {calls}", ranges(&store));
+        let is_renamed = has_set_aside(image.path(), &tape);
+        assert!(
+            is_renamed || std::fs::read(image.path().join("archive/0/layers.0")).unwrap() == tape
+        );
+        if has_ended {
+            assert_eq!(ranges(&store), [0..=store.tip().number.0], "the gap stays");
+            check(&history, &store, 41).await;
+            break;
+        }
+        if is_renamed && !std::mem::replace(&mut was_renamed, true) {
+            (calls, step) = (calls - step, 1);
+        }
+        calls += step;
+    }
+    net.dissolve().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_gap_after_another_chains_blocks_is_filled_once_their_span_is_moved_away() {
-    let move_away = |dir: &Path| std::fs::rename(dir.join("archive/0"), dir.join("aside")).unwrap();
-    assert_the_gap_is_filled(move_away).await;
+async fn two_archives_fill_each_others_gaps_after_an_override_that_drops_an_archived_rewind() {
+    let mut lost = History::new(38, 60, 0, 4, Field::from_noise).await;
+    let mut history = History::new(38, 60, 0, 4, Field::from_noise).await;
+    for block in 1..=8 {
+        lost.push_block(block * 10..block * 10 + 5).await;
+        history.push_block(block * 10..block * 10 + 5).await;
+    }
+    // Blocks 7 and 8 are dropped there, and canonical again after the override.
+    lost.push_rewind().await;
+    lost.push_rewind().await;
+    history.push(Command::SkipNumbers { count: 100 }).await;
+    for block in 20..50 {
+        lost.push_block(block * 10..block * 10 + 7).await;
+        history.push_block(block * 100..block * 100 + 5).await;
+    }
+    let (olds, net) = ([(); 2].map(|()| tempdir().unwrap()), Net::default());
+    let mut dirs = Vec::new();
+    for (old, joins_after) in olds.iter().zip([8, 18]) {
+        drop(archived(&lost, old.path()).await);
+        dirs.push(replaced(&history, joins_after, old.path()).await);
+    }
+    history.run_to(&open(dirs[0].path()), 24).await;
+    dirs[0] = replaced(&history, 32, dirs[0].path()).await;
+    let stores = [follow(&history, dirs[0].path()).await, follow(&history, dirs[1].path()).await];
+    assert!(stores.iter().all(|store| ranges(store).len() == 2));
+    stores.iter().zip(1..).for_each(|(store, id)| net.join(ServerId(id), store));
+    for (store, dir) in stores.iter().zip(&dirs) {
+        until_whole(store, dir.path()).await;
+        check(&history, store, 7).await;
+    }
+    net.dissolve().await;
+    drop(stores);
+    dirs.iter().for_each(|dir| drop(Store::verify(dir.path(), &|_, _| ()).unwrap()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
