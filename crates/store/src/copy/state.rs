@@ -14,6 +14,7 @@ use crate::piece::{Donors, Proved};
 use crate::stopped::Stopped;
 use crate::stored::StoredState;
 use crate::{ChainSummary, Options, Spread};
+use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, ServerId, TreeId, TreeState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -180,7 +181,9 @@ impl StateCopy<'_> {
         };
         let progress = match saved.filter(fits) {
             Some(saved) if is_lent => self.fetch(saved)?,
-            Some(saved) if saved.has_window && purpose == Purpose::Join => saved,
+            Some(saved) if saved.has_window && purpose == Purpose::Join && !self.is_overtaken() => {
+                saved
+            }
             // The next try draws another id, and a donor has room for only a few sessions.
             _ => self.fetch(self.start(purpose).inspect_err(|_| self.borrower.end_session())?)?,
         };
@@ -188,6 +191,15 @@ impl StateCopy<'_> {
         self.borrower.end_session();
         self.staging.install(&layers)?;
         Ok(summary)
+    }
+
+    /// Whether the old store has run on since this copy was cut short, and has blocks that it lacks.
+    fn is_overtaken(&self) -> bool {
+        let next_number = |paths| {
+            let store = Stopped::open_at(&Disk::read_only(), paths).ok()?;
+            Some(store.chain.read().summary().next_number)
+        };
+        next_number(&self.staging.old).is_some_and(|old| Some(old) > next_number(&self.staging.new))
     }
 
     fn start(&self, purpose: Purpose) -> Result<Progress, CopyError> {

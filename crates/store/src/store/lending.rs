@@ -47,7 +47,9 @@ impl Inner {
                 })
             }
             CopyRequest::FoldedLayers { session, after } => {
-                encode(&sessions.folded_after(session, after)?)
+                // The copy may have begun on another donor, whose blocks this chain never gets.
+                let is_known = self.chain.read().if_canonical(after)?.is_ok();
+                encode(&if is_known { sessions.folded_after(session, after)? } else { None })
             }
             CopyRequest::Rest(session) => {
                 let (chain, oldest, layer_set) = self.at_rest()?;

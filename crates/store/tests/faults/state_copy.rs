@@ -267,3 +267,42 @@ async fn a_whole_state_is_restored_as_shares_that_each_take_only_their_part() {
     assert_eq!(leaves, folded.trees.iter().map(|tree| tree.size).sum::<u64>());
     donors.net.dissolve().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_starts_afresh_if_the_only_donor_left_never_gets_the_block_that_it_began_with() {
+    let (donors, dir) = (Donors::new(19, 3000, 20).await, tempdir().unwrap());
+    donors.history.run_to(&donors.stores[0], usize::MAX).await;
+    let (options, requests) = (quick_options(dir.path()), AtomicU64::new(0));
+    *donors.net.hook.lock() = Some(Arc::new(move |_, _| {
+        let is_up = requests.fetch_add(1, Relaxed) == 0;
+        Box::pin(async move { is_up.then_some(()).ok_or(Code::Unavailable.because("it is lost")) })
+    }));
+    assert_eq!(donors.copy(dir.path(), &options, 1).await.unwrap_err().code, Code::Unavailable);
+    donors.net.hook.lock().take();
+    donors.net.leave(ServerId(1)).await;
+    donors.copy(dir.path(), &options, 2).await.unwrap();
+    donors.check(dir.path()).await;
+    donors.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_resumes_after_the_old_store_has_passed_it_takes_no_block_away() {
+    let donors = Donors::new(20, 300, 30).await;
+    donors.history.run_to(&donors.stores[1], usize::MAX).await;
+    // An old store that is behind the copy gives way to it, and one that is ahead to a new copy.
+    for (old_reaches, ends_with) in [(2, 5), (15, 30)] {
+        let dir = tempdir().unwrap();
+        drop(donors.history.create(dir.path(), &quick_options(dir.path())).unwrap());
+        let simulator = Simulator::new(dir.path()).unwrap();
+        let options = options(simulator.disk());
+        // The index is the last thing that a copy makes.
+        simulator.set_full_under(Some(&dir.path().join("base/incoming/keys")));
+        assert_eq!(donors.copy(dir.path(), &options, 1).await.unwrap_err().code, Code::Storage);
+        simulator.set_full_under(None);
+        let open = || Store::open(dir.path(), options.clone()).unwrap();
+        donors.history.run_to(&open(), old_reaches).await;
+        donors.copy(dir.path(), &options, 2).await.unwrap();
+        assert_eq!(applied(&open()), ends_with);
+    }
+    donors.net.dissolve().await;
+}
