@@ -71,7 +71,9 @@ async fn step(node: &Arc<Host>, short_since: &mut Option<Instant>) -> bool {
         }
     }
     *short_since = has_leader.then(|| short_since.unwrap_or_else(Instant::now));
-    let patience = if node.config.store.archive { ARCHIVE_PATIENCE } else { PATIENCE };
+    // A store that has a history keeps it up, whatever the config says.
+    let is_archive = node.applier.store().is_ok_and(|store| store.is_archive());
+    let patience = if is_archive { ARCHIVE_PATIENCE } else { PATIENCE };
     let has_waited = short_since.is_some_and(|since| since.elapsed() > patience);
     // The cluster may need a voter's state before it can have a leader.
     let is_urgent = node.me.role == Role::Voter;

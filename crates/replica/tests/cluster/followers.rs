@@ -119,6 +119,32 @@ async fn a_follower_copies_nothing_for_one_short_log_while_the_other_voters_are_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_archive_waits_for_a_voter_whose_log_may_reach_back_whatever_its_config_says() {
+    let cluster = Cluster::founded(3, 1, |_| {}).await;
+    let (short, whole, archive) = ([ServerId(1), ServerId(2)], ServerId(3), ServerId(4));
+    cluster.edit(archive, |config| config.store.archive = true);
+    cluster.start_all(1..=4).await;
+    cluster.shut_down(archive).await;
+    cluster.edit(archive, |config| config.store.archive = false);
+    cluster.commit(whole).await;
+    let header = cluster.commit(whole).await;
+    for id in short {
+        cluster.assert_all_at(&header).await;
+        cluster.wipe(id).await;
+        cluster.start_all([id]).await;
+    }
+    cluster.assert_all_at(&header).await;
+    cluster.kill(whole).await;
+    cluster.commit(short[0]).await;
+    cluster.start(archive).await;
+    // This takes longer than any other follower waits.
+    assert!(cluster.replica(archive).current().await.is_err(), "it has copied the state");
+    cluster.start_all([whole]).await;
+    cluster.until_serving(archive).await;
+    assert_eq!(cluster.status(archive).copied_bytes, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_follower_leaves_a_relay_that_hears_the_leader_but_cannot_call_it() {
     let cluster = Cluster::founded(3, 1, |_| {}).await;
     cluster.start_all(1..=4).await;
