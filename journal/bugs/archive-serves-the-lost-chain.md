@@ -25,7 +25,7 @@ new store's first start reads all the heads.
 `a_chain_that_differs_only_between_a_spans_ends_is_noticed` and `the_archive_of_an_unrelated_chain_that_is_further_is_set_aside_whole`.
 
 **Cost.** The first start after an upgrade, a copy of the state or a restore reads each layer's head once. The manifest has 16 more bytes, which 0.2.0 ignores. After another
-chain's blocks the archive keeps a second base for good, and a gap right after that span is not filled from a span of the same origin until the operator moves it away.
+chain's blocks the archive keeps a second base for good. A gap right after that span was [not filled at first](archive-gap-after-another-chain.md).
 
 ## Blocks past the manifest
 

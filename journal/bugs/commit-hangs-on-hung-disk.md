@@ -13,4 +13,4 @@ Staged files are removed on a thread of their own, since any thread may drop one
 
 **Cost.** A layer that takes over 1 s to write is written again when its block is applied.
 
-**Left.** A proof whose *reads* of cold pages hang [still waits for them](proof-waits-for-hung-reads.md): a page fault has no deadline.
+A proof whose *reads* of cold pages hang has [its own account](proof-waits-for-hung-reads.md).
