@@ -12,4 +12,6 @@
 
 **Cost.** In a cluster, such a proposal can no longer be opened to others on its own server. It could never have been committed.
 
+**On an archive** it stayed, as a tester of the clients found: the holder asked whether it could read the base, and an archive always can. It now asks whether the base is in its window. The test is `…_that_only_an_archive_has_…`.
+
 **Not chosen.** To answer with success would break the promise of spare copies.

@@ -2,6 +2,7 @@
 
 use crate::support::{Cluster, counter, notes, until};
 use forkwood_client::AdminCommand;
+use forkwood_server::credentials::Access;
 use forkwood_trees::Code;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -58,4 +59,21 @@ async fn a_publish_on_a_pruned_base_has_a_definite_answer() {
     assert_eq!(elsewhere(secret).await, Code::ForkNotFound, "the refusal published it");
     assert_eq!(elsewhere(in_doubt).await, Code::Unavailable);
     assert!(home.fork_proposal(secret).await.is_ok());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_publish_on_a_base_that_only_an_archive_has_is_refused_and_stays_secret() {
+    let cluster = Cluster::configured(1, 1, |config| config.archive = config.id.0 == 2).await;
+    let client = cluster.admin().await;
+    client.administer(AdminCommand::SetHistoryBlocks(1)).await.unwrap();
+    let old = client.on(1).fork(None).await.unwrap().commit(vec![]).await.unwrap().number;
+    let tip = client.on(1).fork(None).await.unwrap().commit(vec![]).await.unwrap();
+    let archive = client.on(2);
+    until(async || archive.tip().await.is_ok_and(|seen| seen == tip)).await;
+    until(async || archive.fork(Some(old)).await.is_ok()).await;
+    let id = archive.fork(Some(old)).await.unwrap().seal().await.unwrap().id;
+
+    assert_eq!(archive.publish_proposal(id).await.unwrap_err().code, Code::BlockPruned);
+    let other = cluster.client("other", Access::Reader).await;
+    assert_eq!(other.on(2).proposal(id).await.unwrap_err().code, Code::ForkNotFound);
 }

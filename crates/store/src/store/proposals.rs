@@ -227,7 +227,8 @@ impl Inner {
             (_, Some(parent)) => parent.describe().block?,
             (view, None) => view.block.header.number,
         };
-        let is_pruned = self.view(Some(base)).is_err_and(|it| it.code == Code::BlockPruned);
+        // That an archive here can still read it is of no use to them.
+        let is_pruned = !self.chain.read().is_readable(base);
         // Its own commit may have moved the window just now.
         (is_pruned && !first.is_committed()).then_some(base)
     }
