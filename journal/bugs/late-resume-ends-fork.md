@@ -12,3 +12,6 @@ A check before the signal would spare that, but needs the same check after it fo
 **Test.** `server`: `resume::a_resume_that_arrives_behind_a_newer_one_leaves_the_fork_alone`.
 
 **Cost.** One more resume in that case.
+
+**With an equal `acked`** it stayed, for a client that had acknowledged nothing since its second resume. So a resume that cannot be served now ends the fork only if it is ahead of the last one that was.
+The test is `a_late_resume_with_the_same_acked_…`. If such a resume was not late, its client is told that the fork is lost, and the fork keeps its memory until its lease ends.

@@ -40,6 +40,7 @@ use tokio::{
 const COSTLY_RESPONSE_LIFE: Duration = Duration::from_secs(10);
 /// Enough for a response that holds a header at most.
 const HEADER_RESPONSE_BYTES: u64 = 16 << 10;
+const FORGOTTEN: &str = "responses that its client missed are forgotten";
 
 struct Session {
     node: Arc<Node>,
@@ -93,10 +94,10 @@ async fn unless_signalled<T>(
 
 impl Session {
     async fn run(mut self, first: Stream) {
-        let (mut stream, mut acked) = (Some(first), 0);
+        let (mut stream, mut resumed_at) = (Some(first), None);
         let (why, is_orderly) = loop {
             let Err(stop) = match &mut stream {
-                Some(stream) => self.serve_stream(stream, acked).await,
+                Some(stream) => self.serve_stream(stream, resumed_at.unwrap_or(0)).await,
                 None => self.await_resume().await,
             };
             match stop {
@@ -119,10 +120,19 @@ impl Session {
                     late.finish(Err(Code::InvalidArgument.because(why)));
                     stream = None;
                 }
-                Stop::Signal(Signal::Resume { stream: new, acked: now_acked, identity }) => {
+                // So it may have with the same `acked`, if it has acknowledged nothing since.
+                Stop::Signal(Signal::Resume { stream: late, acked, .. })
+                    if Some(acked) <= resumed_at
+                        && self.sent.after(acked, self.last_run).is_none() =>
+                {
+                    let why = format!("the fork cannot be resumed from there: {FORGOTTEN}");
+                    late.finish(Err(Code::ForkNotFound.because(why)));
+                    stream = None;
+                }
+                Stop::Signal(Signal::Resume { stream: new, acked, identity }) => {
                     self.caller.identity = identity;
                     self.node.counters.forks_resumed.fetch_add(1, Relaxed);
-                    (stream, acked) = (Some(*new), now_acked);
+                    (stream, resumed_at) = (Some(*new), Some(acked));
                 }
             }
         };
@@ -152,7 +162,7 @@ impl Session {
         self.fork.touch().map_err(lost)?;
         self.place.holder().responds_on(&stream.connection);
         self.awaits_resend = false;
-        let forgotten = || lost(self.fork.revoke("responses that its client missed are forgotten"));
+        let forgotten = || lost(self.fork.revoke(FORGOTTEN));
         let missed = self.sent.after(acked, self.last_run).ok_or_else(forgotten)?;
         let base = Header::clone(self.fork.base());
         let (fork, proposal) = (self.fork.id(), self.fork.proposal().cloned());

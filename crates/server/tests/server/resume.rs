@@ -119,6 +119,25 @@ async fn a_resume_that_arrives_behind_a_newer_one_leaves_the_fork_alone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_late_resume_with_the_same_acked_as_its_successor_leaves_the_fork_alone() {
+    // More than a server keeps.
+    const UNACKNOWLEDGED: u64 = 1100;
+    let cluster = Cluster::of(1).await;
+    let channel = cluster.channel("a", Access::Reader).await;
+    let (_broken, id) = RawFork::open(&channel).await;
+    let mut fork = RawFork::resume(&channel, &id, 0).await;
+    fork.next().await.unwrap();
+    for seq in 1..=UNACKNOWLEDGED {
+        fork.send(seq, [raw_notes(vec![1; 32])]);
+        fork.next().await.unwrap();
+    }
+    let mut late = RawFork::resume(&channel, &id, 0).await;
+    assert_eq!(late.next().await.unwrap_err().code, Code::ForkNotFound);
+    let mut fork = RawFork::resume(&channel, &id, UNACKNOWLEDGED).await;
+    assert_eq!(fork.next().await.unwrap().seq, UNACKNOWLEDGED);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_reader_cannot_resume_the_fork_of_a_committer_of_its_name() {
     let cluster = Cluster::of(1).await;
     let (mut fork, id) = RawFork::open(&cluster.channel("a", Access::Committer).await).await;
