@@ -13,4 +13,4 @@ and [caused three bugs](renewal-to-other-identity.md).
 
 **Cost.** The cut at a certificate's end comes a minute sooner. Generated clients must reconnect by themselves.
 
-**Tried.** Having the server cut older connections 3 s before the certificate's end. That serves any client, but an idle fork of one that had not renewed then got `outcome_unknown` for its commit, in place of `permission_denied`. So a generated client must still reconnect by itself, and the links between servers are still cut at their old certificates' end.
+**Tried.** Having the server cut older connections 3 s before the certificate's end. That serves any client, but an idle fork of one that had not renewed then got `outcome_unknown` for its commit, in place of `permission_denied`. So a generated client must still reconnect by itself. Servers [replace their own links](links-cut-together.md).

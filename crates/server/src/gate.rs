@@ -1,7 +1,7 @@
 //! The server's end of TLS: who gets in, and until when.
 
 use crate::ServerConfig;
-use crate::credentials::{Identity, Revoked};
+use crate::credentials::{Access, Identity, Revoked};
 use forkwood_proto::{Reloading, in_file, wire::Socket};
 use forkwood_replica::AdmitPeer;
 use forkwood_trees::Result;
@@ -21,6 +21,9 @@ use tokio_rustls::{
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
 /// For this long after a certificate's end, calls can finish and new ones are told why they fail.
 const EXPIRY_GRACE: Duration = Duration::from_secs(5);
+/// A server that has been renewed replaces its links to peers over this time before the old end.
+/// A cluster's certificates all end together, and its links must not all fail then.
+const RELINKING_TIME: Duration = Duration::from_secs(60);
 
 /// Decides who gets in. It follows the server's TLS files, and the `revoked` list in its config
 /// file.
@@ -83,7 +86,8 @@ impl Gate {
 
     fn pass(self: &Arc<Self>, tls: &Tls, other: &Identity) -> Pass {
         let expires = tls.own.expires.into_iter().chain(other.expires).min();
-        Pass { gate: self.clone(), name: other.name.clone(), expires }
+        let own_end = tls.own.expires.filter(|_| other.roles.contains(&Access::Peer));
+        Pass { gate: self.clone(), name: other.name.clone(), expires, own_end }
     }
 
     pub fn revoked(&self) -> Vec<String> {
@@ -101,6 +105,8 @@ pub(crate) struct Pass {
     name: String,
     /// When the first of the connection's two certificates runs out.
     expires: Option<SystemTime>,
+    /// On a link to a peer, when the certificate runs out that this server showed.
+    own_end: Option<SystemTime>,
 }
 
 impl Pass {
@@ -112,8 +118,21 @@ impl Pass {
             if self.gate.is_revoked(&self.name) {
                 return "its identity is revoked";
             }
+            if self.is_time_to_relink() {
+                return "this server has a new certificate";
+            }
         }
         sleep(EXPIRY_GRACE).await;
         "a certificate has expired"
+    }
+
+    /// Each check is as likely as any other to say so, up to one that is well before the end.
+    fn is_time_to_relink(&self) -> bool {
+        let left = self.own_end.and_then(|end| end.duration_since(SystemTime::now()).ok());
+        left.map(|left| left.saturating_sub(EXPIRY_GRACE)).is_some_and(|left| {
+            left < RELINKING_TIME
+                && self.gate.tls.current().own.expires > self.own_end
+                && rand::random_range(0..=left.div_duration_f32(CHECK_PERIOD) as u32) == 0
+        })
     }
 }

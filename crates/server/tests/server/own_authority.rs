@@ -221,6 +221,34 @@ async fn a_connection_ends_after_the_certificate_of_either_end() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_renewed_server_replaces_its_links_to_peers_one_by_one_before_the_old_end() {
+    let (mut cluster, company, config) = cluster_of_a_company(1).await;
+    let host = [host_of(&cluster.configs[0])];
+    let reader = company.issue("Explorer", "reader", &[], DAY);
+    connect(&config, reader.clone()).await.unwrap();
+    let started = with_a_short_life(async |life| {
+        cluster.stop(1).await;
+        let end = SystemTime::now() + life * 15;
+        cluster.configs[0].tls = Some(company.issue("db 1", "peer", &host, life * 15));
+        cluster.start(1);
+        connect(&config, reader.clone()).await.ok()?;
+        let client = stay_connected(&config.servers[0], reader.clone()).await?;
+        let (peer, mut links) = (company.issue("db 2", "peer", &[], DAY), Vec::new());
+        for _ in 0..40 {
+            links.push(stay_connected(&config.servers[0], peer.clone()).await?);
+        }
+        (SystemTime::now() + Duration::from_secs(20) < end).then_some((client, links, end))
+    });
+    let (client, links, end) = started.await;
+    let open = || links.iter().filter(|link| !link.is_finished()).count();
+    assert_eq!(open(), links.len(), "a new link would end as soon");
+    company.issue("db 1", "peer", &host, DAY);
+    until(async || open() < links.len()).await;
+    assert!(SystemTime::now() < end && open() > 0, "all were cut together");
+    assert!(!client.is_finished());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_expired_certificate_cannot_come_back_by_resuming_its_session() {
     let (_cluster, company, config) = cluster_of_a_company(1).await;
     connect(&config, company.issue("Explorer", "reader", &[], DAY)).await.unwrap();
