@@ -16,4 +16,4 @@ A holder encodes one proposal's steps at a time. An announcement gives the size 
 **Cost.** Two peer messages have changed. A copy needs about 1 KB for each note and 1.8 KB for each key while it runs, so a proposal that is well past the largest block gets no spare copy, and its publish is `outcome_unknown`.
 While large copies fill the account, that server may refuse new connections.
 
-**Still so.** Publications and their layers are charged to no client. The spare memory, a sixth, bounds them.
+Publications and their layers [are charged too](publications-uncounted.md).

@@ -14,3 +14,4 @@ With 2^20 leaves a server of 1 GiB now peaks near 700 MiB.
 **Cost.** The text stays in memory. Clients still get all of it each time that they refresh their list of servers.
 
 **Wrong guess.** After the fix the tester's fork still waited 4.4 s. That was its own interpreter, decoding the 48 answers: from another process the slowest read took 0.17 s.
+In four later runs the tester's fork waited 3.2 to 4.9 s, and a second process's at the same time at most 0.03 s.

@@ -23,3 +23,6 @@ with 6 or 12 frozen identities of 12 to 150 forks each, the slowest large reques
 **Rejected.** Always counting a claim's whole wait. A long queue of clients on slow links, who all take their responses, would then have lost forks.
 
 **Since changed.** Counting a claim's whole wait against any message [ended healthy forks](frozen-costs-healthy-forks.md). It now counts only against those that are stuck.
+
+**Small requests** still waited up to 1.1 s beside 6 or 12 identities with 150 frozen forks each. That was first put down to the machine's load, but the requests' own timings showed it all as a wait for memory.
+What was taken back went to the frozen claims ahead, each of which stuck for its 0.1 s. Among small claims, the identity with the fewest messages is now first. The test is `what_is_taken_back_goes_to_a_small_claim_…`.

@@ -15,6 +15,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A draft is kept for two slots. A commit that comes later is proved again.
 const DRAFT_LIFETIME: Duration = Duration::from_secs(12);
+/// A commit has memory of its own for its draft, and a verdict that soon drops it.
+const COMMIT_TIME: Duration = Duration::from_secs(1);
 /// Each holds an open file. A draft that finds no place is written when it wins.
 const MAX_STAGED: usize = 64;
 
@@ -60,9 +62,17 @@ pub(crate) struct Drafting {
     pub job: Background<Result<Arc<Draft>>>,
 }
 
+struct Entry {
+    drafting: Arc<Drafting>,
+    since: Instant,
+    /// Whose commit proved it, and when. A publication answers for its own drafts.
+    proved_for: Option<(String, Instant)>,
+    charge: Option<Box<dyn Send>>,
+}
+
 /// Owns every [`Drafting`], so that the memory of those that lose goes with the verdict.
 pub(crate) struct Drafts {
-    all: Mutex<Vec<(Instant, Arc<Drafting>)>>,
+    all: Mutex<Vec<Entry>>,
     staging: Arc<Semaphore>,
     /// The place of a write that took too long, until that has ended.
     overdue: Mutex<Weak<OwnedSemaphorePermit>>,
@@ -92,7 +102,13 @@ impl Drafts {
 
     pub fn add(&self, drafting: Drafting) -> Arc<Drafting> {
         let drafting = Arc::new(drafting);
-        self.all.lock().push((Instant::now(), drafting.clone()));
+        let since = Instant::now();
+        self.all.lock().push(Entry {
+            drafting: drafting.clone(),
+            since,
+            proved_for: None,
+            charge: None,
+        });
         drafting
     }
 
@@ -101,7 +117,7 @@ impl Drafts {
     pub fn find(&self, base: Parent, trees: &[TreeState]) -> Option<Arc<Drafting>> {
         let drafts = self.all.lock();
         let same =
-            drafts.iter().map(|(_, it)| it).filter(|it| it.base == base && it.trees == trees);
+            drafts.iter().map(|it| &it.drafting).filter(|it| it.base == base && it.trees == trees);
         let sound = same.filter(|it| !matches!(it.job.finished(), Some(Err(_))));
         let is_proved = |it: &&Arc<Drafting>| Some(it.job.finished()?.ok()?.is_proved);
         sound.min_by_key(|it| Reverse(is_proved(it))).cloned()
@@ -109,7 +125,7 @@ impl Drafts {
 
     /// Keeps `proved` only if no other proved draft is the same layer, and returns the one that is
     /// kept. So a commit that is asked for again and again holds one.
-    pub fn keep_once(&self, proved: Arc<Drafting>) -> Arc<Drafting> {
+    pub fn keep_once(&self, proved: Arc<Drafting>, committer: &str) -> Arc<Drafting> {
         let digest = |it: &Drafting| {
             it.job.finished()?.ok().filter(|draft| draft.is_proved).map(|draft| draft.digest)
         };
@@ -118,12 +134,34 @@ impl Drafts {
             it.base == proved.base && it.trees == proved.trees && digest(it) == Some(own)
         };
         let mut all = self.all.lock();
-        let mut others = all.iter_mut().filter(|(_, it)| !Arc::ptr_eq(it, &proved));
-        let Some((since, kept)) = others.find(|(_, it)| is_same(it)) else { return proved };
-        *since = Instant::now();
-        let kept = kept.clone();
-        all.retain(|(_, it)| !Arc::ptr_eq(it, &proved));
+        let is_proved = |entry: &Entry| Arc::ptr_eq(&entry.drafting, &proved);
+        let Some(kept) = all.iter_mut().find(|it| !is_proved(it) && is_same(&it.drafting)) else {
+            if let Some(own) = all.iter_mut().find(|it| is_proved(it)) {
+                own.proved_for = Some((committer.into(), Instant::now()));
+            }
+            return proved;
+        };
+        kept.since = Instant::now();
+        let kept = kept.drafting.clone();
+        all.retain(|it| !is_proved(it));
         kept
+    }
+
+    /// The drafts that have outlasted their commits, each with its committer and its bytes. From now
+    /// on each holds a `charge` for those.
+    pub fn left_over(
+        &self,
+        charge: impl Fn(u64) -> Box<dyn Send>,
+    ) -> Vec<(Weak<Drafting>, String, u64)> {
+        let describe = |entry: &mut Entry| {
+            let (committer, _) =
+                entry.proved_for.clone().filter(|it| it.1.elapsed() > COMMIT_TIME)?;
+            let draft = entry.drafting.job.finished()?.ok()?;
+            let bytes = draft.bodies.iter().map(TreeBody::disk_bytes).sum();
+            entry.charge.get_or_insert_with(|| charge(bytes));
+            Some((Arc::downgrade(&entry.drafting), committer, bytes))
+        };
+        self.all.lock().iter_mut().filter_map(describe).collect()
     }
 
     pub fn forget(&self, drafts: &[Arc<Drafting>]) {
@@ -143,7 +181,8 @@ impl Drafts {
     }
 
     fn remove(&self, goes: impl Fn(Instant, &Drafting) -> bool) {
-        let gone: Vec<_> = self.all.lock().extract_if(.., |(since, it)| goes(*since, it)).collect();
+        let gone: Vec<_> =
+            self.all.lock().extract_if(.., |it| goes(it.since, &it.drafting)).collect();
         if !gone.is_empty() {
             sched::discard(gone);
         }

@@ -355,10 +355,14 @@ impl Ledger {
         self.decided.insert(ticket, decision);
     }
 
-    /// The first waiter of each client and class, in the order of their turns.
+    /// The first waiter of each client and class, in the order of their turns. Among small claims,
+    /// the client with the fewest messages is first, since those ahead may each stick for a timeout.
     fn heads(&self) -> Vec<(Ticket, Claim)> {
         let mut heads: Vec<_> = self.waiting.values().map(|queue| &queue[0]).collect();
-        heads.sort_unstable_by_key(|head| head.turn);
+        heads.sort_by_cached_key(|Waiter { claim, turn, .. }| {
+            let held = || self.held(Level::Client(claim.client)).message_bytes();
+            ((claim.class == Class::Small).then(held), *turn)
+        });
         heads.into_iter().map(|head| (head.ticket, head.claim)).collect()
     }
 
@@ -469,6 +473,25 @@ impl Ledger {
         shortages.extend([Level::Readers, Level::Everyone].iter().find_map(|&at| self.excess(at)));
         shortages.extend(self.stalls(now));
         shortages
+    }
+
+    /// If each client held its `extra_bytes` too: by how much this one would pass its share, and
+    /// what the whole account lacks if it would then be the one to give way.
+    pub fn excess_with(
+        &self,
+        client: ClientId,
+        extra_bytes: &HashMap<ClientId, u64>,
+    ) -> (u64, u64) {
+        let bytes_of = |client| {
+            self.held(Level::Client(client)).lasting_bytes()
+                + extra_bytes.get(&client).unwrap_or(&0)
+        };
+        let own_bytes = bytes_of(client);
+        let holds_most =
+            self.clients.keys().chain(extra_bytes.keys()).all(|it| bytes_of(*it) <= own_bytes);
+        let lacking = self.excess(Level::Everyone).filter(|_| holds_most);
+        let past_share = own_bytes.saturating_sub(self.limit_bytes(Level::Client(client)));
+        (past_share, lacking.map_or(0, |shortage| shortage.bytes))
     }
 
     /// What lasts at a level, and what its waiters need, past its limit.

@@ -4,6 +4,7 @@
 //! a read at a block, and that belongs to an identity's [`Account`]. [`ledger`] has the rules, and
 //! [`reclaim`] evicts the holders of a client that must give way.
 
+mod kept;
 mod leases;
 mod ledger;
 mod pulse;

@@ -2,7 +2,7 @@
 //! must give way.
 
 use super::{
-    Account, Admission, EVICTION_REASON, Holder, Level,
+    Account, Admission, EVICTION_REASON, Holder, Level, kept,
     leases::{self, Charged},
     ledger::{ClientId, Shortage, Wanted},
 };
@@ -51,7 +51,8 @@ pub(crate) fn round<F: Evictable>(
     };
     let forks: Vec<_> = live_forks().into_iter().map(with_holdings).collect();
     let leases = store.as_ref().map_or_else(Vec::new, |it| leases::charged(admission, it));
-    let mut changes = count(&forks, &leases);
+    let mut seen = HashSet::new();
+    let mut changes = count(&forks, &leases, &mut seen);
     changes.insert(Level::Everyone, store.as_ref().map_or(0, |store| store.fork_bytes()));
     let server_bytes = store.as_ref().map_or(0, server_bytes);
     let is_congested = admission.ledger.lock().is_congested(Instant::now());
@@ -64,8 +65,11 @@ pub(crate) fn round<F: Evictable>(
     if let Some(excess_bytes) = memory.excess_bytes() {
         ledger.squeeze(excess_bytes);
     }
-    let shortages = ledger.review(Instant::now());
     drop(ledger);
+    if store.as_ref().is_some_and(|store| kept::trim(admission, store, seen)) {
+        return leases;
+    }
+    let shortages = admission.ledger.lock().review(Instant::now());
     for mut shortage in shortages {
         let Some(account) = admission.find(shortage.client) else { continue };
         // Proposals that nothing builds on go before any fork.
@@ -87,8 +91,11 @@ fn server_bytes(store: &Store) -> u64 {
 }
 
 /// The bytes of changes that each client, and all readers, keep alive.
-fn count(forks: &Forks<impl Evictable>, leases: &[Charged]) -> HashMap<Level, u64> {
-    let mut seen = HashSet::new();
+fn count(
+    forks: &Forks<impl Evictable>,
+    leases: &[Charged],
+    seen: &mut HashSet<(Level, usize)>,
+) -> HashMap<Level, u64> {
     let mut bytes = HashMap::new();
     let of_lease = |Charged { account, lease }: &Charged| {
         (account.id, Vec::from_iter(lease.holdings.iter().map(|it| (it.id, it.bytes))))
@@ -188,6 +195,9 @@ impl Admission {
 mod tests {
     use super::*;
     use crate::{Limits, admission::Use, config::Sizes};
+    use forkwood_store::{Fork, Options, Owner};
+    use forkwood_trees::{AttemptId, Field, TreeId, Write};
+    use tempfile::TempDir;
 
     enum NoFork {}
 
@@ -202,6 +212,64 @@ mod tests {
             match *self {}
         }
         fn evict(&self, _: &str) {}
+    }
+
+    struct Server {
+        admission: Arc<Admission>,
+        store: Store,
+        _dir: TempDir,
+    }
+
+    impl Server {
+        fn new(lasting_bytes: u64, share_percent: u64) -> Self {
+            let (dir, options) = (TempDir::new().unwrap(), Options::for_memory(8 << 30));
+            Store::create(dir.path(), &<_>::default(), 2, &options, &|_| ()).unwrap();
+            let sizes = Sizes::new(&Limits::default(), 8 << 30, u64::MAX);
+            let admission = Admission::new(Sizes { lasting_bytes, share_percent, ..sizes });
+            Self { admission, store: Store::open(dir.path(), options).unwrap(), _dir: dir }
+        }
+
+        async fn fork(&self, committer: &str, notes: u64) -> Fork {
+            let mut fork = self.store.fork(None).unwrap();
+            fork.set_owner(Owner::Committer(committer.into())).unwrap();
+            let notes = (0..notes).map(|_| Field::from_noise(rand::random()));
+            fork.run_one(Write::default().with(TreeId::NOTES, notes)).await.unwrap();
+            fork
+        }
+
+        /// Gives those for whom work is kept afterwards.
+        fn round(&self) -> Vec<String> {
+            let (memory, store) = (Memory::new(1 << 50, None), Some(self.store.clone()));
+            round(&self.admission, &memory, store, Vec::<Arc<NoFork>>::new);
+            self.store.kept_work().into_iter().map(|work| work.committer).collect()
+        }
+    }
+
+    #[tokio::test]
+    async fn publications_and_the_layers_of_commits_that_did_not_win_count_against_a_share() {
+        let server = Server::new(50 << 20, 1);
+        for (committer, notes) in [("greedy", 30_000), ("modest", 10)] {
+            let mut refused = server.fork(committer, notes).await;
+            refused.commit_command(AttemptId(1), vec![]).await.unwrap();
+            server.fork(committer, notes).await.publish().await.unwrap();
+        }
+        while server.store.kept_work().len() < 4 {
+            assert!(!server.store.kept_work().is_empty(), "the layers were never listed");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(server.round(), ["modest", "modest"]);
+    }
+
+    #[tokio::test]
+    async fn publications_that_fill_the_account_cost_no_other_identity_its_connection() {
+        let server = Server::new(8 << 20, 100);
+        let bystander = server.admission.account_named("bystander", false);
+        let connection = bystander.admit(Use::Connection).unwrap();
+        for publisher in 0..8 {
+            server.fork(&publisher.to_string(), 7000).await.publish().await.unwrap();
+        }
+        assert!(server.round().len() < 8);
+        assert!(connection.holder().evicted_at.get().is_none());
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use super::Fork;
 use crate::command::{Command, Links};
+use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::Publications;
 use crate::sched::Share;
@@ -13,15 +14,15 @@ impl Fork {
     /// they have been.
     pub(crate) fn with_writes_of(
         sealed: &Sealed,
+        owner: Owner,
         proposals: Arc<Proposals>,
         publications: Arc<Publications>,
     ) -> Option<Self> {
         let (view, parent) = sealed.writes()?;
         let fork = Self::new(view, parent, proposals, publications);
-        if let Some(drafting) = sealed.drafting()
-            && let Ok(mut state) = fork.watcher.take()
-        {
-            state.drafting = Arc::downgrade(&drafting);
+        if let Ok(mut state) = fork.watcher.take() {
+            state.drafting = sealed.drafting().as_ref().map(Arc::downgrade).unwrap_or_default();
+            state.owner = owner;
             fork.watcher.put_back(state);
         }
         Some(fork)

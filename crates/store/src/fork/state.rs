@@ -30,7 +30,7 @@ pub(super) struct State {
     /// The memory of writes that were reverted or refused, and that the trails keep for as long as
     /// this fork.
     pub undone_bytes: u64,
-    owner: Owner,
+    pub owner: Owner,
     /// The proof of the fork as it now stands, if one was started and is still kept.
     pub drafting: Weak<Drafting>,
     /// The ends of the segments that it last published, whose memory it answers for.
@@ -297,7 +297,8 @@ impl State {
         let drafting = block.storage.drafts.add(drafting);
         self.drafting = Arc::downgrade(&drafting);
         let draft = drafting.job.wait().await?;
-        self.drafting = Arc::downgrade(&block.storage.drafts.keep_once(drafting));
+        let committer = self.owner.publisher().unwrap_or_default();
+        self.drafting = Arc::downgrade(&block.storage.drafts.keep_once(drafting, committer));
         Ok((trees, draft))
     }
 

@@ -28,7 +28,7 @@ use crate::peers::publication::{Announcement, Content, Offer, SliceId};
 use crate::sched::{self, Background, Share};
 use crate::storage::Storage;
 use crate::storage::charge::Charge;
-use crate::trail::Cursor;
+use crate::trail::{Cursor, Holding};
 use crate::view::View;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId};
@@ -73,7 +73,7 @@ struct Publication {
     running: Mutex<Weak<Drafting>>,
     /// Set once this server has started to fetch the origin's layer.
     fetching_layer: OnceLock<Weak<Drafting>>,
-    _charge: Charge,
+    charge: Charge,
 }
 
 enum Source {
@@ -91,7 +91,7 @@ impl Publication {
         steps: Option<Background<Result<Bytes>>>,
     ) -> Arc<Self> {
         Arc::new(Self {
-            _charge: storage.charge(announcement.bytes),
+            charge: storage.charge(announcement.bytes),
             announcement,
             since: Instant::now(),
             share,
@@ -149,6 +149,22 @@ impl Publications {
         self.live.lock().iter().find(|it| it.announcement.id == id).cloned().ok_or_else(gone)
     }
 
+    /// Each publication's id and publisher, and the memory that it keeps alive. The oldest is first.
+    pub fn holdings(&self) -> Vec<(u128, String, Vec<Holding>)> {
+        let describe = |it: &Arc<Publication>| {
+            let mut holdings = Vec::from_iter(it.ends.borrow().iter().flat_map(Cursor::holdings));
+            holdings.push(Holding { id: Arc::as_ptr(it).addr(), bytes: it.charge.bytes() });
+            (it.announcement.id, it.announcement.publisher.clone(), holdings)
+        };
+        self.live.lock().iter().map(describe).collect()
+    }
+
+    /// Ends a publication before its time, and returns its drafts.
+    pub fn remove(&self, id: u128) -> Vec<Arc<Drafting>> {
+        let removed = self.live.lock().extract_if(.., |it| it.announcement.id == id).next();
+        removed.map(discard).unwrap_or_default()
+    }
+
     pub fn sweep(&self) {
         let mut live = self.live.lock();
         let old = live.partition_point(|publication| publication.since.elapsed() >= LIFETIME);
@@ -178,10 +194,14 @@ fn admit(live: &mut Vec<Arc<Publication>>, publication: Arc<Publication>) -> Vec
     let own = (0..live.len()).rev().filter(|&at| live[at].announcement.publisher == *publisher);
     let replaced = own.into_iter().nth(PUBLICATIONS_PER_PUBLISHER - 1).map(|at| live.remove(at));
     live.push(publication);
-    let Some(replaced) = replaced else { return Vec::new() };
-    let fetching_layer = replaced.fetching_layer.get().and_then(Weak::upgrade);
-    let drafts = replaced.running.lock().upgrade().into_iter().chain(fetching_layer).collect();
-    sched::discard(replaced);
+    replaced.map(discard).unwrap_or_default()
+}
+
+/// Lets go of a publication, and returns its drafts.
+fn discard(publication: Arc<Publication>) -> Vec<Arc<Drafting>> {
+    let fetching_layer = publication.fetching_layer.get().and_then(Weak::upgrade);
+    let drafts = publication.running.lock().upgrade().into_iter().chain(fetching_layer).collect();
+    sched::discard(publication);
     drafts
 }
 

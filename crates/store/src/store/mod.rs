@@ -9,6 +9,7 @@ mod embedded;
 mod golden;
 mod healing;
 mod indexing;
+mod kept;
 mod lending;
 mod open;
 mod past;

@@ -165,7 +165,9 @@ impl ProposalHandle {
         let fork = match &self.found {
             Found::Sealed(sealed) => {
                 let inner = &self.store.inner;
-                Fork::with_writes_of(sealed, inner.proposals.clone(), inner.publications.clone())
+                let (proposals, publications) =
+                    (inner.proposals.clone(), inner.publications.clone());
+                Fork::with_writes_of(sealed, self.owner.clone(), proposals, publications)
             }
             Found::Committed(_) => None,
         };

@@ -187,6 +187,16 @@ fn a_claim_waits_out_one_timeout_however_many_stick_ahead_of_it() {
 }
 
 #[test]
+fn what_is_taken_back_goes_to_a_small_claim_and_not_to_the_frozen_ones_ahead_of_it() {
+    let mut ledger = ledger();
+    freeze_six(&mut ledger, Class::Small, 30 * MIB);
+    let asked = ask(&mut ledger, response(FIRST, Class::Small, 30 * MIB));
+    ledger.subtract(ClientId { number: 10, is_reader: true }, Use::Message, 30 * MIB);
+    ledger.grant();
+    assert_eq!(answer(&mut ledger, asked), Some(Ok(())));
+}
+
+#[test]
 fn a_long_queue_that_moves_by_itself_loses_no_message() {
     let mut ledger = ledger();
     freeze_six(&mut ledger, Class::Large, 100 * MIB);
