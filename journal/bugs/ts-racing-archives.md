@@ -13,7 +13,7 @@ This is also the account of the bugs in the table.
 | `ts-view-dead-archive`: each miss of a view waited for a dead archive, and `dryRun` failed | [view-dead-archive](view-dead-archive.md) | `a view reads its pruned base…`, there too |
 | `ts-watch-dies-with-its-servers`: a watch or a fork never learned of new servers | [watch-dies-with-its-servers](watch-dies-with-its-servers.md) | `a watch or an open fork…` in `lasting-clients.test.ts` |
 | `ts-commit-on-cut-off-server`: a builder was held for 25 s | [known-13-cut-off-server](known-13-cut-off-server.md) | `a commit on a server that is cut off…`, there too |
-| With three followers and no voter, a rewind took 45 s to give `outcome_unknown` | [commit-proposal-takes-26-s](commit-proposal-takes-26-s.md) | `without a majority a change ends…`, there too |
+| With three followers and no voter, a rewind took 45 s to give `outcome_unknown` | [no-majority-takes-a-minute](no-majority-takes-a-minute.md) | `without a majority a call waits…`, there too |
 | A replayable fork hid why it could not be rebuilt, `corrupt` too | [lost-fork-returns](lost-fork-returns.md) | `…cannot be rebuilt says why` in `lost-forks.test.ts` |
 
 **No twin.** TypeScript's ops share a request only up to 32 KiB, so [submit-not-cut-to-fit](submit-not-cut-to-fit.md) and [replay-too-large](replay-too-large.md) cannot happen. Its calls cannot be dropped.

@@ -31,12 +31,16 @@ test('a commit on a server that is cut off gets its verdict from the others', as
   await assert.rejects(client.outcome(fork.attempt), { code: 'not_committed' });
 });
 
-test('without a majority a change ends when one server has waited in vain', async () => {
-  await using cluster = await LocalCluster.start('--voters', '1', '--followers', '3');
-  await using client = await cluster.connect();
+test('without a majority a call waits at one server only', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1', '--followers', '7');
+  await using reader = await cluster.connect();
+  await using admin = await cluster.connect();
   await cluster.signal(1, 'SIGKILL');
   const startedMs = performance.now();
-  await assert.rejects(client.rewind(0, 0), { code: 'outcome_unknown' });
-  // To ask each follower takes 45 s.
-  assert.ok(performance.now() - startedMs < 35_000);
+  await Promise.all([
+    assert.rejects(reader.tip(), { code: 'unavailable' }),
+    assert.rejects(admin.rewind(0, 0), { code: 'outcome_unknown' }),
+  ]);
+  // To wait at each takes at least 45 s.
+  assert.ok(performance.now() - startedMs < 40_000);
 });

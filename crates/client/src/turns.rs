@@ -106,7 +106,8 @@ impl<F: Future> Tries<F> {
 }
 
 /// Goes round the servers until `timeout` runs out, but never ends on a round in which one might
-/// have answered had the call waited.
+/// have answered had the call waited. Once it has waited in vain and its time is up, it only asks
+/// the rest of that round whether they are in touch with a leader.
 pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
     links: impl Fn(Round) -> Vec<Arc<Link>>,
     purpose: Purpose,
@@ -125,13 +126,13 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
         servers::rank(&mut links, purpose);
         let may_move_on = links.len() > 1 && purpose != Purpose::Admin;
         let (mut worth_repeating, detours_before) = (false, detours);
-        let mut reached_none = true;
+        let (mut reached_none, mut has_waited) = (true, false);
         let (mut untried, mut tries) = (links.iter(), Tries(Vec::new()));
         loop {
             let Some(ended) = tries.next(may_move_on && untried.len() > 0).await else {
                 let Some(link) = untried.next() else { break };
                 let turn = match may_move_on {
-                    true => Turn::after_detours(link, detours),
+                    true => Turn::after_detours(link, if has_waited { 0 } else { detours }),
                     false => Turn::patient(link),
                 };
                 tries.0.push((turn.clone(), Box::pin(call(Turn { dial_timeout_factor, ..turn }))));
@@ -153,12 +154,16 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
             if rule.retry != Retry::Elsewhere || !worth_repeating {
                 (failed.error, failed.kind) = (failure.into(), kind);
             }
-            // This server has waited for a majority for as long as any would.
-            if kind == FailureKind::Refused(Code::OutcomeUnknown)
+            if let FailureKind::Refused(code @ (Code::Unavailable | Code::OutcomeUnknown)) = kind
                 && purpose != Purpose::Admin
                 && started.elapsed() >= timeout.max(Duration::from_millis(SERVER_TIMEOUT_MS))
             {
-                return Err(failed);
+                if detours > 0 && turn.max_lag_ms.is_none() {
+                    has_waited = true;
+                } else if code == Code::OutcomeUnknown {
+                    // This server has waited for a majority for as long as any would.
+                    return Err(failed);
+                }
             }
             match rule.retry {
                 Retry::Never => {
@@ -169,7 +174,8 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
                 Retry::Later => worth_repeating = true,
             }
         }
-        if !worth_repeating || (started.elapsed() >= timeout && detours == detours_before) {
+        let is_over = has_waited || (started.elapsed() >= timeout && detours == detours_before);
+        if !worth_repeating || is_over {
             return Err(failed);
         }
         tokio::time::sleep(Duration::from_millis(rand::random_range(pause_ms / 2..pause_ms))).await;
@@ -177,5 +183,44 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
         // In a rush of connections every server seems silent, and to dial again loses one's place
         // in its queue. While any server answers, a silent one is not worth the wait.
         dial_timeout_factor = if reached_none { RUSH_DIAL_TIMEOUT_FACTOR } else { 1 };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClientConfig, Server, connection::Dialer};
+    use parking_lot::Mutex;
+
+    /// Of 9 servers, all are cut off but the one that is asked in this place. Gives whether the call
+    /// was answered, and for each try whether it waited.
+    async fn ask(code: Code, well: Option<usize>) -> (bool, Vec<bool>) {
+        let dialer = Dialer::new(&ClientConfig::default()).unwrap();
+        let link = |id| Link::new(Server { id, ..Server::default() }, dialer.clone());
+        let (links, waited) = (Vec::from_iter((1..=9).map(link)), Mutex::new(Vec::new()));
+        let call = async |turn: Turn| {
+            waited.lock().push(turn.max_lag_ms.is_none());
+            if Some(waited.lock().len()) == well {
+                return Ok(());
+            }
+            if turn.max_lag_ms.is_some() {
+                return Err(Failure::Refused(Code::Unavailable.because("it is behind")));
+            }
+            tokio::time::sleep(Duration::from_millis(SERVER_TIMEOUT_MS)).await;
+            Err(Failure::Refused(code.because("it has found no leader")))
+        };
+        let answer = first_answer(|_| links.clone(), Purpose::Call, Duration::ZERO, call).await;
+        (answer.is_ok(), waited.into_inner())
+    }
+
+    #[tokio::test]
+    async fn once_a_server_has_waited_in_vain_the_rest_are_asked_without_waiting() {
+        let only_the_sixth = Vec::from_iter((1..=9).map(|place| place == 6));
+        let cases = [Code::Unavailable, Code::OutcomeUnknown].map(async |code| {
+            let (none_is_well, last_is_well) = tokio::join!(ask(code, None), ask(code, Some(9)));
+            assert_eq!(none_is_well, (false, only_the_sixth.clone()));
+            assert_eq!(last_is_well, (true, only_the_sixth.clone()));
+        });
+        futures::future::join_all(cases).await;
     }
 }

@@ -170,7 +170,8 @@ export class Cluster {
 
   /**
    * Goes round the servers until the time is over, but never ends on a round in which one might
-   * have answered had the call waited.
+   * have answered had the call waited. Once it has waited in vain and its time is up, it only asks
+   * the rest of that round whether they are in touch with a leader.
    */
   async #goRound<T>(
     rankedLinks: (round: number) => Link[],
@@ -187,7 +188,7 @@ export class Cluster {
       const isDenied = isQuestion && last.code === 'permission_denied';
       return change && mayHaveHappened && !isDenied ? verdictOrUnknown(last) : last;
     };
-    let detours = 0;
+    let [detours, hasWaited] = [0, false];
     for (let round = 0; !this.#closed; round++) {
       let worthRepeating = false;
       const detoursBefore = detours;
@@ -197,7 +198,7 @@ export class Cluster {
         const ended = tries.size > 0 ? await tries.next(untried.length > 0) : undefined;
         if (!ended) {
           const link = untried.shift() as Link;
-          const maxLagMs = links.length > 1 ? this.#maxLagMs(detours) : undefined;
+          const maxLagMs = links.length > 1 ? this.#maxLagMs(hasWaited ? 0 : detours) : undefined;
           tries.start(link, maxLagMs, call);
           continue;
         }
@@ -215,14 +216,17 @@ export class Cluster {
         mayHaveHappened ||= rule.mayHaveHappened || (rule.retry === 'never' && tries.size > 0);
         // One server's own fault must not hide that the others are worth trying later.
         if (rule.retry !== 'elsewhere' || !worthRepeating) last = error;
-        // This server has waited for a majority for as long as any would.
-        const hasWaitedInVain =
-          error.code === 'outcome_unknown' &&
-          performance.now() - startedMs >= Math.max(timeoutMs, SERVER_TIMEOUT_MS);
-        if (rule.retry === 'never' || hasWaitedInVain) throw failure();
+        if (rule.retry === 'never') throw failure();
+        const isLate = performance.now() - startedMs >= Math.max(timeoutMs, SERVER_TIMEOUT_MS);
+        if (isLate && ['unavailable', 'outcome_unknown'].includes(kindOf(error))) {
+          if (detours > 0 && maxLagMs === undefined) hasWaited = true;
+          // This server has waited for a majority for as long as any would.
+          else if (error.code === 'outcome_unknown') throw failure();
+        }
         worthRepeating ||= rule.retry === 'later';
       }
-      if (!worthRepeating || (performance.now() >= deadlineMs && detours === detoursBefore)) break;
+      const isOver = hasWaited || (performance.now() >= deadlineMs && detours === detoursBefore);
+      if (!worthRepeating || isOver) break;
       await sleep((Math.min(20 << Math.min(round, 5), 400) * (1 + Math.random())) / 2);
     }
     throw failure();
