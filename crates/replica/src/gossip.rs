@@ -7,7 +7,7 @@
 
 use crate::{
     Role,
-    load_reports::GossipTable,
+    load_reports::{GossipTable, SILENCE},
     node::Node,
     peer::{Lane, Request},
     relay,
@@ -21,8 +21,6 @@ use std::{sync::Arc, time::Duration};
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const PAUSE: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_millis(500);
-/// Longer than a report takes from the deepest follower to the leader.
-const SILENCE: Duration = Duration::from_secs(8);
 
 pub async fn run(node: Arc<Node>) {
     let swap = async |peer| {

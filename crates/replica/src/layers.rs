@@ -77,7 +77,9 @@ impl<'a> Peers<'a> {
             let request = Request::StoreAfter { block, wait, request: layer_request(block) };
             links.fetch(peer, Lane::Layers, &request, wait + SLACK).await.map(Incoming::bytes)
         };
-        first_layer(block, self.turns.before(others), |peer| links.is_suspect(peer), ask).await
+        let is_suspect =
+            |peer| links.is_suspect(peer) || self.node.load_reports.has_fallen_silent(peer);
+        first_layer(block, self.turns.before(others), is_suspect, ask).await
     }
 }
 
@@ -95,27 +97,35 @@ where
 {
     let mut peers = peers.into_iter().peekable();
     let mut asked = FuturesUnordered::new();
-    let mut is_pruned = false;
+    let (mut is_pruned, mut awaited) = (false, 0);
     loop {
         if let Some((peer, wait)) = peers.next() {
             // A peer that has yet to apply a block that another has pruned is a whole window
             // behind, like this server. If each waited for the other, neither would catch up.
-            asked.push(ask(peer, if is_pruned { Duration::ZERO } else { wait }));
+            let begun = ask(peer, if is_pruned { Duration::ZERO } else { wait });
+            let is_awaited = !is_suspect(peer);
+            awaited += usize::from(is_awaited);
+            asked.push(async move { (is_awaited, begun.await) });
             // A suspect may be the only one with the layer, and well again, but is not waited for.
-            if is_suspect(peer) {
+            if !is_awaited {
                 continue;
             }
+        } else if asked.is_empty() || is_pruned && awaited == 0 {
+            // Hashing an old block again is quicker than a suspect's silence at each of them.
+            return None;
         }
         let timeout = if peers.peek().is_some() { HEDGE_AFTER } else { Duration::MAX };
-        let Ok(begun) = tokio::time::timeout(timeout, asked.next()).await else { continue };
-        is_pruned |= matches!(&begun, Some(Err(error)) if error.code == Code::BlockPruned);
-        match begun.and_then(Result::ok) {
-            Some(whole) => match whole.await {
+        let Ok(Some((was_awaited, begun))) = tokio::time::timeout(timeout, asked.next()).await
+        else {
+            continue;
+        };
+        awaited -= usize::from(was_awaited);
+        match begun {
+            Ok(whole) => match whole.await {
                 Ok(layer) => return Some(layer),
                 Err(error) => tracing::warn!(%block, %error, "a layer did not arrive whole"),
             },
-            None if asked.is_empty() && peers.peek().is_none() => return None,
-            None => {}
+            Err(error) => is_pruned |= error.code == Code::BlockPruned,
         }
     }
 }
@@ -129,7 +139,11 @@ impl LayerSource for Peers<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::{cell::RefCell, future::ready};
+    use futures::FutureExt;
+    use std::{
+        cell::RefCell,
+        future::{Ready, pending, ready},
+    };
 
     const LAYER: Bytes = Bytes::from_static(b"layer");
 
@@ -153,6 +167,17 @@ mod tests {
             let asked = turns.before([source, other].into_iter());
             assert_eq!(asked, [(idle, brief), (source, WAIT), (other, brief)]);
         }
+    }
+
+    #[tokio::test]
+    async fn a_silent_source_is_not_waited_for_once_another_peer_has_pruned_the_block() {
+        let silent = ServerId(1);
+        let ask = async |peer, _wait| -> Result<Ready<Result<Bytes>>> {
+            if peer == silent { pending().await } else { Err(Code::BlockPruned.because("a test")) }
+        };
+        let peers = vec![(silent, WAIT), (ServerId(2), BRIEF_WAIT)];
+        let pulled = first_layer(BlockNumber(7), peers, |peer| peer == silent, ask);
+        assert_eq!(pulled.now_or_never(), Some(None));
     }
 
     #[tokio::test]

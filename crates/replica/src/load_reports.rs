@@ -8,6 +8,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// Longer than a report takes from the deepest follower to the leader.
+pub const SILENCE: Duration = Duration::from_secs(8);
+
 /// What a server says of itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LoadReport {
@@ -56,6 +59,17 @@ impl LoadReports {
 
     pub fn of(&self, id: ServerId, max_age: Duration) -> Option<LoadReport> {
         self.0.lock().get(&id).filter(|it| it.heard.elapsed() < max_age).map(|it| it.load_report)
+    }
+
+    /// The reports of the servers that have not fallen silent.
+    pub fn recent(&self) -> BTreeMap<ServerId, LoadReport> {
+        let gossip_table = self.0.lock();
+        let recent = gossip_table.iter().filter(|(_, it)| it.heard.elapsed() < SILENCE);
+        recent.map(|(id, it)| (*id, it.load_report)).collect()
+    }
+
+    pub fn has_fallen_silent(&self, id: ServerId) -> bool {
+        self.0.lock().get(&id).is_some_and(|it| it.heard.elapsed() >= SILENCE)
     }
 
     /// The oldest entry that is needed by a server that was heard within `max_age`.

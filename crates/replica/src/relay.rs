@@ -73,11 +73,10 @@ fn rank(
 /// these, so that it takes no time from the slot.
 pub fn idlest(node: &Node) -> Vec<ServerId> {
     let position = node.applier.position();
-    let gossip_table = node.load_reports.gossip_table();
+    let recent = node.load_reports.recent();
     let is_usable = |id: &ServerId| *id != node.me.id && !node.links.is_suspect(*id);
     let members = position.members().map(|member| member.id).chain(node.config.voter_ids());
-    let load_reports =
-        members.filter(is_usable).filter_map(|id| Some((id, gossip_table.get(&id)?.1)));
+    let load_reports = members.filter(is_usable).filter_map(|id| Some((id, *recent.get(&id)?)));
     rank_idlest(node.me.id, load_reports.collect())
 }
 
@@ -95,13 +94,12 @@ fn rank_idlest(me: ServerId, mut load_reports: BTreeMap<ServerId, LoadReport>) -
 /// others can have it from a fork of their own, so it comes from them and not down the tree.
 pub fn layer_sources(node: &Node, origin: ServerId) -> Option<Vec<ServerId>> {
     let position = node.applier.position();
-    let gossip_table = node.load_reports.gossip_table();
+    let recent = node.load_reports.recent();
     let members = position.voters.voter_ids().chain(position.followers.keys().copied());
-    let takes_clients =
-        |id: &ServerId| gossip_table.get(id).is_some_and(|(_, offer)| offer.cores > 0);
+    let takes_clients = |id: &ServerId| recent.get(id).is_some_and(|offer| offer.cores > 0);
     let (takers, rest): (Vec<_>, Vec<_>) =
         members.filter(|id| *id != origin).partition(takes_clients);
-    let is_set_apart = |id: &ServerId| gossip_table.contains_key(id);
+    let is_set_apart = |id: &ServerId| recent.contains_key(id);
     rest.iter().any(is_set_apart).then(|| rank_sources(node.me.id, origin, takers, &rest))
 }
 

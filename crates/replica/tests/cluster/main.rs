@@ -14,4 +14,5 @@ mod lag;
 mod membership;
 mod overrides;
 mod room;
+mod silent_peers;
 mod strangers;
