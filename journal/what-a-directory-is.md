@@ -24,11 +24,10 @@ in `store/src/directory`. Work of several steps writes a marker before the first
 
 - A start reads the chain's tail twice: once, without writing, to learn whose it is.
 - A follower of 0.2.0 whose `chain` is lost or damaged before its first start with this release is refused until an operator empties its directory. A voter is known by its log.
-- A `base/` or `archive/` volume that was really lost, and replaced by an empty one, needs an operator. Nothing tells it from one that is not mounted.
+- A `base/`, `layers/` or `archive/` volume that was really lost, and replaced by an empty one, needs an operator. Nothing tells it from one that is not mounted.
 
 ## What is left
 
-An empty mount point in place of `layers/` looks like lost layers, since a store may have none. The server fetches them or copies the state. A link that leads nowhere is refused there too.
-A mount point in place of the whole data directory looks like a new disk.
+A mount point in place of the whole data directory [looks like a new disk](bugs/empty-mount-point.md).
 
 `forkwood/tests/cut_short.rs` kills `backup`, `restore`, `import` and `found` at each step, and runs every other command on what is left.

@@ -6,8 +6,8 @@
 
 **Cause.** It read the members once, and then waited for each of them.
 
-**Fix.** A server that is in no list of the members for 5 s has left. An older one is passed over. A new holder fails the command, which says what to do. `growing.toml` records which new holders have joined, so that a later run can tell a removed one from one that has yet to start.
+**Fix.** A server that is in no list of the members for 5 s has left. An older one is passed over. A new holder fails the command, which says what to do. `growing.toml` records which new holders have joined, so that a later run can tell a removed one from one that has yet to start. One that is in no list is asked itself whether it has joined, in case that and its removal both came while no `grow` ran. If it has also been stopped, it is just like one that has yet to start: `grow` names its host, and ends once it is started.
 
-**Tests.** `a_growth_ends_though_an_older_server_is_removed_meanwhile` and `a_growth_fails_if_a_new_holder_is_removed_meanwhile` in the command line's `growing.rs`.
+**Tests.** `a_growth_fails_if_a_new_holder_joined_and_was_removed_while_none_ran`, `a_growth_ends_though_an_older_server_is_removed_meanwhile` and `a_growth_fails_if_a_new_holder_is_removed_meanwhile` in the command line's `growing.rs`.
 
-**Cost.** None. A holder that both joins and is removed while no `grow` runs still looks like one that has yet to start.
+**Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** `Claim::clear` emptied every volume on the word of a marker that lies on another.
 
-**Fix.** Work that begins a history leaves a file `being-filled` in `archive/` until it has finished. `clear` refuses an `archive/` that has files but not that one. `base/` and `layers/` are still emptied: the directory had no `chain` when the work began, and without it they cannot be opened.
+**Fix.** Work that begins a history leaves a file `being-filled` in `archive/` until it has finished. `clear` refuses an `archive/` that has files but not that one. `base/` and `layers/` have [a lasting file](repeated-command-empties-a-mounted-volume.md) instead.
 
 **Tried.** The file was first called `unfinished`, which is also the archive's name for a span that it is building, and which it deletes. Recording each volume's device and inode in the marker would miss files that are moved in.
 

@@ -49,6 +49,12 @@ impl Client {
         self.on(server_id).ask("Status", &proto::Empty {}).await
     }
 
+    /// [`Client::status_of`] the server at this address, which need not be a member.
+    pub async fn status_at(&self, address: &str) -> Result<ServerStatus> {
+        let server = Server { address: address.into(), ..Server::default() };
+        ask_once(&Link::new(server, self.cluster.dialer.clone()), "Status").await
+    }
+
     /// One server's forks, with their owners and the blocks that they pin.
     pub async fn forks_on(&self, server_id: u64) -> Result<Vec<ForkInfo>> {
         let list: proto::ForkList = self.on(server_id).ask("ListForks", &proto::Empty {}).await?;

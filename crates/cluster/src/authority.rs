@@ -120,8 +120,7 @@ impl Authority {
         });
         let (before, after) = around.expect("a certificate was parsed from it");
         let text = [before, new.trim_end(), after].concat();
-        let target = cert.canonicalize().map_err(in_file(cert))?;
-        self.disk.write_atomic(&target, text.as_bytes()).map_err(in_file(cert))?;
+        self.disk.rewrite(cert, text.as_bytes()).map_err(in_file(cert))?;
         Ok(identity)
     }
 }

@@ -167,7 +167,7 @@ impl Layout {
         adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
     ) -> Result<Member> {
         let newest = self.server_ids()?.pop().expect("the list is never empty");
-        let mut config = self.template()?;
+        let mut config = self.template(holding)?;
         let id = ServerId(newest.0.max(self.last_id()?) + 1);
         let member = Member { id, address, role };
         config.members.retain(|other| other.role == Role::Voter && other.address != member.address);
@@ -193,13 +193,20 @@ impl Layout {
         Ok(member)
     }
 
-    /// The newest config that is no archive's. An ended archive's no longer says that it was one,
-    /// but still has a whole base and takes no clients.
-    fn template(&self) -> Result<ServerConfig> {
+    /// The newest config that is no archive's, and keeps the base as the voters do. An ended
+    /// archive's no longer says that it was one, but still has a whole base and takes no clients.
+    fn template(&self, holding: &Holding) -> Result<ServerConfig> {
         let configs = self.server_ids()?.into_iter().map(|id| self.server_config(id));
         let configs = configs.collect::<Result<Vec<_>>>()?;
-        let rank =
-            |it: &ServerConfig| (it.spread.is_some(), it.spread.is_some() || it.takes_clients);
+        // The holders of a growth may never start. Once they have every part, it spreads the voters.
+        let shows_spread = |it: &ServerConfig| {
+            let is_a_voter = it.member().is_ok_and(|member| member.role == Role::Voter);
+            it.spread.as_ref().is_some_and(|spread| is_a_voter || !spread.from_whole_base)
+        };
+        let is_spread = *holding != Holding::default() || configs.iter().any(shows_spread);
+        let rank = |it: &ServerConfig| {
+            (it.spread.is_some() == is_spread, it.spread.is_some() || it.takes_clients)
+        };
         let template = configs.into_iter().filter(|it| !it.archive).max_by_key(rank);
         template.context("the directory has only archives")
     }

@@ -1,7 +1,7 @@
 //! Operations on names: renaming, removing and syncing directories.
 
 use crate::{
-    PAGE_BYTES, parent,
+    Anchor, PAGE_BYTES, parent,
     reserve::{Reserve, Reserves, Volume},
 };
 use crate::{Simulator, at, direct::RecentPages, resident::ResidentBudget, sim::Change};
@@ -9,7 +9,7 @@ use std::{
     fs, io,
     os::unix::fs::MetadataExt,
     path::Path,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, Weak},
 };
 
 /// A handle to a disk, real by default. Clones share the latch of a failed sync.
@@ -24,6 +24,7 @@ pub struct Disk {
     pub(crate) resident: ResidentBudget,
     pub(crate) recent_pages: Arc<RecentPages>,
     reserves: Reserves,
+    anchor: Weak<Anchor>,
 }
 
 impl Disk {
@@ -40,6 +41,17 @@ impl Disk {
     /// default, none.
     pub fn with_resident_bytes(self, bytes: u64) -> Self {
         Self { resident_bytes: bytes, resident: ResidentBudget::new(bytes), ..self }
+    }
+
+    /// The same disk, which opens no file and changes no name once `anchor` fails its check. Paths
+    /// would then lead into another directory than the files that are open.
+    pub fn anchored(&self, anchor: &Arc<Anchor>) -> Self {
+        Self { anchor: Arc::downgrade(anchor), ..self.clone() }
+    }
+
+    /// It blocks.
+    pub fn check_anchor(&self) -> io::Result<()> {
+        self.anchor.upgrade().map_or(Ok(()), |anchor| anchor.check())
     }
 
     pub fn resident_bytes_left(&self) -> u64 {
@@ -132,13 +144,6 @@ impl Disk {
         }
     }
 
-    /// Removes what a directory holds, if it exists. It may be a link or the root of a volume.
-    pub fn empty_dir(&self, dir: &Path) -> io::Result<()> {
-        let names = if dir.exists() { self.list(dir)? } else { Vec::new() };
-        let mut own = names.iter().filter(|name| *name != "lost+found");
-        own.try_for_each(|name| self.remove_all(&dir.join(name)))
-    }
-
     pub fn sync_dir(&self, path: &Path) -> io::Result<()> {
         let dir = at(path, fs::File::open(path))?;
         self.sync(path, Change::SyncDir, || dir.sync_all())
@@ -151,6 +156,10 @@ impl Disk {
         change: Change,
         real: impl Fn() -> io::Result<T>,
     ) -> io::Result<T> {
+        if let Change::CreateDir | Change::Create | Change::Rename { .. } | Change::Remove = change
+        {
+            self.check_anchor()?;
+        }
         let result = match (self.failure(), &self.simulator) {
             _ if self.is_read_only => Err(io::Error::new(
                 io::ErrorKind::ReadOnlyFilesystem,

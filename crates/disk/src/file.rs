@@ -4,7 +4,7 @@ use crate::{Disk, Map, at, direct::DirectFile, pressure::Pressure, sim::Change, 
 use crate::{Simulator, parent};
 use std::{
     fs, io,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::{FileExt, MetadataExt, chown},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -161,14 +161,40 @@ impl Disk {
 
     /// Opens an existing file for reading and, unless the disk is read-only, writing.
     pub fn open(&self, path: &Path) -> io::Result<File> {
-        Ok(File::new(self, path, at(path, read_write().write(!self.is_read_only).open(path))?))
+        let file = read_write().write(!self.is_read_only).open(path);
+        self.check_anchor()?;
+        Ok(File::new(self, path, at(path, file)?))
     }
 
     /// Replaces a small file durably. A crash leaves the old content or the new.
     pub fn write_atomic(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        self.replace(path, bytes, |_| Ok(()))
+    }
+
+    /// [`Disk::write_atomic`] of a file that keeps its owner and its mode, and that a link may lead
+    /// to. Root may be editing it for a server's user.
+    pub fn rewrite(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let path = at(path, path.canonicalize())?;
+        let before = at(&path, path.metadata())?;
+        self.replace(&path, bytes, |staged| {
+            match chown(staged, Some(before.uid()), Some(before.gid())) {
+                // An owner may be outside its file's group.
+                Err(error) if staged.metadata()?.uid() != before.uid() => Err(error),
+                _ => fs::set_permissions(staged, before.permissions()),
+            }
+        })
+    }
+
+    fn replace(
+        &self,
+        path: &Path,
+        bytes: &[u8],
+        prepare: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut staged = PathBuf::from(path).into_os_string();
         staged.push(".tmp");
         let file = self.create(staged.as_ref())?;
+        at(path, prepare(staged.as_ref()))?;
         file.write_at(bytes, 0)?;
         file.sync()?;
         self.rename(staged.as_ref(), path)?;

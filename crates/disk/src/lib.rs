@@ -13,6 +13,7 @@
 
 #[cfg_attr(not(all(target_os = "linux", target_endian = "little")), path = "no_aio.rs")]
 mod aio;
+mod anchor;
 mod direct;
 mod disk;
 mod file;
@@ -29,6 +30,7 @@ mod sim;
 mod stalls;
 mod unreadable;
 
+pub use anchor::Anchor;
 pub use disk::Disk;
 pub use file::File;
 pub use gather::Gather;

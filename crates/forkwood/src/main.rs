@@ -10,6 +10,7 @@ mod output;
 pub mod progress;
 mod script;
 mod setup;
+mod share;
 mod signals;
 mod stopped;
 mod target;

@@ -1,9 +1,9 @@
 //! Creates and upgrades states, with progress bars.
 
 use crate::progress;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
-use forkwood_store::{Options, Store};
+use forkwood_store::{Inspected, Options, Store};
 use forkwood_trees::{Genesis, Seed};
 use std::{env::current_exe, path::Path};
 
@@ -23,6 +23,19 @@ pub async fn start_seeded(dir: &Path, seed: Seed, local: LocalOptions) -> Result
     let cluster = tokio::task::spawn_blocking(move || create_cluster(&dir, &local)).await??;
     cluster.up().await?;
     Ok(cluster)
+}
+
+/// Refuses a store that is another user's. Root may write there, but its owner could not read the
+/// new files.
+pub fn check_is_this_users(dir: &Path) -> Result<()> {
+    let owner = Inspected::of(dir)?.owner()?;
+    ensure!(
+        owner == rustix::process::geteuid().as_raw(),
+        "{} belongs to user {owner}, who could not read the files that this user would make. Run \
+         the command as that user: sudo -u '#{owner}' forkwood ...",
+        dir.display()
+    );
+    Ok(())
 }
 
 /// [`Store::upgrade`], with a progress bar if there is something to do.

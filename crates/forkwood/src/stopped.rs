@@ -25,7 +25,7 @@ pub fn open_unchanged(dir: &Path, reading: Options, scratch: &Path) -> Result<St
     Store::open(&copy, reading)
 }
 
-/// Fails unless a copy has every block of its source's history, and that reaches its state.
+/// Fails unless a copy has every block of its source's history, and can serve them all.
 ///
 /// The copy is one that has been opened for writing. That joins its history to its state, which
 /// could not be done once it is write-protected.
@@ -39,6 +39,9 @@ pub fn check_has_history(
             "its history could not be joined to its state; after a gap, that takes room for one \
              more copy of the base"
         );
+    }
+    if let Some(fault) = archive.as_ref().and_then(|archive| archive.fault.as_ref()) {
+        bail!("its history cannot be served in full: {fault}");
     }
     let copied = archive.map(|archive| archive.blocks).unwrap_or_default();
     if let Some(lacking) = first_lacking(&copied, source) {
@@ -67,7 +70,7 @@ pub fn first_lacking<'a>(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_copy_with_no_room_to_join_its_history_to_its_state_is_refused() {
+async fn a_copy_with_no_room_to_join_its_history_to_its_state_or_to_index_it_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     let options = Options { archive: true, ..Options::default() };
     let [data, early] = ["data", "early"].map(|name| dir.path().join(name));
@@ -83,11 +86,15 @@ async fn a_copy_with_no_room_to_join_its_history_to_its_state_is_refused() {
     drop(store);
     std::fs::rename(early.join("archive"), data.join("archive")).unwrap();
 
-    let simulator = forkwood_disk::Simulator::new(&data).unwrap();
-    simulator.set_capacity(simulator.used_bytes());
-    let short = Options { disk: simulator.disk(), ..options.clone() };
     let source = [BlockNumber(0)..=BlockNumber(0)];
-    let refusal = check_has_history(Store::open(&data, short).unwrap(), &source).unwrap_err();
-    assert!(refusal.to_string().contains("could not be joined"), "{refusal}");
-    check_has_history(Store::open(&data, options).unwrap(), &source).unwrap();
+    for words in ["could not be joined", "cannot be served"] {
+        forkwood_disk::Disk::default().remove_all(&data.join("archive/0/keys")).unwrap();
+        let simulator = forkwood_disk::Simulator::new(&data).unwrap();
+        simulator.set_capacity(simulator.used_bytes());
+        simulator.set_full_under(Some(&data.join("archive/0/keys")));
+        let short = Options { disk: simulator.disk(), ..options.clone() };
+        let refusal = check_has_history(Store::open(&data, short).unwrap(), &source).unwrap_err();
+        assert!(refusal.to_string().contains(words), "{refusal}");
+        check_has_history(Store::open(&data, options.clone()).unwrap(), &source).unwrap();
+    }
 }

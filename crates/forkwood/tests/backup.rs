@@ -2,9 +2,16 @@
 
 mod support;
 
+use bytes::Bytes;
+use forkwood_client::{Client, ClientConfig};
 use forkwood_disk::Moment;
+use forkwood_store::peers::{Lane, Peers};
+use forkwood_store::{Options, back_up_state};
+use forkwood_trees::{Code, Result, ServerId};
+use futures::future::BoxFuture;
 use serde_json::json;
 use std::io::{BufRead, BufReader, Write};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use support::{CLUSTER, Shell, eventually, free_addresses};
 
@@ -55,7 +62,7 @@ fn a_damaged_backup_is_not_restored() {
     let lines = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];
     assert_eq!(shell.script("--data b", &lines)[1]["error"], "permission_denied");
 
-    let layer = std::fs::read_dir(shell.path("b/layers")).unwrap().next().unwrap().unwrap().path();
+    let layer = shell.path("b/layers/2");
     let mut bytes = std::fs::read(&layer).unwrap();
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
@@ -152,9 +159,18 @@ fn a_history_that_is_damaged_or_gone_is_neither_verified_nor_left_out() {
     shell.commit_blocks(CLUSTER, 7..=14);
     until_folded(&shell, 1, 13);
     shell.ok("cluster up --dir c");
-    shell.ok(&format!("backup {CLUSTER} --to b --server 2"));
+    assert!(shell.ok(&format!("backup {CLUSTER} --to b --server 2")).contains("but not between"));
     shell.ok("restore --from b --data sound");
     assert!(shell.ok("verify --data sound").contains("archive of blocks 0 to"));
+
+    // A restored archive builds its own key indexes.
+    copy(&shell, "b", "unindexed");
+    flip(&shell, "unindexed/archive/0/keys/1/manifest", 20);
+    shell.fails("verify --data unindexed", &["corrupt"]);
+    std::fs::remove_dir_all(shell.path("unindexed/archive/0/keys")).unwrap();
+    shell.ok("verify --data unindexed");
+    shell.ok("restore --from unindexed --data indexed");
+    assert!(shell.path("indexed/archive/0/keys/1/manifest").exists());
 
     let assert_is_refused = |name: &str, harm: &dyn Fn()| {
         copy(&shell, "b", name);
@@ -195,13 +211,52 @@ fn a_backup_of_a_spread_base_that_has_lost_a_part_does_not_verify() {
     assert!(!verdict.contains("verify the others"));
 }
 
-/// Nothing in a holder's directory says which parts it should have.
 #[test]
-#[should_panic = "a holder that has lost a part verifies"]
 fn a_holder_that_has_lost_a_part_does_not_verify() {
     let shell = Shell::with_cluster("--voters 1 --parts 2 --leaves 40000");
     shell.ok("cluster down --dir c");
-    std::fs::remove_dir_all(shell.path("c/node-2/data/base/part-2")).unwrap();
-    let verdict = shell.output("verify --data c/node-2/data", b"");
-    assert!(!verdict.status.success(), "a holder that has lost a part verifies");
+    // Away from its config, and without the index that lists its parts too.
+    copy(&shell, "c/node-2/data", "share");
+    let verdict = shell.ok("verify --data share");
+    assert!(verdict.contains("4 of 8 parts") && verdict.contains("Not checked"), "{verdict}");
+    for dir in ["share", "c/node-2/data"] {
+        std::fs::remove_dir_all(shell.path(dir).join("base/part-2")).unwrap();
+        shell.fails(&format!("verify --data {dir}"), &["part-2 is missing", "fetches"]);
+    }
+}
+
+/// Server 2, as the command asks it once it has told the tip.
+struct Donor(Client);
+
+impl Peers for Donor {
+    fn ids(&self) -> Vec<ServerId> {
+        vec![ServerId(2)]
+    }
+
+    fn ask(&self, peer: ServerId, _: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        let client = self.0.clone();
+        Box::pin(async move { client.back_up_from(peer.0, request).await })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_donor_that_restarts_behind_the_voters_does_not_end_a_backup() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let client = Client::connect(&config).await.unwrap();
+    shell.kill("c/node-2/pid");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    shell.kill("c/node-1/pid");
+    let mut donor = shell.serve("c/node-2");
+    eventually("it listens", || shell.read("c/node-2/log").contains("listening"));
+    while client.status_of(2).await.is_err() {
+        assert!(donor.try_wait().unwrap().is_none());
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+
+    let (to, options, peers) = (shell.path("b"), Options::default(), Arc::new(Donor(client)));
+    let copied = back_up_state(&to, &options, peers, ServerId(2), |_| ()).await;
+    assert_eq!(copied.map(|it| it.tip.number).map_err(|it| it.code), Err(Code::Unavailable));
+    assert!(to.join("incoming/progress").exists(), "the copy never began");
+    assert!(donor.wait().unwrap().success());
 }

@@ -4,6 +4,8 @@ mod support;
 
 use forkwood_client::{Client, ClientConfig};
 use forkwood_trees::Code;
+use std::fs::Permissions;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::time::Duration;
 use support::{CLUSTER, Shell, eventually};
 
@@ -92,4 +94,16 @@ fn a_second_server_gets_an_address_only_on_purpose() {
     assert!(!shell.path("c/node-4").exists());
     shell.ok("issue server b.example --reuse-address --dir c");
     shell.fails("issue server b.example --dir c", &["server 4's"]);
+}
+
+#[test]
+fn a_renewed_certificate_keeps_its_owner_and_its_mode() {
+    let (shell, file) = (Shell::new(), "c/node-1/node-1.pem");
+    shell.ok("init --dir c --voters 127.0.0.1:1");
+    let _only_root_may = chown(shell.path(file), Some(54321), Some(54321));
+    std::fs::set_permissions(shell.path(file), Permissions::from_mode(0o640)).unwrap();
+    let access = || shell.path(file).metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    let before = access();
+    shell.ok(&format!("issue renewal {file} --dir c"));
+    assert_eq!(access(), before);
 }

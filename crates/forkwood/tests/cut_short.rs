@@ -44,19 +44,24 @@ fn import() -> String {
     format!("import --from leaves --data {DATA}")
 }
 
+/// Runs `command` on a new directory, and kills it once that has the file `step`.
+fn kill_at(shell: &Shell, command: &str, step: &str) {
+    let _missing_at_first = fs::remove_dir_all(shell.path(DATA));
+    let mut child = shell.command(command).spawn().unwrap();
+    while !shell.path(DATA).join(step).exists() && child.try_wait().unwrap().is_none() {
+        std::thread::yield_now();
+    }
+    child.kill().unwrap();
+    child.wait().unwrap();
+}
+
 /// Kills `command` at each step, has every other command refuse what is left, runs it again, and
 /// lets `check` look at the result.
 fn kill_at_each(shell: &Shell, command: &str, steps: &[&str], check: impl Fn()) {
     let marker = format!("unfinished-{}", command.split(' ').next().unwrap());
     let mut cut_short = 0;
     for step in [marker.as_str()].iter().chain(steps) {
-        let _missing_at_first = fs::remove_dir_all(shell.path(DATA));
-        let mut child = shell.command(command).spawn().unwrap();
-        while !shell.path(DATA).join(step).exists() && child.try_wait().unwrap().is_none() {
-            std::thread::yield_now();
-        }
-        child.kill().unwrap();
-        child.wait().unwrap();
+        kill_at(shell, command, step);
         if shell.path(DATA).join(&marker).exists() {
             cut_short += 1;
             assert_all_others_refuse(shell, command);
@@ -132,6 +137,37 @@ fn a_repeated_command_deletes_no_history_that_was_put_there_meanwhile() {
         let before = Moment::capture(&shell.path(DATA)).unwrap();
         shell.fails(&command, &["did not write"]);
         assert!(Moment::capture(&shell.path(DATA)).unwrap() == before);
+    }
+}
+
+#[test]
+fn a_repeated_command_deletes_nothing_in_a_volume_that_was_mounted_meanwhile() {
+    let shell = shell();
+    let data = shell.path(DATA);
+    for command in [backup(), restore(), import(), FOUND.into()] {
+        let marker = data.join(format!("unfinished-{}", command.split(' ').next().unwrap()));
+        eventually("it is cut short", || {
+            kill_at(&shell, &command, "base");
+            marker.exists()
+        });
+        let assert_is_refused = || {
+            let before = Moment::capture(&data).unwrap();
+            shell.fails(&command, &["did not write"]);
+            assert!(Moment::capture(&data).unwrap() == before, "`{command}` changed it");
+        };
+        for volume in ["base", "layers"] {
+            let (place, aside) = (data.join(volume), shell.path("aside"));
+            fs::create_dir_all(&place).unwrap();
+            fs::rename(&place, &aside).unwrap();
+            copy_tree(&shell.path("b").join(volume), &place).unwrap();
+            assert_is_refused();
+            fs::remove_dir_all(&place).unwrap();
+            fs::rename(&aside, &place).unwrap();
+            fs::write(place.join("notes.txt"), "a stranger's").unwrap();
+            assert_is_refused();
+            fs::remove_file(place.join("notes.txt")).unwrap();
+        }
+        shell.ok(&command);
     }
 }
 

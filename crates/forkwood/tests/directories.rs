@@ -3,6 +3,7 @@
 mod support;
 
 use forkwood_disk::Moment;
+use forkwood_store::{Options, Store};
 use serde_json::json;
 use std::fs;
 use support::{CLUSTER, Shell, eventually, free_addresses};
@@ -112,7 +113,7 @@ fn a_server_does_not_start_before_its_volumes_are_mounted() {
     shell.commit_blocks(CLUSTER, 1..=6);
     shell.kill("c/node-2/pid");
     shell.commit_blocks(CLUSTER, 7..=14);
-    for volume in ["archive", "base"] {
+    for volume in ["archive", "base", "layers"] {
         let (place, aside) = (shell.path("c/node-2/data").join(volume), shell.path("aside"));
         fs::rename(&place, &aside).unwrap();
         std::os::unix::fs::symlink(shell.path("nowhere"), &place).unwrap();
@@ -197,9 +198,7 @@ fn a_voter_does_not_write_over_another_clusters_voters_file() {
     assert!(fs::read(&file).unwrap() == before);
 }
 
-/// It looks like lost layers, so the server copies the state into the mount point.
 #[test]
-#[should_panic = "listening"]
 fn a_server_does_not_start_before_its_layers_are_mounted() {
     let shell = Shell::with_cluster("--voters 1 --followers 1");
     shell.commit_blocks(CLUSTER, 1..=3);
@@ -209,4 +208,139 @@ fn a_server_does_not_start_before_its_layers_are_mounted() {
     fs::rename(shell.path("c/node-2/data/layers"), shell.path("aside")).unwrap();
     fs::create_dir(shell.path("c/node-2/data/layers")).unwrap();
     assert_does_not_start(&shell, "c/node-2", "Mount");
+
+    // The volume is lost, and the operator does as the message says.
+    let log = shell.read("c/node-2/log");
+    let file = log.rsplit('`').nth(1).unwrap();
+    fs::remove_file(shell.path("c/node-2/data").join(file)).unwrap();
+    shell.ok("cluster up --dir c");
+    stop(&shell);
+    assert!(shell.ok("verify --data c/node-2/data").contains("up to block 3"));
+}
+
+#[test]
+fn a_server_does_not_replace_another_stores_volume() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.commit_blocks("--data other", 1..=3);
+    shell.kill("c/node-2/pid");
+    for volume in ["base", "layers"] {
+        let [place, others] = ["c/node-2/data", "other"].map(|dir| shell.path(dir).join(volume));
+        fs::rename(&place, shell.path("aside")).unwrap();
+        fs::rename(&others, &place).unwrap();
+        assert_does_not_start(&shell, "c/node-2", "is another store's");
+        fs::rename(&place, &others).unwrap();
+        fs::rename(shell.path("aside"), &place).unwrap();
+    }
+}
+
+#[test]
+fn a_server_heals_from_a_volume_that_is_older_than_its_last_emptying() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.kill("c/node-2/pid");
+    fs::rename(shell.path("c/node-2/data"), shell.path("old")).unwrap();
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    shell.kill("c/node-2/pid");
+    fs::remove_dir_all(shell.path("c/node-2/data/layers")).unwrap();
+    fs::rename(shell.path("old/layers"), shell.path("c/node-2/data/layers")).unwrap();
+    shell.ok("cluster up --dir c");
+}
+
+/// The data directory is a link, so that a new target stands for a mount.
+#[test]
+fn a_server_that_started_on_an_empty_mount_point_stops_at_the_mount_and_loses_nothing() {
+    let shell = Shell::with_cluster("--archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    for (id, blocks) in [(1, 7..=10), (4, 11..=14)] {
+        let (node, last) = (format!("c/node-{id}"), *blocks.end());
+        let [volume, mount_point] = ["volume", "empty"].map(|it| shell.path(format!("{it}-{id}")));
+        let mount = |target| {
+            std::os::unix::fs::symlink(target, shell.path("link")).unwrap();
+            fs::rename(shell.path("link"), shell.path(&node).join("data")).unwrap();
+        };
+        shell.kill(&format!("{node}/pid"));
+        fs::rename(shell.path(&node).join("data"), &volume).unwrap();
+        fs::create_dir(&mount_point).unwrap();
+        mount(&mount_point);
+        let mut server = shell.serve(&node);
+        let status = || shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
+        let ready = || String::from_utf8(status()).unwrap().matches("\"ready\":true").count();
+        eventually("it has joined", || ready() == 4);
+        shell.commit_blocks(CLUSTER, blocks);
+        // A change of a name that is under way at the very moment may reach the volume.
+        let folded = || {
+            shell.json(&format!("status {CLUSTER} --json"))["servers"][id - 1]["folded"] == last - 1
+        };
+        eventually("it is at rest", folded);
+
+        mount(&volume);
+        eventually("it stops", || server.try_wait().unwrap().is_some());
+        assert!(shell.read(&format!("{node}/log")).contains("mounted over"));
+        shell.ok("cluster up --dir c");
+        let roots = Vec::from_iter((0..=last).map(|block| json!({"op": "roots", "block": block})));
+        let answers = || shell.script(CLUSTER, &roots);
+        eventually("every block is read", || answers().iter().all(|it| it.get("error").is_none()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_open_store_changes_nothing_on_a_volume_that_is_mounted_over_it() {
+    let shell = Shell::new();
+    shell.commit_blocks("--data volume --history-blocks 2", 1..=3);
+    shell.commit_blocks("--data below --history-blocks 2", 1..=3);
+    let (data, mut options) = (shell.path("data"), Options::default());
+    std::os::unix::fs::symlink("below", &data).unwrap();
+    let _claim = options.claim(&data).unwrap();
+    let store = Store::open(&data, options).unwrap();
+    store.prune().await.unwrap();
+
+    let before = files(&shell, "volume");
+    std::os::unix::fs::symlink("volume", shell.path("link")).unwrap();
+    fs::rename(shell.path("link"), &data).unwrap();
+    let committed = store.commit(&mut store.fork(None).unwrap(), Vec::new()).await;
+    drop(store);
+    assert!(files(&shell, "volume") == before);
+    assert!(committed.unwrap_err().message.contains("mounted over"));
+}
+
+#[test]
+fn a_server_deletes_no_strangers_files_in_its_archive_directory() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1");
+    stop(&shell);
+    fs::create_dir_all(shell.path("c/node-1/data/archive/2026")).unwrap();
+    for (id, name) in [(1, "unfinished"), (2, "unfinished"), (2, "window"), (2, "7")] {
+        let dir = format!("c/node-{id}/data/archive/{name}");
+        fs::create_dir(shell.path(&dir)).unwrap();
+        shell.write(&format!("{dir}/notes.txt"), "a stranger's");
+        assert_does_not_start(&shell, &format!("c/node-{id}"), "no archive wrote");
+        fs::remove_dir_all(shell.path(&dir)).unwrap();
+    }
+    fs::remove_dir_all(shell.path("c/node-1/data/archive")).unwrap();
+    fs::create_dir_all(shell.path("c/node-2/data/archive/unfinished/base/top")).unwrap();
+    shell.write("c/node-2/data/archive/0/notes.txt", "the operator's");
+    shell.ok("cluster up --dir c");
+    assert!(!shell.path("c/node-2/data/archive/unfinished").exists());
+}
+
+#[test]
+fn a_follower_that_the_second_release_left_before_its_copy_saved_any_progress_joins() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    let data = shell.path("c/node-2/data");
+    let leave = |dirs: &[&str], file: Option<&str>| {
+        fs::remove_dir_all(&data).unwrap();
+        dirs.iter().for_each(|dir| fs::create_dir_all(data.join(dir)).unwrap());
+        file.inspect(|file| fs::write(data.join(file), "half a file").unwrap());
+    };
+    let all = ["incoming", "base/incoming", "layers/incoming"];
+    for (dirs, file) in [(&all[..1], None), (&all[..], Some("incoming/progress.tmp"))] {
+        shell.kill("c/node-2/pid");
+        leave(dirs, file);
+        assert!(shell.ok("upgrade --config c/node-2/server.toml").contains("needs no upgrade"));
+        shell.ok("cluster up --dir c");
+    }
+    shell.kill("c/node-2/pid");
+    for file in ["incoming/mail.txt", "base/notes.txt"] {
+        leave(&all, Some(file));
+        assert_does_not_start(&shell, "c/node-2", "nothing shows that they are this server's");
+    }
 }

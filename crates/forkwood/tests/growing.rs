@@ -348,6 +348,28 @@ fn a_growth_fails_if_a_new_holder_is_removed_meanwhile() {
 }
 
 #[test]
+fn a_growth_fails_if_a_new_holder_joined_and_was_removed_while_none_ran() {
+    let shell = Shell::with_cluster("--voters 1 --parts 2");
+    let [address] = free_addresses();
+    let mut grow = start_growth(&shell, &address);
+    grow.kill().unwrap();
+    grow.wait().unwrap();
+    let mut holder = shell.serve("c/node-3");
+    let status =
+        || String::from_utf8(shell.output(&format!("status {CLUSTER} --json"), b"").stdout);
+    eventually("it has joined", || status().unwrap().matches("\"ready\":true").count() == 3);
+    shell.ok(&format!("admin remove 3 {CLUSTER}"));
+
+    let mut grow = start_growth(&shell, &address);
+    eventually("the growth ends", || grow.try_wait().unwrap().is_some());
+    assert!(shell.read("errors").contains("server 3 was removed"));
+    assert!(holder.wait().unwrap().success());
+    let mut holder = shell.serve("c/node-3");
+    shell.ok("grow --dir c");
+    assert!(holder.wait().unwrap().success());
+}
+
+#[test]
 fn a_new_server_does_not_take_after_an_ended_archive() {
     for layout in ["--followers b --parts 2", "--followers b"] {
         let shell = Shell::new();
@@ -363,4 +385,44 @@ fn a_new_server_does_not_take_after_an_ended_archive() {
         };
         assert_eq!(settings(4), settings(2));
     }
+}
+
+#[test]
+fn a_voter_that_is_issued_after_an_abandoned_growth_keeps_a_whole_base() {
+    let shell = Shell::with_cluster("--voters 1");
+    let [holder] = free_addresses();
+    let mut grow = start_growth(&shell, &holder);
+    grow.kill().unwrap();
+    grow.wait().unwrap();
+    let is_spread = |id| shell.read(&format!("c/node-{id}/server.toml")).contains("[spread]");
+    shell.ok("issue server a --voter --dir c");
+    assert!(is_spread(2) && !is_spread(3));
+
+    std::fs::remove_file(shell.path("c/growing.toml")).unwrap();
+    shell.ok("cluster grow --dir c --holders 1");
+    shell.ok("issue server b --voter --dir c");
+    assert!(is_spread(1) && is_spread(5));
+}
+
+#[test]
+fn a_growth_takes_the_configs_of_the_first_release() {
+    let shell = Shell::with_cluster("--voters 1 --parts 2");
+    let config = "c/node-1/server.toml";
+    shell.write(config, shell.read(config).replace("[spread]\n", "[spread]\nall_keys = false\n"));
+    assert!(shell.read(config).contains("all_keys"));
+    shell.ok("cluster grow --dir c --holders 1");
+}
+
+#[test]
+fn a_growth_names_a_dead_follower_that_it_waits_for_and_keeps_another_growth_out() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1 --parts 2");
+    let [address] = free_addresses();
+    shell.kill("c/node-3/pid");
+    let mut grow = start_growth(&shell, &address);
+    let mut holder = shell.serve("c/node-4");
+    eventually("it names it", || shell.read("errors").contains("Waiting for server 3."));
+    shell.fails("grow --dir c", &["another growth"]);
+    let mut follower = shell.serve("c/node-3");
+    assert!(grow.wait().unwrap().success());
+    assert!(holder.wait().unwrap().success() && follower.wait().unwrap().success());
 }

@@ -90,15 +90,28 @@ fn a_backup_is_verified_restored_and_read() {
     }
 }
 
-/// Format 1 does not tell a backup from a follower that holds only some parts.
 #[test]
-#[should_panic = "a backup that has lost a part verifies"]
 fn a_backup_of_format_1_that_has_lost_a_part_does_not_verify() {
-    // Without its chain's index, this has the files of a backup with half of its parts.
+    // Without its config and its chain's index, this is a backup with half of its parts.
     let shell = unpack(FORMAT_1, "spread/node-4");
-    std::fs::remove_dir_all(shell.path("spread/node-4/data/chain-index")).unwrap();
-    let verdict = shell.output("verify --data spread/node-4/data", b"");
-    assert!(!verdict.status.success(), "a backup that has lost a part verifies");
+    std::fs::rename(shell.path("spread/node-4/data"), shell.path("spread/node-4/b")).unwrap();
+    std::fs::remove_dir_all(shell.path("spread/node-4/b/chain-index")).unwrap();
+    for command in ["verify", "upgrade", "verify"] {
+        shell.fails(&format!("{command} --data spread/node-4/b"), &["part-1 is missing"]);
+    }
+}
+
+#[test]
+fn a_released_holder_verifies_by_its_config_unless_it_has_lost_a_part() {
+    for release in RELEASES {
+        let shell = unpack(release, "spread/node-4");
+        let config = "spread/node-4/other.toml";
+        std::fs::rename(shell.path("spread/node-4/server.toml"), shell.path(config)).unwrap();
+        shell.ok(&format!("verify --config {config}"));
+        std::fs::remove_dir_all(shell.path("spread/node-4/data/base/part-4")).unwrap();
+        shell.fails(&format!("verify --config {config}"), &["part-4 is missing"]);
+        shell.fails("verify --data spread/node-4/data", &["is missing", "--config"]);
+    }
 }
 
 #[test]
@@ -138,10 +151,27 @@ fn another_users_data_is_not_upgraded_into_files_that_they_could_not_read() {
     if chown(shell.path("embedded/chain"), Some(54321), None).is_ok() {
         let before = Moment::capture(&shell.path("embedded")).unwrap();
         shell.fails("upgrade --data embedded", &["user 54321"]);
+        let lines = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];
+        assert!(shell.script("--data embedded", &lines)[1]["error"].is_string());
         assert!(Moment::capture(&shell.path("embedded")).unwrap() == before);
         chown(shell.path("embedded/chain"), Some(0), None).unwrap();
     }
     assert!(shell.ok("upgrade --data embedded").contains("is upgraded"));
+}
+
+#[test]
+fn reading_another_users_stopped_server_leaves_no_file_that_they_could_not_read() {
+    let (shell, data) = (unpack(FORMAT_2, "log-ahead"), "log-ahead/node-1/data");
+    // Only root can give a file away, or write in another user's store.
+    if chown(shell.path(data).join("chain"), Some(54321), None).is_ok() {
+        let before = Moment::capture(&shell.path(data)).unwrap();
+        shell.ok(&format!("export --data {data} --to leaves"));
+        shell.fails("found --config log-ahead/node-1/server.toml", &["user 54321"]);
+        assert!(
+            shell.script(&format!("--data {data}"), &[json!({"op": "tip"})])[0]["error"].is_null()
+        );
+        assert!(Moment::capture(&shell.path(data)).unwrap() == before);
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use forkwood_cluster::local::copy_tree;
 use forkwood_disk::{Disk, Moment, Simulator};
-use forkwood_store::Store;
+use forkwood_store::{Spread, Store};
 use forkwood_trees::Code;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -26,9 +26,10 @@ fn upgrade(data: &Path, disk: &Disk) -> forkwood_trees::Result<bool> {
 
 #[test]
 fn power_may_fail_at_any_call_of_an_upgrade_and_of_its_repetition() {
-    for name in ["embedded", "spread/node-1/data"] {
+    let share = Spread::dealt(1, 3, 2).holds;
+    for (name, holds) in [("embedded", None), ("spread/node-1/data", Some(&share))] {
         let (_dir, data) = unpack(name);
-        let expected = Store::verify(&data, &|_, _| ()).unwrap();
+        let expected = Store::verify_share(&data, holds, &|_, _| ()).unwrap();
         let original = Simulator::new(&data).unwrap();
         assert_eq!(upgrade(&data, &original.disk()), Ok(true));
         let calls = original.calls();

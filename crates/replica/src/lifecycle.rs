@@ -64,6 +64,7 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
     node.spawn(become_current(node.clone()));
     node.spawn(reserve::run(node.shared.clone()));
     node.spawn(watch_disk(node.shared.clone()));
+    node.spawn(watch_directory(node.shared.clone()));
     Ok(())
 }
 
@@ -141,6 +142,19 @@ async fn watch_disk(node: Arc<Node>) {
         if let Some(failure) = node.config.store.disk.failure() {
             tracing::error!(failure, "a sync failed; stopping");
             node.halt(Code::Storage.because(format!("a sync failed: {failure}")));
+        }
+        sleep(DISK_CHECK_EVERY).await;
+    }
+}
+
+/// An empty mount point looks like a new disk, so a server may start on one. Its disk handle
+/// refuses all changes once the volume is mounted, and a new start finds what is there.
+async fn watch_directory(node: Arc<Node>) {
+    loop {
+        let disk = node.config.store.disk.clone();
+        if let Ok(Err(error)) = blocking(move || disk.check_anchor()).await {
+            tracing::error!(%error, "stopping");
+            return node.halt(error.into());
         }
         sleep(DISK_CHECK_EVERY).await;
     }

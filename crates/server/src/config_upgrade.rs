@@ -2,11 +2,7 @@
 
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Error, Result};
-use std::{
-    fs,
-    os::unix::fs::{MetadataExt, chown},
-    path::Path,
-};
+use std::{fs, path::Path};
 use toml_edit::DocumentMut;
 
 /// Each as its table and its key.
@@ -16,14 +12,7 @@ const REMOVED_SETTINGS: [(&str, &str); 2] = [("spread", "whole_keys"), ("spread"
 pub fn upgrade_config(path: &Path) -> Result<Vec<String>> {
     let (document, removed) = without_removed_settings(path)?;
     if !removed.is_empty() {
-        let path = path.canonicalize()?;
-        let before = path.metadata()?;
-        Disk::default().write_atomic(&path, document.to_string().as_bytes())?;
-        fs::set_permissions(&path, before.permissions())?;
-        // Root may be doing this for the server's user.
-        if path.metadata()?.uid() != before.uid() {
-            chown(&path, Some(before.uid()), Some(before.gid()))?;
-        }
+        Disk::default().rewrite(path, document.to_string().as_bytes())?;
     }
     Ok(removed)
 }

@@ -12,7 +12,7 @@ use forkwood_proto::{
     wire::{PROTOCOL_REVISION, id_from_bytes, to_status},
 };
 use forkwood_replica::{AdminCommand, Member, Role};
-use forkwood_store::{Command, ProposalHandle, Setting};
+use forkwood_store::{Command, ProposalHandle, Setting, Store};
 use forkwood_trees::{
     AttemptId, BlockNumber, Code, Height, ProposalId, Result, ServerId, TreeKind,
 };
@@ -232,7 +232,11 @@ impl Forkwood for Service {
     async fn back_up(&self, request: Request<proto::BackupMessage>) -> Reply<proto::BackupMessage> {
         let answer = async {
             let room = Room::for_answer(&caller(&request).connection, BACKUP_ANSWER_BYTES).await?;
-            let store = self.0.replica.store()?;
+            // This server may have restarted since the backup began, and be behind.
+            let store = match Store::fixes_a_backups_chain(&request.get_ref().body) {
+                true => self.0.current(max_lag(&request)).await?,
+                false => self.0.replica.store()?,
+            };
             let body = store.answer_backup(request.into_inner().body.into()).await?;
             Ok(room.with(proto::BackupMessage { body: body.into() }))
         };

@@ -164,7 +164,7 @@ impl Options {
             _ => self.disk.create_dir(dir)?,
         }
         let claim = Claim::new(dir, &self.disk)?;
-        self.claim = Arc::downgrade(&claim);
+        (self.claim, self.disk) = (Arc::downgrade(&claim), claim.disk.clone());
         Ok(claim)
     }
 

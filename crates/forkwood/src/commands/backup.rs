@@ -57,7 +57,7 @@ impl Args {
             Some(id) => id,
             None => least_busy(&client).await?,
         };
-        // Once a server has told the tip, it has all that was acknowledged before.
+        // A server that is behind will not lend its chain, which is better known before the copy.
         client.on(donor).tip().await?;
         let status = client.status_of(donor).await?;
         check_is_of_this_release(&status.version)?;
@@ -97,8 +97,13 @@ impl Args {
         });
         let tip = copied.await?.tip.number;
         claim.finish()?;
-        let since =
-            history.first().map(|it| format!(", and its history from block {}", it.start()));
+        let since = history.first().map(|first| {
+            let gap = |pair: &[RangeInclusive<BlockNumber>]| {
+                format!(", but not between {} and {}", pair[0].end(), pair[1].start())
+            };
+            let gaps: String = history.windows(2).map(gap).collect();
+            format!(", and its history from block {}{gaps}", first.start())
+        });
         output::line(format_args!(
             "{name} holds server {donor}'s state up to block {tip}{}, verified.",
             since.unwrap_or_default()

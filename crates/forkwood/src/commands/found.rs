@@ -27,6 +27,9 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let config = ServerConfig::load(&self.config)?;
+        if Store::exists(&config.data_dir) {
+            crate::setup::check_is_this_users(&config.data_dir)?;
+        }
         let beside_config = || self.config.with_file_name(layout::GENESIS_FILE);
         let genesis = read_genesis(&self.genesis.unwrap_or_else(beside_config))?;
         let (id, dir) = (config.id, config.data_dir.display());

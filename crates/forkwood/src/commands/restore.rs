@@ -74,8 +74,8 @@ async fn restore(
     let scratch = claim.scratch()?;
     let backup = open_unchanged(from, reading, scratch.path())?;
     let history = backup.archive().filter(|_| options.archive);
-    if let Some(fault) = history.as_ref().and_then(|history| history.fault.clone()) {
-        bail!("its history is damaged: {fault}");
+    if let Some(damage) = history.as_ref().and_then(|history| history.damage.clone()) {
+        bail!("its history is damaged: {damage}");
     }
     ensure!(
         history.as_ref().is_none_or(|history| history.reaches_state),

@@ -1,7 +1,11 @@
 //! `forkwood upgrade`: brings a stopped server's config and data up from an earlier release.
 
-use crate::{output, setup::upgrade};
-use anyhow::{Context, Result, ensure};
+use crate::{
+    output,
+    setup::{check_is_this_users, upgrade},
+    share::Share,
+};
+use anyhow::{Context, Result};
 use forkwood_server::{ServerConfig, upgrade_config};
 use forkwood_store::{Contents, Inspected, Spread, Store};
 use forkwood_trees::Code;
@@ -21,7 +25,10 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let Some(path) = &self.config else {
-            return report(&self.data.context("one of the options is required")?);
+            let dir = self.data.context("one of the options is required")?;
+            Store::check_old_share(&dir, Share::in_dir(&dir).holds())
+                .with_context(|| format!("{} is left as it is", dir.display()))?;
+            return report(&dir);
         };
         for setting in upgrade_config(path)? {
             output::line(format_args!("Removed `{setting}` from {}.", path.display()))?;
@@ -55,13 +62,7 @@ impl Args {
 
 fn report(dir: &Path) -> Result<()> {
     if Store::needs_upgrade(dir) {
-        let owner = Inspected::of(dir)?.owner()?;
-        ensure!(
-            owner == rustix::process::geteuid().as_raw(),
-            "{} belongs to user {owner}, who could not read the files that this user would make. \
-             Run the command as that user: sudo -u '#{owner}' forkwood upgrade ...",
-            dir.display()
-        );
+        check_is_this_users(dir)?;
     }
     let outcome = match upgrade(dir)? {
         true => "is upgraded, and was checked against its roots",

@@ -1,23 +1,31 @@
 //! `forkwood verify`.
 
-use crate::{output, progress};
+use crate::{output, progress, share::Share};
 use anyhow::{Context, Result};
 use forkwood_store::{Store, Verified};
 use indicatif::HumanCount;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 #[derive(clap::Args)]
+#[group(required = true, multiple = false)]
 pub struct Args {
     /// The data of a stopped server, an embedded store or a backup
     #[arg(long, value_name = "DIR")]
-    data: PathBuf,
+    data: Option<PathBuf>,
+    /// The config of a stopped server, which tells the parts of an earlier release's holder
+    #[arg(long, value_name = "SERVER.TOML")]
+    config: Option<PathBuf>,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let dir = self.data.display();
-        let verified = verify(&self.data).with_context(|| format!("{dir} does not verify"))?;
-        forkwood_replica::verify_log(&self.data)
+        let share = match &self.config {
+            Some(config) => Share::of_config(config)?,
+            None => Share::in_dir(&self.data.context("one of the options is required")?),
+        };
+        let dir = share.data_dir.display();
+        let verified = verify(&share).with_context(|| format!("{dir} does not verify"))?;
+        forkwood_replica::verify_log(&share.data_dir)
             .with_context(|| format!("{dir} does not verify"))?;
         let Verified { tip, base_leaves, layers, parts_held, parts, archived } = verified;
         output::line(format_args!(
@@ -32,17 +40,19 @@ impl Args {
         if held < parts.into() {
             let ids = Vec::from_iter(parts_held.iter().map(|part| part.0));
             output::line(format_args!(
-                "It holds {held} of {parts} parts, {ids:?}; verify the others too."
+                "It holds {held} of {parts} parts, {ids:?}, so it is one holder's share, and no \
+                 backup; verify the others too.\nNot checked: that an indexed tree's leaves are \
+                 one list, where that runs through other parts. Verify a backup for that."
             ))?;
         }
         Ok(())
     }
 }
 
-/// [`Store::verify`], with a progress bar.
-pub fn verify(dir: &Path) -> Result<Verified> {
+/// [`Store::verify_share`], with a progress bar.
+fn verify(share: &Share) -> Result<Verified> {
     let bar = progress::bar("Verifying", 0);
-    Ok(Store::verify(dir, &|done, total| {
+    Ok(Store::verify_share(&share.data_dir, share.holds(), &|done, total| {
         bar.set_length(total);
         bar.set_position(done);
     })?)

@@ -33,7 +33,7 @@ pub enum Fork {
 impl Target {
     /// Opens an embedded store for use, and a cluster's data as [`Target::unchanged`] does.
     pub fn embedded(dir: &Path) -> Result<Self> {
-        // A store that is write-protected can still be read.
+        // A store that is write-protected, or another user's, can still be read.
         if !is_writable(dir) || !Store::stamp_in(dir, &Options::default())?.is_empty() {
             return Self::unchanged(dir);
         }
@@ -132,6 +132,7 @@ impl Target {
 
 fn is_writable(dir: &Path) -> bool {
     rustix::fs::access(dir, rustix::fs::Access::WRITE_OK).is_ok()
+        && crate::setup::check_is_this_users(dir).is_ok()
 }
 
 impl Fork {

@@ -32,6 +32,14 @@ impl Span {
         lows.go_back(indices, size.max(lows.origin.1)).await
     }
 
+    /// Reads every page of the indexes that it has of its own. It blocks.
+    pub fn verify_keys(&self) -> Result<()> {
+        let of_tree = |tree: TreeId| self.dir.join(KEYS).join(tree.to_string());
+        let dirs = self.base.layouts.iter().map(|layout| of_tree(layout.tree));
+        dirs.filter(|dir| dir.exists())
+            .try_for_each(|dir| FoldedKeys::open(&self.disk, &dir)?.scrub(&mut |_| Ok(())))
+    }
+
     /// Indexes that are open go on working. It blocks.
     pub(super) fn remove_keys(&self) -> Result<()> {
         Ok(self.disk.remove_all(&self.dir.join(KEYS))?)

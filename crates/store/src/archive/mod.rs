@@ -14,6 +14,7 @@ mod manifest;
 mod read;
 mod renew;
 mod span;
+mod strangers;
 mod tape;
 mod verify;
 mod window;
@@ -74,6 +75,8 @@ pub struct ArchiveSummary {
     pub disk_bytes: u64,
     /// Damage that is not repaired, or why the archive cannot take more blocks.
     pub fault: Option<Error>,
+    /// The part of that which costs a copy blocks. A copy builds its own key indexes.
+    pub damage: Option<Error>,
 }
 
 impl Archive {
@@ -96,6 +99,7 @@ impl Archive {
             unopened: Mutex::default(),
             replaced: Mutex::default(),
         };
+        Self::check_has_no_strangers(data_dir)?;
         if !disk.is_read_only() {
             disk.create_dir(&archive.dir)?;
             disk.remove_all(&archive.dir.join(frozen::UNFINISHED))?;
@@ -369,8 +373,13 @@ impl Archive {
 
     /// Damage that only another archive's first state can repair, or why keys were not indexed.
     pub fn lasting_damage(&self) -> Option<Error> {
+        self.damage().or_else(|| self.held.load().iter().find_map(Held::lasting_damage))
+    }
+
+    /// Damage that only another archive's first state can repair.
+    pub fn damage(&self) -> Option<Error> {
         let of_unopened = self.unopened.lock().values().next().cloned();
-        of_unopened.or_else(|| self.held.load().iter().find_map(Held::lasting_damage))
+        of_unopened.or_else(|| self.spans().iter().find_map(|span| span.base_damage()))
     }
 
     /// Whether no other archive could have anything that this one lacks, except single layers.

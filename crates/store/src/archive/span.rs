@@ -22,7 +22,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub(super) const BASE: &str = "base";
 /// A checked base that is to take the place of a damaged one.
 pub(super) const NEW_BASE: &str = "base.new";
-const LAYERS: &str = "layers";
+pub(super) const LAYERS: &str = "layers";
+pub(super) const ADDRESSES: &str = "addresses";
+/// Begins the name of a tree's tape of lows.
+pub(super) const LOWS: &str = "lows-";
 /// A layer's address, and the length of its head.
 const ADDRESS_BYTES: usize = 8 + 4 + CHECKSUM_BYTES;
 /// How many layers' heads are cached, at about a kilobyte each.
@@ -91,7 +94,7 @@ impl Span {
         let tape = |name: String| Tape::new(disk, dir.into(), name);
         let lows = |(tree, spec): (TreeId, &TreeSpec)| {
             spec.kind.is_indexed().then(|| Lows {
-                tape: tape(format!("lows-{tree}")),
+                tape: tape(format!("{LOWS}{tree}")),
                 tree,
                 kind: spec.kind,
                 origin: (base.folded(), base.size(tree)),
@@ -103,7 +106,7 @@ impl Span {
             dir: dir.into(),
             store,
             layers: tape(LAYERS.into()),
-            addresses: tape("addresses".into()),
+            addresses: tape(ADDRESSES.into()),
             lows: genesis.iter().map(lows).collect(),
             is_retired: Mutex::default(),
             damaged: Mutex::default(),

@@ -14,7 +14,7 @@ use parking_lot::RwLock;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-const WINDOW: &str = "window";
+pub(super) const WINDOW: &str = "window";
 
 impl Archive {
     /// Moves the layers that are `leaving` the store in `data_dir` to its archive, if it has one.

@@ -38,6 +38,11 @@ impl PartId {
     pub(crate) fn at(self) -> usize {
         self.0.into()
     }
+
+    /// Whether a part's directory could have this name.
+    pub(crate) fn is_name(name: &str) -> bool {
+        name == "top" || name.strip_prefix("part-").is_some_and(|id| id.parse::<u16>().is_ok())
+    }
 }
 
 /// The name of the part's directory.

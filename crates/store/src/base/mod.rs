@@ -12,6 +12,7 @@ mod file_layout;
 mod fold;
 mod freshness;
 mod holders;
+pub(crate) mod holdings;
 pub(crate) mod index;
 pub mod layout;
 pub(crate) mod manifest;

@@ -83,10 +83,8 @@ impl Base {
         wanted.filter(move |&id| !indexed.contains(id) && !self.handed_over_path(id).exists())
     }
 
-    /// This file names the server that took the part over. It outlasts a restart, at which
-    /// the settings may still list the part.
     pub(crate) fn handed_over_path(&self, id: PartId) -> PathBuf {
-        self.part_dir(id).with_extension("handed-over")
+        super::holdings::handed_over_path(&self.dir, id)
     }
 
     /// Whether the part is here, even if it cannot be read yet.

@@ -1,6 +1,6 @@
 //! Fetching the few layers that keep a stopped store from opening, which spares it a whole copy.
 
-use crate::directory::Paths;
+use crate::directory::{Paths, Volumes};
 use crate::layer::Layer;
 use crate::layer::files::LayerFiles;
 use crate::layer::set::LayerSet;
@@ -22,7 +22,9 @@ pub async fn mend_store(dir: &Path, options: &Options, peers: Arc<dyn Peers>) ->
         let _lock = options.lock_store(&dir)?;
         let (disk, paths) = (options.disk, Paths::of(&dir));
         let files = LayerFiles::at(&disk, &paths.layers);
-        files.create_dir()?;
+        if !paths.layers.try_exists()? {
+            Volumes::of(&dir)?.tie(&disk)?;
+        }
         let fetched = RefCell::new(Vec::new());
         let mend = |header: &Header, layer_set: &LayerSet, opened: Result<Arc<Layer>>| match opened
             .and_then(|layer| layer.check_body().map(|()| layer))

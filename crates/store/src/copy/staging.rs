@@ -6,7 +6,7 @@
 
 use crate::archive::Archive;
 use crate::base::index::KEYS;
-use crate::directory::{CHAIN_INDEX, CHECKED, INCOMING, PROGRESS, Paths};
+use crate::directory::{CHAIN_INDEX, CHECKED, INCOMING, PROGRESS, Paths, Volumes};
 use crate::layer::files::LayerFiles;
 use crate::options::Options;
 use crate::peers::{decode, encode};
@@ -60,6 +60,7 @@ impl<'a> Staging<'a> {
 
     /// Makes empty directories for a new copy.
     pub fn start_afresh(&self) -> Result<()> {
+        Volumes::of(self.dir)?.tie(self.disk)?;
         self.disk.create_dir(&self.dir.join(INCOMING))?;
         self.disk.remove_all(&self.progress_path())?;
         // This syncs the directory, so no crash leaves the old progress without its files.

@@ -1,11 +1,10 @@
 //! The lock on a directory, and the marker of work that is begun there.
 
-use super::inspect::entries;
-use super::{CHAIN, CHAIN_DRAFT, CHAIN_INDEX, HAS_HISTORY, INCOMING, Inspected, VOLUMES, Work};
+use super::volumes::{Volumes, not_written_here};
+use super::{CHAIN, CHAIN_DRAFT, CHAIN_INDEX, HAS_HISTORY, INCOMING, Inspected, Work, entries};
 use crate::archive::ARCHIVE;
-use forkwood_disk::{Disk, Scratch};
+use forkwood_disk::{Anchor, Disk, Scratch};
 use forkwood_trees::{Code, Error, Result};
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
@@ -18,9 +17,10 @@ const OWN_HISTORY: &str = "being-filled";
 /// Keeps every other user out of a directory, whether or not a store is open there. One with a
 /// disk that is open only for reading lets other readers in. See [`crate::Options::claim`].
 pub struct Claim {
-    disk: Disk,
+    /// It stops changing the directory if a volume is mounted over that.
+    pub(crate) disk: Disk,
     dir: PathBuf,
-    file: File,
+    anchor: Arc<Anchor>,
     /// Whether a store is open, or being made or changed, under this claim.
     is_lent: AtomicBool,
     work: OnceLock<Work>,
@@ -29,7 +29,7 @@ pub struct Claim {
 impl Drop for Claim {
     /// Closing is not enough: a child process that is just starting has a copy of the descriptor.
     fn drop(&mut self) {
-        let _freed_by_closing_anyway = self.file.unlock();
+        let _freed_by_closing_anyway = self.anchor.file.unlock();
     }
 }
 
@@ -37,11 +37,12 @@ impl Claim {
     /// Locks a directory that exists.
     pub(crate) fn new(dir: &Path, disk: &Disk) -> Result<Arc<Self>> {
         let unreadable = |error| Code::Storage.because(format!("{}: {error}", dir.display()));
-        let file = File::open(dir).map_err(unreadable)?;
+        let anchor = Arc::new(Anchor::open(dir).map_err(unreadable)?);
+        let (disk, file) = (disk.anchored(&anchor), &anchor.file);
         let locked = if disk.is_read_only() { file.try_lock_shared() } else { file.try_lock() };
         locked.map_err(|error| in_use(dir, &error))?;
         let (is_lent, work) = Default::default();
-        Ok(Arc::new(Self { disk: disk.clone(), dir: dir.into(), file, is_lent, work }))
+        Ok(Arc::new(Self { disk, dir: dir.into(), anchor, is_lent, work }))
     }
 
     /// The directory as it is now. It refuses unfinished work that is not this claim's own.
@@ -59,6 +60,7 @@ impl Claim {
         let found = Inspected::of(&self.dir)?;
         match &found.unfinished {
             Some((begun, from)) if *begun == work && from == source => {
+                Volumes::of(&self.dir)?.check_are_own()?;
                 self.work.get_or_init(|| work);
             }
             Some((begun, from)) if *begun == work && from.is_empty() => {
@@ -72,6 +74,9 @@ impl Claim {
 
     /// Marks the directory as unfinished, until [`Claim::finish`].
     pub fn begin(&self, work: Work, source: &str) -> Result<()> {
+        if self.work.get().is_none() && !self.dir.join(CHAIN).try_exists()? {
+            Volumes::of(&self.dir)?.disown(&self.disk)?;
+        }
         let marker = self.dir.join(work.marker());
         if marker.is_dir() {
             self.disk.remove_all(&marker)?;
@@ -105,18 +110,17 @@ impl Claim {
         Ok(Scratch::new(&self.dir, SCRATCH)?)
     }
 
-    /// Deletes all of a store. It is only for unfinished work that began in a vacant directory.
+    /// Deletes all of a store. It is only for unfinished work that began in a vacant directory, and
+    /// refuses, with no change, a volume that has anything which that work did not write.
     pub fn clear(&self) -> Result<()> {
         let (disk, dir) = (&self.disk, &self.dir);
         let history = dir.join(ARCHIVE);
         let names = entries(&history)?;
         if !names.is_empty() && !names.iter().any(|name| name == OWN_HISTORY) {
-            return Err(Code::InvalidArgument.because(format!(
-                "{} has files that this command did not write. Unmount or move them until it has \
-                 finished",
-                history.display()
-            )));
+            return Err(not_written_here(&history));
         }
+        let volumes = Volumes::of(dir)?;
+        volumes.check_are_own()?;
         disk.remove_all(&dir.join(CHAIN))?;
         // Before the marker among them, which must be the last to go.
         for name in names.iter().filter(|name| *name != OWN_HISTORY) {
@@ -124,10 +128,11 @@ impl Claim {
             disk.sync_dir(&history)?;
         }
         disk.sync_dir(dir)?;
-        for volume in VOLUMES.iter().map(|name| dir.join(name)).filter(|it| it.exists()) {
-            disk.empty_dir(&volume)?;
-            disk.sync_dir(&volume)?;
+        if !names.is_empty() {
+            disk.remove(&history.join(OWN_HISTORY))?;
+            disk.sync_dir(&history)?;
         }
+        volumes.empty(disk)?;
         for name in [CHAIN_INDEX, INCOMING, HAS_HISTORY, &format!("unfinished-{SCRATCH}")] {
             disk.remove_all(&dir.join(name))?;
         }

@@ -1,18 +1,17 @@
 //! The one place that says what a directory is.
 
+use super::volumes::{TIED, Volumes, is_tie};
 use super::{
     BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, HAS_HISTORY, INCOMING, PROGRESS, RAFT,
-    RAFT_LOG, VOLUMES,
+    RAFT_LOG, SERVER_MARKER, VOLUMES, entries,
 };
-use crate::archive::ARCHIVE;
+use crate::archive::{ARCHIVE, Archive};
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Error, Result};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-/// Begins the name of an empty file in a server's directory. The rest stands for its cluster.
-const SERVER_MARKER: &str = "server-of-";
 /// Release 0.1.0 copied a state in place, and kept its progress in this file.
 const FORMAT_1_PROGRESS: &str = "copying";
 
@@ -82,13 +81,15 @@ impl Inspected {
         let mut names = entries(dir)?;
         let (mut empty_volumes, mut remains) = (Vec::new(), Vec::new());
         for volume in VOLUMES.into_iter().filter(|volume| names.iter().any(|it| it == volume)) {
-            let is_empty = entries(&dir.join(volume))?.is_empty();
+            let is_empty = entries(&dir.join(volume))?.iter().all(|name| is_tie(name));
             if is_empty { &mut empty_volumes } else { &mut remains }.push(volume);
         }
         let is_half_written = |name: &String| {
             Work::ALL.iter().any(|work| name.strip_suffix(".tmp") == Some(&work.marker()))
         };
-        names.retain(|name| !empty_volumes.contains(&name.as_str()) && !is_half_written(name));
+        names.retain(|name| {
+            !empty_volumes.contains(&name.as_str()) && !is_half_written(name) && !is_tie(name)
+        });
         let has = |name: &str| names.iter().any(|it| it == name);
         remains.extend([CHAIN_INDEX, INCOMING, RAFT].into_iter().filter(|name| has(name)));
         let contents = match () {
@@ -143,7 +144,19 @@ impl Inspected {
         let in_copy = |name| self.dir.join(INCOMING).join(name).is_file();
         let is_of_format_1 = matches!(self.contents, Contents::Remains(_) | Contents::CutCreation)
             && self.dir.join(FORMAT_1_PROGRESS).is_file();
-        in_copy(PROGRESS) || in_copy(CHECKED) || is_of_format_1
+        in_copy(PROGRESS) || in_copy(CHECKED) || is_of_format_1 || self.has_only_a_copys_places()
+    }
+
+    /// A copy makes its directories before it saves any progress, also each time that it starts anew.
+    fn has_only_a_copys_places(&self) -> bool {
+        let has_only = |place: &str, own: &[&str]| {
+            let is_own =
+                |name: &String| is_tie(name) || own.contains(&name.trim_end_matches(".tmp"));
+            entries(&self.dir.join(place)).is_ok_and(|names| names.iter().all(is_own))
+        };
+        self.has(INCOMING)
+            && has_only(INCOMING, &[PROGRESS, CHAIN, CHAIN_INDEX])
+            && TIED.iter().all(|volume| has_only(volume, &[INCOMING]))
     }
 
     /// Refuses what a command has yet to finish.
@@ -184,13 +197,20 @@ impl Inspected {
         }
     }
 
-    /// An empty mount point must not pass for lost data, which would be replaced.
+    /// An empty mount point must not pass for lost data, which would be replaced, nor a stranger's
+    /// volume for the store's.
     pub fn check_is_mounted(&self) -> Result<()> {
         if self.contents == Contents::Store && self.empty_volumes.contains(&BASE) {
             return Err(self.refusal(&format!(
                 "has a store, but its {BASE}/ is empty. Mount that volume; if it is lost, delete \
                  all but any {ARCHIVE}/"
             )));
+        }
+        if self.contents == Contents::Store || self.is_a_servers() {
+            Volumes::of(&self.dir)?.check_are_mounted()?;
+        }
+        if Archive::exists(&self.dir) {
+            Archive::check_has_no_strangers(&self.dir)?;
         }
         match self.empty_volumes.contains(&ARCHIVE) {
             true => self.check_keeps_history(),
@@ -276,15 +296,4 @@ impl Inspected {
 /// The cluster is in the name, so that the file has no content that could be damaged.
 fn server_marker(cluster: &str) -> String {
     format!("{SERVER_MARKER}{:016x}", xxhash_rust::xxh3::xxh3_64(cluster.as_bytes()))
-}
-
-/// A missing directory has none, and neither has the root of a new volume.
-pub(super) fn entries(dir: &Path) -> Result<Vec<String>> {
-    match Disk::read_only().list(dir) {
-        Ok(names) => Ok(names.into_iter().filter(|name| name != "lost+found").collect()),
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
-        Err(_) if dir.is_symlink() => Err(Code::InvalidArgument
-            .because(format!("{} is a link that leads nowhere. Mount its volume", dir.display()))),
-        Err(_) => Ok(Vec::new()),
-    }
 }

@@ -5,12 +5,17 @@
 
 mod claim;
 mod inspect;
+mod volumes;
 
 pub use claim::Claim;
 pub(crate) use claim::DirectoryLock;
 pub use inspect::{Contents, Inspected, Work};
+pub(crate) use volumes::{Volumes, is_tie};
 
 use crate::layer::files::LAYERS;
+use forkwood_disk::Disk;
+use forkwood_trees::{Code, Result};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 pub(crate) const BASE: &str = "base";
@@ -31,6 +36,8 @@ pub const RAFT: &str = "raft";
 pub const RAFT_LOG: &str = "log";
 /// An empty file that says that `archive/` has a history, and so is not mounted if it is empty.
 const HAS_HISTORY: &str = "has-history";
+/// Begins the name of an empty file in a server's directory. The rest stands for its cluster.
+const SERVER_MARKER: &str = "server-of-";
 /// These may be links or mount points.
 const VOLUMES: [&str; 3] = [BASE, LAYERS, crate::archive::ARCHIVE];
 
@@ -44,5 +51,16 @@ pub(crate) struct Paths {
 impl Paths {
     pub fn of(dir: &Path) -> Self {
         Self { chain: dir.join(CHAIN), base: dir.join(BASE), layers: dir.join(LAYERS) }
+    }
+}
+
+/// A missing directory has none, and neither has the root of a new volume.
+pub(crate) fn entries(dir: &Path) -> Result<Vec<String>> {
+    match Disk::read_only().list(dir) {
+        Ok(names) => Ok(names.into_iter().filter(|name| name != "lost+found").collect()),
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        Err(_) if dir.is_symlink() => Err(Code::InvalidArgument
+            .because(format!("{} is a link that leads nowhere. Mount its volume", dir.display()))),
+        Err(_) => Ok(Vec::new()),
     }
 }

@@ -16,6 +16,7 @@ use crate::base::ages::{LogEnd, Salt};
 use crate::base::manifest::{self, Manifest};
 use crate::base::{Base, Spread};
 use crate::base::{Folding, PartId, layout::Layout};
+use crate::directory::{entries, is_tie};
 use forkwood_disk::Disk;
 use forkwood_trees::{Genesis, Result, TreeSpec, TreeState};
 use rayon::prelude::*;
@@ -48,7 +49,9 @@ pub fn load_spread(
     let parts = spread.map_or(1, |spread| spread.parts);
     let held = spread.map_or(vec![PartId(1)], |spread| spread.holds.iter().copied().collect());
     let dirs = held.iter().chain([&PartId::TOP]).map(|&id| (id, dir.join(id.to_string())));
-    disk.empty_dir(dir)?;
+    for name in entries(dir)?.iter().filter(|name| !is_tie(name)) {
+        disk.remove_all(&dir.join(name))?;
+    }
     dirs.clone().try_for_each(|(_, dir)| disk.create_dir(&dir))?;
 
     let loaded = AtomicU64::new(0);

@@ -8,7 +8,9 @@ use crate::block::Block;
 use crate::chain::{Chain, Event, check_history};
 use crate::chain_log::ChainLog;
 use crate::copy::CopySessions;
-use crate::directory::{BASE, CHAIN, CHAIN_DRAFT, Contents, DirectoryLock, Inspected, Paths};
+use crate::directory::{
+    BASE, CHAIN, CHAIN_DRAFT, Contents, DirectoryLock, Inspected, Paths, Volumes,
+};
 use crate::layer::files::LayerFiles;
 use crate::layer::links::NodePointer;
 use crate::load::{Seeded, load_spread};
@@ -91,9 +93,10 @@ impl Store {
         if found.contents == Contents::CutCreation {
             lock.clear()?;
         }
+        Volumes::of(dir)?.disown(disk)?;
         let (draft, layers) = (dir.join(CHAIN_DRAFT), LayerFiles::new(disk, dir));
-        let (chain_log, _) = ChainLog::open(disk, &draft, layers.clone())?;
-        layers.create_dir()?;
+        let (chain_log, _) = ChainLog::open(disk, &draft, layers)?;
+        Volumes::of(dir)?.tie(disk)?;
         let trees = load(&dir.join(BASE))?;
         let genesis = Box::new(genesis.clone());
         chain_log.add(Event::Founded { genesis, trees, history_blocks }, Vec::new(), None);
@@ -151,6 +154,8 @@ impl Store {
         }
         let genesis = chain.genesis()?.clone();
         if !options.disk.is_read_only() {
+            Volumes::of(dir)?.tie(&options.disk)?;
+            base.record_holdings()?;
             layer_files.create_dir()?;
             layer_files.retain(|block| layers.contains_key(&block))?;
         }

@@ -91,6 +91,7 @@ impl Store {
             reaches_state: archived.archive.growing().is_some(),
             disk_bytes: archived.archive.held().iter().map(Held::disk_bytes).sum(),
             fault,
+            damage: archived.archive.damage(),
         })
     }
 

@@ -4,6 +4,7 @@ use super::{Inner, Store};
 use crate::base::query::Query;
 use crate::command::Candidate;
 use crate::owner::Owner;
+use crate::peers::copy::CopyRequest;
 use crate::peers::publication::Announcement;
 use crate::peers::{Link, Peers, Report, Request, decode, encode};
 use crate::piece::Holdings;
@@ -103,6 +104,11 @@ impl Store {
             | Request::Layer { .. } => self.answer(request).await,
             _ => Err(Code::PermissionDenied.because("that request is no part of a backup")),
         }
+    }
+
+    /// Whether the answer to this request fixes which blocks a backup has.
+    pub fn fixes_a_backups_chain(request: &[u8]) -> bool {
+        matches!(decode(request), Ok(Request::Copy(CopyRequest::Rest(_))))
     }
 }
 

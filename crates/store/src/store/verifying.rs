@@ -3,11 +3,13 @@
 use super::Store;
 use super::upgrade::verify_format_1;
 use crate::archive::outside_runtime;
+use crate::base::{PartId, holdings};
 use crate::directory::DirectoryLock;
 use crate::stopped::Stopped;
 use crate::verify::Verified;
 use forkwood_disk::Disk;
 use forkwood_trees::Result;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Weak;
 
@@ -15,8 +17,19 @@ impl Store {
     /// Checks the store in `dir`, which must not be open, on every core. The first fault is the
     /// error, as `Corrupt`. `progress` is told the work done so far and the work in all.
     pub fn verify(dir: &Path, progress: &(dyn Fn(u64, u64) + Sync)) -> Result<Verified> {
+        Self::verify_share(dir, None, progress)
+    }
+
+    /// [`Store::verify`] for a holder whose settings give it the parts `holds`. Those count only if
+    /// its directory has no record of them, as none of an earlier release has.
+    pub fn verify_share(
+        dir: &Path,
+        holds: Option<&BTreeSet<PartId>>,
+        progress: &(dyn Fn(u64, u64) + Sync),
+    ) -> Result<Verified> {
         let (_lock, found) = DirectoryLock::of_store(dir, &Disk::read_only(), &Weak::new())?;
         found.check_keeps_history()?;
+        Self::check_old_share(dir, holds)?;
         if let Some(verified) = verify_format_1(dir, progress)? {
             return Ok(verified);
         }
@@ -25,11 +38,9 @@ impl Store {
             progress(done, total);
             Ok(())
         })?;
-        // A server mends both by itself, and may have stopped before it could.
+        holdings::check(store.base.dir(), holds, store.base.parts_ever_indexed())?;
+        // A server joins its history to its state by itself, and may have stopped before it could.
         let is_final = !found.is_a_servers();
-        if is_final {
-            store.verify_has_parts()?;
-        }
         let archived = outside_runtime(|| store.verify_archive(dir, is_final, progress))?;
         Ok(Verified { archived, ..verified })
     }

@@ -11,11 +11,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 impl Stopped {
     /// Returns the blocks that it has checked. `progress` starts again for each span, in blocks.
-    /// With `must_reach`, the history has to go on to the base.
+    /// If it `is_final`, no server will mend it: the history has to go on to the base, and no span's
+    /// key index may be half built.
     pub(crate) fn verify_archive(
         &self,
         dir: &Path,
-        must_reach: bool,
+        is_final: bool,
         progress: &(dyn Fn(u64, u64) + Sync),
     ) -> Result<Vec<RangeInclusive<BlockNumber>>> {
         if !Archive::exists(dir) {
@@ -24,7 +25,7 @@ impl Stopped {
         let archive = Archive::open(&Disk::read_only(), dir, self.state())?;
         archive.lasting_damage().map_or(Ok(()), Err)?;
         let folded = self.base.folded();
-        if archive.span_reaching(folded).is_none() && must_reach {
+        if archive.span_reaching(folded).is_none() && is_final {
             let why = format!("its history ends before block {folded}, at which its state begins");
             return Err(Code::Corrupt.because(why));
         }
@@ -34,6 +35,9 @@ impl Stopped {
             let first = header(span.first())?;
             let last = header(span.last())?;
             span.verify_manifest()?;
+            if is_final {
+                span.verify_keys()?;
+            }
             span.verify_state(&first, &|| Ok(()))?;
             let origin = header(span.origin())?.height.0;
             let done = AtomicU64::new(0);

@@ -12,7 +12,7 @@ mod list;
 use crate::base::PartId;
 use crate::stopped::Stopped;
 use crate::stored::{ALL_WRITTEN, IsWritten};
-use forkwood_trees::{BlockNumber, Code, Result};
+use forkwood_trees::{BlockNumber, Result};
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -45,18 +45,6 @@ impl Stopped {
         self.base.index_fault.clone().map_or(Ok(()), Err)?;
         self.base.part_fault.clone().map_or(Ok(()), Err)?;
         self.verify_trees(ALL_WRITTEN, progress)
-    }
-
-    /// A base that had every part when its keys were indexed, as a backup's has, must have them
-    /// still.
-    pub(crate) fn verify_has_parts(&self) -> Result<()> {
-        let all = (1..=self.base.layouts[0].parts).map(PartId);
-        let mut indexes = self.base.layouts.iter().filter_map(|it| self.base.index(it.tree));
-        let had_all = indexes.any(|it| all.clone().all(|id| it.keys.scope().parts.contains(&id.0)));
-        match all.clone().find(|&id| had_all && !self.base.has(id)) {
-            Some(id) => Err(Code::Corrupt.because(format!("the base's {id} is missing"))),
-            None => Ok(()),
-        }
     }
 
     pub(crate) fn verify_chain(&self) -> Result<()> {

@@ -239,6 +239,16 @@ pub fn files(dir: &Path) -> Vec<PathBuf> {
     all.filter(|path| path.metadata().unwrap().len() > 0).collect()
 }
 
+/// Gives a store another's base, with nothing but its content to show that, as on a server of the
+/// same cluster.
+pub fn replace_base(own: &Path, other: &Path) {
+    let disk = Disk::default();
+    for name in ["top", "part-1", "keys"] {
+        disk.remove_all(&own.join(name)).unwrap();
+        disk.rename(&other.join(name), &own.join(name)).unwrap();
+    }
+}
+
 /// Flips a bit in place, so that a mapping of the file sees it.
 pub fn flip(path: &Path, offset: u64) {
     let (file, mut byte) = (Disk::default().open(path).unwrap(), [0]);

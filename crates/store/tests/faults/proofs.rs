@@ -4,7 +4,7 @@
 //! values. Their layers have the same shape, so any run of one's bytes fits into the other. The
 //! store takes the mixture in as sound, which leaves the proof as the only guard.
 
-use crate::history::quick_options;
+use crate::history::{quick_options, replace_base};
 use crate::net::{Net, eventually};
 use bytes::Bytes;
 use forkwood_store::{Command, Fork, LayerSource, NoPeers, Store};
@@ -280,8 +280,7 @@ async fn a_store_does_not_open_on_the_base_of_its_twin() {
         dirs.push(dir);
     }
     let [own, twin] = [0, 1].map(|at| dirs[at].path().join("base"));
-    std::fs::remove_dir_all(&own).unwrap();
-    std::fs::rename(twin, own).unwrap();
+    replace_base(&own, &twin);
     let opened = Store::open(dirs[0].path(), quick_options(dirs[0].path()));
     assert_eq!(opened.err().map(|error| error.code), Some(Code::Corrupt));
 }

@@ -1,6 +1,8 @@
 //! Damage is never served, and is repaired while the store runs.
 
-use crate::history::{History, applied, falsify_first_note, files, flip, quick_options};
+use crate::history::{
+    History, applied, falsify_first_note, files, flip, quick_options, replace_base,
+};
 use crate::net::{Net, eventually};
 use forkwood_store::{OpenError, Options, Store, mend_store};
 use forkwood_trees::{Code, Field, LeafIndex, Read, ServerId, TreeId};
@@ -205,8 +207,7 @@ async fn a_base_that_the_chain_does_not_descend_from_costs_no_layer() {
     }
     assert_eq!(stores.drain(..).map(|store| store.stats().folded.0).collect::<Vec<_>>(), [3, 4]);
     let dir = dirs[1].path();
-    std::fs::remove_dir_all(dir.join("base")).unwrap();
-    std::fs::rename(dirs[0].path().join("base"), dir.join("base")).unwrap();
+    replace_base(&dir.join("base"), &dirs[0].path().join("base"));
 
     let layers = files(&dir.join("layers"));
     let Err(OpenError::Damaged(error)) = Store::open_if_sound(dir, quick_options(dir)) else {

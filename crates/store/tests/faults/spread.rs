@@ -117,6 +117,8 @@ impl Cluster {
 
     /// Returns the leaves that the servers of copy 1 hold.
     async fn stop_and_verify(&mut self) -> u64 {
+        let has_its_parts = |store: &Store| store.stats().missing_parts.is_empty();
+        eventually("all parts are fetched", async || self.up.values().all(has_its_parts)).await;
         self.net.dissolve().await;
         let (mut leaves, up) = (0, std::mem::take(&mut self.up));
         for (id, store) in up {

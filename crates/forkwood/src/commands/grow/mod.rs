@@ -70,6 +70,9 @@ pub async fn grow_local(dir: &Path, holders: u64) -> Result<()> {
 
 async fn grow(dir: &Path, count: u64, hosts: Hosts) -> Result<()> {
     let layout = Layout::new(dir)?;
+    // Two at once would each add holders, and only one's would be recorded.
+    let lock = std::fs::File::open(dir).with_context(|| dir.display().to_string())?;
+    lock.try_lock().with_context(|| format!("another growth is at work in {}", dir.display()))?;
     let unfinished = dir.join(UNFINISHED_FILE);
     let read_unfinished = || read_settings::<Unfinished>(&unfinished, |_| Ok(()));
     if let Hosts::Local(cluster) = &hosts
@@ -133,7 +136,7 @@ impl Growth {
                 }
             }
             if (&config.revoked, &config.spread) != (&before.revoked, &before.spread) {
-                write(&self.config_path(id), &config.to_toml()?)?;
+                self.save_config(&config)?;
             }
         }
         Ok(())
@@ -191,7 +194,7 @@ impl Growth {
         let mut departures = Departures::default();
         loop {
             let mut statuses = self.statuses(new_holders).await?;
-            self.check_holders_stay(&mut departures)?;
+            self.check_holders_stay(&mut departures).await?;
             statuses.retain(|id, _| places.contains_key(id));
             let done = statuses.values().map(|status| status.parts.len() as u64).sum();
             if done == total && statuses.values().all(|status| status.ready) {
@@ -230,10 +233,10 @@ impl Growth {
         let all = older.len();
         let bar = progress::bar("Freeing the older servers' disks", all as u64);
         let (mut started, mut restarting) = (new_holders.to_vec(), None);
-        let mut departures = Departures::default();
+        let (mut departures, mut named) = (Departures::default(), BTreeSet::new());
         loop {
             let statuses = self.statuses(&started).await?;
-            self.check_holders_stay(&mut departures)?;
+            self.check_holders_stay(&mut departures).await?;
             let listed = self.listed();
             let removed = departures.among(older.keys().copied(), &listed);
             started.retain(|id| listed.contains(id) || new_holders.contains(id));
@@ -253,6 +256,11 @@ impl Growth {
             let awaited =
                 if down.is_empty() { older.keys().collect() } else { Vec::from_iter(&down) };
             bar.set_message(format!("Waiting for servers {awaited:?}"));
+            for &id in down.iter().filter(|&&id| Some(id) != restarting && named.insert(id)) {
+                bar.suspend(|| {
+                    eprintln!("Waiting for server {id}. If it is gone for good, remove it.")
+                });
+            }
             if let Hosts::Local(cluster) = &self.hosts {
                 for &id in down.intersection(&listed).filter(|&&id| cluster.pid(id).is_none()) {
                     if !started.contains(&id) {
@@ -275,11 +283,15 @@ impl Growth {
     }
 
     /// Fails if a new holder has been removed, since no other would fetch its parts.
-    fn check_holders_stay(&self, departures: &mut Departures) -> Result<()> {
+    async fn check_holders_stay(&self, departures: &mut Departures) -> Result<()> {
         let (path, listed) = (self.layout.dir().join(UNFINISHED_FILE), self.listed());
         let mut unfinished = read_settings::<Unfinished>(&path, |_| Ok(()))?;
         let joined_before = unfinished.joined.len();
-        unfinished.joined.extend(unfinished.new_holders.iter().filter(|id| listed.contains(id)));
+        let unseen = unfinished.new_holders.iter().filter(|id| !unfinished.joined.contains(id));
+        let has_joined =
+            async |&id| (listed.contains(&id) || self.says_it_joined(id).await).then_some(id);
+        let seen = futures::future::join_all(unseen.map(has_joined)).await;
+        unfinished.joined.extend(seen.into_iter().flatten());
         if unfinished.joined.len() > joined_before {
             write(&path, &toml::to_string(&unfinished)?)?;
         }
@@ -291,6 +303,13 @@ impl Growth {
             );
         }
         Ok(())
+    }
+
+    /// Asks a server that is in no list. It may have joined and been removed while no growth ran.
+    async fn says_it_joined(&self, id: ServerId) -> bool {
+        let ask =
+            async { anyhow::Ok(self.client.status_at(&self.config(id)?.member()?.address).await?) };
+        ask.await.is_ok_and(|status| status.id == id.0 && !status.joining)
     }
 
     /// The members, as of the last call of [`Self::statuses`].
@@ -332,12 +351,15 @@ impl Growth {
     }
 
     fn set_place(&self, id: ServerId, place: Spread) -> Result<()> {
-        let config = ServerConfig { spread: Some(place), ..self.config(id)? };
-        write(&self.config_path(id), &config.to_toml()?)
+        self.save_config(&ServerConfig { spread: Some(place), ..self.config(id)? })
+    }
+
+    fn save_config(&self, config: &ServerConfig) -> Result<()> {
+        Ok(Disk::default().rewrite(&self.config_path(config.id), config.to_toml()?.as_bytes())?)
     }
 
     fn config(&self, id: ServerId) -> Result<ServerConfig> {
-        Ok(read_settings(&self.config_path(id), ServerConfig::validate)?)
+        Ok(ServerConfig::read_upgraded(&self.config_path(id))?)
     }
 
     fn config_path(&self, id: ServerId) -> PathBuf {

@@ -12,10 +12,10 @@ mod layer;
 mod part;
 mod record;
 
-use crate::base::PartId;
 use crate::base::layout::Layout;
 use crate::base::manifest::{self, Manifest};
 use crate::base::part::open_file;
+use crate::base::{PartId, holdings};
 use crate::chain_log::ChainLog;
 use crate::directory::{BASE, CHAIN, DirectoryLock};
 use crate::layer::files::{LAYERS, LayerFiles};
@@ -26,6 +26,7 @@ use forkwood_disk::Disk;
 use forkwood_trees::{Code, Genesis, Result};
 use part::{OldPart, Stripes};
 use rayon::prelude::*;
+use std::collections::BTreeSet;
 use std::fs::Permissions;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
@@ -45,6 +46,17 @@ impl Store {
     /// Whether the store in `dir` has an older format, or its upgrade was interrupted.
     pub fn needs_upgrade(dir: &Path) -> bool {
         dir.join(MARKER).exists() || has_format_1(&Disk::read_only(), dir)
+    }
+
+    /// Refuses a store of format 1 that lacks one of the parts `holds`, or without them, any part.
+    /// Once it is upgraded, only a server's settings could show the loss.
+    pub fn check_old_share(dir: &Path, holds: Option<&BTreeSet<PartId>>) -> Result<()> {
+        let (disk, top) = (Disk::read_only(), part_dir(dir, PartId::TOP));
+        if !has_format_1(&disk, dir) || dir.join(MARKER).try_exists()? {
+            return Ok(());
+        }
+        let parts = part::OldManifest::read(&top, PartId::TOP)?.parts;
+        holdings::check(&dir.join(BASE), holds, (1..=parts).map(PartId).collect())
     }
 
     /// Brings the stopped store in `dir` to the present format, and returns whether it had an older

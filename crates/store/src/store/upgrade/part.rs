@@ -37,11 +37,20 @@ pub enum Stripes {
 }
 
 #[derive(Deserialize)]
-struct OldManifest {
+pub struct OldManifest {
     part: PartId,
-    parts: u16,
+    pub parts: u16,
     folding: Folding,
     sizes: Vec<u64>,
+}
+
+impl OldManifest {
+    pub fn read(dir: &Path, id: PartId) -> Result<Self> {
+        let file = part::open_file(&Disk::read_only(), &dir.join(manifest::FILE_NAME))?.map()?;
+        let (version, body) = manifest::open(&file, id)?;
+        let found: Option<Self> = postcard::from_bytes(body).ok();
+        found.filter(|found| version == 1 && found.part == id).ok_or_else(|| manifest::damaged(id))
+    }
 }
 
 pub struct OldPart<'a> {
@@ -52,17 +61,11 @@ pub struct OldPart<'a> {
 
 impl<'a> OldPart<'a> {
     pub fn open(dir: &Path, id: PartId, genesis: &'a Genesis) -> Result<Self> {
-        let file = part::open_file(&Disk::read_only(), &dir.join(manifest::FILE_NAME))?.map()?;
-        let (version, body) = manifest::open(&file, id)?;
-        let fits = |found: &OldManifest| {
-            version == 1 && found.part == id && found.sizes.len() == genesis.trees.len()
-        };
-        let manifest = postcard::from_bytes(body).ok().filter(fits);
-        Ok(Self {
-            dir: dir.into(),
-            manifest: manifest.ok_or_else(|| manifest::damaged(id))?,
-            genesis,
-        })
+        let manifest = OldManifest::read(dir, id)?;
+        if manifest.sizes.len() != genesis.trees.len() {
+            return Err(manifest::damaged(id));
+        }
+        Ok(Self { dir: dir.into(), manifest, genesis })
     }
 
     pub fn id(&self) -> PartId {

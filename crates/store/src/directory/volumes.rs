@@ -1,0 +1,143 @@
+//! Ties `base/` and `layers/` to their directory, since either may be mounted or unmounted at any
+//! time. All three have an empty file of one name, from before anything else is written.
+//!
+//! The name is random, but a server's stands for its cluster: a server must heal from a disk of its
+//! own that is older than its last emptying.
+
+use super::{BASE, INCOMING, SERVER_MARKER, entries};
+use crate::base::{PartId, holdings::HOLDS, index::KEYS};
+use crate::layer::files::LAYERS;
+use forkwood_disk::Disk;
+use forkwood_trees::{Code, Error, Result};
+use std::path::{Path, PathBuf};
+
+const TIE: &str = "store-id-";
+pub(super) const TIED: [&str; 2] = [BASE, LAYERS];
+
+pub(crate) fn is_tie(name: &str) -> bool {
+    name.starts_with(TIE)
+}
+
+/// A directory's `base/` and `layers/`, as they were found.
+pub(crate) struct Volumes {
+    dir: PathBuf,
+    /// None if an earlier release made the directory.
+    ties: Vec<String>,
+    /// The tie that it should have, if it is a server's.
+    servers_tie: Option<String>,
+    volumes: Vec<Volume>,
+}
+
+struct Volume {
+    name: &'static str,
+    path: PathBuf,
+    ties: Vec<String>,
+    files: Vec<String>,
+}
+
+impl Volumes {
+    pub fn of(dir: &Path) -> Result<Self> {
+        let volume = |name| {
+            let path = dir.join(name);
+            let (ties, files) = entries(&path)?.into_iter().partition(|it| is_tie(it));
+            Ok(Volume { name, path, ties, files })
+        };
+        let volumes = TIED.into_iter().map(volume).collect::<Result<_>>()?;
+        let (ties, files): (_, Vec<_>) = entries(dir)?.into_iter().partition(|it| is_tie(it));
+        let cluster = files.iter().find_map(|name| name.strip_prefix(SERVER_MARKER));
+        let servers_tie = cluster.map(|cluster| format!("{TIE}{cluster}"));
+        Ok(Self { dir: dir.into(), ties, servers_tie, volumes })
+    }
+
+    fn is_tied(&self, volume: &Volume) -> bool {
+        volume.ties.iter().any(|tie| self.ties.contains(tie))
+    }
+
+    /// Refuses a store with an empty mount point, or another store's volume, in place of its own.
+    /// Files without any tie pass: that is one lost file.
+    pub fn check_are_mounted(&self) -> Result<()> {
+        let Some(tie) = self.ties.first() else { return Ok(()) };
+        for volume in self.volumes.iter().filter(|it| !self.is_tied(it)) {
+            let found = match () {
+                () if !volume.ties.is_empty() => "is another store's",
+                () if volume.files.is_empty() && volume.path.exists() => "is empty",
+                () => continue,
+            };
+            return Err(Code::InvalidArgument.because(format!(
+                "{} has had a store, but its {}/ {found}. Mount its own volume; if that is lost, put \
+                 an empty one there and delete the file `{tie}`",
+                self.dir.display(),
+                volume.name
+            )));
+        }
+        Ok(())
+    }
+
+    /// Refuses files that the unfinished work in this directory has not written.
+    pub fn check_are_own(&self) -> Result<()> {
+        for volume in &self.volumes {
+            let is_own = |file: &String| self.is_tied(volume) && is_a_stores(volume.name, file);
+            if !volume.files.iter().all(is_own) {
+                return Err(not_written_here(&volume.path));
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes both volumes this directory's. It comes before anything is written to them.
+    pub fn tie(&self, disk: &Disk) -> Result<()> {
+        let new = || format!("{TIE}{:016x}", rand::random::<u64>());
+        let tie = self.servers_tie.as_ref().or(self.ties.first()).cloned().unwrap_or_else(new);
+        let mut all = self.volumes.iter().map(|volume| &volume.ties).chain([&self.ties]);
+        if disk.is_read_only() || all.all(|ties| ties.contains(&tie)) {
+            return Ok(());
+        }
+        // Otherwise a crash could leave a new volume that passes for a mount point.
+        self.disown(disk)?;
+        for volume in &self.volumes {
+            disk.create_dir(&volume.path)?;
+            remove(disk, &volume.path, &volume.ties)?;
+            disk.create(&volume.path.join(&tie))?;
+            disk.sync_dir(&volume.path)?;
+        }
+        disk.create(&self.dir.join(&tie))?;
+        Ok(disk.sync_dir(&self.dir)?)
+    }
+
+    /// For a directory without a store: no volume that an earlier one had there is its own any more.
+    pub fn disown(&self, disk: &Disk) -> Result<()> {
+        remove(disk, &self.dir, &self.ties)
+    }
+
+    /// Deletes what [`Volumes::check_are_own`] has passed, and then the ties.
+    pub(super) fn empty(&self, disk: &Disk) -> Result<()> {
+        for volume in &self.volumes {
+            remove(disk, &volume.path, &volume.files)?;
+            remove(disk, &volume.path, &volume.ties)?;
+        }
+        self.disown(disk)
+    }
+}
+
+/// Whether a store that is being made has such a name in that volume.
+fn is_a_stores(volume: &str, name: &str) -> bool {
+    let stem = name.split('.').next().unwrap_or_default();
+    let is_number = |text: &str| text.parse::<u64>().is_ok();
+    match volume {
+        _ if name == INCOMING => true,
+        BASE => [KEYS, HOLDS].contains(&name) || PartId::is_name(name),
+        _ => is_number(stem),
+    }
+}
+
+fn remove(disk: &Disk, dir: &Path, names: &[String]) -> Result<()> {
+    names.iter().try_for_each(|name| disk.remove_all(&dir.join(name)))?;
+    Ok(if names.is_empty() { Ok(()) } else { disk.sync_dir(dir) }?)
+}
+
+pub(super) fn not_written_here(volume: &Path) -> Error {
+    Code::InvalidArgument.because(format!(
+        "{} has files that this command did not write. Unmount or move them until it has finished",
+        volume.display()
+    ))
+}
