@@ -9,7 +9,7 @@ import {
   poll,
   simulate,
 } from '../typescript/dist/test/support/lagging-nodes.js';
-import { LATE_CASES } from '../typescript/dist/test/support/late-changes.js';
+import { LATE_CASES, OPEN_LATE_CASES } from '../typescript/dist/test/support/late-changes.js';
 import { at, build, field, LATEST } from './drivers.mjs';
 import { Bed, FORKWOOD, forkwood, REAL, SHAPE } from './servers.mjs';
 
@@ -87,7 +87,7 @@ describe('reorgs', { concurrency: 4 }, () => {
   for (const [name, run] of Object.entries({ ...CASES, ...LATE_CASES }))
     test(name, async (context) => run(await rigFor(context)));
 
-  for (const [name, run] of Object.entries(OPEN_CASES))
+  for (const [name, run] of Object.entries({ ...OPEN_CASES, ...OPEN_LATE_CASES }))
     test(name, { todo: true }, async (context) => run(await rigFor(context)));
 
   for (const seed of [1, 2, 3, 4, 5, 6]) {

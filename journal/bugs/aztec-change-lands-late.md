@@ -10,6 +10,9 @@
 
 **Test.** `late-changes.ts`, for both connectors. A proxy holds the request back.
 
-**Cost.** A socket saves its file once more before a rewind. A node that is killed cannot bar what it had not saved: on the socket a commit in flight, and on the adapter any change. If that lands late, the error names the operator's step.
+**Cost.** A socket saves its file once more before a rewind.
+
+**What stands.** A node that is stopped cannot bar what it had not saved: on the socket a commit in flight, and on the adapter any change. If that lands late, the nodes may wait for the operator's step that their error names.
+The adapter has nowhere to save an id. The socket could save its fork's, but a fork that moves to another server takes a new one. `OPEN_LATE_CASES` is expected to fail.
 
 **Considered.** Repeating the change until it has a verdict. That drops or commits blocks on a word that the source has taken back.

@@ -17,7 +17,7 @@ import {
   poll,
   simulate,
 } from '../support/lagging-nodes.js';
-import { LATE_CASES } from '../support/late-changes.js';
+import { LATE_CASES, OPEN_LATE_CASES } from '../support/late-changes.js';
 import type { Network } from '../support/proxy.js';
 
 after(stopHasher);
@@ -89,7 +89,7 @@ describe('reorgs', { concurrency: 4 }, () => {
     test(name, async (context) => run(await rigFor(context)));
   }
 
-  for (const [name, run] of Object.entries(OPEN_CASES)) {
+  for (const [name, run] of Object.entries({ ...OPEN_CASES, ...OPEN_LATE_CASES })) {
     test(name, { todo: true }, async (context) => run(await rigFor(context)));
   }
 

@@ -29,7 +29,7 @@ export interface Rig<Content> {
   client: Client;
   /** A name that was used before is a restart. `witnessOf` is the operator's word for its source. */
   start(name: string, witnessOf?: number): Promise<Node<Content>>;
-  /** A node that gives up soon, and says whether its next request is a rewind or a commit. */
+  /** A node named `behind`. It gives up soon, and says whether its next request is a rewind or a commit. */
   startBehind(network: Network): Promise<Node<Content> & { isChanging(): boolean }>;
   /** A new block, of a later slot than all before it. */
   build(parents: Block<Content>[]): Promise<Block<Content>>;

@@ -6,10 +6,12 @@ import { until } from './cluster.js';
 import { type Case, lettered, type Rig } from './lagging-nodes.js';
 import { Network } from './proxy.js';
 
+const HASTY = { retryMs: 1000, resumeMs: 1000 };
+
 /** A node has followed one chain, and its first change for the next is still on its way. */
 async function inDoubt<T>(rig: Rig<T>, before: string, next: string) {
   const { follows, clusterIs } = lettered(rig);
-  const network = await Network.before(rig.cluster, { retryMs: 1000, resumeMs: 1000 });
+  const network = await Network.before(rig.cluster, HASTY);
   const node = await rig.startBehind(network);
   await follows(node, before);
   const held = network.holdRequest(node.isChanging);
@@ -46,5 +48,25 @@ export const LATE_CASES: Record<string, Case> = {
     await rig.client.rewind(2, 1);
     await late.deliver();
     await late.clusterIs('c');
+  },
+};
+
+/** Each runs, and is expected to fail. */
+export const OPEN_LATE_CASES: Record<string, Case> = {
+  'the commit of a node that was stopped does not land after a rewind back to its base': async (
+    rig,
+  ) => {
+    const { follows, clusterIs } = lettered(rig);
+    await using network = await Network.before(rig.cluster, HASTY);
+    const node = await rig.startBehind(network);
+    await follows(node, 'c');
+    const held = network.holdRequest(node.isChanging);
+    follows(node, 'ca').catch(() => {});
+    const deliver = await held;
+    await node.stop();
+    await follows(await rig.start('behind'), 'cb');
+    await rig.client.rewind(2, 1);
+    await deliver();
+    await clusterIs('c');
   },
 };
