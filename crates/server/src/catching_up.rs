@@ -4,6 +4,7 @@ use crate::{lag::MaxLag, node::Node};
 use forkwood_store::Store;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::{
+    future::pending,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -11,6 +12,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// A server has caught up once it can give the tip this soon, which is less than clients allow.
 const PROMPT: Duration = Duration::from_millis(750);
+/// A holder that has not answered by then counts as down.
+const HOLDERS_PATIENCE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// Ends each spell of lag.
@@ -30,12 +33,8 @@ impl Node {
         self.wait_within(max_lag, self.replica.current()).await
     }
 
-    /// The store, once it has had `block`. If it has already, its lag matters only on a spread
-    /// base, where a server that is cut off may not reach the block's leaves.
+    /// The store, once it has had `block`. If it has already, its lag does not matter.
     pub async fn with_block(&self, block: BlockNumber, max_lag: MaxLag) -> Result<Store> {
-        if self.config.spread.is_some() {
-            self.check_lag(max_lag)?;
-        }
         let store = self.wait_within(max_lag, self.replica.with_block(block)).await?;
         store.load(block).await;
         Ok(store)
@@ -46,6 +45,20 @@ impl Node {
     pub fn check_lag(&self, MaxLag(most): MaxLag) -> Result<()> {
         let too_long = self.lag.since().zip(most).filter(|(since, most)| since.elapsed() >= *most);
         too_long.map_or(Ok(()), |(since, _)| Err(self.redirect(since)))
+    }
+
+    /// For a read that takes long: on a spread base, a server that is cut off may be waiting for
+    /// holders that the others can reach. It never ends while this server keeps up.
+    pub async fn until_better_read_elsewhere(&self, max_lag: MaxLag) -> Error {
+        if self.config.spread.is_none() {
+            return pending().await;
+        }
+        loop {
+            sleep(HOLDERS_PATIENCE).await;
+            if let Err(redirect) = self.check_lag(max_lag) {
+                return redirect;
+            }
+        }
     }
 
     async fn wait_within(

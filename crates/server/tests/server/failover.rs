@@ -188,3 +188,16 @@ async fn reads_leave_a_server_that_is_cut_off_from_the_holders() {
     let read = Read::LowLeaf { tree: TreeId::NULLIFIERS, key: Field::from_noise(7) };
     client.read(BlockNumber(0), vec![read]).await.remove(0).unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_off_server_of_a_spread_base_sends_on_no_read_that_it_can_answer() {
+    let spread = |config: &mut ServerConfig| config.spread = Some(Spread::dealt(config.id.0, 2, 1));
+    let mut cluster = Cluster::configured(1, 1, spread).await;
+    let client = watchful_client(&cluster).await;
+    cluster.stop(1).await;
+    until(async || client.status_of(2).await.is_ok_and(|status| !status.ready)).await;
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    let before = counter(&client, 2, "calls_sent_on").await;
+    client.read(BlockNumber(0), vec![Read::Roots]).await.remove(0).unwrap();
+    assert_eq!(counter(&client, 2, "calls_sent_on").await, before);
+}
