@@ -43,6 +43,14 @@ impl Reserve {
         Ok(())
     }
 
+    /// Gives what it holds beyond `bytes` back to the file system.
+    pub fn shrink_to(&self, bytes: u64) {
+        let (file, held) = &mut *self.file.lock();
+        if bytes < *held && file.set_len(bytes).is_ok() {
+            *held = bytes;
+        }
+    }
+
     fn give(&self, bytes: usize) -> bool {
         let (file, held) = &mut *self.file.lock();
         let left = held.saturating_sub(bytes as u64);

@@ -53,6 +53,8 @@ pub struct Node {
     pub skip_catch_up: AtomicBool,
     /// As last measured.
     pub room: Mutex<Option<Room>>,
+    /// The most that the leader has asked to have reserved since then.
+    pub to_reserve: watch::Sender<u64>,
     pub runtime: Handle,
     pub tasks: TaskTracker,
     pub stop: CancellationToken,
@@ -107,6 +109,7 @@ impl Node {
             to_acknowledge: watch::Sender::default(),
             skip_catch_up: AtomicBool::new(false),
             room: Mutex::default(),
+            to_reserve: watch::Sender::default(),
             runtime,
             tasks: TaskTracker::new(),
             stop: CancellationToken::new(),
@@ -178,6 +181,10 @@ impl Node {
             || self.applier.trouble().is_some_and(|error| error.code == Code::Storage);
         let room = (*self.room.lock())?;
         Some(if is_refused { Room { for_blocks: 0, for_log: 0, ..room } } else { room })
+    }
+
+    pub fn reserve_for(&self, bytes: u64) {
+        self.to_reserve.send_modify(|most| *most = bytes.max(*most));
     }
 
     /// Why the store wants no more blocks, while too many layers wait to be folded.

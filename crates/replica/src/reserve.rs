@@ -3,10 +3,14 @@
 //!
 //! Elections, `admin history` and the folds that free space all need to write. They get their room
 //! from the reserve, which the leader does not count as room for blocks.
+//!
+//! A logged block must be applied even if another program takes the room. So before the leader logs
+//! more than the reserve would hold, it has the voters keep back more for a while.
 
 use crate::{
     node::{Node, blocking},
     room::Room,
+    watched,
 };
 use forkwood_disk::{Disk, Reserve, Volume};
 use forkwood_store::{Inspected, LAYERS, RAFT};
@@ -14,7 +18,7 @@ use std::{
     collections::HashMap,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -23,10 +27,20 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const RESERVED_LAYERS: u64 = 4;
 const LEAST_BYTES: u64 = 4 << 20;
 const MOST_BYTES: u64 = 256 << 20;
+/// The leader may log blocks for this long on room that it has asked for.
+const PROMISED_FOR: Duration = Duration::from_secs(5);
+/// They are applied by this time, and the room is given back.
+const KEPT_FOR: Duration = Duration::from_secs(30);
+
+/// What the leader has lately asked to have reserved, and when.
+#[derive(Default)]
+struct Asked(Vec<(Instant, u64)>);
 
 #[derive(Default)]
 struct Watched {
     reserve: Option<Arc<Reserve>>,
+    /// What the leader has asked for beyond that.
+    extra: Option<Arc<Reserve>>,
     is_short: bool,
     /// With the reserve.
     free_bytes: u64,
@@ -35,16 +49,21 @@ struct Watched {
 type Volumes = HashMap<Volume, Watched>;
 
 pub async fn run(node: Arc<Node>) {
-    let mut volumes = Volumes::new();
+    let (mut volumes, mut asked) = (Volumes::new(), Asked::default());
     loop {
-        let checking = node.clone();
-        let Ok(found) = blocking(move || measure(&checking, volumes)).await else { return };
+        asked.note(node.to_reserve.send_replace(0));
+        let (checking, [promised, kept]) =
+            (node.clone(), [PROMISED_FOR, KEPT_FOR].map(|age| asked.most_within(age)));
+        let measured = blocking(move || measure(&checking, volumes, promised, kept));
+        let Ok(found) = measured.await else { return };
         volumes = found;
-        tokio::time::sleep(CHECK_EVERY).await;
+        let reserved_for = node.room.lock().map_or(0, |room| room.reserved_for);
+        let is_too_little = watched::until(&node.to_reserve, |bytes| *bytes > reserved_for);
+        let _usually_late = tokio::time::timeout(CHECK_EVERY, is_too_little).await;
     }
 }
 
-fn measure(node: &Node, mut before: Volumes) -> Volumes {
+fn measure(node: &Node, mut before: Volumes, promised: u64, kept: u64) -> Volumes {
     let (options, data_dir) = (&node.config.store, &node.config.data_dir);
     let (disk, applied) = (&options.disk, node.applier.applied());
     let stats = node.applier.store().map(|store| store.stats());
@@ -60,6 +79,7 @@ fn measure(node: &Node, mut before: Volumes) -> Volumes {
         volumes.entry(volume).or_insert_with(|| {
             let mut watched = before.remove(&volume).unwrap_or_default();
             watched.adjust(disk, &dir, wanted);
+            watched.keep_extra(disk, &dir, kept.saturating_sub(wanted));
             watched
         });
     }
@@ -72,6 +92,7 @@ fn measure(node: &Node, mut before: Volumes) -> Volumes {
     let room = Room {
         for_blocks: volumes.values().map(for_blocks).min().unwrap_or(0),
         for_log: spare_under(&log_dir),
+        reserved_for: wanted.max(promised),
         applied,
     };
     *node.room.lock() = Some(room);
@@ -82,9 +103,20 @@ fn measure(node: &Node, mut before: Volumes) -> Volumes {
     volumes
 }
 
+impl Asked {
+    fn note(&mut self, bytes: u64) {
+        self.0.retain(|(at, _)| at.elapsed() < KEPT_FOR);
+        self.0.push((Instant::now(), bytes));
+    }
+
+    fn most_within(&self, age: Duration) -> u64 {
+        self.0.iter().filter(|(at, _)| at.elapsed() < age).map(|it| it.1).max().unwrap_or(0)
+    }
+}
+
 impl Watched {
     fn adjust(&mut self, disk: &Disk, dir: &Path, wanted: u64) {
-        let held = self.reserve.as_ref().map_or(0, |reserve| reserve.bytes());
+        let held = bytes_in(&self.reserve) + bytes_in(&self.extra);
         let free_bytes = disk.free_bytes(dir).map_or(self.free_bytes, |it| it.saturating_add(held));
         let is_short = free_bytes < if self.is_short { 3 * wanted } else { 2 * wanted };
         match (self.is_short, is_short) {
@@ -94,11 +126,24 @@ impl Watched {
         }
         (self.free_bytes, self.is_short) = (free_bytes, is_short);
         // Some is left for the files that are written by other means, such as the server's own log.
-        let target = wanted.min(free_bytes / 2);
-        if target > held {
-            self.reserve = self.reserve.take().or_else(|| disk.reserve(dir).ok());
-            // A file system that cannot set room aside still gets the early refusals.
-            let _ = self.reserve.as_ref().map(|reserve| reserve.grow_to(target));
-        }
+        grow(&mut self.reserve, disk, dir, wanted.min(free_bytes / 2));
+    }
+
+    fn keep_extra(&mut self, disk: &Disk, dir: &Path, bytes: u64) {
+        self.extra.iter().for_each(|extra| extra.shrink_to(bytes));
+        let unreserved = self.free_bytes.saturating_sub(bytes_in(&self.reserve));
+        grow(&mut self.extra, disk, dir, bytes.min(unreserved / 2));
+    }
+}
+
+fn bytes_in(reserve: &Option<Arc<Reserve>>) -> u64 {
+    reserve.as_ref().map_or(0, |reserve| reserve.bytes())
+}
+
+fn grow(reserve: &mut Option<Arc<Reserve>>, disk: &Disk, dir: &Path, target: u64) {
+    if target > bytes_in(reserve) {
+        *reserve = reserve.take().or_else(|| disk.reserve(dir).ok());
+        // A file system that cannot set room aside still gets the early refusals.
+        let _ = reserve.as_ref().map(|reserve| reserve.grow_to(target));
     }
 }

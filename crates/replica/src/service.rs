@@ -131,7 +131,8 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::Vote { request, ticket } => encode(&node.run()?.vote(request, ticket).await?),
         Request::HandOver(request) => encode(&node.run()?.take_over(request).await?),
         Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
-        Request::Probe { address, surveyor } => {
+        Request::Probe { address, surveyor, to_reserve } => {
+            node.reserve_for(to_reserve);
             encode(&node.run()?.probed(node, from, &address, surveyor).await)
         }
         Request::LoadReports(heard) => encode(&gossip::answer(node, heard)),

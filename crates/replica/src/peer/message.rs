@@ -31,8 +31,9 @@ pub enum Request {
     /// `SnapshotResponse` once that is done.
     SkipTo { vote: Vote, meta: SnapshotMetaOf<Types> },
     /// `Standing`. A voter that is catching up names its run in `surveyor`. `address` is the
-    /// sender's, which a receiver with an old or empty disk may not know.
-    Probe { address: String, surveyor: Option<u64> },
+    /// sender's, which a receiver with an old or empty disk may not know. The leader says how much
+    /// room the receiver is `to_reserve` for blocks.
+    Probe { address: String, surveyor: Option<u64>, to_reserve: u64 },
     /// [`Health`].
     Ping,
     /// Keep the log for now, as the sender is copying a state and will need it: `()`.

@@ -75,6 +75,8 @@ pub struct Incarnation {
     pub(super) is_overridden: AtomicBool,
     /// Of this voter's latest leadership. It is locked before the log's index.
     pub(super) intake: Mutex<Option<Intake>>,
+    /// The room that the next probe asks each voter to reserve.
+    pub(super) to_reserve: Mutex<HashMap<ServerId, u64>>,
     pub(super) unapplied_commands: Arc<Semaphore>,
     raft: OnceLock<Raft>,
     floor: Mutex<Option<Floor>>,
@@ -127,6 +129,7 @@ impl Incarnation {
             new_era,
             is_overridden: AtomicBool::new(false),
             intake: Mutex::default(),
+            to_reserve: Mutex::default(),
             unapplied_commands: Arc::new(Semaphore::new(MOST_UNAPPLIED_COMMANDS)),
             raft: OnceLock::new(),
             floor: Mutex::default(),

@@ -110,7 +110,8 @@ pub async fn probe(
 ) -> Result<Standing> {
     let asked = Instant::now();
     let surveyor = run.floor().is_none().then_some(run.id);
-    let request = Request::Probe { address: node.me.address.clone(), surveyor };
+    let to_reserve = run.to_reserve.lock().remove(&id).unwrap_or(0);
+    let request = Request::Probe { address: node.me.address.clone(), surveyor, to_reserve };
     let standing: Standing = node.links.call(id, Lane::Control, &request, timeout).await?;
     run.learn_ticket(id, standing.ticket);
     let mut answers = run.answers.lock();

@@ -144,6 +144,9 @@ impl Incarnation {
             standings.filter_map(|(id, standing)| Some((id, report(standing)?))).collect()
         };
         let mut intake = self.intake(leader);
+        let mut to_reserve = intake.to_reserve(block.1, &reports);
+        node.reserve_for(to_reserve.remove(&node.me.id).unwrap_or(0));
+        *self.to_reserve.lock() = to_reserve;
         let end = intake.take(block, own.last.next_index(), &voters, &reports)?;
         // Or quick blocks would wait for news of voters that are not behind at all.
         if intake.blocks().is_multiple_of(MOST_BLOCKS_BEHIND / 4) {

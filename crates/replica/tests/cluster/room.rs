@@ -7,9 +7,12 @@ use crate::{
 };
 use forkwood_disk::Simulator;
 use forkwood_replica::AdminCommand;
-use forkwood_store::Command;
+use forkwood_store::{Command, Store};
 use forkwood_trees::{Code, Header, ServerId};
-use std::{path::Path, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 /// The commit is refused for good, and the cluster still has its tip and takes an operator's word.
 async fn assert_refused(cluster: &Cluster, via: ServerId, commit: Command, tip: &Header) {
@@ -83,10 +86,19 @@ async fn the_reserve_sees_a_commit_through_when_another_program_takes_all_room()
     cluster.assert_all_at(&header).await;
 }
 
+/// In the files without a name that this process holds in `dir`.
+fn reserved_bytes(dir: &Path) -> u64 {
+    let files = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+    let is_reserve = |fd: &PathBuf| {
+        let name = fd.read_link().unwrap_or_default();
+        name.parent() == Some(dir) && name.to_string_lossy().ends_with("(deleted)")
+    };
+    files.filter(is_reserve).filter_map(|fd| fd.metadata().ok()).map(|file| file.len()).sum()
+}
+
 /// Once a block is in the logs, and before its layer is written, another program leaves each voter
 /// only as much room as its reserve has.
 async fn assert_the_tip_outlasts_the_loss_of_room(leaves: u64) {
-    const RESERVE_BYTES: u64 = 4 << 20;
     let (cluster, disks) = simulated().await;
     let (leader, _) = cluster.leader().await;
     cluster.assert_all_at(&*cluster.commit(leader).await).await;
@@ -99,8 +111,8 @@ async fn assert_the_tip_outlasts_the_loss_of_room(leaves: u64) {
     let take_room = async {
         let has_it = |(id, before): &(_, u64)| logged(*id) >= before + 64 * leaves;
         cluster.until("all have logged it", || before.iter().all(has_it)).await;
-        for disk in &disks {
-            disk.set_capacity(disk.used_bytes() + RESERVE_BYTES);
+        for (id, disk) in voters() {
+            disk.set_capacity(disk.used_bytes() + reserved_bytes(&cluster.data_dir(id)));
             disk.enforce_capacity();
         }
         drop(hangs);
@@ -117,9 +129,42 @@ async fn a_logged_block_within_the_reserve_leaves_the_tip_readable_when_the_room
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "the tip waits for room"]
 async fn a_logged_block_larger_than_the_reserve_leaves_the_tip_readable_when_the_room_is_taken() {
     assert_the_tip_outlasts_the_loss_of_room(64_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_room_that_was_reserved_for_a_large_block_is_given_back() {
+    let (cluster, id) = (Cluster::of(1).await, ServerId(1));
+    let reserved = || reserved_bytes(&cluster.data_dir(id));
+    let (_fork, mut loser) = cluster.propose(id, 5).await;
+    loser.candidate_mut().unwrap().steps = vec![0; 8 << 20].into();
+    cluster.commit(id).await;
+    assert_eq!(cluster.settle(id, loser).await.unwrap_err().code, Code::StaleBase);
+    assert!(reserved() >= 8 << 20, "{}", reserved());
+    cluster.until("only the usual reserve is left", || reserved() == 4 << 20).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "it stays full"]
+async fn a_voter_that_filled_its_disk_in_the_minority_recovers_by_a_shorter_history() {
+    let cluster = Cluster::founded(3, 0, |_| {}).await;
+    let (leader, small) = (ServerId(1), ServerId(3));
+    let disk = simulate(&cluster, small);
+    cluster.start_all(1..=3).await;
+    cluster.admin(leader, AdminCommand::HandOver { to: Some(leader) }).await.unwrap();
+    cluster.settle(leader, Command::SetHistory { blocks: 1000 }).await.unwrap();
+    disk.set_capacity_under(&cluster.data_dir(small).join("layers"), 16 << 20);
+    disk.enforce_capacity();
+    while !cluster.status(small).reason.contains("no storage space") {
+        cluster.commit_leaves(leader, 2000).await;
+    }
+    let tip = cluster.commit(leader).await;
+    cluster.settle(leader, Command::SetHistory { blocks: 1 }).await.unwrap();
+    let has_tip = |store: &Store| store.tip() == tip;
+    let replica = cluster.replica(small);
+    let caught_up = tokio::time::timeout(Duration::from_secs(30), replica.until(has_tip)).await;
+    caught_up.expect("it stays full");
 }
 
 /// A voter with 12 MiB for its log, and the disk of a joiner that has not started.

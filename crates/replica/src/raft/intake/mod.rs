@@ -1,5 +1,5 @@
 //! The rule by which the leader takes a block: a majority of the voters has said that it is close
-//! behind, and has room for that block and those before it. Silence is neither. It does no I/O.
+//! behind, and has room reserved for that block and those before it. Silence is neither. It does no I/O.
 //!
 //! Raft needs only their logs. But a block that no majority can soon apply leaves the cluster without
 //! a tip, at once or when the leader dies.
@@ -51,6 +51,11 @@ impl Cost {
     /// A layer is deleted only once the base has grown by about as much.
     pub fn bytes(self) -> u64 {
         self.entry_bytes.saturating_add(self.layer_bytes.saturating_mul(2))
+    }
+
+    /// What it takes to apply the commit.
+    fn bytes_to_apply(self) -> u64 {
+        self.entry_bytes.saturating_add(self.layer_bytes)
     }
 
     /// Only one of the commits that race can have a layer.
@@ -134,6 +139,7 @@ impl Intake {
             Some(report) if report.room.for_blocks - cost.bytes() < self.owed(report) => {
                 Stand::Behind
             }
+            Some(report) if report.room.reserved_for < self.at_stake(cost, report) => Stand::Behind,
             Some(report) if is_rival => self.stand_in_race(report),
             Some(report) => self.stand_by_lag(id, report, logged),
         };
@@ -150,6 +156,16 @@ impl Intake {
             self.forgotten = self.forgotten.max(oldest.unwrap_or(logged));
         }
         Ok(end)
+    }
+
+    /// The room that each voter must reserve to count for a commit, if it has room for that at all.
+    pub fn to_reserve(
+        &self,
+        cost: Cost,
+        reports: &HashMap<ServerId, Report>,
+    ) -> HashMap<ServerId, u64> {
+        let with_room = reports.iter().filter(|(_, it)| it.room.for_blocks >= cost.bytes());
+        with_room.map(|(id, report)| (*id, self.at_stake(cost, report))).collect()
     }
 
     /// The next commit is a block of its own, whatever its base.
@@ -179,13 +195,28 @@ impl Intake {
             // It takes room for a state, of which most of those are part.
             return 0;
         }
-        let blocks = self.after(report.room.applied).chunk_by(|taken| taken.block);
-        let costs = blocks.into_iter().map(|(block, rivals)| {
-            let cost = rivals.map(|taken| taken.cost).fold(Cost::default(), Cost::with_rival);
+        let costs = self.costs_after(report.room.applied).into_iter().map(|(block, cost)| {
             let is_far_back = block + MOST_LAYERS_OWED <= self.blocks();
             if is_far_back { Cost { layer_bytes: 0, ..cost } } else { cost }
         });
         costs.map(Cost::bytes).fold(0, u64::saturating_add)
+    }
+
+    /// What the voter must write before it has the tip, once this commit is logged. One that is far
+    /// behind has no tip for long in any case.
+    fn at_stake(&self, cost: Cost, report: &Report) -> u64 {
+        let earlier = self.costs_after(report.applied).into_iter().rev().map(|(_, cost)| cost);
+        let close = earlier.take(MOST_BLOCKS_BEHIND as usize);
+        close.chain([cost]).map(Cost::bytes_to_apply).fold(0, u64::saturating_add)
+    }
+
+    /// By block, oldest first.
+    fn costs_after(&self, applied: u64) -> Vec<(u64, Cost)> {
+        let blocks = self.after(applied).chunk_by(|taken| taken.block);
+        let costs = blocks.into_iter().map(|(block, rivals)| {
+            (block, rivals.map(|taken| taken.cost).fold(Cost::default(), Cost::with_rival))
+        });
+        costs.collect()
     }
 
     fn stand_in_race(&self, report: &Report) -> Stand {

@@ -24,7 +24,7 @@ impl Leader {
     }
 
     fn hear(&mut self, id: u64, applied: u64, for_blocks: u64) {
-        let room = Room { for_blocks, for_log: 0, applied };
+        let room = Room { for_blocks, for_log: 0, reserved_for: PLENTY, applied };
         self.reports.insert(ServerId(id), Report { applied, can_write: true, room });
     }
 
@@ -177,4 +177,16 @@ fn a_voter_that_is_far_behind_needs_room_for_its_entries_and_only_the_newest_lay
     assert_eq!(leader.offer(), Err(Refusal::Behind(ids(&[3]))));
     leader.hear(3, 3, needed);
     assert_eq!(leader.offer(), Ok(()));
+}
+
+#[test]
+fn a_majority_has_reserved_room_for_every_block_that_it_has_yet_to_apply() {
+    let mut leader = Leader::new();
+    let one = COST.bytes_to_apply();
+    leader.reports.values_mut().for_each(|report| report.room.reserved_for = 2 * one);
+    assert_eq!(leader.blocks_until_refused(), 2);
+    let asked = leader.intake.to_reserve(COST, &leader.reports);
+    assert_eq!([1, 2, 3].map(|id| asked[&ServerId(id)]), [one, 3 * one, 3 * one]);
+    leader.reports.get_mut(&ServerId(3)).unwrap().room.reserved_for = 3 * one;
+    assert_eq!(leader.blocks_until_refused(), 1);
 }
