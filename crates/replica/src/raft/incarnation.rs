@@ -32,7 +32,7 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeSet, HashMap},
     sync::{
-        Arc, OnceLock,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::{Duration, Instant},
@@ -61,6 +61,8 @@ pub struct Incarnation {
     pub change_turn: tokio::sync::Mutex<()>,
     /// When a command on this leader last waited for each server that is being added.
     pub awaited: Mutex<HashMap<ServerId, Instant>>,
+    /// Alive while a command on this leader is adding that server.
+    pub being_added: Mutex<HashMap<ServerId, Weak<()>>>,
     /// The log's first this many entries are known to be committed.
     pub committed: AtomicU64,
     /// Until then, the log is kept for a peer that is copying a state.
@@ -119,6 +121,7 @@ impl Incarnation {
             answers_wanted: Notify::new(),
             callers: Mutex::default(),
             awaited: Mutex::default(),
+            being_added: Mutex::default(),
             recorded: Mutex::new(recorded),
             era: era.into(),
             change_turn: tokio::sync::Mutex::default(),

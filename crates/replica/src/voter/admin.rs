@@ -3,7 +3,7 @@
 use super::{
     handover::{hand_over_to, is_fit},
     hang,
-    reconfigure::{check_majority_keeps_up, check_witnesses},
+    reconfigure::{check_majority_keeps_up, check_witnesses, dismiss, want},
 };
 use crate::{
     AdminCommand, Role,
@@ -72,7 +72,7 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
     let is_done = async {
         match in_time(NOT_APPLIED, verdict(node, &run, attempt)).await?? {
             Some(verdict) => verdict?,
-            None => decide(node, &run, attempt, &change).await?,
+            None => decide_and_tidy(node, &run, attempt, &change).await?,
         };
         let is_met =
             |at: &Position| change.servers().all(|id| at.goal().is_met_for(id, &at.voters));
@@ -177,6 +177,23 @@ async fn move_leadership(
         }
         tokio::time::sleep(CHECK_EVERY).await;
     }
+}
+
+/// A refusal leaves no newcomer among the members, for whom a restart of all would wait.
+async fn decide_and_tidy(
+    node: &Host,
+    run: &Incarnation,
+    attempt: AttemptId,
+    change: &MemberChange,
+) -> Verdict {
+    let newcomer = change.add.as_ref().map(|(id, _)| *id);
+    let wanted = newcomer.map(|id| want(run, id));
+    let verdict = decide(node, run, attempt, change).await;
+    drop(wanted);
+    if let (Some(id), Err(Error { code: Code::InvalidArgument, .. })) = (newcomer, &verdict) {
+        let _or_else_in_a_minute = dismiss(node, run, id).await;
+    }
+    verdict
 }
 
 /// Logs a change or its refusal.

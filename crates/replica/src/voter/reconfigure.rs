@@ -4,6 +4,7 @@ use super::handover::hand_over_to;
 use crate::{
     consensus::{Action, LogId, MemberChange},
     pace::HANG,
+    position::Position,
     raft::{
         CLOSE_BEHIND_ENTRIES, Host, Incarnation, Raft, Witnesses,
         probe::{self, probe},
@@ -15,6 +16,7 @@ use futures::future::join_all;
 use openraft::{EntryPayload, LogIdOptionExt, Precondition, async_runtime::WatchReceiver};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -129,10 +131,8 @@ pub async fn dismiss_abandoned_newcomers(
     loop {
         tokio::time::sleep(NEWCOMER_TIMEOUT / 60).await;
         let position = node.applier.position();
-        let is_newcomer = |id: &ServerId| {
-            raft.is_leader() && !position.is_voter(*id) && !position.goal().voter_ids().contains(id)
-        };
-        let newcomers = position.voters.nodes().map(|(id, _)| *id).filter(is_newcomer);
+        let members = position.voters.nodes().map(|(id, _)| *id);
+        let newcomers = members.filter(|id| raft.is_leader() && is_newcomer(&position, *id));
         let abandoned = {
             let mut awaited = run.awaited.lock();
             let since = |id| (id, awaited.get(&id).copied().unwrap_or_else(Instant::now));
@@ -141,13 +141,38 @@ pub async fn dismiss_abandoned_newcomers(
         };
         if let Some(id) = abandoned {
             tracing::warn!(server = id.0, "giving up on a server that was to become a voter");
-            let change = MemberChange { add: None, remove: Some(id) };
-            let attempt = AttemptId(rand::random());
-            // A command that has just made it a voter must not be undone.
-            let _turn = run.change_turn.lock().await;
-            if !node.applier.position().goal().voter_ids().contains(&id) {
-                let _tried_again = submit(node, Action::ChangeMembers { attempt, change }).await;
-            }
+            let _tried_again = dismiss(node, run, id).await;
         }
     }
+}
+
+/// Takes a server out of the members, if it is only a newcomer that no command is adding.
+pub async fn dismiss(node: &Host, run: &Incarnation, id: ServerId) -> Result<()> {
+    // A command that has just made it a voter must not be undone.
+    let turn = run.change_turn.lock().await;
+    let is_wanted = run.being_added.lock().get(&id).is_some_and(|it| it.strong_count() > 0);
+    if is_newcomer(&node.applier.position(), id) && !is_wanted {
+        let change = MemberChange { add: None, remove: Some(id) };
+        let attempt = AttemptId(rand::random());
+        submit(node, Action::ChangeMembers { attempt, change }).await?;
+        drop(turn);
+        let is_done = node.applier.until(|at| at.goal().is_met_for(id, &at.voters));
+        let _the_next_leader_finishes_it = tokio::time::timeout(HANG, is_done).await;
+    }
+    Ok(())
+}
+
+/// No server is [dismissed](dismiss) while this is held for it.
+pub fn want(run: &Incarnation, id: ServerId) -> Arc<()> {
+    let mut being_added = run.being_added.lock();
+    being_added.retain(|_, commands| commands.strong_count() > 0);
+    let wanted = being_added.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+    being_added.insert(id, Arc::downgrade(&wanted));
+    wanted
+}
+
+fn is_newcomer(position: &Position, id: ServerId) -> bool {
+    position.voters.get_node(&id).is_some()
+        && !position.is_voter(id)
+        && !position.goal().voter_ids().contains(&id)
 }

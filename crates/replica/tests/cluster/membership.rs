@@ -170,16 +170,53 @@ async fn removing_a_newcomer_ends_the_command_that_adds_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_running_newcomer_whose_addition_failed_is_dropped_and_holds_up_no_restart() {
+async fn a_running_newcomer_whose_addition_was_given_up_is_dropped_and_holds_up_no_restart() {
+    assert_no_restart_waits_after(async |cluster, voter, newcomer| {
+        let applied = || cluster.status(voter).applied_entries;
+        let before = applied();
+        tokio::select! {
+            verdict = cluster.admin(voter, add(newcomer)) => panic!("{verdict:?}"),
+            () = cluster.until("it is a member", || applied() > before) => {}
+        }
+        // Then the command that removes it, and the members without it.
+        cluster.until("it is dropped", || applied() >= before + 3).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_newcomer_that_is_refused_holds_up_no_restart() {
+    assert_no_restart_waits_after(async |cluster, voter, newcomer| {
+        let refusal = cluster.admin(voter, add(newcomer)).await.unwrap_err();
+        assert_eq!(refusal.code, Code::InvalidArgument);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_does_not_drop_a_newcomer_that_another_command_is_adding() {
+    let cluster = Cluster::of(1).await;
+    let [voter, newcomer] = [1, 2].map(ServerId);
+    let before = cluster.status(voter).applied_entries;
+    cluster.wire.cut_calls(&[newcomer], &[voter]);
+    cluster.start(newcomer).await;
+    let (added, ()) = tokio::join!(cluster.admin(voter, add(newcomer)), async {
+        cluster.until("it is a member", || cluster.status(voter).applied_entries > before).await;
+        let elsewhere = AdminCommand::AddVoter { id: newcomer, address: "other.invalid:1".into() };
+        assert_eq!(cluster.admin(voter, elsewhere).await.unwrap_err().code, Code::InvalidArgument);
+        cluster.wire.heal();
+    });
+    added.unwrap();
+}
+
+/// The lone voter cannot record a newcomer, so none can be added.
+async fn assert_no_restart_waits_after(try_to_add: impl AsyncFn(&Cluster, ServerId, ServerId)) {
     let cluster = Cluster::founded(1, 0, |_| {}).await;
     let [voter, newcomer] = [1, 2].map(ServerId);
     cluster.edit(voter, |config| config.voters_file = cluster.dir.path().join("missing/voters"));
     cluster.start_all([voter]).await;
     cluster.start(newcomer).await;
-    cluster.admin(voter, add(newcomer)).await.unwrap_err();
-    let applied = cluster.status(voter).applied_entries;
-    // The command that removes it, and the members without it.
-    cluster.until("it is dropped", || cluster.status(voter).applied_entries >= applied + 2).await;
+    try_to_add(&cluster, voter, newcomer).await;
     cluster.kill(newcomer).await;
     cluster.shut_down(voter).await;
     cluster.start_all([voter]).await;
