@@ -8,6 +8,6 @@
 
 **Fix.** The leader drops a learner that is in no goal, once no command has waited for it for a minute. That covers the silent ones. `status` still does not list learners.
 
-**Test.** `replica::membership::a_running_newcomer_whose_addition_failed_is_dropped_and_holds_up_no_restart`.
+**Test.** `replica::membership::a_running_newcomer_whose_addition_was_given_up_is_dropped_and_holds_up_no_restart`.
 
 **Cost.** An addition that is repeated after more than a minute sends the log since then again. A restart of all within that minute still waits for the newcomer.

@@ -8,10 +8,12 @@
 
 **Fix.** The reserve stays held. A write that meets a full disk gets as much of it as it needs, and is made again at once. That is in `Disk`, so it serves the log, the layers, the chain and folds alike. A sync is never made again.
 
-**Test.** `replica::room::the_reserve_sees_a_commit_through_when_another_program_takes_all_room`.
+A block that was larger than the reserve could still be logged, lose its room, and leave no tip. So the [intake](known-6-lag-outage.md) now counts a voter only once it has reserved room for the block, and for up to 8 that it has yet to apply.
+The leader asks for that in its probes. The voter holds it for 30 s, in at most half of its free room.
 
-**Cost.** A nearly full disk shows less free space than before. A block that is larger than the reserve, and is taken in the 0.3 s before the leader hears that the room is gone, still gives `outcome_unknown`: only setting room aside
-on a majority before each block would prevent that. That part stands, and
-`a_logged_block_larger_than_the_reserve_leaves_the_tip_readable_when_the_room_is_taken` is expected to fail. Its twin with a small block passes.
+**Test.** `replica::room::the_reserve_sees_a_commit_through_when_another_program_takes_all_room`, `a_logged_block_larger_than_the_reserve_…` and `the_room_that_was_reserved_for_a_large_block_is_given_back`.
+Real servers on tmpfs, whose room was taken once a block of 128,000 leaves was logged, kept their tip, and lost it before the fix.
 
-**What would not do.** Room kept in the log's file, as was suggested, lets the entry be logged and its layer not be written, which loses the tip too.
+**Cost.** A nearly full disk shows less free space than before, and so does any for 30 s after a large block or a burst. Such a block waits for two more probes. A file system that cannot set room aside has no such protection.
+
+**What would not do.** Room kept in the log's file, as was suggested, lets the entry be logged and its layer not be written, which loses the tip too. A voter that refused entries for which it had no room could keep a new leader from committing its first.

@@ -11,4 +11,4 @@ would have changed the meaning of entries that are in logs already.
 
 **Test.** `replica::membership::a_replacement_always_swaps_one_voter_for_one_newcomer`. It failed before the fix.
 
-**Cost.** The loser's server stays a learner for [a minute](abandoned-add-voter-blocks-restart.md).
+**Cost.** None, now that the loser's server is [dropped at once](refused-newcomer-blocks-restart.md).

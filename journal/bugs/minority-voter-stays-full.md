@@ -1,0 +1,18 @@
+# A voter that fills its disk in the minority stays full
+
+It stands.
+
+**Found by** a model, reading the rule by which [the leader takes a block](known-6-lag-outage.md).
+
+**How it shows.** Blocks go on while a majority has room, so a voter with a smaller disk takes them until it is full. `admin history` then frees the others' disks and not its own. Nothing is lost, and its status says why it is behind.
+The operator must make room on it, or empty it.
+
+**Cause.** That command is in the log behind the blocks for which it has no room.
+
+**Why it is not fixed.** Three ways were thought through, and none was written.
+
+- To stop taking entries while it is nearly full leaves the command behind the same blocks.
+- To shorten its window ahead of the log would change the verdicts of the rewinds in between.
+- To copy the state would work, but on a short disk a copy first deletes the old store. It would do so too when another program has taken the room for a minute, or when no state fits.
+
+**Test.** `replica::room::a_voter_that_filled_its_disk_in_the_minority_recovers_by_a_shorter_history` is expected to fail.
