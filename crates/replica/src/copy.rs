@@ -55,6 +55,8 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
     loop {
         sleep(CHECK_EVERY).await;
         let store = node.applier.store().ok();
+        let is_full = node.trouble().is_some() && node.room().is_some_and(|room| room.is_short());
+        store.iter().for_each(|store| store.note_disk_is_full(is_full));
         let need = store.as_ref().and_then(Store::needs_copy);
         needed_since = need.as_ref().and(needed_since.or(Some(Instant::now())));
         let has_store = store.is_some();

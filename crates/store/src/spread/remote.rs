@@ -9,7 +9,7 @@ use crate::peers::{Link, Report, Request};
 use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::future::BoxFuture;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -25,6 +25,9 @@ pub(crate) struct Remote {
     /// How often a request has waited for holders.
     pub rounds: AtomicU64,
     peer_count: AtomicUsize,
+    silence: Duration,
+    /// Since when this server's disk has taken no block.
+    full_since: Mutex<Option<Instant>>,
     link: OnceLock<(ServerId, Link)>,
     known: RwLock<Known>,
 }
@@ -46,6 +49,8 @@ impl Remote {
             routes: ArcSwap::default(),
             rounds: AtomicU64::default(),
             peer_count: AtomicUsize::default(),
+            silence,
+            full_since: Mutex::default(),
             link: OnceLock::new(),
             known,
         }
@@ -60,14 +65,22 @@ impl Remote {
         connected.ok_or_else(|| Code::Unavailable.because("the store has no peers yet"))
     }
 
+    pub fn note_full(&self, is_full: bool) {
+        let mut since = self.full_since.lock();
+        *since = is_full.then(|| since.unwrap_or_else(Instant::now));
+    }
+
     pub fn own_report(&self, base: &Base) -> Report {
+        // It cannot apply even the command that would free room, so it is passed over like a server
+        // that is down, before its permit fills the others' disks or keeps them full.
+        let is_stuck = self.full_since.lock().is_some_and(|since| since.elapsed() >= self.silence);
         let parts = base.held().into_iter().filter(|part| part.id != PartId::TOP);
         Report {
             server: self.link.get().map_or(ServerId(0), |&(me, _)| me),
             cut: self.spread.cut(),
             copy: self.spread.copy,
             holds: self.spread.holds.clone(),
-            low_water_mark: Some(base.started()),
+            low_water_mark: (!is_stuck).then(|| base.started()),
             held: parts.map(|part| (part.id, part.folding())).collect(),
             indexed: base.indexed_parts(),
         }

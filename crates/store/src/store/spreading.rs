@@ -39,6 +39,12 @@ impl Store {
         spread::while_layers_are_kept(&Link::new(peers), spread, [me, donor], copy).await
     }
 
+    /// Says whether this server's disk refuses what it must write to follow the chain. After half a
+    /// lease of that, the holders of a spread base no longer wait for it.
+    pub fn note_disk_is_full(&self, is_full: bool) {
+        self.inner.remote.iter().for_each(|remote| remote.note_full(is_full));
+    }
+
     /// The parts that a server which began beside whole bases cannot read yet from any holder.
     pub fn awaited_parts(&self) -> Vec<u16> {
         let base = &self.inner.storage.base;
