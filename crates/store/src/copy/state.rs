@@ -172,25 +172,46 @@ struct StateCopy<'a> {
 
 impl StateCopy<'_> {
     fn run(&self, saved: Option<Progress>, purpose: Purpose) -> Result<ChainSummary, CopyError> {
-        let is_lent = |saved: &Progress| self.borrower.folded_layers(saved.layers_through);
-        let is_lent = saved.as_ref().map(is_lent).transpose()?.flatten().is_some();
+        let is_lent = saved.as_ref().map_or(Ok(false), |saved| self.can_resume(saved))?;
         let fits = |saved: &Progress| {
             let has_parts = saved.parts.len() - 1;
             let parts = saved.parts[0].manifest.parts;
             self.options.spread.as_ref().map_or(has_parts == parts.into(), |it| it.parts == parts)
         };
         let progress = match saved.filter(fits) {
-            Some(saved) if is_lent => self.fetch(saved)?,
+            Some(saved) if is_lent => self.fetch(saved, purpose)?,
             Some(saved) if saved.has_window && purpose == Purpose::Join && !self.is_overtaken() => {
                 saved
             }
             // The next try draws another id, and a donor has room for only a few sessions.
-            _ => self.fetch(self.start(purpose).inspect_err(|_| self.borrower.end_session())?)?,
+            _ => {
+                let begun = self.start(purpose).inspect_err(|_| self.borrower.end_session())?;
+                self.fetch(begun, purpose)?
+            }
         };
         let (layers, summary) = self.check_and_fold(progress)?;
         self.borrower.end_session();
         self.staging.install(&layers)?;
         Ok(summary)
+    }
+
+    /// Whether the donor lends the layers since the copy's start, and gets to the blocks of its pieces.
+    fn can_resume(&self, saved: &Progress) -> Result<bool> {
+        if self.borrower.folded_layers(saved.layers_through)?.is_none() {
+            return Ok(false);
+        }
+        saved.roots.keys().last().map_or(Ok(true), |&(newest, _)| self.donor_passes(newest))
+    }
+
+    /// Gives the donor a little time to pass `block`, since other peers may be a little ahead of it.
+    fn donor_passes(&self, block: BlockNumber) -> Result<bool> {
+        for _ in 0..CATCH_UP_TRIES {
+            if self.borrower.has_passed(block)? {
+                return Ok(true);
+            }
+            std::thread::sleep(CATCH_UP_PAUSE);
+        }
+        Ok(false)
     }
 
     /// Whether the old store has run on since this copy was cut short, and has blocks that it lacks.
@@ -265,7 +286,7 @@ impl StateCopy<'_> {
         Ok(old)
     }
 
-    fn fetch(&self, progress: Progress) -> Result<Progress> {
+    fn fetch(&self, progress: Progress, purpose: Purpose) -> Result<Progress> {
         let files = LayerFiles::at(&self.options.disk, &self.staging.new.layers);
         let folded = progress.parts[0].manifest.folding.folded;
         let layer_set = RefCell::new(LayerSet { folded, layers: files.open_all()? });
@@ -280,7 +301,7 @@ impl StateCopy<'_> {
             }
             self.save(&progress.borrow())
         };
-        let started = self.fetch_parts(&progress, &keep_up)?;
+        let started = self.fetch_parts(&progress, purpose, &keep_up)?;
         let rest = self.borrow_rest(started)?;
         let is_here = |block| layer_set.borrow().layers.contains_key(block);
         let lacking = rest.layers.iter().filter(|(block, _)| !is_here(block));
@@ -305,6 +326,7 @@ impl StateCopy<'_> {
     fn fetch_parts(
         &self,
         progress: &RefCell<Progress>,
+        purpose: Purpose,
         save: &dyn Fn() -> Result<()>,
     ) -> Result<BlockNumber> {
         let disk = &self.options.disk;
@@ -312,8 +334,12 @@ impl StateCopy<'_> {
         // There is no chain here yet, so the roots are compared with it at the end.
         let roots = Mutex::new(progress.borrow().roots.clone());
         let is_usable = |proved: &Proved| {
-            *roots.lock().entry((proved.block, proved.piece.tree)).or_insert(proved.state)
-                == proved.state
+            let key = (proved.block, proved.piece.tree);
+            // After an override another peer may have lost blocks, and the donor get no further
+            // until this server has joined.
+            let is_known = purpose != Purpose::Join || roots.lock().contains_key(&key);
+            (is_known || self.borrower.has_passed(proved.block) == Ok(true))
+                && *roots.lock().entry(key).or_insert(proved.state) == proved.state
         };
         let copy = PartCopy {
             disk,
@@ -349,17 +375,12 @@ impl StateCopy<'_> {
         Ok(started)
     }
 
-    /// Borrows the chain and the layers once the donor has reached `started`. Other peers, which
-    /// gave some pieces, may be a little ahead of the donor.
+    /// Borrows the chain and the layers once the donor has passed `started`.
     fn borrow_rest(&self, started: BlockNumber) -> Result<Rest> {
-        for _ in 0..CATCH_UP_TRIES {
-            let rest: Rest = self.borrower.ask(CopyRequest::Rest(self.borrower.session))?;
-            if rest.oldest >= started {
-                return Ok(rest);
-            }
-            std::thread::sleep(CATCH_UP_PAUSE);
+        if !self.donor_passes(started)? {
+            return Err(Code::Unavailable.because("the donor is behind an earlier one"));
         }
-        Err(Code::Unavailable.because("the donor is behind an earlier one"))
+        self.borrower.ask(CopyRequest::Rest(self.borrower.session))
     }
 
     fn fetch_chain(&self, bytes: u64) -> Result<()> {

@@ -35,6 +35,11 @@ impl Borrower<'_> {
         self.ask(CopyRequest::FoldedLayers { session: self.session, after })
     }
 
+    /// Whether a piece as of `block` can lie under the donor's window.
+    pub fn has_passed(&self, block: BlockNumber) -> Result<bool> {
+        self.ask(CopyRequest::HasPassed(block))
+    }
+
     /// Reads a range of a lent file.
     pub fn read(&self, file: LentFile, bytes: Range<u64>) -> Result<Vec<u8>> {
         let (link, donor, session) = (self.link.clone(), self.donor, self.session);

@@ -23,6 +23,8 @@ pub(crate) enum CopyRequest {
     File { session: SessionId, file: LentFile, offset: u64 },
     /// Ends the session: `()`.
     Return(SessionId),
+    /// Whether the block is canonical, and the whole window descends from it: `bool`.
+    HasPassed(BlockNumber),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -58,6 +58,10 @@ impl Inner {
             CopyRequest::File { session, file, offset } => {
                 encode(&sessions.read(session, file, offset)?)
             }
+            CopyRequest::HasPassed(block) => {
+                let chain = self.chain.read();
+                encode(&(block <= chain.oldest().number && chain.if_canonical(block)?.is_ok()))
+            }
             CopyRequest::Return(session) => {
                 sessions.end(session);
                 encode(&())

@@ -306,3 +306,50 @@ async fn a_copy_that_resumes_after_the_old_store_has_passed_it_takes_no_block_aw
     }
     donors.net.dissolve().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_failed_request_makes_a_copy_wait_for_blocks_that_only_another_peer_has() {
+    let donors = Donors::new(21, 300, 20).await;
+    donors.history.run_to(&donors.stores[1], usize::MAX).await;
+    for failing in 0.. {
+        let (dir, requests) = (tempdir().unwrap(), Arc::new(AtomicU64::new(0)));
+        let counted = requests.clone();
+        *donors.net.hook.lock() = Some(Arc::new(move |peer, _| {
+            let is_lost = peer == ServerId(1) && counted.fetch_add(1, Relaxed) == failing;
+            Box::pin(async move {
+                if is_lost { Err(Code::Unavailable.because("lost")) } else { Ok(()) }
+            })
+        }));
+        let options = quick_options(dir.path());
+        if donors.copy(dir.path(), &options, 1).await.is_err() {
+            donors.copy(dir.path(), &options, 1).await.unwrap();
+        }
+        assert_eq!(applied(&Store::open(dir.path(), options).unwrap()), 5);
+        if requests.load(Relaxed) <= failing {
+            break;
+        }
+    }
+    donors.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_starts_afresh_if_its_donor_never_gets_the_blocks_of_its_pieces() {
+    let (donors, dir) = (Donors::new(22, 3000, 20).await, tempdir().unwrap());
+    donors.history.run_to(&donors.stores[1], usize::MAX).await;
+    // A backup takes any peer's pieces, as earlier releases did for every copy.
+    let requests = AtomicU64::new(0);
+    *donors.net.hook.lock() = Some(Arc::new(move |peer, lane| {
+        let is_lost =
+            (peer, lane) == (ServerId(1), Lane::Bulk) && requests.fetch_add(1, Relaxed) == 2;
+        Box::pin(
+            async move { if is_lost { Err(Code::Unavailable.because("lost")) } else { Ok(()) } },
+        )
+    }));
+    let (options, peers) = (quick_options(dir.path()), donors.net.peers_of(ServerId(3)));
+    let refusal =
+        back_up_state(dir.path(), &options, peers, ServerId(1), |_| ()).await.unwrap_err();
+    assert!(refusal.message.contains("behind"), "{refusal}");
+    donors.copy(dir.path(), &options, 1).await.unwrap();
+    donors.check(dir.path()).await;
+    donors.net.dissolve().await;
+}
