@@ -174,6 +174,20 @@ describe('reorgs', { concurrency: 4 }, () => {
     assert.equal((await client.tip()).metadata.toString('hex'), b[1].hash);
   });
 
+  test('a node whose tip an override has lost can build, though no new block comes', async (context) => {
+    const { cluster, client, start, rivals } = await rigFor(context);
+    const [node, [a]] = [await start('node'), await rivals()];
+    await poll(node, a.slice(0, 1));
+    const oldDisk = await cluster.copyDisk();
+    await poll(node, a);
+    await cluster.override(oldDisk);
+    const fork = () => node.call('CreateFork', { latest: true, blockNumber: 0 });
+    await assert.rejects(fork(), /goes on from block 1/);
+    await poll(node, a);
+    await fork();
+    assert.equal((await client.tip()).height, 2);
+  });
+
   test('a node that is ahead of a restored cluster says what to do', async (context) => {
     const { cluster, dir, start, rivals, marks } = await rigFor(context);
     const [node, [a]] = [await start('node'), await rivals()];

@@ -8,7 +8,7 @@
 
 **Fix.** A node asks for the attempt's outcome before its next sync, which bars it. The adapter's head moves with an unwind that ends `outcome_unknown`. `ExecutorView::attempt_in_doubt` gives the socket the id.
 
-**Test.** `late-changes.ts`, for both connectors. A proxy holds the request back.
+**Test.** `late-changes.ts`, for both connectors. A proxy holds the request back. The first fix missed the adapter's `fork.commit()`, which has its test in `reorgs.test.ts`.
 
 **Cost.** A socket saves its file once more before a rewind.
 

@@ -134,7 +134,7 @@ export class Client implements AsyncDisposable {
    * no archive, unless it was opened on one.
    * @internal
    */
-  atParentOf({ proposal, base }: Fork, server?: number): View {
+  atParentOf({ proposal, base }: Pick<Fork, 'proposal' | 'base'>, server?: number): View {
     if (proposal) {
       const id = proposalId(proposal.id);
       return new NamedView(this.genesis, { proposal: id }, (call) =>

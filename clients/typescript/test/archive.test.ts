@@ -96,10 +96,14 @@ test('a view reads its pruned base without the archive', async () => {
   // A read that waited for the archive would outlast the test.
   await using client = await cluster.connect({ retryMs: 600_000 });
   await using view = await ExecutorView.open(client, { server: 1 });
-  await prune(builder, 1);
+  await using sealed = await ExecutorView.open(client, { server: 1 });
+  await client.commitProposal((await sealed.seal()).id);
+  await prune(builder, 2);
   await cluster.signal(2, 'SIGKILL');
-  await view.dryRun([1001], (state, key) => state.get('nullifiers', field(key)));
-  assert.ok(await view.get('nullifiers', field(1000)));
+  for (const each of [view, sealed]) {
+    await each.dryRun([1001], (state, key) => state.get('nullifiers', field(key)));
+    assert.ok(await each.get('nullifiers', field(1000)));
+  }
 });
 
 test('a slow archive that lacks a block does not speak for the one that raced it', async () => {

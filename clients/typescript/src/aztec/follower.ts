@@ -56,11 +56,14 @@ export class Follower {
     return this.chain.finalizedOf(head, await this.chain.client.chain());
   }
 
-  /** Takes note of a block that one of the node's forks has become. */
-  committed(block: Header): void {
-    if (!this.#head || this.#head.number >= block.number) return;
-    this.#head = block;
-    this.shared.forgetSource();
+  /** Gives the verdict on a commit of one of the node's forks, and takes note of it. */
+  async commit(verdict: Promise<Header>, attempt: () => string): Promise<Header> {
+    const block = await this.shared.track(verdict, attempt);
+    if (this.#head && this.#head.number < block.number) {
+      this.#head = block;
+      this.shared.forgetSource();
+    }
+    return block;
   }
 
   async sync(block: L2Block, messages: Fr[]): Promise<void> {

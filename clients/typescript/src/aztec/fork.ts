@@ -155,9 +155,8 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
         const message = 'the fork holds 0 blocks, and a commit takes exactly one';
         throw new ForkwoodError('invalid_argument', message);
       }
-      const block = await this.view.commit(this.#block.metadata, this.#block.roots);
-      this.follower.committed(block);
-      return block;
+      const verdict = this.view.commit(this.#block.metadata, this.#block.roots);
+      return this.follower.commit(verdict, () => this.view.attempt);
     });
   }
 

@@ -45,8 +45,8 @@ export class SharedChain {
    * several times counts as the first of those after this one, as the source may lag that far.
    */
   #seen: number | undefined;
-  /** The attempt of a rewind or commit that ended `outcome_unknown`, and so may still land. */
-  #inDoubt: string | undefined;
+  /** The attempts of rewinds and commits that ended `outcome_unknown`, and so may still land. */
+  readonly #inDoubt = new Set<string>();
 
   private constructor(private readonly chain: Chain) {}
 
@@ -62,13 +62,24 @@ export class SharedChain {
     this.#seen = undefined;
   }
 
-  /** Bars a change that is in doubt, or it could land after the source has moved on. */
+  /** Gives a change's verdict, and remembers its attempt if there is none. */
+  async track<T>(verdict: Promise<T>, attempt: () => string): Promise<T> {
+    try {
+      return await verdict;
+    } catch (error) {
+      if (hasCode(error, 'outcome_unknown')) this.#inDoubt.add(attempt());
+      throw error;
+    }
+  }
+
+  /** Bars the changes that are in doubt, or they could land after the source has moved on. */
   async settle(): Promise<void> {
-    if (this.#inDoubt === undefined) return;
-    await this.chain.client.outcome(this.#inDoubt).catch((error) => {
-      if (hasCode(error, 'outcome_unknown')) throw error;
-    });
-    this.#inDoubt = undefined;
+    for (const attempt of this.#inDoubt) {
+      await this.chain.client.outcome(attempt).catch((error) => {
+        if (hasCode(error, 'outcome_unknown')) throw error;
+      });
+      this.#inDoubt.delete(attempt);
+    }
   }
 
   /** The source has given a block that the node already had. */
@@ -158,22 +169,13 @@ export class SharedChain {
     const [, roots] = await Promise.all([written, fork.roots()]);
     checkState(roots, block.header.state, 'synch block');
     if (shared.number !== tip.number) await this.#rewind(tip, shared);
-    return await this.#change(fork.commit(metadata), () => fork.attempt);
+    return await this.track(fork.commit(metadata), () => fork.attempt);
   }
 
   #rewind(from: Header, to: Header): Promise<unknown> {
     const attempt = randomBytes(16);
     const rewound = this.chain.client.rewindAs(attempt, from.number, to.number);
-    return this.#change(rewound, () => attempt.toString('hex'));
-  }
-
-  async #change<T>(verdict: Promise<T>, attempt: () => string): Promise<T> {
-    try {
-      return await verdict;
-    } catch (error) {
-      if (hasCode(error, 'outcome_unknown')) this.#inDoubt = attempt();
-      throw error;
-    }
+    return this.track(rewound, () => attempt.toString('hex'));
   }
 }
 

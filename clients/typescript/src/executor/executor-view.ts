@@ -79,6 +79,11 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     return new ExecutorView(client, fork, cachedKeys, itemsPerWrite);
   }
 
+  /** @internal */
+  get attempt(): string {
+    return this.fork.attempt;
+  }
+
   get base(): Header {
     return this.fork.base;
   }
@@ -126,7 +131,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     if (this.depth > 0) throw invalid('the view has an open checkpoint');
     const sealed = this.#writer.ask((fork) => fork.seal());
     const state = sealed.then(
-      ({ id }) => this.client.atProposal(id),
+      (proposal) => this.client.atParentOf({ proposal, base: this.base }),
       ({ reason }) =>
         Promise.reject(new ForkwoodError('fork_not_found', `a seal failed: ${reason}`)),
     );

@@ -8,7 +8,7 @@ import type { MerkleTreeAdminDatabase } from '@aztec/world-state';
 import { blockLeaves } from '../../src/aztec/block.js';
 import { ForkwoodWorldState } from '../../src/aztec/index.js';
 import { BlockMaker, type Built, execute, openNative, stopHasher } from '../support/aztec.js';
-import { LocalCluster } from '../support/cluster.js';
+import { LocalCluster, until } from '../support/cluster.js';
 import {
   type Block,
   CASES,
@@ -18,7 +18,7 @@ import {
   simulate,
 } from '../support/lagging-nodes.js';
 import { LATE_CASES, OPEN_LATE_CASES } from '../support/late-changes.js';
-import type { Network } from '../support/proxy.js';
+import { Network } from '../support/proxy.js';
 
 after(stopHasher);
 
@@ -186,6 +186,23 @@ describe('reorgs', { concurrency: 4 }, () => {
     const tip = await fork.commit();
     await poll(builder, chain.slice(0, 2));
     assert.deepEqual([await builder.height(), await client.tip()], [2, tip]);
+  });
+
+  test("a builder's commit does not land after a rewind back to its base", async (context) => {
+    const { cluster, client, startBehind, extend } = await rigFor(context);
+    const [a, b] = [await extend([], 1), await extend([], 1)];
+    await using network = await Network.before(cluster, { retryMs: 1000, resumeMs: 1000 });
+    const node = await startBehind(network);
+    const fork = await node.state.fork();
+    await execute(fork, last(a));
+    const held = network.holdRequest(node.isChanging);
+    await assert.rejects(fork.commit(), { code: 'outcome_unknown' });
+    network.down = false;
+    await until(() => network.client.tip().then(Boolean, () => false));
+    await poll(node, b);
+    await client.rewind(1, 0);
+    await (await held)();
+    assert.equal((await client.tip()).height, 0);
   });
 
   test('a node that never syncs follows the tip, though its head has had to move', async (context) => {

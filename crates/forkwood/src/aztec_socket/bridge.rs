@@ -121,7 +121,12 @@ impl Bridge {
             }
             ChainRequest::CreateFork { block } => {
                 let base = chain.block(block)?;
-                let fork = chain.at_copy_of(&base, |copy| backend.fork(copy)).await?;
+                let fork = chain.at_copy_of(&base, |copy| backend.fork(copy)).await;
+                // A builder's source may have no block to give until this node has built one.
+                if fork.as_ref().is_err_and(|error| error.code == Code::BlockPruned) {
+                    chain.give_up_lost_blocks().await.inspect_err(|_| self.end_unkept_forks())?;
+                }
+                let fork = fork?;
                 let (queue, jobs) = mpsc::unbounded_channel();
                 *forks_made += 1;
                 forks.lock().insert(*forks_made, (base, queue));
@@ -132,8 +137,12 @@ impl Bridge {
             ChainRequest::Unwind(to) => chain.unwind(to),
             ChainRequest::RemoveHistory(to) => chain.remove_history(to),
         };
-        forks.lock().retain(|_, (base, _)| chain.keeps(base));
+        self.end_unkept_forks();
         changed.map(|()| map! { "status": chain.full_status() })
+    }
+
+    fn end_unkept_forks(&self) {
+        self.0.forks.lock().retain(|_, (base, _)| self.0.chain.keeps(base));
     }
 
     async fn serve_fork(self, id: u64, base: Synced, mut fork: Fork, mut jobs: Jobs) {

@@ -266,6 +266,29 @@ impl Chain {
         }
     }
 
+    /// If an override has lost the node's tip, goes back to its last block that is left, and
+    /// refuses. Only the source has the others, and it gives them again.
+    pub async fn give_up_lost_blocks(&self) -> Result<()> {
+        let tip = self.own.read().tip();
+        let mut kept = tip;
+        while self.backend.is_lost(kept.number).await? {
+            kept = self.own.read().blocks[kept.height as usize - 1];
+        }
+        if kept.height == tip.height {
+            return Ok(());
+        }
+        let seen = self.own.read().evidence.seen;
+        if self.backend.is_lost(seen).await? {
+            self.own.write().evidence = Evidence::up_to(kept.number, kept.hash);
+        }
+        self.own.write().truncate(kept.height);
+        self.save()?;
+        Err(invalid(format!(
+            "An override has lost block {}, so this node goes on from block {}",
+            tip.height, kept.height
+        )))
+    }
+
     pub async fn finalize(&self, height: u64) -> Result<()> {
         if height == 0 || height > self.own.read().tip().height {
             return Err(invalid(format!("Unable to finalize block {height}")));

@@ -1,9 +1,6 @@
 //! Syncing a block: finding it in the cluster, or else committing it there.
 
-use super::{
-    Chain, Synced,
-    evidence::{Evidence, Route},
-};
+use super::{Chain, Synced, evidence::Route};
 use crate::aztec_socket::{
     backend::retrying,
     fork::{Fork, misfit},
@@ -61,8 +58,8 @@ impl Chain {
         self.settle().await?;
         // Read first, so that a rewind or a commit is refused if the chain has moved since.
         let tip = self.backend.target.tip().await?;
-        if base.number != tip.number && self.backend.is_lost(base.number).await? {
-            return Err(self.give_up_lost_blocks().await?);
+        if base.number != tip.number {
+            self.give_up_lost_blocks().await?;
         }
         let mut evidence = self.own.read().evidence.clone();
         let after = base.number.min(evidence.seen);
@@ -107,25 +104,6 @@ impl Chain {
         }
         let header = self.commit(fork, block.hash).await.map_err(lost)?;
         Ok((header.clone(), vec![header]))
-    }
-
-    /// Goes back to the last block that an override has left, and gives the sync's refusal. Only the
-    /// source has the others, and it gives them again.
-    async fn give_up_lost_blocks(&self) -> Result<Error> {
-        let mut kept = self.own.read().tip();
-        while self.backend.is_lost(kept.number).await? {
-            kept = self.own.read().blocks[kept.height as usize - 1];
-        }
-        let seen = self.own.read().evidence.seen;
-        if self.backend.is_lost(seen).await? {
-            self.own.write().evidence = Evidence::up_to(kept.number, kept.hash);
-        }
-        self.own.write().truncate(kept.height);
-        self.save()?;
-        Ok(invalid(format!(
-            "Can't sync block: an override has lost its parent, so this node goes on from block {}",
-            kept.height
-        )))
     }
 
     async fn execute(&self, parent: BlockNumber, write: &Op) -> Result<(Fork, Vec<TreeState>)> {
