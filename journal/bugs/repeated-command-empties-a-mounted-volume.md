@@ -11,8 +11,8 @@ them, and so did a server that was given another store's volume.
 a store lacks. No store opens on a volume with another's.
 
 **Tried.** A marker that lasts only as long as the work, as [`archive/` has](repeated-restore-deletes-a-mounted-history.md), cannot show an [empty mount point](empty-mount-point.md) later. With a random X for servers too, a disk that mixes files from before and after an emptying was refused, where
-it must heal. So a server's X stands for its cluster.
+it must heal. So a server adds one that stands for its cluster. Refusing every volume without the file would make one lost empty file need an operator.
 
 **Tests.** `cut_short::a_repeated_command_deletes_nothing_in_a_volume_that_was_mounted_meanwhile` and `directories::a_server_does_not_replace_another_stores_volume`. `a_server_heals_from_a_volume_that_is_older_than_its_last_emptying` guards the other side.
 
-**Cost.** A backup that 0.2.0 left unfinished must be emptied. A running store still takes the volume of another server of its own cluster, or one that 0.3.0 has never opened, for its own and damaged.
+**Cost.** A backup that 0.2.0 left unfinished must be emptied. A running store still takes the volume of another server of its own cluster, or one that 0.3.0 has never opened, for its own and damaged. That stands: `a_server_does_not_replace_the_base_of_a_store_of_an_earlier_release` is expected to fail.

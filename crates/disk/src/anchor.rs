@@ -15,15 +15,19 @@ impl Anchor {
         Ok(Self { path: path.into(), file: fs::File::open(path)? })
     }
 
-    /// Fails once the path leads to another directory, as when a volume is mounted over this one.
+    /// Fails once the path leads elsewhere or nowhere, as when a volume is mounted over this
+    /// directory or one above it.
     pub fn check(&self) -> io::Result<()> {
         let id = |found: fs::Metadata| (found.dev(), found.ino());
-        match (self.file.metadata().map(id), self.path.metadata().map(id)) {
-            (Ok(opened), Ok(found)) if opened != found => Err(io::Error::other(format!(
-                "{} was mounted over or replaced while in use; start again",
-                self.path.display()
-            ))),
-            _ => Ok(()),
+        let has_moved = match self.path.metadata() {
+            Ok(found) => self.file.metadata().is_ok_and(|opened| id(opened) != id(found)),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        if has_moved {
+            let path = self.path.display();
+            let why = format!("{path} was mounted over or moved while in use; start again");
+            return Err(io::Error::other(why));
         }
+        Ok(())
     }
 }

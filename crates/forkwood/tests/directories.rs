@@ -25,6 +25,14 @@ fn assert_does_not_start(shell: &Shell, dir: &str, words: &str) {
     assert!(files(shell, &data) == before);
 }
 
+fn untie(shell: &Shell, dir: &str) {
+    for entry in fs::read_dir(shell.path(dir)).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("store-id-") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+}
+
 fn stop(shell: &Shell) {
     shell.ok("cluster down --dir c");
 }
@@ -210,9 +218,8 @@ fn a_server_does_not_start_before_its_layers_are_mounted() {
     assert_does_not_start(&shell, "c/node-2", "Mount");
 
     // The volume is lost, and the operator does as the message says.
-    let log = shell.read("c/node-2/log");
-    let file = log.rsplit('`').nth(1).unwrap();
-    fs::remove_file(shell.path("c/node-2/data").join(file)).unwrap();
+    assert!(shell.read("c/node-2/log").contains("delete the files `store-id-*`"));
+    untie(&shell, "c/node-2/data");
     shell.ok("cluster up --dir c");
     stop(&shell);
     assert!(shell.ok("verify --data c/node-2/data").contains("up to block 3"));
@@ -231,6 +238,82 @@ fn a_server_does_not_replace_another_stores_volume() {
         fs::rename(&place, &others).unwrap();
         fs::rename(shell.path("aside"), &place).unwrap();
     }
+}
+
+/// Nothing tells it from the server's own, damaged and without its tie.
+#[test]
+#[should_panic = "listening"]
+fn a_server_does_not_replace_the_base_of_a_store_of_an_earlier_release() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.commit_blocks("--data other --history-blocks 2", 1..=6);
+    untie(&shell, "other/base");
+    shell.kill("c/node-2/pid");
+    fs::remove_dir_all(shell.path("c/node-2/data/base")).unwrap();
+    fs::rename(shell.path("other/base"), shell.path("c/node-2/data/base")).unwrap();
+    fs::remove_dir_all(shell.path("c/node-2/data/base/part-1")).unwrap();
+    assert_does_not_start(&shell, "c/node-2", "is another store's");
+}
+
+#[test]
+fn a_server_heals_without_its_volumes_and_with_a_base_that_has_only_its_tie() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    for lost in [&["base", "layers"][..], &["base/top", "base/part-1", "base/keys"]] {
+        shell.kill("c/node-2/pid");
+        lost.iter()
+            .for_each(|dir| fs::remove_dir_all(shell.path("c/node-2/data").join(dir)).unwrap());
+        let mut server = shell.serve("c/node-2");
+        let log = || shell.read("c/node-2/log");
+        eventually("it copies or refuses", || log().contains("copied") || log().contains("Mount"));
+        assert!(!log().contains("Mount") && server.wait().unwrap().success(), "{}", log());
+        shell.ok("cluster up --dir c");
+    }
+}
+
+#[test]
+fn a_voter_heals_from_its_base_as_it_was_founded() {
+    let shell = Shell::with_cluster("");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    shell.kill("c/node-3/pid");
+    let (data, base) = (shell.path("c/node-3/data"), shell.path("c/node-3/data/base"));
+    fs::rename(&data, shell.path("later")).unwrap();
+    shell.ok("found --config c/node-3/server.toml");
+    fs::rename(&base, shell.path("founded")).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(shell.path("later"), &data).unwrap();
+    fs::remove_dir_all(&base).unwrap();
+    fs::rename(shell.path("founded"), &base).unwrap();
+    shell.ok("cluster up --dir c");
+}
+
+#[test]
+fn an_archives_store_is_replaced_as_the_manual_says() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 4");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    let tip = || shell.json(&format!("status {CLUSTER} --json"))["servers"][1]["tip"] == 8;
+    eventually("the archive has the blocks", tip);
+    shell.kill("c/node-2/pid");
+    let data = shell.path("c/node-2/data");
+    fs::write(data.join("layers/9.staged-1f"), "").unwrap();
+    fs::rename(data.join("layers"), data.join("archive/window")).unwrap();
+    fs::rename(data.join("archive"), shell.path("archive")).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    fs::create_dir(&data).unwrap();
+    fs::rename(shell.path("archive"), data.join("archive")).unwrap();
+    shell.ok("cluster up --dir c");
+    let roots = Vec::from_iter((0..=8).map(|block| json!({"op": "roots", "block": block})));
+    assert!(shell.script(CLUSTER, &roots).iter().all(|it| it.get("error").is_none()));
+}
+
+#[test]
+fn a_server_stops_when_its_path_leads_nowhere_any_more() {
+    let shell = Shell::with_cluster("--voters 1");
+    stop(&shell);
+    let mut server = shell.serve("c/node-1");
+    eventually("it serves", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
+    fs::rename(shell.path("c/node-1/data"), shell.path("hidden")).unwrap();
+    eventually("it stops", || server.try_wait().unwrap().is_some());
+    assert!(shell.read("c/node-1/log").contains("mounted over"));
 }
 
 #[test]

@@ -14,6 +14,7 @@
 
 // Scheduling, and the plain data of records and commands.
 mod command;
+mod names;
 #[doc(hidden)]
 pub mod record;
 mod sched;

@@ -2,6 +2,7 @@
 
 use super::{ARCHIVE, Archive, frozen::UNFINISHED, number_in, span, window::WINDOW};
 use crate::base::PartId;
+use crate::names::is_among_layers;
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Result};
 use std::path::Path;
@@ -14,7 +15,7 @@ impl Archive {
             let path = dir.join(&name);
             let is_own = match &*name {
                 UNFINISHED => each(disk, &path, is_of_a_span)?.iter().all(|&it| it),
-                WINDOW => each(disk, &path, is_a_layer)?.iter().all(|&it| it),
+                WINDOW => each(disk, &path, |_, _, it| is_among_layers(it))?.iter().all(|&it| it),
                 // A span may have lost any of its files, and a stray one must not cost its blocks.
                 _ if number_in(&name).is_some() => {
                     let files = each(disk, &path, is_of_a_span)?;
@@ -52,8 +53,4 @@ fn is_of_a_span(disk: &Disk, dir: &Path, name: &str) -> bool {
         "keys" | "manifest" | "manifest.tmp" => true,
         _ => name.split_once('.').is_some_and(is_tape),
     }
-}
-
-fn is_a_layer(_: &Disk, _: &Path, name: &str) -> bool {
-    number_in(name.trim_end_matches(".tmp")).is_some()
 }

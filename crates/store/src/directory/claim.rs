@@ -91,6 +91,10 @@ impl Claim {
         let work = self.work.get().expect("work is begun or resumed before it is finished");
         self.disk.remove(&self.dir.join(work.marker()))?;
         self.disk.sync_dir(&self.dir)?;
+        // The work may have made it a server's.
+        if self.dir.join(CHAIN).try_exists()? {
+            Volumes::of(&self.dir)?.tie(&self.disk)?;
+        }
         Ok(self.disk.remove_all(&self.dir.join(ARCHIVE).join(OWN_HISTORY))?)
     }
 

@@ -1,11 +1,12 @@
 //! The one place that says what a directory is.
 
-use super::volumes::{TIED, Volumes, is_tie};
+use super::volumes::{TIED, Volumes};
 use super::{
     BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, HAS_HISTORY, INCOMING, PROGRESS, RAFT,
     RAFT_LOG, SERVER_MARKER, VOLUMES, entries,
 };
 use crate::archive::{ARCHIVE, Archive};
+use crate::names::is_tie;
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Error, Result};
 use std::io::ErrorKind;
@@ -200,7 +201,10 @@ impl Inspected {
     /// An empty mount point must not pass for lost data, which would be replaced, nor a stranger's
     /// volume for the store's.
     pub fn check_is_mounted(&self) -> Result<()> {
-        if self.contents == Contents::Store && self.empty_volumes.contains(&BASE) {
+        // One that has only its tie is mounted, and has lost its files.
+        let is_bare =
+            self.empty_volumes.contains(&BASE) && entries(&self.dir.join(BASE))?.is_empty();
+        if self.contents == Contents::Store && is_bare {
             return Err(self.refusal(&format!(
                 "has a store, but its {BASE}/ is empty. Mount that volume; if it is lost, delete \
                  all but any {ARCHIVE}/"

@@ -10,9 +10,11 @@ mod volumes;
 pub use claim::Claim;
 pub(crate) use claim::DirectoryLock;
 pub use inspect::{Contents, Inspected, Work};
-pub(crate) use volumes::{Volumes, is_tie};
+pub(crate) use volumes::Volumes;
 
 use crate::layer::files::LAYERS;
+pub(crate) use crate::names::INCOMING;
+use crate::names::LOST_AND_FOUND;
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Result};
 use std::io::ErrorKind;
@@ -24,8 +26,6 @@ pub(crate) const CHAIN: &str = "chain";
 pub(crate) const CHAIN_DRAFT: &str = "chain.new";
 /// Follows from the chain file, under either name.
 pub(crate) const CHAIN_INDEX: &str = "chain-index";
-/// The name under which a copy is made: in the data directory, in `base/` and in `layers/`.
-pub(crate) const INCOMING: &str = "incoming";
 /// In [`INCOMING`]: how far the copy has got.
 pub(crate) const PROGRESS: &str = "progress";
 /// In [`INCOMING`]: the layers of the checked copy.
@@ -57,7 +57,7 @@ impl Paths {
 /// A missing directory has none, and neither has the root of a new volume.
 pub(crate) fn entries(dir: &Path) -> Result<Vec<String>> {
     match Disk::read_only().list(dir) {
-        Ok(names) => Ok(names.into_iter().filter(|name| name != "lost+found").collect()),
+        Ok(names) => Ok(names.into_iter().filter(|name| name != LOST_AND_FOUND).collect()),
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
         Err(_) if dir.is_symlink() => Err(Code::InvalidArgument
             .because(format!("{} is a link that leads nowhere. Mount its volume", dir.display()))),

@@ -1,22 +1,18 @@
 //! Ties `base/` and `layers/` to their directory, since either may be mounted or unmounted at any
 //! time. All three have an empty file of one name, from before anything else is written.
 //!
-//! The name is random, but a server's stands for its cluster: a server must heal from a disk of its
-//! own that is older than its last emptying.
+//! The name is random, and a server adds one that stands for its cluster: it must heal from any older
+//! disk of its own, also one from before its last emptying.
 
-use super::{BASE, INCOMING, SERVER_MARKER, entries};
+use super::{BASE, CHAIN, INCOMING, SERVER_MARKER, entries};
 use crate::base::{PartId, holdings::HOLDS, index::KEYS};
 use crate::layer::files::LAYERS;
+use crate::names::{TIE, is_among_layers, is_tie};
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Error, Result};
 use std::path::{Path, PathBuf};
 
-const TIE: &str = "store-id-";
 pub(super) const TIED: [&str; 2] = [BASE, LAYERS];
-
-pub(crate) fn is_tie(name: &str) -> bool {
-    name.starts_with(TIE)
-}
 
 /// A directory's `base/` and `layers/`, as they were found.
 pub(crate) struct Volumes {
@@ -56,7 +52,9 @@ impl Volumes {
     /// Refuses a store with an empty mount point, or another store's volume, in place of its own.
     /// Files without any tie pass: that is one lost file.
     pub fn check_are_mounted(&self) -> Result<()> {
-        let Some(tie) = self.ties.first() else { return Ok(()) };
+        if self.ties.is_empty() {
+            return Ok(());
+        }
         for volume in self.volumes.iter().filter(|it| !self.is_tied(it)) {
             let found = match () {
                 () if !volume.ties.is_empty() => "is another store's",
@@ -65,7 +63,7 @@ impl Volumes {
             };
             return Err(Code::InvalidArgument.because(format!(
                 "{} has had a store, but its {}/ {found}. Mount its own volume; if that is lost, put \
-                 an empty one there and delete the file `{tie}`",
+                 an empty one there and delete the files `{TIE}*` beside `{CHAIN}`",
                 self.dir.display(),
                 volume.name
             )));
@@ -92,14 +90,23 @@ impl Volumes {
         if disk.is_read_only() || all.all(|ties| ties.contains(&tie)) {
             return Ok(());
         }
-        // Otherwise a crash could leave a new volume that passes for a mount point.
-        self.disown(disk)?;
-        for volume in &self.volumes {
-            disk.create_dir(&volume.path)?;
-            remove(disk, &volume.path, &volume.ties)?;
-            disk.create(&volume.path.join(&tie))?;
-            disk.sync_dir(&volume.path)?;
+        for volume in self.volumes.iter().filter(|volume| !volume.ties.contains(&tie)) {
+            // A new one is made aside, or a crash could leave what passes for a mount point.
+            let is_new = !volume.path.try_exists()?;
+            let draft = self.dir.join(format!("unfinished-{}", volume.name));
+            let place = if is_new { &draft } else { &volume.path };
+            disk.create_dir(place)?;
+            disk.create(&place.join(&tie))?;
+            disk.sync_dir(place)?;
+            if is_new {
+                disk.rename(&draft, &volume.path)?;
+            }
         }
+        if self.ties.contains(&tie) {
+            return Ok(disk.sync_dir(&self.dir)?);
+        }
+        // An earlier try may have been killed before its sync.
+        self.volumes.iter().try_for_each(|volume| disk.sync_dir(&volume.path))?;
         disk.create(&self.dir.join(&tie))?;
         Ok(disk.sync_dir(&self.dir)?)
     }
@@ -121,12 +128,9 @@ impl Volumes {
 
 /// Whether a store that is being made has such a name in that volume.
 fn is_a_stores(volume: &str, name: &str) -> bool {
-    let stem = name.split('.').next().unwrap_or_default();
-    let is_number = |text: &str| text.parse::<u64>().is_ok();
     match volume {
-        _ if name == INCOMING => true,
-        BASE => [KEYS, HOLDS].contains(&name) || PartId::is_name(name),
-        _ => is_number(stem),
+        BASE => [INCOMING, KEYS, HOLDS].contains(&name) || PartId::is_name(name),
+        _ => is_among_layers(name),
     }
 }
 
