@@ -57,7 +57,9 @@ impl Incarnation {
         if let Some(block) = block(&submission, layer_bytes) {
             let start = Instant::now();
             turn = Some(self.block_turn.lock().await);
-            let Some(end) = self.admit(node, leader, block, start).await? else { return Ok(false) };
+            let Some(end) = self.admit(node, leader, block, start, &mut turn).await? else {
+                return Ok(false);
+            };
             _placing = Some(Placing(self, end));
         } else if matches!(submission.action, Action::Chain(Command::Rewind { .. })) {
             self.intake(leader).note_rewind();
@@ -86,6 +88,7 @@ impl Incarnation {
         leader: Leadership,
         block: (Parent, Cost),
         start: Instant,
+        turn: &mut Option<impl Sized>,
     ) -> Result<Option<End>> {
         let first_try = Instant::now();
         loop {
@@ -112,6 +115,8 @@ impl Incarnation {
                 Err(Refusal::Unheard) if has_waited => return Ok(None),
                 Err(_) => self.answers_wanted.notify_one(),
             }
+            // One that has all but lost its race must not keep the next block waiting.
+            drop(turn.take_if(|_| self.intake(leader).has_taken_one_on(block.0)));
             tokio::time::sleep((first_try.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE))
                 .await;
         }

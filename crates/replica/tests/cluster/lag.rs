@@ -2,12 +2,20 @@
 
 use crate::{
     disks::{simulated, with_short_backlogs},
-    harness::HUNG_AFTER,
+    harness::{Cluster, HUNG_AFTER},
 };
+use forkwood_disk::Simulator;
 use forkwood_replica::AdminCommand;
 use forkwood_store::Command;
 use forkwood_trees::{Code, ServerId};
+use futures::future::join_all;
 use std::time::Duration;
+
+/// Until the result is dropped.
+fn stall_stores(cluster: &Cluster, disks: &[Simulator], ids: &[ServerId]) -> impl Sized + use<> {
+    let layers = |id: &ServerId| cluster.data_dir(*id).join("layers");
+    Vec::from_iter(ids.iter().map(|id| disks[id.0 as usize - 1].hang_under(&layers(id))))
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn blocks_wait_for_a_majority_of_the_stores_and_commands_do_not() {
@@ -15,9 +23,7 @@ async fn blocks_wait_for_a_majority_of_the_stores_and_commands_do_not() {
     let (leader, others) = cluster.leader().await;
     let mut tip = cluster.commit(leader).await;
     cluster.assert_all_at(&tip).await;
-    let layers = |id: &ServerId| cluster.data_dir(*id).join("layers");
-    let stalls =
-        Vec::from_iter(others.iter().map(|id| disks[id.0 as usize - 1].hang_under(&layers(id))));
+    let stalls = stall_stores(&cluster, &disks, &others);
     for _ in 0..8 {
         tip = cluster.commit(leader).await;
     }
@@ -90,9 +96,7 @@ async fn commits_that_wait_for_the_stores_are_taken_in_the_order_in_which_they_c
     let (cluster, disks) = simulated().await;
     let (leader, others) = cluster.leader().await;
     cluster.assert_all_at(&*cluster.commit(leader).await).await;
-    let layers = |id: &ServerId| cluster.data_dir(*id).join("layers");
-    let stalls =
-        Vec::from_iter(others.iter().map(|id| disks[id.0 as usize - 1].hang_under(&layers(id))));
+    let stalls = stall_stores(&cluster, &disks, &others);
     for _ in 0..8 {
         cluster.commit(leader).await;
     }
@@ -109,4 +113,29 @@ async fn commits_that_wait_for_the_stores_are_taken_in_the_order_in_which_they_c
     }
     drop(stalls);
     waiting.remove(0).await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn losers_of_a_race_that_wait_for_the_stores_do_not_hold_up_the_next_block() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    cluster.assert_all_at(&*cluster.commit(leader).await).await;
+    let mut losers = Vec::new();
+    for _ in 0..40 {
+        losers.push(cluster.propose(leader, 5).await);
+    }
+    let _stalls = stall_stores(&cluster, &disks, &others);
+    cluster.commit(leader).await;
+    let (_fork, next) = cluster.propose(leader, 5).await;
+    let (replica, before) = (cluster.replica(leader), cluster.status(leader).applied_entries);
+    let lost = join_all(losers.iter().map(|(_fork, commit)| replica.submit(commit.clone())));
+    let (lost, ()) = tokio::join!(lost, async {
+        let is_full = || cluster.status(leader).applied_entries >= before + 31;
+        cluster.until("no more of them are taken", is_full).await;
+        replica.submit(next).await.unwrap();
+    });
+    assert!(
+        lost.iter().all(|it| it.as_ref().is_err_and(|it| it.code == Code::StaleBase)),
+        "{lost:?}"
+    );
 }

@@ -132,7 +132,7 @@ impl Intake {
         voters: &Voters,
         reports: &HashMap<ServerId, Report>,
     ) -> Result<End, Refusal> {
-        let is_rival = self.taken.iter().any(|taken| taken.base == Some(base));
+        let is_rival = self.has_taken_one_on(base);
         let stand = |id| match reports.get(&id) {
             None => Stand::Unheard,
             Some(report) if report.room.for_blocks < cost.bytes() => Stand::NoRoom,
@@ -156,6 +156,10 @@ impl Intake {
             self.forgotten = self.forgotten.max(oldest.unwrap_or(logged));
         }
         Ok(end)
+    }
+
+    pub fn has_taken_one_on(&self, base: Parent) -> bool {
+        self.taken.iter().any(|taken| taken.base == Some(base))
     }
 
     /// The room that each voter must reserve to count for a commit, if it has room for that at all.
