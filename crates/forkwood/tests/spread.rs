@@ -191,6 +191,33 @@ fn assert_a_pile_stops_commits(voters: u64, tight: &[u64]) {
 }
 
 #[test]
+fn a_server_is_not_ready_without_holders_that_others_hear() {
+    let (shell, [nowhere]) = (Shell::with_cluster("--parts 2"), free_addresses());
+    shell.ok("cluster down --dir c");
+    for (id, peers) in [(3, &[4, 5, 6][..]), (4, &[3]), (5, &[3]), (6, &[3])] {
+        let path = format!("c/node-{id}/server.toml");
+        let cut = String::from_iter(peers.iter().map(|peer| format!("{peer} = \"{nowhere}\"\n")));
+        shell.write(&path, format!("{}\n[dial]\n{cut}", shell.read(&path)));
+    }
+    let mut servers = [1, 2, 3, 4, 5, 6].map(|id| shell.serve(&format!("c/node-{id}")));
+    let await_voters = |ready: [bool; 3], why: &str| {
+        eventually(&format!("the voters' readiness is {ready:?}"), || {
+            let status = shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
+            let status: Value = serde_json::from_slice(&status).unwrap_or_default();
+            let voters = [0, 1, 2].map(|at| &status["servers"][at]);
+            voters.iter().zip(ready).all(|(voter, ready)| voter["ready"] == ready)
+                && voters[2]["waiting_for"].to_string().contains(why)
+        });
+    };
+    await_voters([true, true, false], "no holder of parts [2, 4, 6, 8]");
+    for holder in &mut servers[3..] {
+        holder.wait().unwrap();
+    }
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    await_voters([true; 3], "");
+}
+
+#[test]
 fn a_server_that_cannot_read_the_base_becomes_no_voter() {
     let (shell, [address]) = (Shell::with_cluster("--voters 1"), free_addresses());
     shell.ok(&format!("issue server {address} --voter --dir c"));

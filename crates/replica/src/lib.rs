@@ -7,7 +7,7 @@
 //! replica, lifecycle, service, founding     the way in, and the answers to peers
 //! admin, enlist, voter, submit, confirm, feed   what needs Raft
 //! raft                                      one run of Raft, and the survey before it
-//! abridge, copy, scrub, agreement, reserve, gossip, spreading, store_peers, layers, relay
+//! abridge, copy, scrub, agreement, reserve, gossip, holders, spreading, store_peers, layers, relay
 //! directory                                 whose the data directory is
 //! node                                      the state that all tasks share
 //! peer, applier, log, read_index, roster, position, consensus, and the plain types
@@ -34,6 +34,7 @@ mod goal;
 #[cfg(test)]
 mod golden;
 mod gossip;
+mod holders;
 mod layers;
 mod lifecycle;
 mod load_reports;

@@ -3,7 +3,7 @@
 use crate::{
     Role, acknowledge, agreement, confirm, copy, directory,
     enlist::{declare_archive, enlist},
-    feed, gossip,
+    feed, gossip, holders,
     node::{Node, blocking},
     raft::Host,
     relay, reserve, scrub,
@@ -61,6 +61,7 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
     node.spawn(acknowledge::run(node.clone()));
     node.spawn(gossip::run(node.shared.clone()));
     node.spawn(gossip::hail_lost_followers(node.shared.clone()));
+    node.spawn(holders::watch(node.shared.clone()));
     node.spawn(become_current(node.clone()));
     node.spawn(reserve::run(node.shared.clone()));
     node.spawn(watch_disk(node.shared.clone()));

@@ -68,6 +68,8 @@ pub struct Progress {
     /// How a state copy is going.
     pub copying: Option<String>,
     pub copied_bytes: u64,
+    /// Why this server cannot read all of a spread base, while others can.
+    pub cut_off_from_holders: Option<String>,
     /// No voter has the next entry any more.
     pub too_far_behind: bool,
     /// A voter's log has reached its floor.
@@ -312,11 +314,14 @@ impl Node {
             .or_else(|| (!self.in_touch()).then(|| self.out_of_touch()))
             .or_else(|| uncallable.as_ref().map(|why| format!("it cannot call the leader: {why}")));
         let problem = problem.or_else(|| self.read_index.lasting_failure(self.touch_limit()));
+        let without_holders = self.progress.lock().cut_off_from_holders.clone();
+        let is_cut_off = self.is_cut_off() || without_holders.is_some();
+        let problem = problem.or(without_holders);
         let is_short = self.room().is_some_and(|room| room.is_short());
         let problem = problem.or_else(|| is_short.then(|| "its disk is nearly full".into()));
         let problem = problem.or_else(|| self.hangs().then(|| HANGS.into()));
         let can_apply = position.last.is_some() && self.applier.trouble().is_none() && !hangs;
-        let once_caught_up = if self.is_cut_off() { Phase::CutOff } else { Phase::Serving };
+        let once_caught_up = if is_cut_off { Phase::CutOff } else { Phase::Serving };
         let progress = self.progress.lock();
         if let Some(error) = self.stopped_by() {
             (Phase::Stopped, error.message.clone())

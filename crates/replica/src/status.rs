@@ -17,7 +17,7 @@ pub enum Phase {
     CatchingUp,
     /// Caught up.
     Serving,
-    /// Was caught up, but has lost the leader. It serves only the blocks that it has.
+    /// Was caught up, but has lost the leader, or holders that others hear. It serves only the blocks that it has.
     CutOff,
     /// Acknowledges nothing until its process is restarted.
     Stopped,

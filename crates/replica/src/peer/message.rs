@@ -86,6 +86,8 @@ pub enum Request {
     LogTail { from: u64, last: LogId },
     /// [`LackedParts`].
     LackedParts,
+    /// Those of which the receiver hears no holder: `Vec<u16>`.
+    UnheardParts,
 }
 
 /// Of a spread base. Both are empty with a whole one.

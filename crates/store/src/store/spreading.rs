@@ -45,6 +45,12 @@ impl Store {
         self.inner.remote.iter().for_each(|remote| remote.note_full(is_full));
     }
 
+    /// The parts of a spread base of which this server has lately heard no holder.
+    pub fn unheard_parts(&self) -> Vec<u16> {
+        let remote = self.inner.remote.as_ref();
+        remote.map_or(Vec::new(), |remote| remote.unheard_parts(&self.inner.storage.base))
+    }
+
     /// The parts that a server which began beside whole bases cannot read yet from any holder.
     pub fn awaited_parts(&self) -> Vec<u16> {
         let base = &self.inner.storage.base;
