@@ -192,7 +192,8 @@ fn assert_a_pile_stops_commits(voters: u64, tight: &[u64]) {
 
 #[test]
 fn a_server_is_not_ready_without_holders_that_others_hear() {
-    let (shell, [nowhere]) = (Shell::with_cluster("--parts 2"), free_addresses());
+    let (shell, [nowhere]) =
+        (Shell::with_cluster(&format!("{GENESIS} --parts 2")), free_addresses());
     shell.ok("cluster down --dir c");
     for (id, peers) in [(3, &[4, 5, 6][..]), (4, &[3]), (5, &[3]), (6, &[3])] {
         let path = format!("c/node-{id}/server.toml");
@@ -210,6 +211,9 @@ fn a_server_is_not_ready_without_holders_that_others_hear() {
         });
     };
     await_voters([true, true, false], "no holder of parts [2, 4, 6, 8]");
+    // Longer than a client lets a server be cut off. Each of these picks its server anew.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    (0..30).for_each(|_| drop(answers(&shell, CLUSTER)));
     for holder in &mut servers[3..] {
         holder.wait().unwrap();
     }

@@ -1,6 +1,7 @@
 //! Waits for this server to catch up, or sends the caller on to another if that takes too long.
 
 use crate::{lag::MaxLag, node::Node};
+use forkwood_replica::Phase;
 use forkwood_store::Store;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::{
@@ -20,7 +21,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) async fn run(node: Arc<Node>) {
     let mut lag = node.lag.0.subscribe();
     while lag.wait_for(Option::is_some).await.is_ok() {
-        if let Ok(Ok(_)) = timeout(PROMPT, node.replica.current()).await {
+        // One that is cut off from holders alone can give the tip.
+        if let Ok(Ok(_)) = timeout(PROMPT, node.replica.current()).await
+            && node.replica.status().phase != Phase::CutOff
+        {
             node.lag.0.send_replace(None);
         }
         sleep(RETRY_PAUSE).await;
