@@ -34,7 +34,8 @@ const MAX_FETCHES: usize = 3;
 /// The fetches under way, so that all who need a proposal share one.
 #[derive(Default)]
 pub(crate) struct Fetches {
-    under_way: Mutex<HashMap<ProposalId, WeakShared<Fetch>>>,
+    /// By proposal, and by whether the fetch has a committer's memory.
+    under_way: Mutex<HashMap<(ProposalId, bool), WeakShared<Fetch>>>,
     /// Held while steps are encoded for a peer, which copies all their changes.
     encoding: tokio::sync::Mutex<()>,
 }
@@ -84,18 +85,21 @@ impl Inner {
         }
     }
 
-    /// Joins or starts the fetch of a proposal, and tells whether the fetch is new.
+    /// Joins or starts the fetch of a proposal, and tells whether the fetch is new. A committer
+    /// joins no reader's, which may be waiting for memory that the committer has in reserve.
     fn join_fetch(self: &Arc<Self>, id: ProposalId, owner: &Owner, share: &Share) -> (Fetch, bool) {
         let mut fetches = self.proposal_fetches.under_way.lock();
-        let known = fetches.get(&id).and_then(WeakShared::upgrade);
-        if let Some(under_way) = known.filter(|fetch| fetch.peek().is_none()) {
+        let own = (id, owner.publisher().is_some());
+        let mut known =
+            [(id, true), own].into_iter().filter_map(|key| fetches.get(&key)?.upgrade());
+        if let Some(under_way) = known.find(|fetch| fetch.peek().is_none()) {
             return (under_way.boxed(), false);
         }
         if fetches.len() == fetches.capacity() {
             fetches.retain(|_, fetch| fetch.upgrade().is_some());
         }
         let fetch = self.clone().fetch(id, owner.clone(), share.clone()).boxed().shared();
-        fetches.extend(fetch.downgrade().map(|weak| (id, weak)));
+        fetches.extend(fetch.downgrade().map(|weak| (own, weak)));
         (fetch.boxed(), true)
     }
 

@@ -2,7 +2,7 @@
 
 use crate::net::{Net, eventually};
 use crate::world::{Pair, World};
-use forkwood_store::{Command, Fork, NoPeers, Options, Owner, Share, Store};
+use forkwood_store::{AdmitCopy, Command, CopyRoom, Fork, NoPeers, Options, Owner, Share, Store};
 use forkwood_trees::{
     Answer, AttemptId, BlockNumber, Code, Field, Genesis, LeafIndex, MAX_PROPOSAL_DEPTH, Op,
     ProposalId, Read, Result, ServerId, SharedKeys, TreeId, Write,
@@ -194,6 +194,35 @@ async fn a_proposal_whose_holder_is_away_is_called_lost_only_once_the_log_has_gi
         for id in [parent, child] {
             assert_eq!(fork_as(store, id, Owner::Local).await.err(), Some(Code::ForkNotFound));
         }
+    }
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_committers_copy_does_not_wait_with_a_reader_that_has_no_memory() {
+    let reader_waits = Arc::new(tokio::sync::Notify::new());
+    let told = reader_waits.clone();
+    let admit: AdmitCopy = Arc::new(move |claim| {
+        told.notify_one();
+        match claim.may_commit {
+            true => Box::pin(async { Ok(Box::new(drop) as CopyRoom) }),
+            false => Box::pin(std::future::pending()),
+        }
+    });
+    let options = Options { admit_copy: Some(admit), ..Options::for_memory(1 << 30) };
+    let worlds = [World::new(&Genesis::default(), 8), World::with(&Genesis::default(), 8, options)];
+    let id = seal(&mut worlds[0].fork_tip(), 1..9).await;
+    publish(worlds[0].store(), id).await;
+    let net = Net::default();
+    (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
+    let for_committer = async {
+        reader_waits.notified().await;
+        let forked = fork_as(worlds[1].store(), id, committer("next"));
+        tokio::time::timeout(Duration::from_secs(60), forked).await
+    };
+    tokio::select! {
+        _ = fork_as(worlds[1].store(), id, Owner::Reader("full".into())) => unreachable!(),
+        forked = for_committer => assert!(forked.expect("it waits with the reader").is_ok()),
     }
     net.dissolve().await;
 }
