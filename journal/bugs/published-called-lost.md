@@ -28,6 +28,7 @@ The verdict is kept under an attempt id that is derived from the proposal's, so 
 
 **Cost.** One log entry and one kept verdict for each id that is asked for in vain while a server is away. Readers can cause 4,096 on a server, and then one a second; past that they get `unavailable`. The log and the chain file each have a new variant.
 
-**Still so.** A refused connection is taken as proof that nothing runs there, as it is for forks. A firewall between servers must drop packets, and not reject them.
+**Refused connections** were at first still taken as proof that nothing runs there. A firewall that rejects packets then gave the same wrong answer. Now they only shorten the wait, to 3 s in which nobody has heard the server.
+So a proposal that died with its server is `unavailable` for those 3 s, which a client's own retries cover. The test is `…_behind_refused_connections_is_never_committed`.
 
-**Rejected.** Logging the loss after a refused connection too. One wrong `dial` address would then let a client's own question end its live secret proposal.
+**Rejected.** Giving a proposal up at the first refused connection. One wrong `dial` address would then let a client's own question end its live secret proposal.

@@ -27,6 +27,9 @@ const TIMEOUT: Duration = Duration::from_secs(600);
 const ROSTER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest that news of a server which is well takes to go round.
 const NEWS_DELAY: Duration = Duration::from_secs(10);
+/// Long enough to tell a server that has stopped from a link that refuses connections, and short
+/// enough for a client's call to last.
+const STOPPED_SILENCE: Duration = Duration::from_secs(3);
 
 pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     if lacks_history(node).await {
@@ -124,14 +127,17 @@ impl Peers for StorePeers {
         })
     }
 
+    /// A firewall can refuse connections too, so for a member that proves nothing.
     fn runs_no_store(&self, peer: ServerId, failure: &Error) -> bool {
-        [Links::refused_by(peer), Applier::no_store()].contains(failure)
+        *failure == Applier::no_store()
+            || (*failure == Links::refused_by(peer) && !self.members().contains(&peer))
     }
 
     /// Load reports come by way of any server, so one broken link is no silence. Nor is this
     /// server's own being cut off.
-    fn is_away(&self, peer: ServerId, lease: Duration) -> bool {
-        let silence = lease.saturating_add(NEWS_DELAY);
+    fn is_away(&self, peer: ServerId, failure: &Error, lease: Duration) -> bool {
+        let has_stopped = *failure == Links::refused_by(peer);
+        let silence = if has_stopped { STOPPED_SILENCE } else { lease.saturating_add(NEWS_DELAY) };
         let is_gone = |node: Arc<Node>| {
             let is_silent =
                 self.since.elapsed() > silence && node.load_reports.of(peer, silence).is_none();

@@ -135,8 +135,8 @@ async fn a_proposal_is_in_doubt_until_its_silent_server_has_been_so_for_a_lease(
     drop(silent.unwrap());
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_proposal_that_is_called_lost_behind_a_long_partition_is_never_committed() {
+/// A voter and two followers, with the links from 1 and 2 to 3, and then those from 3 to them.
+async fn cluster_with_links_to_cut() -> (Cluster, Vec<Proxy>, Client) {
     let mut cluster = Cluster::configured(1, 2, |config| config.limits.lease_ms = Some(8000)).await;
     let mut links = Vec::new();
     for (from, to) in [(1, 3), (2, 3), (3, 1), (3, 2)] {
@@ -159,10 +159,27 @@ async fn a_proposal_that_is_called_lost_behind_a_long_partition_is_never_committ
         })
         .await;
     }
+    (cluster, links, client)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proposal_that_is_called_lost_behind_a_long_partition_is_never_committed() {
+    lost_is_for_good(|_| {}).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proposal_that_is_called_lost_behind_refused_connections_is_never_committed() {
+    lost_is_for_good(|links| links[..2].iter().for_each(Proxy::close)).await;
+}
+
+/// `worsen` adds to a partition in which every link is silent.
+async fn lost_is_for_good(worsen: impl Fn(&[Proxy])) {
+    let (_cluster, links, client) = cluster_with_links_to_cut().await;
     let id = client.on(3).fork(None).await.unwrap().seal().await.unwrap().id;
     until(async || client.on(3).publish_proposal(id).await.is_ok()).await;
     links.iter().for_each(Proxy::isolate);
     links.iter().for_each(Proxy::freeze);
+    worsen(&links);
 
     let renew = until(async || client.on(3).proposal(id).await.is_err_and(is_lost));
     let ask = async {

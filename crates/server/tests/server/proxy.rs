@@ -13,6 +13,7 @@ use tokio::{
 #[derive(Clone, Copy, Default)]
 struct State {
     accepted: u64,
+    is_closed: bool,
     /// These count connections in the order of their coming.
     cut_below: u64,
     tripwire_below: u64,
@@ -36,7 +37,12 @@ impl Proxy {
         let proxy = Self { address: listener.local_addr().unwrap(), state: Arc::default() };
         let (server, state) = (server.to_owned(), proxy.state.clone());
         tokio::spawn(async move {
-            while let Ok((client, _)) = listener.accept().await {
+            let mut changes = state.subscribe();
+            loop {
+                let client = tokio::select! {
+                    Ok((client, _)) = listener.accept() => client,
+                    _ = changes.wait_for(|state| state.is_closed) => return,
+                };
                 let number = state.borrow().accepted;
                 state.send_modify(|state| state.accepted += 1);
                 tokio::spawn(relay(client, server.clone(), state.clone(), number));
@@ -56,6 +62,12 @@ impl Proxy {
     /// Breaks the open connections. New ones work.
     pub fn cut(&self) {
         self.state.send_modify(|state| state.cut_below = state.accepted);
+    }
+
+    /// Breaks the open connections, and refuses all new ones.
+    #[allow(dead_code, reason = "`call_rules` does not use it")]
+    pub fn close(&self) {
+        self.state.send_modify(|state| (state.cut_below, state.is_closed) = (u64::MAX, true));
     }
 
     /// Makes the open connections lose the server's replies. New ones work.

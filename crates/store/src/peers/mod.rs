@@ -54,8 +54,8 @@ pub trait Peers: Send + Sync + 'static {
     }
 
     /// Whether a peer is waited for no longer: it has left the cluster, or has been heard by none
-    /// for longer than a `lease`. It may still run, and come back.
-    fn is_away(&self, _peer: ServerId, _lease: Duration) -> bool {
+    /// for longer than a `lease`, or less if `failure` suggests that it has stopped. It may still run.
+    fn is_away(&self, _peer: ServerId, _failure: &Error, _lease: Duration) -> bool {
         false
     }
 }

@@ -29,7 +29,7 @@ pub(super) enum Located {
     Unheard(Unheard),
 }
 
-/// No server offers the proposal, but some that could have it have long been away. They may come
+/// No server offers the proposal, but some that could have it are away. They may come
 /// back with it, so it is not lost until the log says so.
 #[derive(Clone)]
 pub(super) struct Unheard {
@@ -69,7 +69,7 @@ pub(super) async fn locate(link: &Link, id: ProposalId, lease: Duration) -> Resu
                 return Ok(Located::Published(peer, proposal, cost));
             }
             Err(failure) if link.peers.runs_no_store(peer, &failure) => {}
-            Err(failure) if link.peers.is_away(peer, lease) => {
+            Err(failure) if link.peers.is_away(peer, &failure, lease) => {
                 away = Some(in_doubt(id, peer, &failure));
             }
             Err(failure) => awaited = Some(in_doubt(id, peer, &failure)),

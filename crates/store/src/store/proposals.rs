@@ -55,7 +55,7 @@ impl Store {
         Ok(ProposalHandle { store: self.clone(), owner, id, found })
     }
 
-    /// [`Store::proposal_for`], which does not stay in doubt over servers that have long been away.
+    /// [`Store::proposal_for`], which does not stay in doubt over servers that are away.
     /// If no other has the proposal, it has `submit` log a command after which none can commit it.
     pub async fn proposal_or_give_up(
         &self,

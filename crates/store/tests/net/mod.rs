@@ -83,7 +83,7 @@ impl Peers for Port {
         self.0.stores.read()[&peer].is_none()
     }
 
-    fn is_away(&self, peer: ServerId, _: Duration) -> bool {
+    fn is_away(&self, peer: ServerId, _: &Error, _: Duration) -> bool {
         *self.0.away.lock() == Some(peer)
     }
 }
