@@ -172,6 +172,27 @@ async fn a_proposal_that_is_called_lost_behind_refused_connections_is_never_comm
     lost_is_for_good(|links| links[..2].iter().for_each(Proxy::close)).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_server_commits_no_proposal_since_the_others_no_longer_ask_it() {
+    let mut cluster = Cluster::configured(1, 1, |_| {}).await;
+    cluster.stop(1).await;
+    // As when the follower was issued later.
+    let follower = cluster.configs[0].members.pop().unwrap();
+    cluster.start(1);
+    let mut config = cluster.client_config("admin", Access::Admin);
+    config.servers.push(follower.address);
+    let client = Client::connect(&config).await.unwrap();
+    until(async || client.status_of(2).await.is_ok_and(|status| status.ready)).await;
+    let at_home = Client::connect(&config).await.unwrap().on(2);
+    let id = at_home.fork(None).await.unwrap().seal().await.unwrap().id;
+    client.on(1).administer(AdminCommand::RemoveServer(2)).await.unwrap();
+
+    assert_eq!(code_of_fork(&client.on(1), id).await, Some(Code::ForkNotFound));
+    let refusal = at_home.commit_proposal(id, vec![]).await.expect_err("it was called lost");
+    assert!(refusal.message.contains("removed"), "{refusal}");
+    assert_eq!(client.on(1).tip().await.unwrap().number, BlockNumber(0));
+}
+
 /// `worsen` adds to a partition in which every link is silent.
 async fn lost_is_for_good(worsen: impl Fn(&[Proxy])) {
     let (_cluster, links, client) = cluster_with_links_to_cut().await;
