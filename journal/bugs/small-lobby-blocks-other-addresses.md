@@ -13,3 +13,6 @@
 **Cost.** If a rush from one address overfills the lobby and no handshake of it ends for a second, more of it must dial again.
 
 **Rejected.** No time at all in a full lobby, which would turn away most of any honest rush from one host.
+
+**With stalled hellos** it stayed, as the tester of this fix found: on a large server one address had more handshakes than the lobby had places, and a guest in its handshake is not turned out. An address now has handshakes for at most half of the places.
+The test is `stalled_handshakes_of_one_address_do_not_fill_the_lobby`.

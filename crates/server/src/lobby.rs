@@ -71,7 +71,8 @@ impl Lobby {
         Arc::new(Self {
             places: Arc::new(Semaphore::new(places)),
             handshakes: Arc::new(Semaphore::new(handshakes)),
-            handshakes_each: handshakes.div_ceil(2),
+            // A guest in its handshake is not turned out, so those must leave some places.
+            handshakes_each: handshakes.min(places).div_ceil(2),
             lines: Mutex::default(),
         })
     }
@@ -211,4 +212,19 @@ async fn guests_have_their_time_while_others_of_their_line_get_in() {
     guest.note_entry();
     assert!(lobby.make_room() >= guest.stay.came + CROWDED_TIMEOUT);
     assert!(futures::FutureExt::now_or_never(guest.until_turned_out()).is_none());
+}
+
+#[tokio::test]
+async fn stalled_handshakes_of_one_address_do_not_fill_the_lobby() {
+    let lobby = Lobby::new(2, 100);
+    let enter = async || lobby.enter("192.0.2.1".parse().unwrap()).await;
+    let guests = [enter().await, enter().await];
+    let stall = |at: usize| Box::pin(guests[at].in_its_turn(std::future::pending::<()>));
+    let mut handshakes = [stall(0), stall(1)];
+    for handshake in &mut handshakes {
+        assert!(futures::poll!(handshake).is_pending());
+    }
+    lobby.lines.lock().values_mut().for_each(|line| line.moved_at -= CROWDED_TIMEOUT);
+    lobby.make_room();
+    assert!(futures::FutureExt::now_or_never(guests[1].until_turned_out()).is_some());
 }
