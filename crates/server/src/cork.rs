@@ -20,39 +20,48 @@ const HELD_BYTES: usize = 8 << 10;
 /// A socket that flushes only when told to through [`Corked::poll_uncork`]. One task has all
 /// clones.
 #[derive(Clone)]
-pub(crate) struct Corked(Arc<Mutex<BufWriter<Box<dyn Socket>>>>, Arc<Holder>);
+pub(crate) struct Corked {
+    socket: Arc<Mutex<BufWriter<Box<dyn Socket>>>>,
+    connection: Arc<Holder>,
+    is_full: bool,
+}
 
 impl Corked {
-    /// What is read counts as a sign of life of `connection`.
+    /// What is read, and room that a full socket gets, count as signs of life of `connection`.
     pub fn new(socket: Box<dyn Socket>, connection: Arc<Holder>) -> Self {
-        Self(Arc::new(Mutex::new(BufWriter::with_capacity(HELD_BYTES, socket))), connection)
+        let socket = Arc::new(Mutex::new(BufWriter::with_capacity(HELD_BYTES, socket)));
+        Self { socket, connection, is_full: false }
     }
 
     /// Call it whenever the connection has been polled.
     pub fn poll_uncork(&self, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_flush(cx)
+        Pin::new(&mut *self.socket.lock()).poll_flush(cx)
     }
 }
 
 impl AsyncRead for Corked {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let read = ready!(Pin::new(&mut *self.0.lock()).poll_read(cx, to));
-        self.1.pulse.note_bytes();
+        let read = ready!(Pin::new(&mut *self.socket.lock()).poll_read(cx, to));
+        self.connection.pulse.note_bytes();
         Poll::Ready(read)
     }
 }
 
 impl AsyncWrite for Corked {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write(cx, bytes)
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write_vectored(cx, slices)
+        let written = Pin::new(&mut *self.socket.lock()).poll_write_vectored(cx, slices);
+        if std::mem::replace(&mut self.is_full, written.is_pending()) && written.is_ready() {
+            self.connection.pulse.note_movement();
+        }
+        written
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -64,6 +73,6 @@ impl AsyncWrite for Corked {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_shutdown(cx)
+        Pin::new(&mut *self.socket.lock()).poll_shutdown(cx)
     }
 }

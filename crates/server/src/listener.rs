@@ -134,11 +134,13 @@ async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> R
     let node = router.node.clone();
     let tcp = Counted::new(tcp, node.traffic.clone())?;
     let Some(tls) = tls else {
+        tcp.hold_little_unsent();
         return admit_client(router, Identity::local(), None, Box::new(tcp));
     };
     let (identity, pass, mut socket) = tls.admit(tcp).await?;
     let pass = Some(pass);
     if !identity.roles.contains(&Access::Peer) {
+        socket.get_ref().0.hold_little_unsent();
         socket.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
         return admit_client(router, identity, pass, Box::new(socket));
     }

@@ -16,6 +16,8 @@ use h2::{RecvStream, SendStream, client::SendRequest};
 use std::{sync::Arc, time::Duration};
 use support::*;
 use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, DuplexStream},
+    net::TcpStream,
     sync::{Mutex, oneshot},
     time::{sleep, timeout},
 };
@@ -38,6 +40,22 @@ async fn small_server() -> (Cluster, Client) {
     (cluster, admin)
 }
 
+fn slow_down(tcp: TcpStream, bytes_per_s: u32) -> DuplexStream {
+    let (near, far) = tokio::io::duplex(16 << 10);
+    let ((mut from_server, mut to_server), (mut from_client, mut to_client)) =
+        (tcp.into_split(), tokio::io::split(far));
+    tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_server).await });
+    tokio::spawn(async move {
+        let mut buffer = vec![0; 16 << 10];
+        while let Ok(count @ 1..) = from_server.read(&mut buffer).await
+            && to_client.write_all(&buffer[..count]).await.is_ok()
+        {
+            sleep(Duration::from_secs(count as u64) / bytes_per_s).await;
+        }
+    });
+    near
+}
+
 /// A reader of its own identity, which takes responses only when told to.
 struct Reader {
     calls: SendRequest<Bytes>,
@@ -53,11 +71,18 @@ struct SlowFork {
 }
 
 impl Reader {
-    async fn connect(cluster: &Cluster, name: String) -> Self {
+    /// It reads from its socket at `bytes_per_s` at most.
+    async fn connect(cluster: &Cluster, name: String, bytes_per_s: Option<u32>) -> Self {
         let ClientConfig { servers, tls, .. } = cluster.client_config(&name, Access::Reader);
-        let tcp = tokio::net::TcpStream::connect(&servers[0]).await.unwrap();
+        let tcp = tokio::net::TcpSocket::new_v4().unwrap();
+        bytes_per_s.inspect(|_| tcp.set_recv_buffer_size(64 << 10).unwrap());
+        let tcp = tcp.connect(servers[0].parse().unwrap()).await.unwrap();
         tcp.set_nodelay(true).unwrap();
         let host = tcp.peer_addr().unwrap().ip().into();
+        let tcp: Box<dyn wire::Socket> = match bytes_per_s {
+            Some(rate) => Box::new(slow_down(tcp, rate)),
+            None => Box::new(tcp),
+        };
         let tls = tokio_rustls::TlsConnector::from(Arc::new(tls.unwrap().for_client().unwrap()));
         let tls = tls.connect(host, tcp).await.unwrap();
         let mut settings = h2::client::Builder::new();
@@ -128,7 +153,7 @@ impl SlowFork {
 async fn readers(cluster: &Cluster, name: &str, count: usize) -> Vec<(Reader, SlowFork)> {
     let mut readers = Vec::new();
     for number in 0..count {
-        let reader = Reader::connect(cluster, format!("{name}-{number}")).await;
+        let reader = Reader::connect(cluster, format!("{name}-{number}"), None).await;
         let fork = reader.fork().await;
         readers.push((reader, fork));
     }
@@ -214,4 +239,23 @@ async fn slow_readers_keep_their_forks_while_stopped_clients_lose_theirs() {
     let all = timeout(Duration::from_secs(120), join_all(slow.iter_mut().map(read)));
     all.await.expect("the stopped clients have kept most of the memory");
     assert!(counter(&admin, 1, "forks_lost").await > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_so_slow_that_pings_and_window_updates_are_late_loses_no_fork() {
+    let _alone = ALONE.lock().await;
+    let (cluster, admin) = small_server().await;
+    let mut others = readers(&cluster, "other", 3 * ROOM).await;
+    let far = Reader::connect(&cluster, "far".into(), Some(300_000)).await;
+    let mut forks = join_all((0..8).map(|_| far.fork())).await;
+    let far_reads = join_all(forks.iter_mut().map(|fork| fork.ask_and_take(Duration::ZERO)));
+    let long_line = async {
+        until(async || counter(&admin, 1, "reads").await == 8).await;
+        let pause = Duration::from_millis(150);
+        join_all(others.iter_mut().map(|(_, fork)| fork.ask_and_take(pause))).await;
+    };
+    tokio::select! {
+        _ = far_reads => unreachable!("they take minutes"),
+        () = long_line => assert_eq!(counter(&admin, 1, "forks_lost").await, 0),
+    }
 }

@@ -48,6 +48,23 @@ impl Counted {
         Ok(())
     }
 
+    /// Keeps the kernel from taking much more than it can send. Writes then go on as the other end
+    /// reads, however slowly, and a ping waits behind little.
+    pub fn hold_little_unsent(&self) {
+        #[cfg(target_os = "linux")]
+        {
+            use nix::{
+                libc, setsockopt_impl,
+                sys::socket::{setsockopt, sockopt::SetUsize},
+            };
+            const UNSENT_BYTES: usize = 128 << 10;
+            #[derive(Clone)]
+            struct Unsent;
+            setsockopt_impl!(Unsent, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize, SetUsize);
+            let _ = setsockopt(&self.tcp, Unsent, &UNSENT_BYTES);
+        }
+    }
+
     fn sent(&self, count: usize) -> usize {
         self.traffic.bytes_sent.fetch_add(count as u64, Relaxed);
         count

@@ -14,7 +14,7 @@ pub(crate) struct Pulse {
 
 #[derive(Default)]
 struct State {
-    /// Set while the client owes an answer: when it was asked, or last sent anything.
+    /// Set while the client owes an answer: when it was asked, or last sent or took anything.
     silent_since: Option<Instant>,
     /// When a response that had to wait last went on.
     moved_at: Option<Instant>,
@@ -41,6 +41,7 @@ impl Pulse {
 
     pub fn note_movement(&self) {
         self.state.lock().moved_at = Some(Instant::now());
+        self.note_bytes();
     }
 
     pub(super) fn is_silent_for(&self, time: Duration, now: Instant) -> bool {
