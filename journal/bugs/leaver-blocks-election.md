@@ -10,7 +10,7 @@ By its source, openraft closes the leaver's stream as it appends that step, so o
 **Fix.** Neither a leader nor such a voter gives entries to a server that its log has removed. To Raft that is only a lost message.
 
 **Test.** `raft::model::a_leader_may_lose_its_disk_while_one_of_two_voters_is_replaced` holds with that rule and fails without it, and `raft::network::tests` shows that a leader keeps to it. The tail's side has no test but the model.
-The other cases of the model still let a leaver have that step, as a log of 0.2.0 may.
+One more case lets a leaver have that step, as a log of 0.2.0 may, and loses nothing.
 
 **Cost.** None.
 

@@ -131,12 +131,14 @@ pub async fn survey(node: &Node, run: &Incarnation) -> (Floor, Heard) {
         let has_waited = start.elapsed() > TIMEOUT;
         let overruled = has_waited && node.skip_catch_up.load(Ordering::SeqCst);
         let floor = match (survey::decide(&heard), run.new_era) {
-            (Err(_), _) if overruled => Ok(survey::overridden_floor(&heard, node.me.id)),
             (decided, Some(vote)) if decided.is_ok() || has_waited => {
                 let highest = survey::floor(&heard).vote.filter(|highest| *highest > vote);
                 Ok(survey::floor_with(highest.or(Some(vote)), &heard))
             }
-            (decided, _) => decided,
+            // An override here too would only begin yet another era.
+            (_, Some(_)) => Err(era::OVERRIDE_HEARD.into()),
+            (Err(_), None) if overruled => Ok(survey::overridden_floor(&heard, node.me.id)),
+            (decided, None) => decided,
         };
         match floor {
             Err(why) => report(node, why),

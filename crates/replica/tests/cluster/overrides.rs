@@ -280,7 +280,17 @@ async fn a_repeated_override_does_not_begin_the_recovery_again() {
         cluster.until_says(short, "not in touch with a leader").await;
     }
     cluster.admin(long, AdminCommand::SkipCatchUp).await.unwrap();
-    let next = cluster.commit(short).await;
+    // Nor does one while it enters the other's era.
+    let repeat = async {
+        loop {
+            let _refused_at_times = cluster.admin(short, AdminCommand::SkipCatchUp).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let next = tokio::select! {
+        next = cluster.commit(short) => next,
+        never = repeat => never,
+    };
     assert_eq!((next.parent, next.number.0 / BlockNumber::LEAP), (kept.number, 2));
 }
 

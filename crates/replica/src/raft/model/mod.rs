@@ -75,7 +75,7 @@ impl Cluster {
             crashes,
             crashing,
             stepwise,
-            tells_leavers: true,
+            tells_leavers: false,
             opening,
             rule,
         }
@@ -307,8 +307,15 @@ fn two_replaced_voters_may_return_beside_an_old_disk() {
 #[test]
 fn a_leader_may_lose_its_disk_while_one_of_two_voters_is_replaced() {
     let replacement = Cluster::of(2, 2, crashes(2)).changing_to(&[0, 2]);
-    Cluster { tells_leavers: false, ..replacement }.holds();
-    replacement.breaks(LIVE);
+    replacement.holds();
+    Cluster { tells_leavers: true, ..replacement }.breaks(LIVE);
+}
+
+#[test]
+fn nothing_is_lost_if_a_leaver_has_the_entry_that_removes_it() {
+    let told = Cluster { tells_leavers: true, ..Cluster::of(3, 2, crashes(1)) };
+    told.changing_to(&[0, 1]).holds();
+    told.changing_to(&[0, 1, 3]).holds();
 }
 
 #[test]

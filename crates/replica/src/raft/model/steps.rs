@@ -238,7 +238,11 @@ impl Cluster {
             (Config::Joint, _) => Config::New,
             (Config::New, _) => return None,
         };
-        self.is_voter(next, leader).then(|| state.write(leader, (term, place + 1), next))
+        self.is_voter(next, leader).then(|| state.write(leader, (term, place + 1), next))?;
+        if self.is_quorum(next, 1 << leader) {
+            state.terms[term as usize].committed = place + 1;
+        }
+        Some(())
     }
 
     /// Voters record the newcomers only now, which is the least that the leader waits for.
