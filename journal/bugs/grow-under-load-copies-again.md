@@ -12,6 +12,6 @@ the whole bases refuse it as being ahead of them.
 One that trails for longer than a pin lasts is passed over, as among holders.
 
 **Tests.** In the store's `faults/spread/moves.rs`: `whole_bases_keep_the_layers_that_their_first_holder_needs_to_catch_up` fails without either half, and `holders_keep_the_layers_that_a_new_server_needs_to_catch_up` without the first.
-`a_whole_base_passes_over_a_first_holder_that_does_not_catch_up` shows the bound.
+[The bounds](full-new-holder-fills-whole-voters.md) have a test of their own.
 
 **Cost.** While a server copies a spread base's top and layers, the others keep their layers as for a pin, and for half of `lease_ms` more if it dies. The copy begins up to 0.5 s later if a server is silent.

@@ -80,8 +80,16 @@ pub(crate) struct Successors {
     heard: Mutex<BTreeMap<ServerId, (Instant, Report)>>,
     /// The block at which they stand behind this server's window, and since when.
     stuck_at: Mutex<Option<(BlockNumber, Instant)>>,
-    /// For each one that is behind: where this server's window began at some moment, and when.
-    to_reach: Mutex<BTreeMap<ServerId, (BlockNumber, Instant)>>,
+    trailing: Mutex<BTreeMap<ServerId, Trailing>>,
+}
+
+/// A holder that is behind this server's window while they still lack some part.
+struct Trailing {
+    permits: BlockNumber,
+    /// Where the window began at `since`. Once it gets there, it starts with a clean record.
+    to_reach: BlockNumber,
+    since: Instant,
+    is_passed_over: bool,
 }
 
 impl Default for Successors {
@@ -90,7 +98,7 @@ impl Default for Successors {
             listening_since: Instant::now(),
             heard: Mutex::default(),
             stuck_at: Mutex::default(),
-            to_reach: Mutex::default(),
+            trailing: Mutex::default(),
         }
     }
 }
@@ -110,7 +118,7 @@ impl Successors {
         if folded.is_none() {
             return self.permitted(oldest, options);
         }
-        self.to_reach.lock().clear();
+        self.trailing.lock().clear();
         let (block, since) = *stuck_at.get_or_insert((behind_at?, Instant::now()));
         (since.elapsed() < options.pin_deadline + options.lease).then_some(block)
     }
@@ -120,15 +128,26 @@ impl Successors {
     fn permitted(&self, oldest: BlockNumber, options: &Options) -> Option<BlockNumber> {
         let mark = |report: Report| Some((report.server, report.low_water_mark?));
         let marks = BTreeMap::from_iter(self.recent(options).into_iter().filter_map(mark));
-        let mut to_reach = self.to_reach.lock();
-        to_reach.retain(|server, (block, _)| marks.get(server).is_some_and(|mark| mark < block));
-        let counts = |(server, mark): &(ServerId, BlockNumber)| {
-            *mark < oldest && {
-                let (_, since) = to_reach.entry(*server).or_insert((oldest, Instant::now()));
-                since.elapsed() < options.pin_deadline + options.lease
+        let mut trailing = self.trailing.lock();
+        trailing.retain(|server, it| marks.get(server).is_some_and(|&mark| mark < it.to_reach));
+        for (server, permits) in marks.into_iter().filter(|&(_, mark)| mark < oldest) {
+            let since = Instant::now();
+            let new = Trailing { permits, to_reach: oldest, since, is_passed_over: false };
+            let it = trailing.entry(server).or_insert(new);
+            it.permits = permits;
+            it.is_passed_over |= it.since.elapsed() > options.pin_deadline + options.lease;
+        }
+        trailing.values().filter(|it| !it.is_passed_over).map(|it| it.permits).min()
+    }
+
+    /// Takes its say from each of those holders after whose permit `too_much` is kept.
+    pub fn pass_over(&self, too_much: impl Fn(BlockNumber) -> bool) {
+        for (server, it) in self.trailing.lock().iter_mut().filter(|(_, it)| !it.is_passed_over) {
+            if too_much(it.permits) {
+                tracing::warn!(%server, "a new holder is too far behind to keep layers for");
+                it.is_passed_over = true;
             }
-        };
-        marks.into_iter().filter(counts).map(|(_, mark)| mark).min()
+        }
     }
 
     /// The reports of the holders that are not silent.

@@ -20,9 +20,10 @@ const PIECE_READS: usize = 8;
 
 impl Store {
     /// Frees the disk that deleted layers take for a peer's copy, if it is more than `bytes`. That
-    /// copy starts again.
+    /// copy starts again. The same goes for the layers that a whole base keeps for a new holder.
     pub fn limit_lending(&self, bytes: u64) {
         self.inner.sessions.end_larger_than(bytes);
+        self.inner.limit_layers_for_successors(bytes);
     }
 }
 

@@ -261,6 +261,17 @@ impl Inner {
         }
     }
 
+    /// What is kept for a new holder may pass neither the budget for pins nor `room_bytes`.
+    pub(super) fn limit_layers_for_successors(&self, room_bytes: u64) {
+        let chain = self.chain.read();
+        self.successors.pass_over(|permitted| {
+            let mut kept = self.layers_through(&chain, chain.oldest().number);
+            kept.retain(|layer| layer.number() > permitted);
+            self.budget_passed_by(&kept).is_some()
+                || kept.iter().map(|layer| layer.disk_bytes()).sum::<u64>() > room_bytes
+        });
+    }
+
     /// The budget for pins that `layers` pass, if any.
     fn budget_passed_by(&self, layers: &[Arc<Layer>]) -> Option<String> {
         let options = &self.storage.options;

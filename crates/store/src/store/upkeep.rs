@@ -111,6 +111,7 @@ impl Inner {
 
     fn sweep(&self) {
         self.end_overdue_pins();
+        self.limit_layers_for_successors(u64::MAX);
         self.watch_pile();
         self.sessions.end_idle();
         self.publications.sweep();

@@ -303,20 +303,29 @@ async fn holders_keep_the_layers_that_a_new_server_needs_to_catch_up() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_whole_base_passes_over_a_first_holder_that_does_not_catch_up() {
-    let history = History::new(55, 20_000, 20, 50, Field::from_noise).await;
-    let (up, disks) = (BTreeMap::new(), BTreeMap::new());
-    let mut cluster = Cluster { history, net: Net::default(), up, disks };
-    cluster.add_whole(2, false);
-    cluster.stop(2).await;
-    let options = &mut cluster.disks.get_mut(&2).unwrap().1;
-    (options.lease, options.pin_deadline) = (HASTY, HASTY);
-    cluster.start(2);
-    cluster.join(8, Spread { from_whole_base: true, ..place(1) }).await;
-    cluster.holds(8, &[1, 3, 5, 7]).await;
-    cluster.history.run_to(&cluster.up[&2], usize::MAX).await;
-    cluster.folded_to(cluster.up[&2].chain().oldest.number, 2..=2).await;
-    cluster.net.dissolve().await;
+async fn a_whole_base_passes_over_a_first_holder_by_the_time_the_budget_and_the_room() {
+    type Edit = fn(&mut Options);
+    let by_time: Edit = |options| (options.lease, options.pin_deadline) = (HASTY, HASTY);
+    let by_budget: Edit = |options| options.pin_budget_layers = 2;
+    for (edit, room_bytes) in [(by_time, u64::MAX), (by_budget, u64::MAX), (|_| (), 1)] {
+        let history = History::new(55, 20_000, 20, 50, Field::from_noise).await;
+        let (up, disks) = (BTreeMap::new(), BTreeMap::new());
+        let mut cluster = Cluster { history, net: Net::default(), up, disks };
+        cluster.add_whole(2, false);
+        cluster.stop(2).await;
+        edit(&mut cluster.disks.get_mut(&2).unwrap().1);
+        cluster.start(2);
+        cluster.join(8, Spread { from_whole_base: true, ..place(1) }).await;
+        cluster.holds(8, &[1, 3, 5, 7]).await;
+        let whole = &cluster.up[&2];
+        cluster.history.run_to(whole, usize::MAX).await;
+        let is_folded = async || {
+            whole.limit_lending(room_bytes);
+            whole.stats().folded == whole.chain().oldest.number
+        };
+        eventually("the holder is passed over", is_folded).await;
+        cluster.net.dissolve().await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
