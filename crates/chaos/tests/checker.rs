@@ -533,6 +533,17 @@ fn a_stranger_gets_a_proposal_only_and_always_once_it_is_published() {
 }
 
 #[test]
+fn a_publish_that_was_refused_for_its_pruned_base_excuses_no_stranger() {
+    let mut story = Story::new();
+    let fork = story.fork(0);
+    let sealed = story.seal(fork, 1, 1);
+    story.then(Call::Publish { proposal: sealed.id, got: refused(Code::BlockPruned) });
+    let got = Ok(("id".into(), story.headers[0].clone(), sealed.clone()));
+    story.then(Call::ForkProposal { fork: 99, proposal: sealed.id, by_stranger: true, got });
+    assert!(story.broken().contains(&Promise::Secrecy));
+}
+
+#[test]
 fn an_archive_keeps_its_blocks_unless_it_loses_its_disk() {
     let claim = |ranges: &[[u64; 2]]| {
         let range = |&[first, last]: &[u64; 2]| BlockNumber(first)..=BlockNumber(last);

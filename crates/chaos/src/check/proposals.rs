@@ -7,7 +7,7 @@ use super::{
     forks::{ForkHistory, Forks},
 };
 use crate::history::{Call, Event, attempt_of};
-use forkwood_trees::{BlockNumber, Parent, Proposal, ProposalId};
+use forkwood_trees::{BlockNumber, Code, Parent, Proposal, ProposalId};
 use std::collections::HashMap;
 
 pub struct Sealed<'a> {
@@ -40,7 +40,10 @@ impl<'a> Proposals<'a> {
             proposals.add_seals_of(fork, violations);
         }
         for event in events {
-            if let Call::Publish { proposal, .. } = event.call {
+            // A publish that fails in any other way may have opened the proposal.
+            if let Call::Publish { proposal, ref got } = event.call
+                && !got.as_ref().is_err_and(|error| error.code == Code::BlockPruned)
+            {
                 for id in
                     Vec::from_iter(proposals.lineage(proposal.into()).map(|it| it.proposal.id))
                 {
