@@ -2,6 +2,7 @@
 
 use crate::disturbances::Disturbances;
 use forkwood_trees::ServerId;
+use futures::future::OptionFuture;
 use std::{
     collections::BTreeMap,
     io,
@@ -36,6 +37,8 @@ struct Conditions {
     replies_stalled: bool,
     /// A connection stalls at its first large request, as on a path that drops large packets.
     black_hole: bool,
+    /// How long each burst is on its way. A stall that begins meanwhile catches it.
+    latency: Option<Duration>,
     /// For each connection and direction.
     bytes_per_s: Option<u64>,
     /// Connections end when this changes.
@@ -168,6 +171,10 @@ impl Network {
         self.disturb(between, |link| link.black_hole = true);
     }
 
+    pub fn delay(&self, between: impl Fn(Party, Party) -> bool, latency: Duration) {
+        self.disturb(between, |link| link.latency = Some(latency));
+    }
+
     pub fn throttle(&self, between: impl Fn(Party, Party) -> bool, bytes_per_s: u64) {
         self.disturb(between, |link| link.bytes_per_s = Some(bytes_per_s));
     }
@@ -255,6 +262,8 @@ async fn pump(
     loop {
         // The end of a connection is stalled like its bytes.
         let length = from.read(&mut chunk).await.unwrap_or(0);
+        let latency = conditions.borrow().latency;
+        OptionFuture::from(latency.map(tokio::time::sleep)).await;
         let now =
             *conditions.wait_for(|now| !is_stalled(now, length)).await.map_err(io::Error::other)?;
         if length == 0 || now.cuts != cuts {

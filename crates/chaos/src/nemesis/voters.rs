@@ -12,6 +12,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use forkwood_client::{AdminCommand, Server, proto::Replacement};
 use forkwood_trees::{Code, Field, ServerId, TreeId, Write};
+use futures::future::OptionFuture;
 use rand::{Rng, rngs::StdRng, seq::SliceRandom};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -20,6 +21,8 @@ use tokio::time::{sleep, timeout};
 const ELECTION_TIME: Duration = Duration::from_secs(4);
 /// Enough for a server to start, or for the leader to commit one entry.
 const STEP_TIME: Duration = Duration::from_millis(500);
+/// Each way, between the leader and the majority that a change is to miss.
+const LATENCY: Duration = Duration::from_millis(100);
 /// A commit of this many notes is a message that a black hole swallows.
 const LARGE_BLOCK_NOTES: u64 = 400;
 
@@ -96,7 +99,13 @@ impl Testbed {
 
         // The old voter may be out by now. The rest must be whole before the cluster shrinks.
         for &id in others.iter().chain([&leader]).filter(|&&id| id != old) {
-            self.status_when(id, |status| status.ready && status.missing_parts.is_empty()).await?;
+            self.status_when(id, |status| {
+                // Holders also miss the old voter's parts, and say so only once they have their own.
+                let has_its_own = status.missing_parts.is_empty()
+                    || status.waiting_for.contains("has no holder of part");
+                status.ready && has_its_own
+            })
+            .await?;
         }
         self.add_voter(&new).await?;
         self.remove_voter(old).await?;
@@ -145,13 +154,21 @@ impl Testbed {
         let is_cut = |from, to| {
             from == Party::Server(leader) && majority.iter().any(|&id| to == Party::Server(id))
         };
-        let mut large_block = self.probe.on(leader).fork(None).await.ok();
+        // A leader logs no change behind a stalled block. So sometimes the links are only slow, and
+        // the partition comes at some moment of the removal's few round trips.
+        let is_in_flight = change == Change::Remove && rng.random();
+        let at_leader = self.probe.on(leader);
+        let large_block = OptionFuture::from((!is_in_flight).then(|| at_leader.fork(None)));
+        let mut large_block = large_block.await.and_then(Result::ok);
         let notes = (1..=LARGE_BLOCK_NOTES).map(Field::from_noise);
         if let Some(fork) = &mut large_block {
             fork.submit(vec![Write::default().with(TreeId::NOTES, notes).into()]).await;
         }
-        // The leader's log stalls behind that block, while its heartbeats and questions pass.
-        self.network.black_hole(is_cut);
+        match is_in_flight {
+            true => self.network.delay(is_cut, LATENCY),
+            // The leader's log stalls behind that block, while its heartbeats and questions pass.
+            false => self.network.black_hole(is_cut),
+        }
         let stalled_commit = async {
             if let Some(fork) = &mut large_block {
                 drop(fork.commit().await);
@@ -166,7 +183,7 @@ impl Testbed {
                     sleep(ELECTION_TIME / 2).await;
                 }
             }
-            sleep(millis(rng, 50..400)).await;
+            sleep(millis(rng, if is_in_flight { 400..1600 } else { 50..400 })).await;
             self.network.partition(&minority);
             let (forgetful, witness) = (majority[1], self.probe.on(majority[0]));
             let goes_on = eventually(|| witness.commit(Vec::new()));
