@@ -6,10 +6,13 @@
 
 **Cause.** A write waited for the holders as long as a read does, 5 s, and its failure ends the fork. That left no room for a break of 5 s at all, and TCP doubles its wait after each loss, so it may use a mended link only after as long again.
 
-**Fix.** A change that fails as `unavailable` is undone and tried again, three times in all. An insert can fail after it is made, while its witnesses are hashed, so it is undone there too.
+**Fix.** A change that fails as `unavailable` is undone. It is tried once more if a holder of each part is heard within 3 s. An insert can fail after it is made, while its witnesses are hashed, so it is undone there too.
+And a connection for reads that has been silent for 4 s is dialled anew, where it was 20 s, so TCP's waits no longer grow past a second.
 
-**Considered.** To dial again after each silent request would shorten the wait, but makes handshakes just when holders are overloaded, and still misses a break of 4.9 s. The first draft also repeated the check that the view is still valid, which comes after a change is made: had that failed as `unavailable`, the change would have run twice.
+**What failed.** The first fix left the connections alone, and tried a change three times, for 15 s. That broke the older script `same-write`, which wants forks beside paused holders answered within 10 s, and TCP alone can need more than that.
+A time limit on the second try would have been simpler than listening for holders, but would end a large write that was merely slow.
+A draft also repeated the check that the view is still valid, which comes after a change is made: had that failed as `unavailable`, the change would have run twice.
 
-**Test.** `a_fork_outlives_a_break_of_five_seconds_that_tcp_notices_late` in the store's `dead_holder.rs`.
+**Test.** `a_fork_outlives_a_break_of_five_seconds_…` in the store's `dead_holder.rs`, and `a_silent_connection_is_given_up_…` in the replica's `peer/rpc.rs`.
 
-**Cost.** A write that needs a part with no live holder loses its fork after 15 s, not 5, so a replayable fork on a cut-off server moves that much later.
+**Cost.** A write that needs a part with no live holder loses its fork after 8 s, not 5, so a replayable fork on a cut-off server moves that much later. An idle connection for reads carries an empty request each second, not every five, and a server that is paused for 4 s is dialled again.

@@ -20,11 +20,14 @@ use tokio_util::{codec::LengthDelimitedCodec, sync::CancellationToken};
 pub const RPC_MARK: u8 = 0xfc;
 const REQUESTS_AT_ONCE: usize = 64;
 const MAX_FRAME_BYTES: usize = 64 << 20;
-/// The caller hangs up after this long without a response, and so notices a dead peer too.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The caller hangs up after this long without a response, by when every request has been given up.
+/// TCP doubles its wait after each loss, so a new connection uses a mended link far sooner.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The serving end keeps the connection of a caller that is paused for longer.
+const CALLER_TIMEOUT: Duration = Duration::from_secs(60);
 /// An idle caller sends an empty request this often, which is refused. It would otherwise hang up
 /// on a peer that is well, failing what it had just asked and making the next wait for a handshake.
-const KEEP_ALIVE: Duration = Duration::from_secs(5);
+const KEEP_ALIVE: Duration = Duration::from_secs(1);
 
 /// The connection ends when it breaks, or when the last clone is dropped.
 #[derive(Clone)]
@@ -145,7 +148,7 @@ pub async fn serve_rpc<F: Future<Output = forkwood_trees::Result<Bytes>>>(
 ) -> io::Result<()> {
     let serve = &serve;
     socket.read_u8().await?;
-    let (sink, requests) = frames::<RpcRequest>(socket, 3 * IDLE_TIMEOUT);
+    let (sink, requests) = frames::<RpcRequest>(socket, CALLER_TIMEOUT);
     let respond = |RpcRequest { number, envelope }| async move {
         let reply = serve(envelope.unwrap_or_default()).await;
         let failed = reply.is_err();
@@ -175,8 +178,8 @@ fn frames<M: Message + Default>(
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn an_idle_caller_asks_for_a_sign_of_life_and_does_not_hang_up() {
+    /// A caller, and the serving end of its connection.
+    async fn connected() -> (RpcConnection, tokio::net::TcpStream) {
         let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let dialer = Dialer {
             address: peer.local_addr().unwrap().to_string(),
@@ -184,11 +187,23 @@ mod tests {
             admit: None,
             tune: |_| Ok(()),
         };
-        let _idle = RpcConnection::start(dialer, <_>::default(), &Handle::current());
-        let (mut socket, _) = peer.accept().await.unwrap();
+        let caller = RpcConnection::start(dialer, <_>::default(), &Handle::current());
+        (caller, peer.accept().await.unwrap().0)
+    }
+
+    #[tokio::test]
+    async fn an_idle_caller_asks_for_a_sign_of_life_and_does_not_hang_up() {
+        let (_idle, mut socket) = connected().await;
         assert_eq!(socket.read_u8().await.unwrap(), RPC_MARK);
-        let (_responses, requests) = frames::<RpcRequest>(socket, 3 * IDLE_TIMEOUT);
+        let (_responses, requests) = frames::<RpcRequest>(socket, CALLER_TIMEOUT);
         let first = pin!(requests).try_next().await.unwrap();
         assert_eq!(first, Some(RpcRequest::default()), "it hung up on a peer that was well");
+    }
+
+    #[tokio::test]
+    async fn a_silent_connection_is_given_up_before_a_write_gives_up_on_its_holder() {
+        let (caller, _silent) = connected().await;
+        let ended = timeout(Duration::from_secs(7), caller.call(Envelope::default())).await;
+        assert!(matches!(ended, Ok(Err(Ended::Broken))));
     }
 }

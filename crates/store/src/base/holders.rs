@@ -30,6 +30,9 @@ pub(crate) trait Holders: Send + Sync {
     /// The servers among `peers` that have been heard from lately.
     fn responsive(&self, peers: Vec<ServerId>) -> Vec<ServerId>;
 
+    /// The parts that are neither here nor on a server whose last report is on time.
+    fn unheard_parts(&self, base: &Base) -> Vec<u16>;
+
     /// How far `base` may fold its parts without failing another server's reads.
     fn horizon(&self, base: &Base) -> BlockNumber;
 

@@ -8,7 +8,10 @@ use crate::keys::Candidates;
 use crate::record::group_level;
 use forkwood_trees::{Code, Result, TreeId};
 use futures::{StreamExt, stream};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
 
+const CHECK_HOLDERS_EVERY: Duration = Duration::from_millis(50);
 /// The most queries in one round, which are under a millisecond of work at each holder.
 const QUERIES_PER_ROUND: usize = 512;
 /// A long list keeps this many rounds under way.
@@ -87,6 +90,20 @@ impl Base {
         let is_here = self.with_part(layout.locate(group).part, |_| ()).is_some();
         (!is_here || self.searches_alone())
             .then(|| Query { with_path, ..Query::record(tree, group) })
+    }
+
+    pub(crate) fn unheard_parts(&self) -> Vec<u16> {
+        self.holders.as_ref().map_or(Vec::new(), |holders| holders.unheard_parts(self))
+    }
+
+    /// Whether a holder of each part is heard from, now or soon.
+    pub(crate) async fn hears_holders_within(&self, patience: Duration) -> bool {
+        let until_heard = async {
+            while !self.unheard_parts().is_empty() {
+                sleep(CHECK_HOLDERS_EVERY).await;
+            }
+        };
+        self.holders.is_some() && timeout(patience, until_heard).await.is_ok()
     }
 
     /// Keeps the fetched paths of these leaves at hand.

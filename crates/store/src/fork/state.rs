@@ -14,10 +14,11 @@ use crate::view::{Deferred, MAX_CHANGES, View};
 use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState, Write};
 use smallvec::SmallVec;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-/// A change that no holder of a spread base answers ends its fork, so it waits as long as this many
-/// reads. A link that was broken for one read's wait can take TCP as long again to use.
-const TRIES_FOR_HOLDERS: u32 = 3;
+/// A change that no holder of a spread base answers ends its fork. So it waits this much longer than
+/// a read, whose wait a break of 5 s and the new connection after it can use up.
+const WAIT_FOR_HOLDERS: Duration = Duration::from_secs(3);
 
 pub(super) struct State {
     pub view: View,
@@ -156,13 +157,14 @@ impl State {
                     continue;
                 }
             }
-            let mut tries = 1;
-            while let Err(error) = self.run_next(ops, answers).await {
-                answers.truncate(done);
-                if error.code != Code::Unavailable || tries == TRIES_FOR_HOLDERS {
+            if let Err(error) = self.run_next(ops, answers).await {
+                let base = &self.view.block.storage.base;
+                if error.code != Code::Unavailable
+                    || !Box::pin(base.hears_holders_within(WAIT_FOR_HOLDERS)).await
+                {
                     return Err(error);
                 }
-                tries += 1;
+                Box::pin(self.run_next(ops, answers)).await?;
             }
             self.check_still_valid(&answers[done..]).inspect_err(|_| answers.truncate(done))?;
         }
@@ -171,7 +173,7 @@ impl State {
 
     /// Runs the next change, or the next run of reads. After `unavailable` nothing has changed.
     async fn run_next(&mut self, ops: &[Op], answers: &mut Vec<Result<Answer>>) -> Result<()> {
-        let ops = &ops[answers.len()..];
+        let (done, ops) = (answers.len(), &ops[answers.len()..]);
         let reads: SmallVec<[&Read; 16]> = ops.iter().map_while(as_read).collect();
         // Of the changes, only an insert defers work, and so can fail after it has been made.
         let saved = matches!(ops[0], Op::Insert { .. }).then(|| self.view.cursors.clone());
@@ -183,7 +185,10 @@ impl State {
         }
         if !deferred.is_empty() {
             let settled = Box::pin(self.view.settle(deferred, answers)).await;
-            settled.inspect_err(|_| saved.into_iter().for_each(|saved| self.go_back(saved)))?;
+            settled.inspect_err(|_| {
+                answers.truncate(done);
+                saved.into_iter().for_each(|saved| self.go_back(saved));
+            })?;
         }
         Ok(())
     }

@@ -147,17 +147,6 @@ impl Remote {
         reports.filter(|report| report.held.contains_key(&part)).cloned().collect()
     }
 
-    /// The parts that are neither here nor on a server whose last report is on time.
-    pub fn unheard_parts(&self, base: &Base) -> Vec<u16> {
-        let (own, late_after) = (self.own_report(base), late_after(self.peer_count.load(Relaxed)));
-        let known = self.known.read();
-        let on_time =
-            known.peer_table.reports.values().filter(|(at, _)| at.elapsed() <= late_after);
-        let reports = Vec::from_iter(on_time.map(|(_, report)| report).chain([&own]));
-        let is_heard = |part| reports.iter().any(|it| it.held.contains_key(&PartId(part)));
-        (1..=self.spread.parts).filter(|&part| !is_heard(part)).collect()
-    }
-
     /// Whether the last word of `server`, however old, was that its settings give it `part`.
     pub fn claims(&self, server: ServerId, part: PartId) -> Option<bool> {
         let known = self.known.read();
@@ -196,6 +185,16 @@ impl Holders for Remote {
         let reports = &known.peer_table.reports;
         peers.retain(|peer| reports.get(peer).is_some_and(|(at, _)| at.elapsed() <= late_after));
         peers
+    }
+
+    fn unheard_parts(&self, base: &Base) -> Vec<u16> {
+        let (own, late_after) = (self.own_report(base), late_after(self.peer_count.load(Relaxed)));
+        let known = self.known.read();
+        let on_time =
+            known.peer_table.reports.values().filter(|(at, _)| at.elapsed() <= late_after);
+        let reports = Vec::from_iter(on_time.map(|(_, report)| report).chain([&own]));
+        let is_heard = |part| reports.iter().any(|it| it.held.contains_key(&PartId(part)));
+        (1..=self.spread.parts).filter(|&part| !is_heard(part)).collect()
     }
 
     fn horizon(&self, base: &Base) -> BlockNumber {

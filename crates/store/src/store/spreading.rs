@@ -47,8 +47,7 @@ impl Store {
 
     /// The parts of a spread base of which this server has lately heard no holder.
     pub fn unheard_parts(&self) -> Vec<u16> {
-        let remote = self.inner.remote.as_ref();
-        remote.map_or(Vec::new(), |remote| remote.unheard_parts(&self.inner.storage.base))
+        self.inner.storage.base.unheard_parts()
     }
 
     /// The parts that a server which began beside whole bases cannot read yet from any holder.

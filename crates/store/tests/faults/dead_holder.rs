@@ -64,11 +64,11 @@ async fn a_fork_does_not_wait_for_a_look_up_that_only_another_needs() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_fork_outlives_a_break_of_five_seconds_that_tcp_notices_late() {
+async fn a_fork_outlives_a_break_of_five_seconds_between_its_server_and_a_holder() {
     let history = History::new(42, 60_000, 0, 1, Field::from_noise).await;
     let (net, store, _dirs) = pair(&history).await;
-    // TCP doubles its wait after each loss, so its next try may come as late again.
-    let mended = Instant::now() + Duration::from_secs(10);
+    // A lost request for a new connection is sent again after a second.
+    let mended = Instant::now() + Duration::from_secs(6);
     *net.hook.lock() = Some(Arc::new(move |_, _| Box::pin(sleep_until(mended).map(Ok))));
     let keys = |first: u64| (first..first + 50).map(|n| Field::from_noise(u64::MAX - n));
     let (tree, witness) = (TreeId::NULLIFIERS, WitnessKind::Sequential);
