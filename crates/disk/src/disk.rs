@@ -51,7 +51,11 @@ impl Disk {
 
     /// It blocks.
     pub fn check_anchor(&self) -> io::Result<()> {
-        self.anchor.upgrade().map_or(Ok(()), |anchor| anchor.check())
+        self.anchor.upgrade().map_or(Ok(()), |anchor| anchor.check(&|_| true))
+    }
+
+    pub(crate) fn check_way_to(&self, path: &Path) -> io::Result<()> {
+        self.anchor.upgrade().map_or(Ok(()), |anchor| anchor.check(&|dir| path.starts_with(dir)))
     }
 
     pub fn resident_bytes_left(&self) -> u64 {
@@ -158,7 +162,7 @@ impl Disk {
     ) -> io::Result<T> {
         if let Change::CreateDir | Change::Create | Change::Rename { .. } | Change::Remove = change
         {
-            self.check_anchor()?;
+            self.check_way_to(path)?;
         }
         let result = match (self.failure(), &self.simulator) {
             _ if self.is_read_only => Err(io::Error::new(

@@ -162,7 +162,7 @@ impl Disk {
     /// Opens an existing file for reading and, unless the disk is read-only, writing.
     pub fn open(&self, path: &Path) -> io::Result<File> {
         let file = read_write().write(!self.is_read_only).open(path);
-        self.check_anchor()?;
+        self.check_way_to(path)?;
         Ok(File::new(self, path, at(path, file)?))
     }
 

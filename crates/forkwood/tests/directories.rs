@@ -2,8 +2,8 @@
 
 mod support;
 
-use forkwood_disk::Moment;
-use forkwood_store::{Options, Store};
+use forkwood_disk::{Moment, Simulator};
+use forkwood_store::{Options, Spread, Store};
 use serde_json::json;
 use std::fs;
 use support::{CLUSTER, Shell, eventually, free_addresses};
@@ -426,4 +426,48 @@ fn a_follower_that_the_second_release_left_before_its_copy_saved_any_progress_jo
         leave(&all, Some(file));
         assert_does_not_start(&shell, "c/node-2", "nothing shows that they are this server's");
     }
+}
+
+#[test]
+fn a_new_archive_stops_when_a_volume_is_mounted_on_its_history_and_takes_both_parts_together() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    let archive =
+        |key: &str| shell.json(&format!("status {CLUSTER} --json"))["servers"][1][key].clone();
+    shell.commit_blocks(CLUSTER, 1..=6);
+    eventually("it has archived them", || archive("folded") == 5);
+    shell.kill("c/node-2/pid");
+    let (data, history) = (shell.path("c/node-2/data"), shell.path("c/node-2/data/archive"));
+    fs::rename(&history, shell.path("volume")).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    fs::create_dir_all(&history).unwrap();
+    let mut server = shell.serve("c/node-2");
+    eventually("it has copied the state", || shell.read("c/node-2/log").contains("copied"));
+    shell.commit_blocks(CLUSTER, 7..=12);
+    eventually("it has archived them", || archive("folded") == 11);
+
+    fs::rename(&history, shell.path("below")).unwrap();
+    fs::rename(shell.path("volume"), &history).unwrap();
+    eventually("it stops", || server.try_wait().unwrap().is_some());
+    assert!(shell.read("c/node-2/log").contains("archive was mounted over"));
+    for span in fs::read_dir(shell.path("below")).unwrap().map(Result::unwrap) {
+        fs::rename(span.path(), history.join(span.file_name())).unwrap();
+    }
+    shell.ok("cluster up --dir c");
+    let roots = Vec::from_iter((0..=12).map(|block| json!({"op": "roots", "block": block})));
+    let answers = || shell.script(CLUSTER, &roots);
+    eventually("every block is read", || answers().iter().all(|it| it.get("error").is_none()));
+}
+
+#[test]
+fn a_holder_opens_though_it_has_no_room_to_record_its_parts() {
+    let shell = Shell::new();
+    let (data, spread) = (shell.path("data"), Some(Spread::dealt(1, 1, 2)));
+    let options = Options { spread, ..Options::default() };
+    Store::create(&data, &Default::default(), 2, &options, &|_| ()).unwrap();
+    let simulator = Simulator::new(&data).unwrap();
+    simulator.set_full_under(Some(&data.join("base/holds/3")));
+    drop(Store::open(&data, Options { disk: simulator.disk(), ..options }).unwrap());
+    // Half a record would hide this.
+    fs::remove_dir_all(data.join("base/part-5")).unwrap();
+    shell.fails("verify --data data", &["part-5 is missing"]);
 }

@@ -10,7 +10,15 @@ use std::path::{Path, PathBuf};
 pub(crate) const HOLDS: &str = "holds";
 
 impl Base {
-    pub(crate) fn record_holdings(&self) -> Result<()> {
+    /// The record serves only a check, so a full disk must not keep the store from serving.
+    pub(crate) fn record_holdings(&self) {
+        if let Err(error) = self.write_holdings() {
+            tracing::warn!(%error, "until the next start, `verify` may need this holder's config");
+            let _a_wrong_record_is_worse_than_none = self.disk.remove_all(&self.dir.join(HOLDS));
+        }
+    }
+
+    fn write_holdings(&self) -> Result<()> {
         let Some(holders) = self.holders.as_ref().filter(|_| !self.disk.is_read_only()) else {
             return Ok(());
         };

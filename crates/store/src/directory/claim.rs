@@ -1,7 +1,9 @@
 //! The lock on a directory, and the marker of work that is begun there.
 
 use super::volumes::{Volumes, not_written_here};
-use super::{CHAIN, CHAIN_DRAFT, CHAIN_INDEX, HAS_HISTORY, INCOMING, Inspected, Work, entries};
+use super::{
+    CHAIN, CHAIN_DRAFT, CHAIN_INDEX, HAS_HISTORY, INCOMING, Inspected, VOLUMES, Work, entries,
+};
 use crate::archive::ARCHIVE;
 use forkwood_disk::{Anchor, Disk, Scratch};
 use forkwood_trees::{Code, Error, Result};
@@ -37,7 +39,7 @@ impl Claim {
     /// Locks a directory that exists.
     pub(crate) fn new(dir: &Path, disk: &Disk) -> Result<Arc<Self>> {
         let unreadable = |error| Code::Storage.because(format!("{}: {error}", dir.display()));
-        let anchor = Arc::new(Anchor::open(dir).map_err(unreadable)?);
+        let anchor = Arc::new(Anchor::open(dir, &VOLUMES).map_err(unreadable)?);
         let (disk, file) = (disk.anchored(&anchor), &anchor.file);
         let locked = if disk.is_read_only() { file.try_lock_shared() } else { file.try_lock() };
         locked.map_err(|error| in_use(dir, &error))?;

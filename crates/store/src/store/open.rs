@@ -155,7 +155,7 @@ impl Store {
         let genesis = chain.genesis()?.clone();
         if !options.disk.is_read_only() {
             Volumes::of(dir)?.tie(&options.disk)?;
-            base.record_holdings()?;
+            base.record_holdings();
             layer_files.create_dir()?;
             layer_files.retain(|block| layers.contains_key(&block))?;
         }
