@@ -428,8 +428,8 @@ fn a_follower_that_the_second_release_left_before_its_copy_saved_any_progress_jo
     }
 }
 
-#[test]
-fn a_new_archive_stops_when_a_volume_is_mounted_on_its_history_and_takes_both_parts_together() {
+/// An emptied archive, which has stopped for its late volume. Its blocks 7 to 11 are in `below`.
+fn archive_with_a_late_volume() -> Shell {
     let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
     let archive =
         |key: &str| shell.json(&format!("status {CLUSTER} --json"))["servers"][1][key].clone();
@@ -449,6 +449,23 @@ fn a_new_archive_stops_when_a_volume_is_mounted_on_its_history_and_takes_both_pa
     fs::rename(shell.path("volume"), &history).unwrap();
     eventually("it stops", || server.try_wait().unwrap().is_some());
     assert!(shell.read("c/node-2/log").contains("archive was mounted over"));
+    shell
+}
+
+/// Nothing tells it from a new archive, so it begins a span in the mount point.
+#[test]
+#[should_panic = "it lacks a block"]
+fn an_emptied_archive_has_all_blocks_after_its_volume_is_mounted_late() {
+    let shell = archive_with_a_late_volume();
+    shell.ok("cluster up --dir c");
+    let answers = shell.script(CLUSTER, &[json!({"op": "roots", "block": 8})]);
+    assert!(answers[0].get("error").is_none(), "it lacks a block");
+}
+
+#[test]
+fn a_new_archive_stops_when_a_volume_is_mounted_on_its_history_and_takes_both_parts_together() {
+    let shell = archive_with_a_late_volume();
+    let history = shell.path("c/node-2/data/archive");
     for span in fs::read_dir(shell.path("below")).unwrap().map(Result::unwrap) {
         fs::rename(span.path(), history.join(span.file_name())).unwrap();
     }
