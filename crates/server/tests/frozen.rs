@@ -86,7 +86,9 @@ impl Reader {
         let tls = tokio_rustls::TlsConnector::from(Arc::new(tls.unwrap().for_client().unwrap()));
         let tls = tls.connect(host, tcp).await.unwrap();
         let mut settings = h2::client::Builder::new();
-        settings.initial_window_size(1 << 20).initial_connection_window_size(1 << 30);
+        // The slow one has no need to send window updates.
+        let window_bytes = if bytes_per_s.is_some() { 64 << 20 } else { 1 << 20 };
+        settings.initial_window_size(window_bytes).initial_connection_window_size(1 << 30);
         let (calls, mut connection) = settings.handshake(tls).await.unwrap();
         let (stop, stopped) = oneshot::channel();
         tokio::spawn(async move {
@@ -245,7 +247,7 @@ async fn slow_readers_keep_their_forks_while_stopped_clients_lose_theirs() {
 async fn a_link_so_slow_that_pings_and_window_updates_are_late_loses_no_fork() {
     let _alone = ALONE.lock().await;
     let (cluster, admin) = small_server().await;
-    let mut others = readers(&cluster, "other", 3 * ROOM).await;
+    let mut others = readers(&cluster, "other", 5 * ROOM).await;
     let far = Reader::connect(&cluster, "far".into(), Some(300_000)).await;
     let mut forks = join_all((0..8).map(|_| far.fork())).await;
     let far_reads = join_all(forks.iter_mut().map(|fork| fork.ask_and_take(Duration::ZERO)));
