@@ -16,3 +16,6 @@ Each address has its own line and at most half of the handshakes, and an IPv6 /6
 
 **Still so.** Before its handshake a caller has only its address. A stranger who shares a client's, and sends whole hellos, delays that client as before. Strangers at many addresses
 delay all others by half a second for each address. Neither can be told from a rush of slow clients.
+
+**Considered, and not tried.** Serving an address's newest guest first would pass the expected-fail test, whose strangers come in one burst. A steady stream would bury the client all the same, and an honest rush would starve its first callers.
+A handshake for every guest needs memory for 8,192 of them.
