@@ -1,10 +1,11 @@
 //! A disk whose reads hang. Cold pages are read on the runtime's blocking threads, so a runtime
-//! whose only one is held stands for such a disk. A hang is the whole process's, so this test has
-//! its own.
+//! whose only one is held stands for such a disk. A hang is the whole process's, so these tests
+//! have their own, and take turns.
 
 use forkwood_disk::{Disk, Simulator};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{AttemptId, Code, Field, Genesis, Seed, TreeId, Write};
+use parking_lot::Mutex;
 use std::{path::Path, sync::mpsc, time::Duration};
 
 /// A little more than a commit has once it is proved.
@@ -19,8 +20,11 @@ fn make_cold(path: &Path) {
     file.drop_cached_pages();
 }
 
-#[test]
-fn a_proof_whose_cold_reads_hang_is_answered() {
+/// Runs `test` on a store that has just opened, with a write that needs its base. The base's pages
+/// are cold and their reads hang from a call of the last argument, until its result is dropped.
+fn on_a_store(test: impl AsyncFnOnce(Store, Write, &dyn Fn() -> mpsc::Sender<()>)) {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
     // The system's temporary directory may be in memory, where no page is cold.
     let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let (disk, base) = (Simulator::new(dir.path()).unwrap().disk(), dir.path().join("base"));
@@ -28,18 +32,28 @@ fn a_proof_whose_cold_reads_hang_is_answered() {
     let genesis = Genesis { seed: Some(Seed { seed: 1, leaves: 20_000 }), ..Genesis::default() };
     Store::create(dir.path(), &genesis, 8, &options, &|_| ()).unwrap();
     make_cold(&base);
+    let hang_reads = || {
+        make_cold(&base);
+        let (hang, until_dropped) = mpsc::channel();
+        tokio::task::spawn_blocking(move || until_dropped.recv());
+        hang
+    };
+    let keys = (0..16).map(|n| Field::from_noise(u64::MAX - n));
+    let write = Write::default().with(TreeId::NULLIFIERS, keys);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(2).max_blocking_threads(1).enable_all().build().unwrap();
     runtime.block_on(async {
-        let store = Store::open(dir.path(), options).unwrap();
+        test(Store::open(dir.path(), options).unwrap(), write, &hang_reads).await
+    });
+}
+
+#[test]
+fn a_proof_whose_cold_reads_hang_is_answered() {
+    on_a_store(async |store, write, hang_reads| {
         let mut fork = store.fork(None).unwrap();
-        let keys = (0..16).map(|n| Field::from_noise(u64::MAX - n));
-        let write = Write::default().with(TreeId::NULLIFIERS, keys);
         fork.run_one(write.clone()).await.unwrap();
 
-        make_cold(&base);
-        let (hang, until_dropped) = mpsc::channel::<()>();
-        tokio::task::spawn_blocking(move || until_dropped.recv());
+        let hang = hang_reads();
         let answer = tokio::time::timeout(PATIENCE, fork.propose(AttemptId(1), vec![])).await;
         let refusal = answer.expect("the proof has no deadline").unwrap_err();
         assert_eq!(refusal.code, Code::Unavailable, "{refusal}");
@@ -49,5 +63,16 @@ fn a_proof_whose_cold_reads_hang_is_answered() {
         let mut fork = store.fork(None).unwrap();
         fork.run_one(write).await.unwrap();
         store.commit(&mut fork, vec![]).await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic = "the write has no deadline"]
+fn a_write_whose_cold_reads_hang_is_answered() {
+    on_a_store(async |store, write, hang_reads| {
+        let mut fork = store.fork(None).unwrap();
+        let _hang = hang_reads();
+        let answer = tokio::time::timeout(PATIENCE, fork.run_one(write)).await;
+        assert!(answer.expect("the write has no deadline").is_err(), "it read no cold page");
     });
 }

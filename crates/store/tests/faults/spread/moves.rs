@@ -50,6 +50,15 @@ impl Cluster {
         eventually("folding gets there", async || ids.clone().all(is_there)).await;
     }
 
+    /// Takes all further blocks, which pass the budget for pins, and expects them to be folded.
+    async fn folds_past_a_laggard(&mut self) {
+        self.run_to(self.history.commands.len()).await;
+        let is_folded = tokio::time::timeout(2 * A_WHILE, self.folded()).await.is_ok();
+        let layers = self.up[&1].stats().layers;
+        self.net.dissolve().await;
+        assert!(is_folded, "the laggard holds back the folds, and server 1 keeps {layers} layers");
+    }
+
     /// Has servers 8 to 10 claim parts 1 and 2 of each copy, and waits until they have them.
     async fn add_takers(&mut self) {
         for id in 8..=10 {
@@ -63,6 +72,18 @@ impl Cluster {
 
 async fn cluster(seed: u64, lease: Duration) -> Cluster {
     Cluster::new(History::new(seed, 20_000, 20, 50, Field::from_noise).await, lease).await
+}
+
+/// Four commands in, with a budget for pins of two layers, and no deadline that a test could reach.
+async fn cluster_with_a_small_budget(seed: u64) -> Cluster {
+    let mut cluster = cluster(seed, PATIENT).await;
+    for id in 1..=7 {
+        cluster.stop(id).await;
+        cluster.disks.get_mut(&id).unwrap().1.pin_budget_layers = 2;
+        cluster.start(id);
+    }
+    cluster.run_to(4).await;
+    cluster
 }
 
 /// Long enough for several reports and folds, where a test shows that nothing happens.
@@ -346,4 +367,39 @@ async fn a_holder_copies_the_state_and_its_parts_on_a_disk_that_cannot_hold_them
     eventually("its parts are indexed", is_indexed).await;
     cluster.check().await;
     cluster.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic = "the laggard holds back the folds"]
+async fn holders_pass_over_a_laggard_that_hangs_beyond_the_budget() {
+    let mut cluster = cluster_with_a_small_budget(57).await;
+    // It still reports, and applies nothing more.
+    let _hung = cluster.up.remove(&7);
+    cluster.folds_past_a_laggard().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic = "the laggard holds back the folds"]
+async fn holders_pass_over_a_laggard_whose_copy_hangs_beyond_the_budget() {
+    let mut cluster = cluster_with_a_small_budget(58).await;
+    let (me, options) = (ServerId(8), cluster.disks[&7].1.clone());
+    let peers = cluster.net.peers_of(me);
+    // The copy never begins: the test runs in its place.
+    let meanwhile = cluster.folds_past_a_laggard();
+    Store::while_layers_are_kept(&options, me, peers, ServerId(2), meanwhile).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic = "the laggard holds back the folds"]
+async fn holders_pass_over_a_laggard_with_a_whole_base_and_a_full_disk() {
+    let mut cluster = cluster(59, PATIENT).await;
+    cluster.add_whole(8, false);
+    cluster.stop(8).await;
+    // Only its own lease is short, so that no pause of this test passes for its silence.
+    cluster.disks.get_mut(&8).unwrap().1.lease = HASTY;
+    cluster.start(8);
+    cluster.run_to(4).await;
+    let full = cluster.up.remove(&8).unwrap();
+    full.note_disk_is_full(true);
+    cluster.folds_past_a_laggard().await;
 }
