@@ -386,3 +386,35 @@ fn a_bad_workload_is_refused_with_its_file_line_and_key() {
     shell.fails("bench w.toml", &["w.toml", "line 2", "validatorz"]);
     shell.fails("bench --set hold_share=2", &["hold_share"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_that_wait_for_a_frozen_server_and_fail_are_in_the_read_times() {
+    let shell = shell();
+    shell.ok(&format!("admin hand-over 1 {CLUSTER}"));
+    let mut config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    (config.prefer, config.liveness_ms) = (Some(config.servers[1].clone()), 3000);
+    let load = "slots = 1\nvalidators = 1\nbuilders = 1\nhold_share = 0\nfailover = false\n\
+        txs_per_block = 60\ntxs_per_write = [1]\npipeline = 1\n\
+        initial_leaves = 20000\npace = 'flat'\nslot_period_ms = 600000\n";
+    let workload: Workload = toml::from_str(load).unwrap();
+    let frozen = Pid::from_raw(shell.read("c/node-2/pid").trim().parse().unwrap()).unwrap();
+
+    let stage = Arc::new(AtomicU64::new(0));
+    let passes = move |from| stage.compare_exchange(from, from + 1, Relaxed, Relaxed).is_ok();
+    let begins = passes.clone();
+    let progress = Arc::new(move |line: &str| _ = line.starts_with("warm-up 3/3") && begins(0));
+    // The builder's last answer is its roots, so the next one is the validator's first.
+    let tamper = Arc::new(move |answer: &mut Answer| {
+        if matches!(answer, Answer::Roots(_)) {
+            passes(1);
+        } else if passes(2) {
+            kill_process(frozen, Signal::STOP).unwrap();
+        }
+    });
+    let options = Options { progress, tamper: Some(tamper), ..Options::default() };
+    let report = forkwood_bench::run(&workload, &config, &options).await;
+    kill_process(frozen, Signal::CONT).unwrap();
+    let report = report.unwrap();
+    assert!(report.forks_lost > 0, "the freeze missed the validator: {report}");
+    assert!(report.read_ms.max >= 2000.0, "{report}");
+}

@@ -61,6 +61,36 @@ fn a_server_without_a_state_keeps_all_others_out_of_its_directory() {
 }
 
 #[test]
+fn a_voter_that_is_rebuilt_keeps_a_second_server_out_of_its_directory_throughout() {
+    let shell = Shell::with_cluster("--leaves 300000");
+    shell.kill("c/node-3/pid");
+    fs::remove_dir_all(shell.path("c/node-3/data")).unwrap();
+    let [other] = free_addresses();
+    let mut second: toml::Table = shell.read("c/node-3/server.toml").parse().unwrap();
+    second.insert("listen".into(), other.into());
+    second.remove("monitor");
+    second.remove("pid_file");
+    shell.write("c/node-3/second.toml", second.to_string());
+    let assert_is_refused = || {
+        shell.fails("serve --config c/node-3/second.toml --stop-with-stdin", &["in use"]);
+    };
+
+    let mut first = shell.serve("c/node-3");
+    eventually("it listens", || shell.read("c/node-3/log").contains("listening"));
+    std::thread::scope(|scope| {
+        let waits = scope.spawn(|| {
+            let hand_over = format!("admin hand-over 3 {CLUSTER}");
+            eventually("it leads", || shell.output(&hand_over, b"").status.success());
+        });
+        while !waits.is_finished() {
+            assert_is_refused();
+        }
+    });
+    assert_is_refused();
+    assert!(first.wait().unwrap().success());
+}
+
+#[test]
 fn no_store_is_made_over_a_strangers_files_or_a_store_that_has_lost_its_chain() {
     let shell = Shell::new();
     shell.commit_blocks("--data store", 1..=3);

@@ -181,11 +181,19 @@ fn assert_a_pile_stops_commits(voters: u64, tight: &[u64]) {
 
     let block = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];
     let commit = || shell.script(CLUSTER, &block).remove(1);
-    eventually("a commit is refused", || {
-        shell.script(CLUSTER, &Vec::from_iter(block.iter().cloned().cycle().take(20)));
-        let answer = commit();
-        answer["error"] == "storage" && answer["message"].to_string().contains("copies of part 2")
-    });
+    let offer = |blocks: usize| {
+        shell.script(CLUSTER, &Vec::from_iter(block.iter().cloned().cycle().take(2 * blocks)))
+    };
+    // How many blocks pass before the holders are missed depends on the machine, so that is awaited.
+    offer(70);
+    let warns = |id| shell.read(&format!("c/node-{id}/log")).contains("no blocks are taken");
+    eventually("the holders are missed", || tight.iter().all(warns));
+    offer(230);
+    let answer = commit();
+    assert_eq!(answer["error"], "storage", "{answer}");
+    assert!(answer["message"].to_string().contains("copies of part 2"), "{answer}");
+    let layers = std::fs::read_dir(shell.path("c/node-1/data/layers")).unwrap().count();
+    assert!(layers <= 100, "{layers} layers are kept");
     shell.ok("cluster up --dir c");
     eventually("commits go on", || commit().get("error").is_none());
 }

@@ -221,3 +221,30 @@ async fn assert_no_restart_waits_after(try_to_add: impl AsyncFn(&Cluster, Server
     cluster.shut_down(voter).await;
     cluster.start_all([voter]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_a_cut_off_leader_holds_does_not_undo_the_voters_return() {
+    let cluster = Cluster::of(5).await;
+    let (old, others) = cluster.leader().await;
+    let (moved, rest) = (others[0], &others[1..]);
+    let (attempt, removal) = (AttemptId(1), AdminCommand::Remove { id: moved });
+    // A voter that is up cannot be removed while another is cut off.
+    cluster.kill(moved).await;
+    cluster.wire.cut(&[old], &others);
+    let (stranded, copy) = (cluster.replica(old), removal.clone());
+    let held = tokio::spawn(async move { stranded.admin(attempt, copy).await });
+
+    let leads = |id: &ServerId| cluster.status(*id).leader == Some(*id);
+    cluster.until("another leads", || rest.iter().any(leads)).await;
+    cluster.commit(rest[0]).await;
+    cluster.replica(rest[0]).admin(attempt, removal.clone()).await.unwrap();
+    assert!(!voters(&cluster, rest[0]).await.contains(&moved));
+    cluster.start(moved).await;
+    cluster.admin(rest[0], add(moved)).await.unwrap();
+
+    cluster.wire.heal();
+    let _it_may_have_given_up = held.await.unwrap();
+    cluster.commit(old).await;
+    cluster.replica(old).admin(attempt, removal).await.unwrap();
+    assert_eq!(voters(&cluster, old).await, [1, 2, 3, 4, 5].map(ServerId));
+}
