@@ -4,6 +4,7 @@
 
 use crate::{Member, ReplicaConfig, Role, peer::Links, position::Position};
 use forkwood_trees::ServerId;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
@@ -53,6 +54,13 @@ impl HeardRoster {
         }
     }
 
+    /// [`Self::members`], and those of a store that has just been discarded. That store runs until
+    /// it is synced, and must not take the holders of its parts to have left.
+    pub fn members_for_store(&self, position: &Position, config: &ReplicaConfig) -> Vec<Member> {
+        let discarded = position.members().filter(|_| position.last.is_none());
+        self.members(position, config).into_iter().chain(discarded).unique_by(|it| it.id).collect()
+    }
+
     /// Those of [`Self::members`] that keep an archive.
     pub fn archives(&self, position: &Position) -> BTreeSet<ServerId> {
         self.newer_than(position).as_ref().map_or(&position.archives, |it| &it.archives).clone()
@@ -83,4 +91,13 @@ impl HeardRoster {
     fn newer_than(&self, position: &Position) -> Option<Arc<Roster>> {
         self.0.lock().clone().filter(|roster| roster.applied > position.applied())
     }
+}
+
+#[test]
+fn a_store_that_is_closing_still_has_the_followers_for_members() {
+    let config = ReplicaConfig::new("test".into(), ServerId(1), "unused".into(), Vec::new());
+    let mut discarded = Position::default();
+    discarded.followers.insert(ServerId(7), "holder:7400".into());
+    let members = HeardRoster::default().members_for_store(&discarded, &config);
+    assert_eq!(Vec::from_iter(members.iter().map(|member| member.id)), [ServerId(7)]);
 }

@@ -74,7 +74,7 @@ impl StorePeers {
 
     fn other_members(&self) -> impl Iterator<Item = Member> {
         self.node.upgrade().into_iter().flat_map(|node| {
-            let members = node.roster.members(&node.applier.position(), &node.config);
+            let members = node.roster.members_for_store(&node.applier.position(), &node.config);
             members.into_iter().filter(move |member| member.id != node.me.id)
         })
     }
