@@ -13,4 +13,4 @@ the command also ended while the newcomer still fetched its parts.
 
 **Cost.** `replace-voter` takes as long as the parts do, and does not end while one has no source. `add-voter` and `remove` do not wait for that.
 
-**Left.** Nothing compares the newcomer's `holds` with the old voter's. `status` shows the parts that a copy is then without.
+**Left.** Nothing compares the newcomer's `holds` with the old voter's. `status` shows the parts that a copy is then without, and [the last copy stays](replace-voter-drops-last-holder.md).

@@ -260,6 +260,21 @@ fn a_voter_is_replaced_only_once_the_newcomer_has_its_parts() {
 }
 
 #[test]
+fn the_last_holder_of_a_part_is_neither_replaced_nor_removed() {
+    let (shell, [address]) = (Shell::with_cluster("--voters 1 --parts 2"), free_addresses());
+    shell.ok(&format!("issue server {address} --voter --dir c"));
+    let mut newcomer = shell.serve("c/node-3");
+    shell.fails(&format!("admin remove 2 {CLUSTER}"), &["last holder of parts [2, 4, 6, 8]"]);
+    let replace = format!("admin replace-voter 1 3 {address} {CLUSTER}");
+    shell.fails(&replace, &["last holder of parts [1, 3, 5, 7]"]);
+
+    shell.ok("cluster add --dir c --copy 1 --holds 2,4,6,8");
+    await_parts(&shell, CLUSTER, 4, &[2, 4, 6, 8]);
+    shell.ok(&format!("admin remove 2 {CLUSTER}"));
+    newcomer.kill().and_then(|()| newcomer.wait()).unwrap();
+}
+
+#[test]
 fn a_removed_voter_that_is_left_running_holds_back_no_fold() {
     let shell = Shell::with_cluster("--parts 2 --history-blocks 2");
     shell.ok(&format!("admin remove 3 {CLUSTER}"));

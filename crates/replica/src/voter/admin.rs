@@ -240,12 +240,28 @@ async fn check(node: &Host, run: &Incarnation, change: &MemberChange) -> Result<
     let logged = run.log.index().last().next_index();
     node.applier.reach(logged).await;
     let position = node.applier.position();
+    check_parts_stay(node, &position, change)?;
     if removes_follower(&position, change) {
         return Ok(());
     }
     let next = voters_after(&position, change)?;
     check_majority_keeps_up(node, run, &next).await?;
     check_witnesses(node, run, &next).await
+}
+
+/// The operator may destroy a server that has left. One that is silent has nothing to give.
+fn check_parts_stay(node: &Host, position: &Position, change: &MemberChange) -> Result<()> {
+    let Some(leaver) = change.remove else { return Ok(()) };
+    let members = position.members().map(|member| member.id);
+    let newcomer = change.add.iter().map(|(id, _)| *id);
+    let others = Vec::from_iter(members.chain(newcomer).filter(|id| *id != leaver));
+    match &node.applier.store()?.parts_only_on(leaver, &others)[..] {
+        [] => Ok(()),
+        parts => Err(invalid(format!(
+            "server {leaver} is the last holder of parts {parts:?} that answers; add them to \
+             `holds` of another server of its copy, and wait until that has them"
+        ))),
+    }
 }
 
 fn removes_follower(position: &Position, change: &MemberChange) -> bool {

@@ -1,8 +1,9 @@
 //! Followers join by being started, get blocks from each other, and forward commits.
 
 use crate::harness::Cluster;
-use forkwood_replica::{AdminCommand, Role};
+use forkwood_replica::{AdminCommand, Phase, Role};
 use forkwood_trees::{Code, ServerId};
+use std::time::Duration;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_empty_follower_joins_commits_and_leaves() {
@@ -154,4 +155,21 @@ async fn a_follower_leaves_a_relay_that_hears_the_leader_but_cannot_call_it() {
     cluster.wire.cut_calls(&Vec::from_iter(relay()), &[leader]);
     let header = cluster.commit(leader).await;
     assert_eq!(cluster.current(follower).await.tip(), header);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "it serves, and cannot commit"]
+async fn a_follower_that_is_cut_off_from_the_leader_alone_commits_or_says_so() {
+    let (cluster, follower) = (Cluster::founded(3, 1, |_| {}).await, ServerId(4));
+    cluster.start_all(1..=4).await;
+    let (leader, _) = cluster.leader().await;
+    cluster.wire.cut(&[follower], &[leader]);
+    let (_fork, commit) = cluster.propose(follower, 5).await;
+    let verdict = cluster.replica(follower).submit(commit).await;
+    // Its relay may be slow for a moment, so one look would not do.
+    for _ in 0..100 {
+        let serves = cluster.status(follower).phase == Phase::Serving;
+        assert!(verdict.is_ok() || !serves, "it serves, and cannot commit");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }

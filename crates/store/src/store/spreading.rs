@@ -1,6 +1,7 @@
 //! A store whose whole base becomes a spread one.
 
 use super::{Inner, Store};
+use crate::base::PartId;
 use crate::options::Options;
 use crate::peers::{Link, Peers, with_link};
 use crate::spread;
@@ -48,6 +49,19 @@ impl Store {
     /// The parts of a spread base of which this server has lately heard no holder.
     pub fn unheard_parts(&self) -> Vec<u16> {
         self.inner.storage.base.unheard_parts()
+    }
+
+    /// The parts of a spread base that `server` has lately said it holds, and none of `others` has.
+    pub fn parts_only_on(&self, server: ServerId, others: &[ServerId]) -> Vec<u16> {
+        let Some(remote) = &self.inner.remote else { return Vec::new() };
+        let own = remote.own_report(&self.inner.storage.base);
+        let is_only_there = |part: &u16| {
+            let reports = remote.reports_of(PartId(*part));
+            let here = Some(&own).filter(|own| own.held.contains_key(&PartId(*part)));
+            let holders = Vec::from_iter(reports.iter().chain(here).map(|report| report.server));
+            holders.contains(&server) && !others.iter().any(|other| holders.contains(other))
+        };
+        (1..=remote.spread.parts).filter(is_only_there).collect()
     }
 
     /// The parts that a server which began beside whole bases cannot read yet from any holder.

@@ -1,0 +1,14 @@
+# Validators that stayed stalled after the leader lost power
+
+It was seen once, [on 48 servers](../scaling-out.md#a-stall-that-outlived-its-cause), and four causes that were read from its figures were mended in 0.2.0. It has not been seen since, and so nothing shows that it is gone.
+
+**The attempt.** An independent model tester of the core ran `bench` with transfers, racing commits, rewinds and bulk writers on 24 servers of 1 GiB, on one machine. Each fault of the leader lasted 14 s and sent no reset.
+
+| Base | Validators | Transactions | Faults | Late validators |
+|---|---|---|---|---|
+| Spread | 120 | 1,500 | Loss of power, a freeze, a cut | None |
+| Whole | 200 | 3,000 | The same | None |
+| Spread | 200 | 1,500 | Loss of power twice, and a copy frozen for 25 s | None |
+| Spread | 200 | 4,000 | The same | No verdict: the machine was overloaded before any fault |
+
+The same tester found that [a server without power slowed others for as long as it stayed off](silent-follower-stalls-running-servers.md). That ends with the fault, so it is not this.
