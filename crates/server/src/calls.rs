@@ -102,7 +102,13 @@ impl Router {
         let role = role_for(path);
         let meant = intent::check_cluster(request.headers(), &self.node.config.cluster)
             .and_then(|()| intent::check_server(request.headers(), self.node.config.id));
-        let admitted = meant.and_then(|()| Ok((admit(caller, role)?, work_ahead(caller, path)?)));
+        let admitted = meant.and_then(|()| match admit(caller, role) {
+            // The stream may resume a fork, which has its place and would otherwise keep it idle.
+            Err(full) if full.code == Code::Overloaded && path == wire::FORK_PATH => {
+                Ok((None, Some(caller.connection.admit_as_message().or(Err(full))?)))
+            }
+            call => Ok((call?, work_ahead(caller, path)?)),
+        });
         let (call, ahead) = match admitted {
             Ok(admitted) => admitted,
             Err(error) => {
@@ -122,7 +128,13 @@ impl Router {
             };
             let (node, caller) = (self.node.clone(), caller.clone());
             if is_fork {
-                return self.node.spawn(session::serve(node, caller, max_lag, stream, call));
+                return self.node.spawn(session::serve(
+                    node,
+                    caller,
+                    max_lag,
+                    stream,
+                    (call, ahead),
+                ));
             }
             let mut read = Box::pin(reads::serve(node, caller, max_lag, stream));
             if !may_run_here || (&mut read).now_or_never().is_none() {

@@ -277,10 +277,21 @@ impl Ledger {
 
     /// Grants a claim if there is room now, ahead of any that wait.
     pub fn take(&mut self, claim: &Claim) -> Result<(), Level> {
-        self.check_may_grow(claim.client, self.need_bytes(claim))?;
-        self.check_fits(claim)?;
+        if !self.is_way_back(claim) {
+            self.check_may_grow(claim.client, self.need_bytes(claim))?;
+            self.check_fits(claim)?;
+        }
         self.add(claim.client, claim.usage, claim.bytes);
         Ok(())
+    }
+
+    /// Whether this is the only connection or call of a client that has forks, without which it
+    /// could neither resume nor close them. The next review makes room for it.
+    fn is_way_back(&self, claim: &Claim) -> bool {
+        let count = |usage: Use| self.held(Level::Client(claim.client)).counts[usage as usize];
+        matches!(claim.usage, Use::Connection | Use::Call)
+            && count(claim.usage) == 1
+            && count(Use::Fork) > 0
     }
 
     pub fn add(&mut self, client: ClientId, usage: Use, bytes: u64) {

@@ -175,6 +175,12 @@ impl Holder {
         Ok(Seat(self.permit(usage, bytes)))
     }
 
+    /// The memory for a brief call, from the headroom of messages.
+    pub fn admit_as_message(self: &Arc<Self>) -> Result<Permit> {
+        let mut memory = self.for_messages();
+        memory.resize(CALL_BYTES).map(|()| memory)
+    }
+
     /// Waits for memory. It fails only if the client cannot have that much even once its messages
     /// have gone.
     pub async fn reserve(

@@ -141,7 +141,9 @@ fn evict(account: &Account, shortage: Shortage, forks: &Forks<impl Evictable>) {
     holders.retain(|(_, holder)| shortage.of != Wanted::StuckMessages || holder.is_stuck(now));
     holders.sort_by_cached_key(|(bytes, holder)| {
         let may_move = is_of_messages && !holder.is_stuck(now);
-        (holder.evicted_at.get().is_none(), may_move, Reverse(*bytes))
+        // Forks go first, or they would hold their memory with no client to close them.
+        let outlasts_forks = !is_of_messages && !fork_of.contains_key(&Arc::as_ptr(holder));
+        (holder.evicted_at.get().is_none(), may_move, outlasts_forks, Reverse(*bytes))
     });
 
     let mut covered_bytes = 0;
@@ -270,6 +272,17 @@ mod tests {
         }
         assert!(server.round().len() < 8);
         assert!(connection.holder().evicted_at.get().is_none());
+    }
+
+    #[test]
+    fn a_client_whose_forks_fill_its_share_gets_one_connection_to_resume_them() {
+        let admission = Admission::new(Sizes::new(&Limits::default(), 1 << 30, u64::MAX));
+        let account = admission.account_named("cut off", true);
+        let _forks = Vec::from_iter(std::iter::from_fn(|| account.admit(Use::Fork).ok()));
+        let way_back = account.admit(Use::Connection).unwrap();
+        let _call = way_back.holder().admit(Use::Call).unwrap();
+        assert!([Use::Connection, Use::Call].iter().all(|it| account.admit(*it).is_err()));
+        way_back.holder().admit_as_message().unwrap();
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use super::{Sent, Session};
 use crate::{
-    admission::{Reservation, Seat},
+    admission::{Permit, Reservation, Seat},
     forks::{LiveFork, Signal},
     lag::MaxLag,
     load::Busy,
@@ -34,7 +34,7 @@ pub(crate) async fn serve(
     caller: Caller,
     max_lag: MaxLag,
     mut stream: Stream,
-    call: Option<Seat>,
+    call: (Option<Seat>, Option<Permit>),
 ) {
     match start(&node, &caller, max_lag, &mut stream).await {
         Ok(Start::Open(session)) => {
