@@ -11,8 +11,9 @@ And a connection for reads that has been silent for 4 s is dialled anew, where i
 
 **What failed.** The first fix left the connections alone, and tried a change three times, for 15 s. That broke the older script `same-write`, which wants forks beside paused holders answered within 10 s, and TCP alone can need more than that.
 A time limit on the second try would have been simpler than listening for holders, but would end a large write that was merely slow.
+The shorter silence at first hung up on a peer that took over 4 s to copy a proposal, since only an idle caller asked for signs of life; a model reviewer saw that, and now every caller does.
 A draft also repeated the check that the view is still valid, which comes after a change is made: had that failed as `unavailable`, the change would have run twice.
 
 **Test.** `a_fork_outlives_a_break_of_five_seconds_…` in the store's `dead_holder.rs`, and `a_silent_connection_is_given_up_…` in the replica's `peer/rpc.rs`.
 
-**Cost.** A write that needs a part with no live holder loses its fork after 8 s, not 5, so a replayable fork on a cut-off server moves that much later. An idle connection for reads carries an empty request each second, not every five, and a server that is paused for 4 s is dialled again.
+**Cost.** A write that needs a part with no live holder loses its fork after 8 s, not 5, so a replayable fork on a cut-off server moves that much later. A connection for reads carries an empty request each second, not every five, and a server that is paused for 4 s is dialled again.

@@ -25,8 +25,8 @@ const MAX_FRAME_BYTES: usize = 64 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The serving end keeps the connection of a caller that is paused for longer.
 const CALLER_TIMEOUT: Duration = Duration::from_secs(60);
-/// An idle caller sends an empty request this often, which is refused. It would otherwise hang up
-/// on a peer that is well, failing what it had just asked and making the next wait for a handshake.
+/// A caller sends an empty request this often, which is refused. It would otherwise hang up on a
+/// peer that is well, but has been asked nothing, or only what takes it long.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
 
 /// The connection ends when it breaks, or when the last clone is dropped.
@@ -121,10 +121,8 @@ async fn drive(
     let mut ticks = interval_at(Instant::now() + KEEP_ALIVE, KEEP_ALIVE);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let requests = stream::poll_fn(|cx| {
-        while ticks.poll_tick(cx).is_ready() {
-            if waiting.lock().callers.is_empty() {
-                return Poll::Ready(Some(RpcRequest::default()));
-            }
+        if ticks.poll_tick(cx).is_ready() {
+            return Poll::Ready(Some(RpcRequest::default()));
         }
         queue.poll_recv(cx)
     });
@@ -198,6 +196,18 @@ mod tests {
         let (_responses, requests) = frames::<RpcRequest>(socket, CALLER_TIMEOUT);
         let first = pin!(requests).try_next().await.unwrap();
         assert_eq!(first, Some(RpcRequest::default()), "it hung up on a peer that was well");
+    }
+
+    #[tokio::test]
+    async fn a_caller_does_not_hang_up_on_a_peer_that_is_busy_with_its_request() {
+        let (caller, socket) = connected().await;
+        tokio::spawn(serve_rpc(socket, async |envelope: Envelope| {
+            if envelope.from == 1 {
+                tokio::time::sleep(IDLE_TIMEOUT + 2 * KEEP_ALIVE).await;
+            }
+            Ok(Bytes::new())
+        }));
+        assert!(caller.call(Envelope { from: 1, ..Envelope::default() }).await.is_ok());
     }
 
     #[tokio::test]
