@@ -12,3 +12,16 @@ The fixes put a [gate](bugs/known-6-lag-outage.md) in front of each block, and a
 
 The ranges overlap, so no cost can be told here. The servers shared one machine and one quick disk: between zones, a commit pays one more round trip and one more sync. We did not measure that, or chains of many blocks a second,
 where the gate is meant to cost.
+
+## After the later fixes
+
+Those had the voters [reserve room](bugs/known-3-disk-taken-by-another.md) for each block, and set `TCP_NOTSENT_LOWAT` on clients' sockets. The same command ran the same way, with `forkwood timings aztec --leaves 500000 --txs 1000 --repeats 1 --duration-ms 1500` for large responses.
+
+| | 0.2.0 (e6a08f9) | 5248177 |
+|---|---|---|
+| Slot, ms | 3,245, 3,580, 3,506 | 3,438, 3,579, 3,553 |
+| Commit, ms | 9.8, 10.1, 10.9 | 9.0, 13.1, 12.4 |
+| Server CPU for a slot, s | 82.3, 90.2, 88.7 | 86.3, 89.5, 87.3 |
+| Path reads with 8,192 in flight, thousands a second | 1,908, 1,757, 1,871 | 1,873, 1,860, 1,841 |
+
+A commit may cost 2 ms more, but the ranges overlap and each figure is of five commits. Loopback says nothing of that socket option on a link with delay.

@@ -34,3 +34,20 @@ Each new test was run with its fix taken out again, and failed.
 | Aztec's window | 512 by default; 2,048 is advised for the socket, since Aztec 6 keeps more |
 | A dropped and replaced block on the adapter and on the socket | They do differ, and each page says what its connector does |
 | Whether an Aztec node runs unchanged | Not shown: no whole node has run. The page now says only that it needs no change |
+
+## The planted bugs
+
+All 14 of `crates/chaos/planted` were run, on a machine at a load of about 100. Twelve were caught at once.
+
+| Missed | Why | Now |
+|---|---|---|
+| `parent-by-roots` | It needs a twin to win just before its rival's child, which 30 s among kills seldom give | Caught in a run of 120 s |
+| `old-catch-up` | The fault stalled the leader's log to leave a change on a minority, and since 0.3.0 a leader logs no change behind a stall. So the fault had stopped reaching that state, with or without the patch | The patch takes that check out too. The fault sometimes slows the links in place of the stall, so that the real servers can meet the state; how often they do was not counted |
+
+Even then `old-catch-up` was missed once on the busy machine, where newcomers did not catch up before the partition. On a quiet one, `chaos` with its options and the seeds 11, 12 and 13 caught it three times of three, and found nothing in the real servers.
+A first try with 40 ms of latency never hit the moment.
+
+## The soak
+
+15,000 blocks on be3e6c9 broke no promise in 11.6 million answers, but **the soak failed** its check that the layers are flat: 43, 83, 58 and 97 MiB by quarter. The machine's load swung between 50 and 130 meanwhile. Abandoned forks pin layers for a time and not for a count of blocks, which may explain that.
+Resident memory was 1,832, 2,101, 2,116 and 2,197 MiB over the three servers, which passes, and is twice the figure of 0.2.0 on 16 cores. No run was under a cgroup's limit.
