@@ -51,3 +51,6 @@ A first try with 40 ms of latency never hit the moment.
 
 15,000 blocks on be3e6c9 broke no promise in 11.6 million answers, but **the soak failed** its check that the layers are flat: 43, 83, 58 and 97 MiB by quarter. The machine's load swung between 50 and 130 meanwhile. Abandoned forks pin layers for a time and not for a count of blocks, which may explain that.
 Resident memory was 1,832, 2,101, 2,116 and 2,197 MiB over the three servers, which passes, and is twice the figure of 0.2.0 on 16 cores. No run was under a cgroup's limit.
+
+Three short soaks of 2,500 blocks each then compared 0.2.0 with 5248177 on an idle machine of 32 cores. Both used about 1.9 GB, so the fixes did not double it. The newer had 5 to 6% more layers and log, and took 6% longer.
+All six failed, five because the heap was still warming up, and one of 0.2.0 for a needless error. So whether the layers stay flat is not settled.
