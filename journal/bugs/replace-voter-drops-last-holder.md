@@ -13,3 +13,5 @@
 **Cost.** The only holder of a part that has just died cannot be removed for 30 s.
 
 **Left.** The first two replacements still succeed, and leave the part with one copy, which `status` shows. To demand a majority would refuse the removal of a holder beside a dead one, which is when an operator most wants it. A leader whose base is still whole makes no check.
+
+**Two tests changed.** Those of a `grow` whose new holder is removed did just this, on a base with one copy. They now have two copies, and the same demands.

@@ -334,37 +334,37 @@ fn a_growth_ends_though_an_older_server_is_removed_meanwhile() {
 
 #[test]
 fn a_growth_fails_if_a_new_holder_is_removed_meanwhile() {
-    let shell = Shell::with_cluster("--voters 1 --parts 2");
+    let shell = Shell::with_cluster("--voters 2 --parts 2");
     let [first, second] = free_addresses();
     let mut grow = start_growth(&shell, &format!("{first},{second}"));
-    let mut holder = shell.serve("c/node-3");
-    eventually("it has joined", || shell.read("c/growing.toml").contains("joined = [3]"));
+    let mut holder = shell.serve("c/node-5");
+    eventually("it has joined", || shell.read("c/growing.toml").contains("joined = [5]"));
     assert!(holder.wait().unwrap().success());
-    shell.ok(&format!("admin remove 3 {CLUSTER}"));
+    shell.ok(&format!("admin remove 5 {CLUSTER}"));
     eventually("the growth ends", || grow.try_wait().unwrap().is_some());
     assert!(!grow.wait().unwrap().success());
-    assert!(shell.read("errors").contains("server 3 was removed"));
-    shell.fails("grow --dir c", &["server 3 was removed"]);
+    assert!(shell.read("errors").contains("server 5 was removed"));
+    shell.fails("grow --dir c", &["server 5 was removed"]);
 }
 
 #[test]
 fn a_growth_fails_if_a_new_holder_joined_and_was_removed_while_none_ran() {
-    let shell = Shell::with_cluster("--voters 1 --parts 2");
+    let shell = Shell::with_cluster("--voters 2 --parts 2");
     let [address] = free_addresses();
     let mut grow = start_growth(&shell, &address);
     grow.kill().unwrap();
     grow.wait().unwrap();
-    let mut holder = shell.serve("c/node-3");
+    let mut holder = shell.serve("c/node-5");
     let status =
         || String::from_utf8(shell.output(&format!("status {CLUSTER} --json"), b"").stdout);
-    eventually("it has joined", || status().unwrap().matches("\"ready\":true").count() == 3);
-    shell.ok(&format!("admin remove 3 {CLUSTER}"));
+    eventually("it has joined", || status().unwrap().matches("\"ready\":true").count() == 5);
+    shell.ok(&format!("admin remove 5 {CLUSTER}"));
 
     let mut grow = start_growth(&shell, &address);
     eventually("the growth ends", || grow.try_wait().unwrap().is_some());
-    assert!(shell.read("errors").contains("server 3 was removed"));
+    assert!(shell.read("errors").contains("server 5 was removed"));
     assert!(holder.wait().unwrap().success());
-    let mut holder = shell.serve("c/node-3");
+    let mut holder = shell.serve("c/node-5");
     shell.ok("grow --dir c");
     assert!(holder.wait().unwrap().success());
 }
