@@ -12,6 +12,10 @@ use std::{
     sync::{Arc, OnceLock, Weak},
 };
 
+/// How often one change gets room from a reserve. Every second piece is twice as large, so the last
+/// is a whole reserve.
+const MOST_PIECES: u32 = 32;
+
 /// A handle to a disk, real by default. Clones share the latch of a failed sync.
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
@@ -94,6 +98,11 @@ impl Disk {
     /// An empty reserve on the file system of `dir`, for the writes through this disk.
     pub fn reserve(&self, dir: &Path) -> io::Result<Arc<Reserve>> {
         at(dir, self.reserves.add(dir, self.volume(dir)?))
+    }
+
+    /// The same disk, for writes that can be done without. They get no room from a reserve.
+    pub fn without_reserves(&self) -> Self {
+        Self { reserves: Reserves::default(), ..self.clone() }
     }
 
     /// The failed sync that has stopped all writing, if any.
@@ -180,8 +189,9 @@ impl Disk {
         at(path, result)
     }
 
-    /// Makes a change, and makes it again with room from a reserve for as long as the disk is full.
-    /// `make` is told whether it has just been given some.
+    /// Makes a change, and makes it again with room from a reserve while the disk is full. `make` is
+    /// told whether it has just been given some. Room may not be what the disk lacks, and a reserve
+    /// is refilled meanwhile, so the tries are counted.
     fn with_reserve<T>(
         &self,
         path: &Path,
@@ -196,10 +206,11 @@ impl Disk {
             _ => 0,
         };
         let volume = || self.volume(path).or_else(|_| self.volume(parent(path)));
-        let give = || volume().is_ok_and(|it| self.reserves.give(it, bytes + 2 * PAGE_BYTES));
+        let give = |bytes| volume().is_ok_and(|it| self.reserves.give(it, bytes));
+        let mut pieces = (0..MOST_PIECES).map(|given| (bytes + 2 * PAGE_BYTES) << (given / 2));
         let mut made = make(false);
         while made.as_ref().is_err_and(|e| matches!(e.kind(), StorageFull | QuotaExceeded))
-            && give()
+            && pieces.next().is_some_and(give)
         {
             made = make(true);
         }

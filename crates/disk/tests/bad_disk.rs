@@ -51,3 +51,19 @@ fn each_harm_changes_only_its_target() {
         assert!(fs::read(&other).unwrap() == pages(&[5]));
     }
 }
+
+/// As when the disk is out of inodes. A reserve is refilled all the time, so its end is no bound.
+#[test]
+fn a_change_that_room_does_not_help_fails_after_a_few_tries() {
+    let dir = tempfile::tempdir().unwrap();
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let disk = simulator.disk();
+    let reserve = disk.reserve(dir.path()).unwrap();
+    reserve.grow_to(8 << 20).unwrap();
+    simulator.set_full(true);
+    let before = simulator.calls();
+    let refusal = disk.create(&dir.path().join("new")).unwrap_err();
+    assert_eq!(refusal.kind(), std::io::ErrorKind::StorageFull);
+    let tries = simulator.calls() - before;
+    assert!(tries <= 33, "it was tried {tries} times");
+}

@@ -16,6 +16,10 @@ use forkwood_disk::{Disk, Reserve, Volume};
 use forkwood_store::{Inspected, LAYERS, RAFT};
 use std::{
     collections::HashMap,
+    io::{
+        self,
+        ErrorKind::{QuotaExceeded, StorageFull},
+    },
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
@@ -44,6 +48,10 @@ struct Watched {
     is_short: bool,
     /// With the reserve.
     free_bytes: u64,
+    /// How much of what was last asked for is set aside.
+    reserved_for: u64,
+    /// The file system has refused the rest, though it reports that room, as under a quota.
+    is_denied: bool,
 }
 
 type Volumes = HashMap<Volume, Watched>;
@@ -79,12 +87,12 @@ fn measure(node: &Node, mut before: Volumes, promised: u64, kept: u64) -> Volume
         volumes.entry(volume).or_insert_with(|| {
             let mut watched = before.remove(&volume).unwrap_or_default();
             watched.adjust(disk, &dir, wanted);
-            watched.keep_extra(disk, &dir, kept.saturating_sub(wanted));
+            watched.keep_extra(disk, &dir, wanted, [promised, kept]);
             watched
         });
     }
 
-    let for_blocks = |it: &Watched| if it.is_short { 0 } else { it.free_bytes - wanted };
+    let for_blocks = |it: &Watched| it.for_blocks(wanted);
     let spare_under = |dir: &Path| {
         let watched = disk.volume(dir).ok().and_then(|volume| volumes.get(&volume));
         watched.map_or(0, for_blocks).saturating_sub(wanted)
@@ -92,13 +100,15 @@ fn measure(node: &Node, mut before: Volumes, promised: u64, kept: u64) -> Volume
     let room = Room {
         for_blocks: volumes.values().map(for_blocks).min().unwrap_or(0),
         for_log: spare_under(&log_dir),
-        reserved_for: wanted.max(promised),
+        reserved_for: volumes.values().map(|it| it.reserved_for).min().unwrap_or(0),
         applied,
     };
     *node.room.lock() = Some(room);
     if let Ok(store) = node.applier.store() {
         // As with the log, a peer gets at most half of the room that there would be without it.
-        store.limit_lending(spare_under(&data_dir.join(LAYERS)));
+        let spare_bytes = spare_under(&data_dir.join(LAYERS));
+        store.limit_lending(spare_bytes);
+        store.limit_staging(spare_bytes);
     }
     volumes
 }
@@ -116,7 +126,7 @@ impl Asked {
 
 impl Watched {
     fn adjust(&mut self, disk: &Disk, dir: &Path, wanted: u64) {
-        let held = bytes_in(&self.reserve) + bytes_in(&self.extra);
+        let held = self.held_bytes();
         let free_bytes = disk.free_bytes(dir).map_or(self.free_bytes, |it| it.saturating_add(held));
         let is_short = free_bytes < if self.is_short { 3 * wanted } else { 2 * wanted };
         match (self.is_short, is_short) {
@@ -126,13 +136,39 @@ impl Watched {
         }
         (self.free_bytes, self.is_short) = (free_bytes, is_short);
         // Some is left for the files that are written by other means, such as the server's own log.
-        grow(&mut self.reserve, disk, dir, wanted.min(free_bytes / 2));
+        let _keep_extra_tries_again =
+            grow(&mut self.reserve, disk, dir, wanted.min(free_bytes / 2));
     }
 
-    fn keep_extra(&mut self, disk: &Disk, dir: &Path, bytes: u64) {
-        self.extra.iter().for_each(|extra| extra.shrink_to(bytes));
-        let unreserved = self.free_bytes.saturating_sub(bytes_in(&self.reserve));
-        grow(&mut self.extra, disk, dir, bytes.min(unreserved / 2));
+    /// Beside a reserve of `wanted`, keeps what makes `promised` in all if blocks may take that much,
+    /// and what makes `kept` as far as half of the free room goes.
+    fn keep_extra(&mut self, disk: &Disk, dir: &Path, wanted: u64, [promised, kept]: [u64; 2]) {
+        let (asked, usual) = (wanted.max(promised), bytes_in(&self.reserve));
+        let to_keep = kept.max(asked).saturating_sub(usual);
+        self.extra.iter().for_each(|extra| extra.shrink_to(to_keep));
+        if !self.is_short {
+            let half = self.free_bytes.saturating_sub(usual) / 2;
+            let _less_may_do = grow(&mut self.extra, disk, dir, to_keep.min(half));
+        }
+        let has_room = !self.is_short && asked <= self.free_bytes - wanted;
+        let needed = if has_room { asked.saturating_sub(usual) } else { 0 };
+        let refusal = grow(&mut self.extra, disk, dir, needed).err().map(|error| error.kind());
+        self.is_denied = matches!(refusal, Some(StorageFull | QuotaExceeded));
+        // A file system that cannot set room aside at all still gets the early refusals.
+        let is_unable = refusal.is_some() && !self.is_denied;
+        self.reserved_for = if is_unable { asked } else { asked.min(self.held_bytes()) };
+    }
+
+    fn held_bytes(&self) -> u64 {
+        bytes_in(&self.reserve) + bytes_in(&self.extra)
+    }
+
+    fn for_blocks(&self, wanted: u64) -> u64 {
+        match () {
+            () if self.is_short => 0,
+            () if self.is_denied => self.reserved_for,
+            () => self.free_bytes - wanted,
+        }
     }
 }
 
@@ -140,10 +176,41 @@ fn bytes_in(reserve: &Option<Arc<Reserve>>) -> u64 {
     reserve.as_ref().map_or(0, |reserve| reserve.bytes())
 }
 
-fn grow(reserve: &mut Option<Arc<Reserve>>, disk: &Disk, dir: &Path, target: u64) {
-    if target > bytes_in(reserve) {
-        *reserve = reserve.take().or_else(|| disk.reserve(dir).ok());
-        // A file system that cannot set room aside still gets the early refusals.
-        let _ = reserve.as_ref().map(|reserve| reserve.grow_to(target));
+fn grow(reserve: &mut Option<Arc<Reserve>>, disk: &Disk, dir: &Path, to: u64) -> io::Result<()> {
+    match reserve {
+        Some(reserve) => reserve.grow_to(to),
+        None if to == 0 => Ok(()),
+        None => reserve.insert(disk.reserve(dir)?).grow_to(to),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    /// A volume that reports `free_bytes`, once the leader has asked for `promised`.
+    fn asked_for(promised: u64, free_bytes: u64) -> Watched {
+        let dir = tempfile::tempdir().unwrap();
+        let simulator = forkwood_disk::Simulator::new(dir.path()).unwrap();
+        simulator.set_capacity(simulator.used_bytes() + free_bytes);
+        let (disk, mut watched) = (simulator.disk(), Watched::default());
+        watched.adjust(&disk, dir.path(), LEAST_BYTES);
+        watched.keep_extra(&disk, dir.path(), LEAST_BYTES, [promised; 2]);
+        watched
+    }
+
+    #[test]
+    fn all_is_reserved_for_a_block_that_has_room() {
+        let watched = asked_for(20 * MIB, 24 * MIB);
+        assert_eq!(watched.for_blocks(LEAST_BYTES), 20 * MIB);
+        assert_eq!([watched.held_bytes(), watched.reserved_for], [20 * MIB; 2]);
+    }
+
+    #[test]
+    fn no_more_is_reported_than_is_reserved() {
+        let watched = asked_for(21 * MIB, 24 * MIB);
+        assert_eq!([watched.held_bytes(), watched.reserved_for], [14 * MIB; 2]);
     }
 }

@@ -9,7 +9,7 @@ pub struct Room {
     pub for_blocks: u64,
     /// What the log can grow by before its volume is nearly full.
     pub for_log: u64,
-    /// Blocks up to this size in all would come out of the reserves, as far as those could be made.
+    /// Blocks up to this size in all would come out of the reserves.
     pub reserved_for: u64,
     /// This many entries were applied before the measurement, and so need no more room.
     pub applied: u64,

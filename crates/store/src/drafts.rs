@@ -9,6 +9,7 @@ use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Parent, ProposalId, Result, TreeState};
 use parking_lot::Mutex;
 use std::cmp::Reverse;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -74,6 +75,8 @@ struct Entry {
 pub(crate) struct Drafts {
     all: Mutex<Vec<Entry>>,
     staging: Arc<Semaphore>,
+    /// The disk that staged files may take.
+    pub spare_bytes: AtomicU64,
     /// The place of a write that took too long, until that has ended.
     overdue: Mutex<Weak<OwnedSemaphorePermit>>,
 }
@@ -83,6 +86,7 @@ impl Default for Drafts {
         Self {
             all: Mutex::default(),
             staging: Arc::new(Semaphore::new(MAX_STAGED)),
+            spare_bytes: u64::MAX.into(),
             overdue: Mutex::default(),
         }
     }
@@ -93,6 +97,12 @@ impl Drafts {
     pub fn place_to_stage(&self) -> Option<OwnedSemaphorePermit> {
         let disk_answers = self.overdue.lock().strong_count() == 0;
         self.staging.clone().try_acquire_owned().ok().filter(|_| disk_answers)
+    }
+
+    /// Whether a file of `bytes` is within its part of the spare disk, among those that have a place.
+    pub fn can_spare(&self, bytes: u64) -> bool {
+        let places = (MAX_STAGED - self.staging.available_permits()) as u64;
+        bytes.saturating_mul(places) <= self.spare_bytes.load(Relaxed)
     }
 
     /// More writes would each hold up their commit, a thread and a layer's memory.

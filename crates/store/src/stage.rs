@@ -40,6 +40,9 @@ async fn stage(
 ) -> Result<Staged> {
     let mut pieces = write::body_of(number, parent.header.number, &draft.bodies);
     pieces.extend(parent.if_still_valid(link(parent, number, trees, draft.positions()).await)?);
+    if !parent.storage.drafts.can_spare(pieces.iter().map(|piece| piece.len() as u64).sum()) {
+        return Err(Code::Storage.because("the disk has no room to spare"));
+    }
     let files = parent.storage.layer_files.clone();
     // The write keeps its place to its end, whether or not anybody waits for it.
     let place = Arc::new(place);

@@ -96,6 +96,40 @@ fn reserved_bytes(dir: &Path) -> u64 {
     files.filter(is_reserve).filter_map(|fd| fd.metadata().ok()).map(|file| file.len()).sum()
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_that_are_never_logged_take_nothing_of_a_reserve() {
+    let (cluster, id) = (Cluster::founded(1, 0, |_| {}).await, ServerId(1));
+    let disk = simulate(&cluster, id);
+    cluster.start_all([id]).await;
+    cluster.commit(id).await;
+    // The disk still reports room, as it does just after another program has taken that.
+    disk.set_room_taken(true);
+    let _proved = cluster.propose(id, 300).await;
+    assert_eq!(staged_bytes(&cluster, id), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_that_are_never_logged_leave_room_for_others() {
+    let (cluster, id) = (Cluster::founded(1, 0, |_| {}).await, ServerId(1));
+    let disk = simulate(&cluster, id);
+    disk.set_capacity(disk.used_bytes() + (12 << 20));
+    cluster.start_all([id]).await;
+    cluster.commit(id).await;
+    let mut proved = Vec::new();
+    for _ in 0..12 {
+        proved.push(cluster.propose(id, 8000).await);
+        // A simulated disk does not count the reserve, so 8 MiB are to spare.
+        let staged = staged_bytes(&cluster, id);
+        assert!(staged <= 8 << 20, "{staged} bytes are staged");
+    }
+}
+
+fn staged_bytes(cluster: &Cluster, id: ServerId) -> u64 {
+    let files = std::fs::read_dir(cluster.data_dir(id).join("layers")).unwrap().flatten();
+    let staged = files.filter(|file| file.file_name().to_string_lossy().contains("staged"));
+    staged.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+}
+
 /// Once a block is in the logs, and before its layer is written, another program leaves each voter
 /// only as much room as its reserve has.
 async fn assert_the_tip_outlasts_the_loss_of_room(leaves: u64) {

@@ -99,7 +99,8 @@ impl LayerFiles {
         layer.check_belongs_to(header).map(|()| (Arc::new(layer), file))
     }
 
-    /// Writes a layer that may become that of block `number`.
+    /// Writes a layer that may become that of block `number`. If it does not, another program may get
+    /// its room, so none of that comes from a reserve.
     pub fn stage(
         &self,
         number: BlockNumber,
@@ -107,7 +108,8 @@ impl LayerFiles {
         place: Arc<OwnedSemaphorePermit>,
     ) -> Result<StagedFile> {
         let path = self.dir.join(format!("{number}.staged-{:x}", rand::random::<u64>()));
-        let (layer, file) = self.write_at(&path, pieces)?;
+        let files = Self::at(&self.disk.without_reserves(), &self.dir);
+        let (layer, file) = files.write_at(&path, pieces)?;
         let opened = Some((Arc::new(layer), file));
         Ok(StagedFile { number, disk: self.disk.clone(), path, opened, place })
     }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use forkwood_disk::PAGE_BYTES;
 use forkwood_trees::{BlockNumber, Code, Header, Result};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// How often a piece is read before giving up, if a fold begins under each read.
 const PIECE_READS: usize = 8;
@@ -24,6 +24,11 @@ impl Store {
     pub fn limit_lending(&self, bytes: u64) {
         self.inner.sessions.end_larger_than(bytes);
         self.inner.limit_layers_for_successors(bytes);
+    }
+
+    /// Layers are written ahead of their commits only while the disk has `bytes` to spare for them.
+    pub fn limit_staging(&self, bytes: u64) {
+        self.inner.storage.drafts.spare_bytes.store(bytes, Relaxed);
     }
 }
 
