@@ -3,6 +3,7 @@
 import assert from 'node:assert/strict';
 import { readFile, writeFile } from 'node:fs/promises';
 import { after, test } from 'node:test';
+import { Fork } from '../src/fork.js';
 import { ExecutorView, field } from '../src/index.js';
 import { LocalCluster } from './support/cluster.js';
 import { Network } from './support/proxy.js';
@@ -202,4 +203,18 @@ test('a view that is only read keeps its fork', async () => {
     await view.get('nullifiers', field(1));
   }
   assert.doesNotMatch(await readFile(`${small.dir}/node-1/log`, 'utf8'), /lease ran out/);
+});
+
+test("a view's last use is followed by a renewal", async (context) => {
+  await using view = await ExecutorView.open(client);
+  const renewals = context.mock.method(Fork.prototype, 'sizes', async () => ({})).mock;
+  context.mock.timers.enable({ apis: ['setTimeout'] });
+  view.append('notes', SPENT);
+  const quarters = (count: number) =>
+    context.mock.timers.tick((count * Number(client.leaseMs)) / 4);
+  quarters(1);
+  const afterUse = renewals.callCount();
+  quarters(8);
+  context.mock.timers.reset();
+  assert.deepEqual([afterUse, renewals.callCount()], [1, 1]);
 });

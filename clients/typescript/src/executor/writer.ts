@@ -7,6 +7,8 @@ import { invalid } from '../input.js';
 import type { ExpectedRoots, Header } from '../types.js';
 import type { Overlay, Step } from './overlay.js';
 
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
+
 export class Writer {
   /** The changes that nobody waits for, and that the server has yet to answer. */
   unanswered = 0;
@@ -19,6 +21,8 @@ export class Writer {
   /** Reads that may yet be needed, and must be sent before the fork changes. */
   readonly #standingBy = new Set<() => unknown>();
   #renewedMs = performance.now();
+  /** Set if the view has been used since then. */
+  #nextRenewal: NodeJS.Timeout | undefined;
   /** The commits that have won, or have yet to be answered. */
   #commits = 0;
 
@@ -31,11 +35,21 @@ export class Writer {
   /** Each use of the view comes by here, and most need no fork, so this also renews its lease. */
   checkSound(): void {
     if (this.#failure) throw this.#failure;
-    if (performance.now() - this.#renewedMs > this.renewalPeriodMs) {
-      this.#renewedMs = performance.now();
-      this.fork.sizes().catch(() => {});
+    const dueInMs = this.#renewedMs + this.renewalPeriodMs - performance.now();
+    if (dueInMs < 0) {
+      this.#renew();
       this.mustYield = true;
+    } else if (dueInMs <= LONGEST_TIMER_MS) {
+      // This use may be the last, and the lease counts from that.
+      this.#nextRenewal ??= setTimeout(() => this.#renew(), dueInMs).unref();
     }
+  }
+
+  #renew(): void {
+    clearTimeout(this.#nextRenewal);
+    this.#nextRenewal = undefined;
+    this.#renewedMs = performance.now();
+    this.fork.sizes().catch(() => {});
   }
 
   checkMayChange(): void {
@@ -50,6 +64,7 @@ export class Writer {
   /** Fails every later call. */
   fail(why: ForkwoodError): void {
     this.#failure ??= why;
+    clearTimeout(this.#nextRenewal);
   }
 
   /** Brings the fork to the view's state, without waiting. */
@@ -170,7 +185,9 @@ export class Writer {
     try {
       this.#sendStandingReads();
       this.flush();
-      return await this.fork.commit(metadata, roots);
+      const block = await this.fork.commit(metadata, roots);
+      clearTimeout(this.#nextRenewal);
+      return block;
     } catch (error) {
       this.#commits -= 1;
       if (this.fork.inDoubt) throw error;
