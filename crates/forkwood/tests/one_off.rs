@@ -80,6 +80,14 @@ fn a_rewind_happens_only_once_it_is_confirmed() {
 }
 
 #[test]
+fn finality_and_a_shorter_history_need_a_confirmation() {
+    let shell = three_blocks();
+    shell.fails(&format!("finalize {CLUSTER} 3"), &["No rewind", "not confirmed"]);
+    shell.fails(&format!("admin history 1 {CLUSTER}"), &["final and unreadable", "not confirmed"]);
+    shell.ok(&format!("rewind {CLUSTER} --to 1 --yes"));
+}
+
+#[test]
 fn every_shell_gets_completions() {
     for name in ["bash", "zsh", "fish"] {
         assert!(Shell::new().ok(&format!("completions {name}")).contains("hand-over"));
