@@ -23,6 +23,26 @@ test('a slow upload is not taken for a dead connection', async () => {
   assert.equal(network.connections, before);
 });
 
+test('forks that write at once over a slow uplink are all answered', async () => {
+  await using network = await Network.before(cluster);
+  network.uplinkBytesPerMs = 250;
+  network.cut();
+  const forks = await Promise.all(Array.from({ length: 48 }, () => network.client.fork()));
+  const notes = forks.map((_, at) => new Random(`fork ${at}`).fields(3000));
+  await Promise.all(forks.map((fork, at) => fork.write({ notes: notes[at] ?? [] })));
+});
+
+test('a slow download is not taken for a dead connection', async () => {
+  // A TLS record takes 4 s, which is twice the longest silence.
+  await using network = await Network.before(cluster, { livenessMs: 2000 });
+  await using fork = await network.client.fork();
+  const keys = new Random('download').fields(16);
+  const expected = await fork.get('nullifiers', keys, { paths: true });
+  network.downlinkBytesPerMs = 4;
+  network.cut();
+  assert.deepEqual(await fork.get('nullifiers', keys, { paths: true }), expected);
+});
+
 test('a connection that has no stream ids left is replaced', async (context) => {
   const connect = context.mock.method(http2, 'connect');
   syncBuiltinESMExports();

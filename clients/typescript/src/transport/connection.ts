@@ -12,7 +12,7 @@ import type { ForkwoodError } from '../errors.js';
 import { Call } from './call.js';
 import { Unreachable } from './failure.js';
 import { Health } from './health.js';
-import { isLoopback, openSocket, shielded } from './socket.js';
+import { bytesReceived, isLoopback, openSocket, shielded } from './socket.js';
 
 /**
  * Silence is counted in ticks of this client's own timer, not by the clock, so that a blocked event
@@ -24,6 +24,8 @@ const SUSPECT_TICKS = 3;
 /** A ping waits behind the requests before it, which are given the time that this rate needs. */
 const SLOW_UPLINK_BYTES_PER_MS = 128;
 const MAX_DOUBLINGS = 4;
+/** A fork whose request takes longer outlasts the usual lease anyway. */
+const MAX_UPLOAD_MS = 60_000;
 /** Any kernel takes this much at once, so a client that has sent less has no more waiting. */
 const SMALL_UPLOAD_BYTES = 4 << 10;
 /** A dial needs two round trips before its first byte, and a distant server must fit. */
@@ -155,10 +157,10 @@ export class Connection {
   }
 
   #probeIfUnanswered(): void {
-    this.#bytesReadAtWait = this.#socket.bytesRead;
+    this.#bytesReadAtWait = bytesReceived(this.#socket);
     if (this.#lossProbe) return void this.#lossProbe.refresh();
     const probe = () => {
-      const isUnanswered = this.#socket.bytesRead === this.#bytesReadAtWait;
+      const isUnanswered = bytesReceived(this.#socket) === this.#bytesReadAtWait;
       if (isUnanswered && this.#waiting.size > 0 && this.isOpen) this.#ping(() => {});
     };
     const roundTripMs = Math.min(this.#roundTripMs, this.settings.livenessMs);
@@ -173,14 +175,16 @@ export class Connection {
 
   #startTimer(): void {
     let silentTicks = 0;
-    let bytesRead = this.#socket.bytesRead;
+    let bytesRead = bytesReceived(this.#socket);
     const tick = () => {
-      silentTicks = this.#socket.bytesRead === bytesRead ? silentTicks + 1 : 0;
-      bytesRead = this.#socket.bytesRead;
+      silentTicks = bytesReceived(this.#socket) === bytesRead ? silentTicks + 1 : 0;
+      bytesRead = bytesReceived(this.#socket);
       if (silentTicks === 0 && !this.#waiting.has(this) && this.isOpen) {
         this.health.noteAnswer();
-        // A greeting in a rush is slow, and a busy connection would never time another ping.
-        if (this.#waiting.size > 0 && this.#roundTripMs >= this.settings.livenessMs / TICKS)
+        // A greeting in a rush is slow, and a busy connection would never time another ping. Nor
+        // would it learn that an upload has arrived.
+        const isFar = this.#roundTripMs >= this.settings.livenessMs / TICKS;
+        if (this.#waiting.size > 0 && (isFar || this.health.cutUploadBytes > 0))
           this.#ping(() => {});
       }
       if (this.#waiting.size === 0) {
@@ -189,7 +193,7 @@ export class Connection {
       } else {
         this.#afterSilence(
           silentTicks,
-          () => this.#socket.bytesRead === bytesRead && silentTicks > 0,
+          () => bytesReceived(this.#socket) === bytesRead && silentTicks > 0,
         );
       }
     };
@@ -210,7 +214,10 @@ export class Connection {
       this.#ping(() => {});
     }
     const ticks = silentTicks - this.#graceTicks;
-    const giveUp = () => this.close(new Unreachable('cut', `${this.address} has fallen silent`));
+    const giveUp = () => {
+      this.health.cutUploadBytes = this.#bytesOnTheirWay();
+      this.close(new Unreachable('cut', `${this.address} has fallen silent`));
+    };
     if (ticks === SUSPECT_TICKS) this.health.noteSilence();
     if (ticks >= TICKS - 1) giveUp();
     if (ticks === TICKS / 2) {
@@ -228,15 +235,26 @@ export class Connection {
     }
   }
 
-  /** The silence that distance and this client's own upload explain. */
-  #explainedTicks(): number {
-    const unanswered = [...this.#calls].reduce((sum, call) => sum + call.unansweredBytes, 0);
+  #bytesOnTheirWay(): number {
     // A request that has arrived explains no silence, however long it runs.
-    const hasArrived = this.#socket.bytesWritten - this.#arrivedBytes < SMALL_UPLOAD_BYTES;
-    // Flow control lets no more than a window be on its way.
-    const bytes = hasArrived ? 0 : Math.min(unanswered, STREAM_WINDOW_BYTES);
-    const uploadMs =
-      (bytes << Math.min(this.health.replacements, MAX_DOUBLINGS)) / SLOW_UPLINK_BYTES_PER_MS;
+    if (this.#socket.bytesWritten - this.#arrivedBytes < SMALL_UPLOAD_BYTES) return 0;
+    // Flow control lets no more than a window of each call be on its way.
+    const add = (sum: number, call: Call) =>
+      sum + Math.min(call.unansweredBytes, STREAM_WINDOW_BYTES);
+    return [...this.#calls].reduce(add, 0);
+  }
+
+  /**
+   * The silence that distance and this client's own upload explain. Node.js interleaves requests,
+   * so on a slow link none is answered until nearly all have arrived. To allow for them all would
+   * keep a busy client on a dead server for minutes, so only an upload that was cut gets that long.
+   */
+  #explainedTicks(): number {
+    const { cutUploadBytes, replacements } = this.health;
+    const most = Math.max(STREAM_WINDOW_BYTES, cutUploadBytes - this.#arrivedBytes);
+    const bytes = Math.min(this.#bytesOnTheirWay(), most);
+    const slowness = 2 ** Math.min(replacements, MAX_DOUBLINGS);
+    const uploadMs = Math.min((bytes * slowness) / SLOW_UPLINK_BYTES_PER_MS, MAX_UPLOAD_MS);
     const { livenessMs } = this.settings;
     return Math.floor(((Math.min(this.#roundTripMs, livenessMs) + uploadMs) * TICKS) / livenessMs);
   }
@@ -247,6 +265,8 @@ export class Connection {
     this.#session.ping((error, roundTripMs) => {
       if (error) return;
       this.#arrivedBytes = sentBytes;
+      if (this.health.cutUploadBytes - sentBytes <= STREAM_WINDOW_BYTES)
+        this.health.cutUploadBytes = 0;
       this.#roundTripMs = Math.min(this.#roundTripMs, roundTripMs);
       if (!isGreeting && roundTripMs < this.settings.livenessMs / TICKS)
         this.health.replacements = 0;

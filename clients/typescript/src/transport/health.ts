@@ -14,6 +14,8 @@ export class Health {
    * slower than assumed, so each doubles the time that an upload is given.
    */
   replacements = 0;
+  /** What was on its way when a silent connection was ended, until about as much has arrived. */
+  cutUploadBytes = 0;
   #shunnedUntilMs = 0;
 
   /** Puts the server last for a while, which varies so that its clients return one by one. */

@@ -30,6 +30,15 @@ export function openSocket(address: string, { tls, via }: Settings): Socket {
   }
 }
 
+/**
+ * Counts below TLS, where `bytesRead` moves only with each whole record of up to 16 KiB. Node.js has
+ * no public way to a TLS socket's own TCP handle.
+ */
+export function bytesReceived(socket: Socket): number {
+  const { _handle } = socket as { _handle?: { _parent?: { bytesRead?: number } } };
+  return _handle?._parent?.bytesRead ?? socket.bytesRead;
+}
+
 export function hostAndPort(address: string): { host: string; port: number } {
   const url = URL.canParse(`grpc://${address}`) ? new URL(`grpc://${address}`) : undefined;
   if (!url?.port) throw new ForkwoodError('invalid_argument', `"${address}" is not host:port`);

@@ -27,6 +27,8 @@ export class Network implements AsyncDisposable {
   divertedTo: string | undefined;
   /** Caps what the client sends on new connections. */
   uplinkBytesPerMs: number | undefined;
+  /** Likewise for what the servers send. */
+  downlinkBytesPerMs: number | undefined;
   connections = 0;
   /** Each server's address, and its proxy's. */
   readonly via: Record<string, string> = {};
@@ -57,9 +59,9 @@ export class Network implements AsyncDisposable {
       for (const socket of [pair.client, pair.server]) {
         socket.on('error', () => {}).on('close', () => this.#cut(pair));
       }
-      (this.uplinkBytesPerMs ? client.pipe(slowed(this.uplinkBytesPerMs)) : client)
-        .pipe(pair.server)
-        .pipe(client);
+      const { uplinkBytesPerMs: up, downlinkBytesPerMs: down } = this;
+      (up ? client.pipe(slowed(up, 4096)) : client).pipe(pair.server);
+      (down ? pair.server.pipe(slowed(down, 256)) : pair.server).pipe(client);
       if (address === this.muted) this.loseReplies(address);
       if (address === this.isolated) this.loseRequests(address);
       this.#intercept?.(pair);
@@ -138,11 +140,11 @@ export class Network implements AsyncDisposable {
   }
 }
 
-function slowed(bytesPerMs: number): Duplex {
+function slowed(bytesPerMs: number, packetBytes: number): Duplex {
   return Duplex.from(async function* (chunks: AsyncIterable<Buffer>) {
     for await (const chunk of chunks) {
-      for (let at = 0; at < chunk.length; at += 4096) {
-        const piece = chunk.subarray(at, at + 4096);
+      for (let at = 0; at < chunk.length; at += packetBytes) {
+        const piece = chunk.subarray(at, at + packetBytes);
         await sleep(piece.length / bytesPerMs);
         yield piece;
       }
