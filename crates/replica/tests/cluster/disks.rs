@@ -5,7 +5,9 @@ use forkwood_disk::{Disk, Simulator};
 use forkwood_replica::{AdminCommand, Phase, verify_log};
 use forkwood_store::Command;
 use forkwood_trees::{Code, ServerId};
-use std::{os::unix::fs::FileExt, path::Path};
+use std::{os::unix::fs::FileExt, path::Path, time::Duration};
+
+const LONGER_THAN_A_HAND_OVER: Duration = Duration::from_secs(3);
 
 /// Three voters, each on a simulated disk.
 pub async fn simulated() -> (Cluster, Vec<Simulator>) {
@@ -74,6 +76,42 @@ async fn full_disks_refuse_commits_until_there_is_room() {
     };
     let (verdict, ()) = tokio::join!(cluster.settle(leader, caught.clone()), meanwhile);
     cluster.assert_all_at(&verdict.unwrap()).await;
+}
+
+/// Fills the disks of `full`, and returns once each log is stuck on an entry.
+async fn fill_logs(cluster: &Cluster, disks: &[Simulator], leader: ServerId, full: &[ServerId]) {
+    for id in full {
+        cluster.current(*id).await.sync().await.unwrap();
+        disks[id.0 as usize - 1].set_full(true);
+    }
+    let replica = cluster.replica(leader);
+    tokio::spawn(async move { replica.submit(Command::SetHistory { blocks: 9 }).await });
+    for id in full {
+        cluster.until_says(*id, "the log cannot be written").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_leader_that_no_majority_could_replace_goes_on_serving_the_tip() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    let tip = cluster.commit(leader).await;
+    fill_logs(&cluster, &disks, leader, &[leader, others[0]]).await;
+    tokio::time::sleep(LONGER_THAN_A_HAND_OVER).await;
+    assert_eq!(cluster.current(others[1]).await.tip(), tip);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_voters_that_miss_their_leader_for_a_moment_go_on_serving_the_tip() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    let tip = cluster.commit(leader).await;
+    fill_logs(&cluster, &disks, leader, &[leader, others[0], others[1]]).await;
+    tokio::time::sleep(LONGER_THAN_A_HAND_OVER).await;
+    cluster.wire.cut(&[leader], &others);
+    tokio::time::sleep(LONGER_THAN_A_HAND_OVER).await;
+    cluster.wire.heal();
+    assert_eq!(cluster.current(others[0]).await.tip(), tip);
 }
 
 #[tokio::test(flavor = "multi_thread")]
