@@ -112,6 +112,10 @@ impl RaftNetworkV2<Types> for Network {
         if saved.is_some_and(|(at, took)| at.elapsed() < VOTE_TIMEOUT.min(took * 4)) {
             return Err(unreachable("the last election may still succeed").into());
         }
+        // Raft stands still until its vote is saved, and would not even answer the leader.
+        if let Some(trouble) = self.run.log.trouble() {
+            return Err(unreachable(trouble).into());
+        }
         self.canvass(Request::PreVote(ask)).await
     }
 

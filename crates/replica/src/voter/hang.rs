@@ -1,7 +1,7 @@
-//! A leader whose disk hangs makes way, if the others would do better.
+//! A leader whose disk hangs, or takes no more log, makes way if the others would do better.
 //!
 //! Its heartbeats need no disk, so nothing else would depose it. But an election takes several
-//! synced votes, so among voters that are all slow it would only leave them without a leader.
+//! synced votes, so among voters that are slow or full it would only leave them without a leader.
 
 use super::handover::hand_over_to;
 use crate::{
@@ -16,6 +16,8 @@ use std::{collections::BTreeSet, time::Duration};
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// How long an operator's command waits for one disk job.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A disk that refuses the log is not just slow, so the leader waits less for it.
+const FULL_PATIENCE: Duration = Duration::from_secs(1);
 /// How many times as fast as the leader a voter must be to count as better off.
 const LEAST_ADVANTAGE: u32 = 2;
 
@@ -23,15 +25,18 @@ const LEAST_ADVANTAGE: u32 = 2;
 pub async fn make_way(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     loop {
         tokio::time::sleep(CHECK_EVERY).await;
-        let stuck_for = node.stuck_for();
-        if stuck_for < HANG || !raft.is_leader() || node.leader_id() != Some(node.me.id) {
+        let (stuck_for, patience) = match run.log.trouble() {
+            Some(_) => (run.log.pace().busy_for(), FULL_PATIENCE),
+            None => (node.stuck_for(), HANG),
+        };
+        if stuck_for < patience || !raft.is_leader() || node.leader_id() != Some(node.me.id) {
             continue;
         }
         let electors = electors(node, run, stuck_for / LEAST_ADVANTAGE);
         if are_majority(&run.voters(node), |id| electors.contains(id))
             && let Ok(successor) = hand_over_to(node, |id| electors.contains(&id)).await
         {
-            tracing::warn!(successor = successor.0, ?stuck_for, "the disk hangs; handed over");
+            tracing::warn!(successor = successor.0, ?stuck_for, "the disk is stuck; handed over");
         }
     }
 }

@@ -150,8 +150,10 @@ async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
             return Err(Code::Unavailable.because(era::OVERRIDE_HEARD));
         }
         trim(node, run, raft).await?;
-        let cannot_apply = node.trouble().is_some() || node.applier.applied() == 0;
-        stuck_rounds = if cannot_apply || is_uncallable(node, run) { stuck_rounds + 1 } else { 0 };
+        let cannot_apply = node.applier.trouble().is_some() || node.applier.applied() == 0;
+        // A leader that cannot write its log could not vote for a successor: see `hang::make_way`.
+        let is_stuck = (cannot_apply || is_uncallable(node, run)) && run.log.trouble().is_none();
+        stuck_rounds = if is_stuck { stuck_rounds + 1 } else { 0 };
         if stuck_rounds > ROUNDS_BEFORE_HANDING_OVER && raft.is_leader() {
             // An error means that no other voter is better off.
             let _ = hand_over(node).await;
