@@ -89,6 +89,15 @@ impl Disk {
         Ok(found.f_bavail.saturating_mul(found.f_frsize))
     }
 
+    /// How many more files the file system of `dir` can hold, if it has such a limit.
+    pub fn free_files(&self, dir: &Path) -> io::Result<Option<u64>> {
+        if let Some(free) = self.simulator.as_ref().and_then(Simulator::free_files) {
+            return Ok(Some(free));
+        }
+        let found = at(dir, rustix::fs::statvfs(dir).map_err(Into::into))?;
+        Ok((found.f_files > 0).then_some(found.f_favail))
+    }
+
     /// The file system that `path` is on.
     pub fn volume(&self, path: &Path) -> io::Result<Volume> {
         let device = at(path, path.metadata())?.dev();

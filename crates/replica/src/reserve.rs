@@ -31,6 +31,9 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const RESERVED_LAYERS: u64 = 4;
 const LEAST_BYTES: u64 = 4 << 20;
 const MOST_BYTES: u64 = 256 << 20;
+/// Each layer is a file, and no reserve holds inodes. These are for the blocks that are in the log
+/// already, and for folding them.
+const LEAST_FREE_FILES: u64 = 64;
 /// The leader may log blocks for this long on room that it has asked for.
 const PROMISED_FOR: Duration = Duration::from_secs(5);
 /// They are applied by this time, and the room is given back.
@@ -128,9 +131,13 @@ impl Watched {
     fn adjust(&mut self, disk: &Disk, dir: &Path, wanted: u64) {
         let held = self.held_bytes();
         let free_bytes = disk.free_bytes(dir).map_or(self.free_bytes, |it| it.saturating_add(held));
-        let is_short = free_bytes < if self.is_short { 3 * wanted } else { 2 * wanted };
+        let free_files = disk.free_files(dir).ok().flatten();
+        let is_short = free_bytes < if self.is_short { 3 * wanted } else { 2 * wanted }
+            || free_files.is_some_and(|free| free < LEAST_FREE_FILES);
         match (self.is_short, is_short) {
-            (false, true) => tracing::warn!(free_bytes, ?dir, "the disk is nearly full"),
+            (false, true) => {
+                tracing::warn!(free_bytes, free_files, ?dir, "the disk is nearly full")
+            }
             (true, false) => tracing::info!(free_bytes, ?dir, "the disk has room again"),
             _ => {}
         }
@@ -206,6 +213,19 @@ mod tests {
         let watched = asked_for(20 * MIB, 24 * MIB);
         assert_eq!(watched.for_blocks(LEAST_BYTES), 20 * MIB);
         assert_eq!([watched.held_bytes(), watched.reserved_for], [20 * MIB; 2]);
+    }
+
+    #[test]
+    fn a_volume_with_few_inodes_left_has_no_room_for_blocks() {
+        let dir = tempfile::tempdir().unwrap();
+        let simulator = forkwood_disk::Simulator::new(dir.path()).unwrap();
+        simulator.set_capacity(100 * MIB);
+        let mut watched = Watched::default();
+        for (free_files, has_room) in [(1000, true), (10, false), (1000, true)] {
+            simulator.set_free_files(free_files);
+            watched.adjust(&simulator.disk(), dir.path(), LEAST_BYTES);
+            assert_eq!(watched.for_blocks(LEAST_BYTES) > 0, has_room, "{free_files} files");
+        }
     }
 
     #[test]

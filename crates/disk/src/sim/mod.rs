@@ -58,6 +58,7 @@ struct State {
     /// Directories with their sizes. A path is on the last that holds it.
     volumes: Vec<(PathBuf, u64)>,
     enforces_capacity: bool,
+    free_files: Option<u64>,
     /// The writes to let through first, and what happens to the next.
     write_fault: Option<(u64, WriteFault)>,
     /// The writes to let through before one is skipped.
@@ -89,6 +90,7 @@ impl Simulator {
             is_room_taken: false,
             volumes: Vec::new(),
             enforces_capacity: false,
+            free_files: None,
             write_fault: None,
             skipped_write: None,
             cache: Cache::default(),
@@ -200,6 +202,15 @@ impl Simulator {
     /// From now on nothing can be written while some volume holds more than its capacity.
     pub fn enforce_capacity(&self) {
         self.0.lock().enforces_capacity = true;
+    }
+
+    /// Makes [`crate::Disk::free_files`] report this many. More can still be made.
+    pub fn set_free_files(&self, files: u64) {
+        self.0.lock().free_files = Some(files);
+    }
+
+    pub(crate) fn free_files(&self) -> Option<u64> {
+        self.0.lock().free_files
     }
 
     /// The disk that the watched files take, without their holes.
