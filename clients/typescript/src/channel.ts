@@ -17,6 +17,8 @@ export interface Channel {
   readonly inDoubt: boolean;
   /** Resolves when there is no fork any more. */
   readonly ended: Promise<void>;
+  /** The caller has `attempt`, so the next commit must be made under it or not at all. */
+  keepAttempt?(): void;
   submit(op: PendingOp): void;
   seal(seal: Seal): void;
   commit(content: CommitContent, trustsIn: Change[]): Promise<proto.Header>;

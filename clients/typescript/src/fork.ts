@@ -71,6 +71,12 @@ export class Fork extends View implements AsyncDisposable {
 
   /** The id of the commit that is in doubt, or else of the next one, for `Client.outcome`. */
   get attempt(): string {
+    this.#channel.keepAttempt?.();
+    return this.latestAttempt;
+  }
+
+  /** @internal As `attempt`, but a replayable fork stays free to commit under another. */
+  get latestAttempt(): string {
     return this.#channel.attempt.toString('hex');
   }
 

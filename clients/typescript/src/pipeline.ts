@@ -51,7 +51,7 @@ export class Pipeline implements Channel {
   /** Resolves when the server no longer has the fork, or cannot be reached. */
   readonly ended: Promise<void>;
   proposal: proto.Proposal | undefined;
-  attempt = randomBytes(16);
+  attempt: Buffer = randomBytes(16);
   inDoubt = false;
 
   /** Unset while the stream is broken. */

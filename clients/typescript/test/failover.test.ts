@@ -104,6 +104,42 @@ for (const fault of ['loseReplies', 'loseRequests'] as const) {
   });
 }
 
+test('a saved attempt gives the verdict on the commit of a fork that has moved since', async () => {
+  await using network = await Network.before(cluster, WATCHFUL);
+  const fork = await network.client.fork({ replayable: true });
+  const { attempt, server } = fork;
+  network.unreachable = direct.servers.find(({ id }) => id === server)?.address;
+  network.loseRequests(network.unreachable);
+  await fork.write({ notes: [field(1)] });
+  assert.notEqual(fork.server, server);
+  assert.deepEqual(await fork.commit(), await direct.outcome(attempt));
+});
+
+test('a commit whose attempt was saved is not made under another', async () => {
+  await using network = await Network.before(cluster, WATCHFUL);
+  const fork = await network.client.fork({ replayable: true });
+  await fork.write({ notes: [field(1)] });
+  const barred = fork.attempt;
+  network.unreachable = direct.servers.find(({ id }) => id === fork.server)?.address;
+  network.loseRequests(network.unreachable);
+  await assert.rejects(fork.commit(), { code: 'not_committed' });
+  await assert.rejects(direct.outcome(barred), { code: 'not_committed' });
+  const next = fork.attempt;
+  assert.deepEqual(await fork.commit(), await direct.outcome(next));
+});
+
+test('a saved attempt gives the verdict on a commit whose server is killed', async () => {
+  const fork = await direct.fork({ replayable: true });
+  await fork.write({ notes: [field(1)] });
+  const { attempt } = fork;
+  await cluster.signal(fork.server, 'SIGKILL');
+  const told = ({ code }: { code: string }) => code;
+  const verdict = await fork.commit().catch(told);
+  assert.deepEqual(await direct.outcome(attempt).catch(told), verdict);
+  await fork.commit();
+  await cluster.up();
+});
+
 test('a replayable fork fails a commit behind a refusal, and reports a loss that recurs', async () => {
   await cluster.limit([1, 2, 3], { fork_budget_bytes: 1 << 20 });
   await using fork = await direct.fork({ replayable: true });

@@ -169,7 +169,7 @@ export class SharedChain {
     const [, roots] = await Promise.all([written, fork.roots()]);
     checkState(roots, block.header.state, 'synch block');
     if (shared.number !== tip.number) await this.#rewind(tip, shared);
-    return await this.track(fork.commit(metadata), () => fork.attempt);
+    return await this.track(fork.commit(metadata), () => fork.latestAttempt);
   }
 
   #rewind(from: Header, to: Header): Promise<unknown> {

@@ -81,7 +81,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
 
   /** @internal */
   get attempt(): string {
-    return this.fork.attempt;
+    return this.fork.latestAttempt;
   }
 
   get base(): Header {

@@ -1,5 +1,6 @@
 // A fork that moves to another server when its own falls silent or loses it.
 
+import { randomBytes } from 'node:crypto';
 import { isDeepStrictEqual } from 'node:util';
 import { Deferred } from '../batcher.js';
 import {
@@ -50,6 +51,8 @@ export class Replayer implements Channel {
   #isBusy = false;
   /** Set while an attempt to commit waits for its verdict. Asks another server for it. */
   #askAnother: (() => void) | undefined;
+  /** The attempt that the caller has read, until a commit has ended with a verdict. */
+  #kept: Buffer | undefined;
   #rebuilding: Promise<void> | undefined;
   #rebuildsInARow = 0;
   #gone: ForkwoodError | undefined;
@@ -79,11 +82,16 @@ export class Replayer implements Channel {
   }
 
   get attempt(): Buffer {
-    return this.#current.attempt;
+    return this.#kept ?? this.#current.attempt;
   }
 
   get ended(): Promise<void> {
     return this.#end.promise;
+  }
+
+  keepAttempt(): void {
+    // The attempt of a fork that was given up may be barred.
+    this.#kept ??= this.#loss && !this.inDoubt && !this.#gone ? randomBytes(16) : this.attempt;
   }
 
   submit(op: PendingOp): void {
@@ -183,7 +191,7 @@ export class Replayer implements Channel {
     });
   }
 
-  /** Tries on a new fork only once the log has barred the old one's attempt. */
+  /** Tries on a new fork only once the log has barred the old one's attempt, or never got it. */
   async #commit({ content, trustsIn }: Commit): Promise<proto.Header> {
     for (let tries = 0; !this.#won; tries++) {
       while (this.#loss && !this.#gone && !this.inDoubt) await this.#rebuild();
@@ -197,7 +205,10 @@ export class Replayer implements Channel {
       } catch (error) {
         this.inDoubt = hasCode(error, 'outcome_unknown');
         if (hasCode(error, 'fork_not_found')) this.#loss = error;
-        if (hasCode(error, 'not_committed', 'fork_not_found') && tries < MAX_REBUILDS) continue;
+        const mayRetry =
+          hasCode(error, 'fork_not_found') || (hasCode(error, 'not_committed') && !this.#kept);
+        if (mayRetry && tries < MAX_REBUILDS) continue;
+        if (!this.inDoubt) this.#kept = undefined;
         if (hasCode(error, 'fork_not_found')) void this.#finish(error);
         throw error;
       } finally {
@@ -209,7 +220,8 @@ export class Replayer implements Channel {
 
   /** One attempt's verdict: from the fork's server, or if that is silent, from any other. */
   #verdict(content: CommitContent, trustsIn: Change[]): Promise<proto.Header> {
-    const { attempt } = this.#current;
+    const { attempt } = this;
+    this.#current.attempt = attempt;
     const verdict = new Deferred<proto.Header>();
     this.#current.commit(content, trustsIn).then(verdict.resolve, verdict.reject);
     const askAnother = () =>

@@ -256,7 +256,7 @@ impl Task {
         // the others follow as digests.
         let (mut jobs, mut limit) = (Vec::new(), 1);
         while queue.recv_many(&mut jobs, limit).await > 0 {
-            let mut together = Vec::new();
+            let (mut together, mut must_renew) = (Vec::new(), false);
             for job in jobs.drain(..) {
                 match job {
                     Job::Ops(job) => {
@@ -269,7 +269,7 @@ impl Task {
                         self.fork.expect_known_writes();
                         limit = MAX_JOBS_PER_REQUEST;
                     }
-                    Job::Renew => self.fork.renew_lease(),
+                    Job::Renew => must_renew = true,
                     Job::StandBy(mut misses) => {
                         let unanswered = match misses.try_recv() {
                             Err(TryRecvError::Closed) => continue,
@@ -306,6 +306,10 @@ impl Task {
                 }
             }
             self.submit(together).await;
+            if must_renew {
+                self.fork.renew_lease().await;
+                self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
+            }
         }
     }
 

@@ -5,7 +5,7 @@ mod seal;
 
 use crate::{Client, Fork, pipeline::became};
 use forkwood_trees::{
-    Answer, AttemptId, BlockNumber, Code, Error, ExpectedRoots, Header, Op, Result,
+    Answer, AttemptId, BlockNumber, Code, Error, ExpectedRoots, Header, Op, Read, Result,
 };
 use futures::future::{BoxFuture, FutureExt, Shared};
 use record::Record;
@@ -95,9 +95,12 @@ impl ReplayableFork {
         self.fork.expect_known_writes();
     }
 
-    /// If the fork is lost, the next call finds that out.
-    pub(crate) fn renew_lease(&self) {
-        drop(self.fork.keep_alive());
+    /// A fork that its server has lost is rebuilt now, as its base may be gone by the next call.
+    pub(crate) async fn renew_lease(&mut self) {
+        match self.may_have_won() {
+            true => drop(self.fork.keep_alive()),
+            false => drop(self.submit(vec![Read::Sizes.into()]).await),
+        }
     }
 
     /// Like [`Fork::submit`]. If the future of a change is dropped, the fork is lost until its

@@ -76,3 +76,20 @@ async fn a_second_commit_with_wrong_roots_does_not_open_a_view_whose_first_has_w
     assert_eq!(put.unwrap_err().code, Code::InvalidArgument);
     assert_eq!(view.commit(vec![]).await, Ok(first.await.unwrap()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_that_is_only_read_gets_a_new_fork_when_its_server_has_lost_the_old() {
+    let limits = Limits { lease_ms: Some(LEASE.as_millis() as u64), ..Limits::default() };
+    let mut cluster = Cluster::with_limits(1, limits).await;
+    let view = ExecutorView::open(&cluster.admin().await, None).await.unwrap();
+    view.put(MAP, Field::from(1000), Field::from(1)).unwrap();
+    let roots = view.roots().await.unwrap();
+    cluster.stop(1).await;
+    cluster.start(1);
+    until(async || {
+        assert_eq!(view.get(MAP, Field::from(1000)).await.unwrap(), Some(Field::from(1)));
+        view.rebuilds() > 0
+    })
+    .await;
+    assert_eq!(view.roots().await.unwrap(), roots);
+}
