@@ -8,8 +8,8 @@
 
 **Fix.** A client that has forks and no connection always gets one, and one call, and the next review makes room. A fork's stream that finds no room as a call takes it from the headroom of messages until it has said what it wants: with the connection alone, the resumes were refused and the test failed as often. That review took the largest holder first, which is the connection while the forks are empty. It now takes forks first, as limits.md always said.
 
-**Test.** `a_client_whose_forks_fill_its_share_gets_one_connection_…` in the server's `reclaim.rs`. The order of eviction and the resumes have only the greedy test.
+**Test.** `a_client_whose_forks_fill_its_share_…` and `a_client_that_gives_way_loses_its_forks_before_…` in the server's `reclaim.rs`. For the resumes, `forks_that_fill_a_share_are_resumed_…` in `small_server.rs`.
 
 **Cost.** The account can pass its limit by 160 KiB for each such identity, until the next review.
 
-**Left.** Of several processes with one identity, only one is sure of a connection.
+**Since changed.** One connection [was too few](full-share-behind-dead-connection.md), and [proposals need the same](proposals-lock-out-their-committer.md).

@@ -7,8 +7,11 @@ mod proxy;
 #[path = "server/support.rs"]
 mod support;
 
-use forkwood_client::{ExecutorView, ReplayableFork};
-use forkwood_server::Limits;
+use forkwood_client::{
+    ExecutorView, ReplayableFork,
+    proto::{self, forkwood_client::ForkwoodClient},
+};
+use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::*;
 use support::*;
 
@@ -67,4 +70,32 @@ async fn the_writes_that_a_view_has_gathered_are_cut_to_fit() {
     assert_eq!(view.submit(vec![read.into()]).await, [Ok(Answer::Values(last.into()))]);
     assert_eq!(view.get(tree, key(2)).await, Ok(last[2]));
     assert_eq!(view.tree_state(TreeId::NOTES).await.unwrap().size, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forks_that_fill_a_share_are_resumed_beside_their_old_connection_and_other_calls() {
+    let share = Limits { client_share_percent: Some(1), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, Limits { memory_bytes: Some(2 << 30), ..share }).await;
+    let old = cluster.channel("full", Access::Reader).await;
+    let open = proto::ForkRequest { open: Some(Default::default()), ..Default::default() };
+    let mut forks = Vec::new();
+    let refusal = loop {
+        let mut fork = RawFork::start(&old, open.clone()).await;
+        match fork.next().await {
+            Ok(response) => forks.push((fork, response.opened.unwrap().fork)),
+            Err(refusal) => break refusal,
+        }
+    };
+    assert!(refusal.code == Code::Overloaded && forks.len() > 16, "{refusal}");
+
+    let new = cluster.channel("full", Access::Reader).await;
+    let (mut stub, mut calls) = (ForkwoodClient::new(new.clone()), Vec::new());
+    while let Ok(call) = stub.watch_tip(proto::Empty {}).await {
+        calls.push(call);
+    }
+    assert!(!calls.is_empty(), "it has no new connection");
+    for (_, id) in &forks {
+        let mut resumed = RawFork::resume(&new, id, 0).await;
+        assert_eq!(resumed.next().await.unwrap().opened.unwrap().fork, *id);
+    }
 }

@@ -16,6 +16,10 @@ use std::{
     time::Instant,
 };
 
+/// A client that has forks or proposals always gets this many connections, and as many calls. Some
+/// may be of its other processes, or dead without the server's knowing.
+pub(super) const WAYS_BACK: u64 = 16;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub(crate) struct ClientId {
     pub number: u64,
@@ -81,7 +85,7 @@ pub(crate) struct Held {
     pub changes_bytes: u64,
     /// The part of that which was noted since the last count began.
     uncounted_bytes: u64,
-    /// What was noted during the last count, and may be in that too.
+    /// What was noted during the last count, and may be in that too, or was let go of since.
     doubtful_bytes: u64,
 }
 
@@ -285,13 +289,13 @@ impl Ledger {
         Ok(())
     }
 
-    /// Whether this is the only connection or call of a client that has forks, without which it
-    /// could neither resume nor close them. The next review makes room for it.
+    /// Whether this is one of the first connections or calls of a client that has forks or proposals,
+    /// without which it could not resume, commit or end them. The next review makes room for it.
     fn is_way_back(&self, claim: &Claim) -> bool {
-        let count = |usage: Use| self.held(Level::Client(claim.client)).counts[usage as usize];
+        let held = || self.held(Level::Client(claim.client));
         matches!(claim.usage, Use::Connection | Use::Call)
-            && count(claim.usage) == 1
-            && count(Use::Fork) > 0
+            && held().counts[claim.usage as usize] <= WAYS_BACK
+            && held().bytes_for(Use::Fork) + held().changes_bytes > 0
     }
 
     pub fn add(&mut self, client: ClientId, usage: Use, bytes: u64) {
@@ -484,6 +488,21 @@ impl Ledger {
         shortages.extend([Level::Readers, Level::Everyone].iter().find_map(|&at| self.excess(at)));
         shortages.extend(self.stalls(now));
         shortages
+    }
+
+    /// How much a client must let go of, for neither its waiting claims nor one of `least_bytes` to
+    /// be refused.
+    pub fn lacking_bytes(&self, client: ClientId, least_bytes: u64) -> u64 {
+        let queues = self.waiting.range((client, Class::Upload)..=(client, Class::Commit));
+        let needs = queues.flat_map(|(_, queue)| queue).map(|it| self.need_bytes(&it.claim));
+        let need_bytes = needs.fold(least_bytes, u64::max);
+        let lacking_at = |at| self.held(at).lasting_bytes() + need_bytes - self.limit_bytes(at);
+        self.check_may_grow(client, need_bytes).err().map_or(0, lacking_at)
+    }
+
+    /// A claim for which that would make room is not refused before the next count.
+    pub fn note_release(&mut self, client: ClientId, bytes: u64) {
+        self.change(client, |held| held.doubtful_bytes += bytes);
     }
 
     /// If each client held its `extra_bytes` too: by how much this one would pass its share, and

@@ -69,13 +69,17 @@ pub(crate) fn round<F: Evictable>(
     if store.as_ref().is_some_and(|store| kept::trim(admission, store, seen)) {
         return leases;
     }
+    let kept_by_forks = |client| {
+        let own_forks = forks.iter().filter(|(fork, _)| fork.account().id == client);
+        own_forks.flat_map(|(_, holdings)| holdings).map(|(id, _)| *id).collect()
+    };
+    store.iter().for_each(|store| leases::release_outrun(store, &leases, kept_by_forks));
     let shortages = admission.ledger.lock().review(Instant::now());
     for mut shortage in shortages {
         let Some(account) = admission.find(shortage.client) else { continue };
         // Proposals that nothing builds on go before any fork.
         if let Some(store) = store.as_ref().filter(|_| shortage.of == Wanted::WhatLasts) {
-            let own_forks = forks.iter().filter(|(fork, _)| fork.account().id == account.id);
-            let kept = own_forks.flat_map(|(_, holdings)| holdings).map(|(id, _)| *id).collect();
+            let kept = kept_by_forks(account.id);
             let covered_bytes = leases::release(store, &leases, &account, shortage.bytes, kept);
             shortage.bytes = shortage.bytes.saturating_sub(covered_bytes);
         }
@@ -196,22 +200,26 @@ impl Admission {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Limits, admission::Use, config::Sizes};
+    use crate::{
+        Limits,
+        admission::{Seat, Use, ledger::WAYS_BACK},
+        config::Sizes,
+    };
     use forkwood_store::{Fork, Options, Owner};
-    use forkwood_trees::{AttemptId, Field, TreeId, Write};
+    use forkwood_trees::{AttemptId, Field, ProposalId, TreeId, Write};
     use tempfile::TempDir;
 
-    enum NoFork {}
+    struct EmptyFork(Seat, ForkWatcher);
 
-    impl Evictable for NoFork {
+    impl Evictable for EmptyFork {
         fn account(&self) -> &Account {
-            match *self {}
+            &self.holder().account
         }
         fn holder(&self) -> &Arc<Holder> {
-            match *self {}
+            self.0.holder()
         }
         fn watcher(&self) -> &ForkWatcher {
-            match *self {}
+            &self.1
         }
         fn evict(&self, _: &str) {}
     }
@@ -239,10 +247,18 @@ mod tests {
             fork
         }
 
+        async fn seal(&self, committer: &str, notes: u64) -> ProposalId {
+            self.fork(committer, notes).await.seal().await.unwrap().id
+        }
+
+        fn leased(&self) -> HashSet<ProposalId> {
+            self.store.proposal_leases().iter().map(|lease| lease.id).collect()
+        }
+
         /// Gives those for whom work is kept afterwards.
         fn round(&self) -> Vec<String> {
             let (memory, store) = (Memory::new(1 << 50, None), Some(self.store.clone()));
-            round(&self.admission, &memory, store, Vec::<Arc<NoFork>>::new);
+            round(&self.admission, &memory, store, Vec::<Arc<EmptyFork>>::new);
             self.store.kept_work().into_iter().map(|work| work.committer).collect()
         }
     }
@@ -274,15 +290,73 @@ mod tests {
         assert!(connection.holder().evicted_at.get().is_none());
     }
 
+    /// All that the account gets of one kind.
+    fn take_all(account: &Arc<Account>, usage: Use) -> Vec<Seat> {
+        std::iter::from_fn(|| account.admit(usage).ok()).collect()
+    }
+
+    fn assert_has_its_ways_back(account: &Arc<Account>) {
+        let seats = [Use::Connection, Use::Call].map(|usage| take_all(account, usage));
+        assert_eq!(seats.each_ref().map(|seats| seats.len() as u64), [WAYS_BACK; 2]);
+        assert!(account.admit(Use::Fork).is_err());
+    }
+
     #[test]
-    fn a_client_whose_forks_fill_its_share_gets_one_connection_to_resume_them() {
+    fn a_client_whose_forks_fill_its_share_gets_a_few_connections_to_resume_them() {
         let admission = Admission::new(Sizes::new(&Limits::default(), 1 << 30, u64::MAX));
         let account = admission.account_named("cut off", true);
-        let _forks = Vec::from_iter(std::iter::from_fn(|| account.admit(Use::Fork).ok()));
-        let way_back = account.admit(Use::Connection).unwrap();
-        let _call = way_back.holder().admit(Use::Call).unwrap();
-        assert!([Use::Connection, Use::Call].iter().all(|it| account.admit(*it).is_err()));
-        way_back.holder().admit_as_message().unwrap();
+        let _forks = take_all(&account, Use::Fork);
+        assert_has_its_ways_back(&account);
+    }
+
+    #[tokio::test]
+    async fn a_committer_whose_proposals_pass_its_share_keeps_them_and_can_call_to_commit_them() {
+        let server = Server::new(50 << 20, 1);
+        let account = server.admission.account_named("ahead", false);
+        let place = account.admit(Use::Fork).unwrap();
+        let proposal = server.seal("ahead", 30_000).await;
+        drop(place);
+        server.round();
+        assert_has_its_ways_back(&account);
+        assert_eq!(server.leased(), [proposal].into());
+    }
+
+    #[tokio::test]
+    async fn leases_on_proposals_that_have_lost_go_before_a_write_is_refused() {
+        let server = Server::new(50 << 20, 1);
+        let place = server.admission.account_named("full", false).admit(Use::Fork).unwrap();
+        let _lost = server.seal("full", 30_000).await;
+        let lost_by_another = server.seal("modest", 10).await;
+        let mut winner = server.fork("winner", 1).await;
+        server.store.commit(&mut winner, Vec::new()).await.unwrap();
+        let live = server.seal("full", 10).await;
+        // The count first, so that the write waits for the round.
+        let past_share = HashMap::from([(Level::Client(place.holder().account.id), 1 << 20)]);
+        server.admission.ledger.lock().set_changes(&past_share);
+        let mut write = std::pin::pin!(place.holder().reserve_work(1000, 1000));
+        assert!(futures::poll!(&mut write).is_pending());
+        server.round();
+        assert_eq!(server.leased(), [lost_by_another, live].into());
+        server.round();
+        write.await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_client_that_gives_way_loses_its_forks_before_a_connection_that_holds_more() {
+        let server = Server::new(50 << 20, 100);
+        let account = server.admission.account_named("largest", false);
+        let (connection, fork) =
+            (account.admit(Use::Connection).unwrap(), server.fork("a", 1).await);
+        let fork = Arc::new(EmptyFork(account.admit(Use::Fork).unwrap(), fork.watcher()));
+        let holders = [connection.holder(), fork.holder()];
+        assert!(holders[0].seat_bytes.load(Relaxed) > holders[1].seat_bytes.load(Relaxed));
+        let evicted_for = |bytes| {
+            let shortage = Shortage { client: account.id, bytes, of: Wanted::WhatLasts };
+            evict(&account, shortage, &[(fork.clone(), Vec::new())]);
+            holders.map(|holder| holder.evicted_at.get().is_some())
+        };
+        assert_eq!(evicted_for(1), [false, true]);
+        assert_eq!(evicted_for(1 << 20), [true, true]);
     }
 
     #[test]
@@ -299,7 +373,7 @@ mod tests {
         });
         let evicted_by_a_round = || {
             let shortage = Shortage { client: account.id, bytes: 1 << 20, of: Wanted::AnyMessages };
-            evict(&account, shortage, &[] as &Forks<NoFork>);
+            evict(&account, shortage, &[] as &Forks<EmptyFork>);
             holders.map(|holder| holder.evicted_at.get().is_some())
         };
         assert_eq!(evicted_by_a_round(), [false, false, true, false]);

@@ -6,7 +6,7 @@
 use super::Sealed;
 use crate::owner::Owner;
 use crate::trail::{Holding, Trail};
-use forkwood_trees::{ProposalId, ServerId};
+use forkwood_trees::{BlockNumber, ProposalId, ServerId};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
@@ -39,8 +39,20 @@ pub struct ProposalLease {
     pub id: ProposalId,
     /// The time since that identity last used it.
     pub idle: Duration,
+    /// Whether the chain has gone on without the proposal, which only a rewind could let win.
+    pub is_outrun: bool,
     /// The memory that the lease keeps alive, alone or with others.
     pub holdings: Vec<Holding>,
+}
+
+impl Sealed {
+    /// The block under this proposal and its uncommitted ancestors. `None` if one is just committed.
+    fn committed_base(self: &Arc<Self>) -> Option<BlockNumber> {
+        match self.uncommitted().last()?.writes()? {
+            (_, Some(parent)) => parent.describe().block,
+            (view, None) => Some(view.block.header.number),
+        }
+    }
 }
 
 impl Proposals {
@@ -85,13 +97,15 @@ impl Proposals {
         let _freed_unlocked = self.leases.lock().get_mut(owner).and_then(|own| own.remove(&id));
     }
 
-    pub fn leases(&self) -> Vec<ProposalLease> {
+    /// `tip` must have been read before, or a proposal whose parent is just winning could seem outrun.
+    pub fn leases(&self, tip: BlockNumber) -> Vec<ProposalLease> {
         let leases = self.leases.lock().clone();
         let of_owner = |(owner, own): (Owner, HashMap<ProposalId, Lease>)| {
             own.into_iter().map(move |(id, Lease { sealed, last_use })| ProposalLease {
                 owner: owner.clone(),
                 id,
                 idle: last_use.elapsed(),
+                is_outrun: sealed.committed_base().is_some_and(|base| base < tip),
                 holdings: sealed.holdings(),
             })
         };

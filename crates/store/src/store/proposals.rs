@@ -93,7 +93,7 @@ impl Store {
 
     /// Who keeps which proposals alive.
     pub fn proposal_leases(&self) -> Vec<ProposalLease> {
-        self.inner.proposals.leases()
+        self.inner.proposals.leases(self.tip().number)
     }
 }
 
