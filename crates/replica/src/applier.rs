@@ -11,7 +11,7 @@ use crate::{
     watched,
 };
 use forkwood_store::{Candidate, Command, LayerSource, Store, Verdict};
-use forkwood_trees::{AttemptId, Code, Error, Result};
+use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -31,6 +31,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Applies the log's entries to the store. `turn` is taken before any other lock.
 #[derive(Default)]
 pub struct Applier {
+    me: ServerId,
     pub store: watch::Sender<Option<Store>>,
     pub position: watch::Sender<Arc<Position>>,
     pub recent: watch::Sender<Recent>,
@@ -62,8 +63,8 @@ pub struct Digest {
 }
 
 impl Applier {
-    pub fn new(log_keep_bytes: u64) -> Self {
-        Self { log_keep_bytes, ..Self::default() }
+    pub fn new(me: ServerId, log_keep_bytes: u64) -> Self {
+        Self { me, log_keep_bytes, ..Self::default() }
     }
 
     pub fn position(&self) -> Arc<Position> {
@@ -216,6 +217,9 @@ impl Applier {
         };
         let (next, command) = position.after(entry, is_repeat);
         let verdict = store.apply(next.stamp(), &command, peers).await?;
+        if next.admits(self.me, &position) {
+            store.end_proposals("its server had it while it was no member of the cluster");
+        }
         self.note_digest(&store, &next);
         let waiter = submission.and_then(|s| self.waiters.lock().remove(&s.nonce));
         // In one step, so that whoever sees either the verdict or the position finds the other.

@@ -92,7 +92,7 @@ pub struct Progress {
 
 impl Node {
     pub fn new(config: ReplicaConfig, runtime: Handle) -> Result<Self> {
-        let applier = Applier::new(config.log_keep_bytes);
+        let applier = Applier::new(config.id, config.log_keep_bytes);
         let (me, config) = (config.me()?.clone(), Arc::new(config));
         Ok(Self {
             links: Links::new(config.clone(), applier.position.subscribe(), runtime.clone()),

@@ -201,6 +201,18 @@ impl Position {
             .chain(self.followers.iter().map(move |(id, at)| member(id, at, Role::Follower)))
     }
 
+    /// Whether `id` is a member, and no command has asked for its removal.
+    pub fn keeps(&self, id: ServerId) -> bool {
+        self.followers.contains_key(&id)
+            || (self.is_voter(id) && self.goal().voter_ids().contains(&id))
+    }
+
+    /// Whether `id` has become a member, or a voter that is to catch up, since `before`.
+    pub fn admits(&self, id: ServerId, before: &Self) -> bool {
+        let place = |at: &Self| (at.keeps(id), at.voters.get_node(&id).is_some());
+        !before.keeps(id) && place(self) > place(before)
+    }
+
     pub fn is_voter(&self, id: ServerId) -> bool {
         self.voters.voter_ids().any(|voter| voter == id)
     }

@@ -10,11 +10,10 @@ use crate::peer::{
 };
 use crate::{
     abridge, acknowledge, codec, confirm,
-    consensus::{Action, Submission},
     era::{self, Eras},
     feed, gossip,
     node::blocking,
-    raft::{Host, tail},
+    raft::{Host, tail, tenure},
     roster::Roster,
     voter,
 };
@@ -173,9 +172,10 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         }
         Request::Submit { leader, submission, built_on, layer_bytes } => {
             let run = node.run()?;
-            check_may_commit(node, &submission)?;
+            tenure::check_origin(node, &submission)?;
+            let sent_at = built_on.map_or(0, |digest| digest.applied);
             let is_ours = built_on.is_none_or(|digest| run.shares_history(node, digest));
-            encode(&(is_ours && run.propose(node, leader, submission, layer_bytes).await?))
+            encode(&(is_ours && run.propose(node, leader, submission, layer_bytes, sent_at).await?))
         }
         Request::Abridged(abridged) => match abridge::restore(node, abridged) {
             Some(whole) => encode(&Some(Box::pin(answer(node, from, whole)).await?)),
@@ -187,21 +187,6 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::Entries { from } => encode(&feed::answer(node, from).await?),
     };
     Ok(reply.into())
-}
-
-/// Only members are asked for a proposal, so one that another server has may have been called lost.
-fn check_may_commit(node: &Host, Submission { origin, action, .. }: &Submission) -> Result<()> {
-    let is_proposal = matches!(action, Action::Chain(command) if command.links().id.is_some());
-    if is_proposal
-        && action.candidate().is_some()
-        && node.roster.leaves_out(*origin, &node.applier.position())
-    {
-        // This code tells its sender that nothing was logged.
-        return Err(Code::Overloaded.because(format!(
-            "server {origin} has been removed or has yet to join, and so commits no proposal"
-        )));
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use crate::{
     abridge, acknowledge,
     consensus::{Action, Leadership, Submission},
     peer::{Lane, Request},
-    raft::{FULL_DISK_PATIENCE, Host},
+    raft::{FULL_DISK_PATIENCE, Host, tenure},
 };
 use forkwood_store::{Command, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result};
@@ -111,7 +111,7 @@ fn is_unsent(node: &Host, action: &Action) -> bool {
 /// How an offer ended, if the submission may be offered again.
 enum Offered {
     NotLogged,
-    /// Not logged, as the voters have no room for it or are too far behind.
+    /// Not logged, as the voters have no room for it or are too far behind, or for its [`tenure`].
     Refused(Error),
     Doubtful,
 }
@@ -149,14 +149,7 @@ async fn offer(
     submission: &Submission,
     layer_bytes: Option<u64>,
 ) -> Offered {
-    let sent: Result<bool> = if leader.node_id == node.me.id {
-        async { node.run()?.propose(node, leader, submission.clone(), layer_bytes).await }.await
-    } else {
-        let built_on = submission.action.candidate().and(node.applier.digest_up_to(u64::MAX));
-        let submission = submission.clone();
-        let request = Request::Submit { leader, submission, built_on, layer_bytes };
-        abridge::call(node, leader.node_id, request, TIMEOUT).await
-    };
+    let sent = send(node, leader, submission.clone(), layer_bytes).await;
     // An attempt gets one verdict however often it is logged, and the roster is a set.
     let harmless_twice = !matches!(&submission.action, Action::Chain(c) if c.attempt().is_none());
     let offered = match sent {
@@ -167,4 +160,21 @@ async fn offer(
     };
     let _ = tokio::time::timeout(RETRY_PAUSE, node.leader_other_than(Some(leader))).await;
     offered
+}
+
+/// As the leader's `propose`.
+async fn send(
+    node: &Host,
+    leader: Leadership,
+    submission: Submission,
+    layer_bytes: Option<u64>,
+) -> Result<bool> {
+    let at = node.applier.position();
+    tenure::vouch(node, &at, &submission)?;
+    if leader.node_id == node.me.id {
+        return node.run()?.propose(node, leader, submission, layer_bytes, at.applied()).await;
+    }
+    let built_on = submission.action.candidate().and(node.applier.digest_up_to(at.applied()));
+    let request = Request::Submit { leader, submission, built_on, layer_bytes };
+    abridge::call(node, leader.node_id, request, TIMEOUT).await
 }

@@ -1,6 +1,6 @@
 //! What the log holds, in memory. Replaying the records on disk rebuilds it.
 
-use crate::consensus::{self, Entry, LogId, Vote, Voters};
+use crate::consensus::{self, Action, Entry, LogId, Vote, Voters};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -39,6 +39,8 @@ pub struct Index {
     pub purged: Option<LogId>,
     /// An entry that is in the log, or was purged from it, and is known to be committed.
     pub committed: Option<LogId>,
+    /// No [`Action::ChangeMembers`] lies beyond this many entries.
+    pub members_settled_at: u64,
     slots: VecDeque<Slot>,
     /// The entries that change the voters, oldest first.
     voters: Vec<Voters>,
@@ -53,6 +55,10 @@ impl Index {
             Record::Entry(entry) => {
                 self.truncate(entry.log_id.index);
                 self.voters.extend(consensus::voters(&entry));
+                let action = consensus::submission(&entry).map(|submission| &submission.action);
+                if matches!(action, Some(Action::ChangeMembers { .. })) {
+                    self.members_settled_at = entry.log_id.index + 1;
+                }
                 let bytes = consensus::weight_bytes(&entry);
                 self.bytes += bytes;
                 let (id, place) = (entry.log_id, Location::Memory(entry.into()));
@@ -70,6 +76,7 @@ impl Index {
 
     fn truncate(&mut self, from: u64) {
         self.committed.take_if(|id| id.index >= from);
+        self.members_settled_at = self.members_settled_at.min(from);
         self.bytes -= self.slots.drain(self.place_of(from)..).map(|slot| slot.bytes).sum::<u64>();
         self.voters.retain(|voters| voters.log_id().next_index() <= from);
     }

@@ -71,6 +71,8 @@ pub struct Incarnation {
     pub block_gate: RwLock<()>,
     /// Held by the commit that has waited longest to be taken, so that later ones do not starve it.
     pub(super) block_turn: tokio::sync::Mutex<()>,
+    /// Write-locked while a change of members is on its way into the log.
+    pub(super) members_gate: RwLock<()>,
     /// The vote of a newer era for which the run before this one ended.
     pub new_era: Option<Vote>,
     /// Whether an override ended this run's survey, here or on a peer.
@@ -128,6 +130,7 @@ impl Incarnation {
             committed: AtomicU64::new(0),
             held_until: Mutex::new(Instant::now()),
             block_gate: RwLock::default(),
+            members_gate: RwLock::default(),
             block_turn: tokio::sync::Mutex::default(),
             new_era,
             is_overridden: AtomicBool::new(false),

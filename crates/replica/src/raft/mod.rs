@@ -12,6 +12,7 @@ mod propose;
 mod state_machine;
 mod survey;
 pub mod tail;
+pub mod tenure;
 pub mod voters_file;
 mod witnesses;
 

@@ -6,6 +6,7 @@ use super::{
     probe::Answer,
     stopped,
     survey::Standing,
+    tenure,
 };
 use crate::{
     consensus::{self, Action, Leadership, Submission},
@@ -13,6 +14,7 @@ use crate::{
 };
 use forkwood_store::Command;
 use forkwood_trees::{Code, Error, Parent, Result, ServerId};
+use futures::future::OptionFuture;
 use openraft::{LogIdOptionExt, errors::ClientWriteError, impls::ProgressResponder};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use std::{
@@ -39,15 +41,18 @@ impl Drop for Placing<'_> {
 impl Incarnation {
     /// True once committed, and false if not logged. After an error it may be either, but `Storage`
     /// and `Overloaded` mean that it was not logged, and is not worth offering again. `layer_bytes`
-    /// is the size of a block's layer, if its sender knows it.
+    /// is the size of a block's layer, if its sender knows it. That sender has applied `sent_at` entries.
     pub async fn propose(
         self: &Arc<Self>,
         node: &Node,
         leader: Leadership,
         submission: Submission,
         layer_bytes: Option<u64>,
+        sent_at: u64,
     ) -> Result<bool> {
-        let Some(raft) = self.raft().ok().filter(|_| can_log(node, leader)) else {
+        let is_proposal = tenure::proposal_of(&submission).is_some();
+        let is_vouched = || !is_proposal || self.log.index().members_settled_at <= sent_at;
+        let Some(raft) = self.raft().ok().filter(|_| can_log(node, leader) && is_vouched()) else {
             return Ok(false);
         };
         let Some(charge) = self.charge(node, leader, &submission.action).await else {
@@ -64,14 +69,25 @@ impl Incarnation {
         } else if matches!(submission.action, Action::Chain(Command::Rewind { .. })) {
             self.intake(leader).note_rewind();
         }
+        let changes_members = matches!(submission.action, Action::ChangeMembers { .. });
+        let closed_gate =
+            OptionFuture::from(changes_members.then(|| self.members_gate.write())).await;
+        let Ok(open_gate) = is_proposal.then(|| self.members_gate.try_read()).transpose() else {
+            return Ok(false);
+        };
+        if !is_vouched() {
+            return Ok(false);
+        }
         node.applier.prepare(submission.action.candidate());
         let (responder, committed, completed) = ProgressResponder::new();
         raft.write(submission).with_leader(leader).responder(responder).await.map_err(stopped)?;
-        drop(turn);
+        drop((turn, open_gate));
         let voters = self.voters(node);
         let completed = node.runtime.spawn(self.clone().keep(charge, voters, completed));
+        let is_committed = committed.await.is_ok();
+        drop(closed_gate);
         // The leader's own apply may wait for a layer from the very server that asks.
-        if committed.await.is_ok() {
+        if is_committed {
             return Ok(true);
         }
         match joined(completed.await)?.map_err(stopped)? {

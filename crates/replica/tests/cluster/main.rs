@@ -16,3 +16,4 @@ mod overrides;
 mod room;
 mod silent_peers;
 mod strangers;
+mod tenure;

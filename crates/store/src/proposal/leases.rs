@@ -117,6 +117,13 @@ impl Proposals {
         self.all().iter().filter(|sealed| !sealed.is_committed()).count()
     }
 
+    /// Makes all that are not committed lost.
+    pub fn end_all(&self, reason: &str) {
+        for sealed in self.all().iter().filter(|sealed| !sealed.is_committed()) {
+            sealed.block.revoke(reason.into());
+        }
+    }
+
     /// Ends the leases that have run out, and those on proposals that are committed or lost.
     pub fn sweep(&self, lease_time: Duration) {
         let all = self.all();

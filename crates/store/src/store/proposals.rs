@@ -91,6 +91,17 @@ impl Store {
         self.inner.proposals.release(id, owner);
     }
 
+    /// Whether this store has the proposal in memory, and has not lost it.
+    pub fn has_proposal(&self, id: ProposalId) -> bool {
+        let sealed = self.inner.proposals.get(id);
+        sealed.is_some_and(|sealed| sealed.is_committed() || sealed.check_alive().is_ok())
+    }
+
+    /// Loses every proposal here that is not committed, and the forks of those.
+    pub fn end_proposals(&self, reason: &str) {
+        self.inner.proposals.end_all(reason);
+    }
+
     /// Who keeps which proposals alive.
     pub fn proposal_leases(&self) -> Vec<ProposalLease> {
         self.inner.proposals.leases(self.tip().number)
