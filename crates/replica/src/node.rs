@@ -306,16 +306,23 @@ impl Node {
         let is_voter = self.me.role == Role::Voter;
         let stranger = is_voter
             && (!position.is_voter(self.me.id) || self.roster.leaves_out(self.me.id, &position));
+        // It still gets entries, but no client learns of it, and it commits no proposal.
+        let has_left = !is_voter
+            && self.progress.lock().current
+            && self.roster.leaves_out(self.me.id, &position);
         let (uncallable, hangs) = (self.why_leader_is_uncallable(), self.holds_up_entries());
         let problem = (self.trouble())
             .or_else(|| self.damage().map(|error| error.message))
             .or_else(|| hangs.then(|| HANGS.into()))
             .or_else(|| stranger.then(|| "it is not one of the cluster's voters".into()))
+            .or_else(|| {
+                has_left.then(|| "it has been removed, and joins again if it is restarted".into())
+            })
             .or_else(|| (!self.in_touch()).then(|| self.out_of_touch()))
             .or_else(|| uncallable.as_ref().map(|why| format!("it cannot call the leader: {why}")));
         let problem = problem.or_else(|| self.read_index.lasting_failure(self.touch_limit()));
         let without_holders = self.progress.lock().cut_off_from_holders.clone();
-        let is_cut_off = self.is_cut_off() || without_holders.is_some();
+        let is_cut_off = self.is_cut_off() || without_holders.is_some() || has_left;
         let problem = problem.or(without_holders);
         let is_short = self.room().is_some_and(|room| room.is_short());
         let problem = problem.or_else(|| is_short.then(|| "its disk is nearly full".into()));

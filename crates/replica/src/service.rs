@@ -13,7 +13,7 @@ use crate::{
     era::{self, Eras},
     feed, gossip,
     node::blocking,
-    raft::{Host, tail, tenure},
+    raft::{Host, tail, tenure, to_leader},
     roster::Roster,
     voter,
 };
@@ -169,6 +169,9 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             let applied = node.applier.until(|_| store.check_has_had(block).is_ok());
             let _the_store_refuses_if_not = tokio::time::timeout(wait, applied).await;
             return store.answer(request).await;
+        }
+        Request::Submit { leader, .. } if leader.node_id != node.me.id => {
+            encode(&to_leader::pass_on(node, leader.node_id, request).await?)
         }
         Request::Submit { leader, submission, built_on, layer_bytes } => {
             let run = node.run()?;

@@ -1,10 +1,10 @@
 //! Gets an action into the log from any server, and waits until it is applied here.
 
 use crate::{
-    abridge, acknowledge,
+    acknowledge,
     consensus::{Action, Leadership, Submission},
     peer::{Lane, Request},
-    raft::{FULL_DISK_PATIENCE, Host, tenure},
+    raft::{FULL_DISK_PATIENCE, Host, tenure, to_leader},
 };
 use forkwood_store::{Command, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result};
@@ -150,16 +150,19 @@ async fn offer(
     layer_bytes: Option<u64>,
 ) -> Offered {
     let sent = send(node, leader, submission.clone(), layer_bytes).await;
-    // An attempt gets one verdict however often it is logged, and the roster is a set.
-    let harmless_twice = !matches!(&submission.action, Action::Chain(c) if c.attempt().is_none());
     let offered = match sent {
         Ok(false) => Offered::NotLogged,
         Err(why) if matches!(why.code, Code::Storage | Code::Overloaded) => Offered::Refused(why),
-        Err(_) if harmless_twice => Offered::Doubtful,
+        Err(_) if is_harmless_twice(&submission.action) => Offered::Doubtful,
         _ => pending().await,
     };
     let _ = tokio::time::timeout(RETRY_PAUSE, node.leader_other_than(Some(leader))).await;
     offered
+}
+
+/// An attempt gets one verdict however often it is logged, and the roster is a set.
+fn is_harmless_twice(action: &Action) -> bool {
+    !matches!(action, Action::Chain(command) if command.attempt().is_none())
 }
 
 /// As the leader's `propose`.
@@ -175,6 +178,7 @@ async fn send(
         return node.run()?.propose(node, leader, submission, layer_bytes, at.applied()).await;
     }
     let built_on = submission.action.candidate().and(node.applier.digest_up_to(at.applied()));
+    let may_repeat = is_harmless_twice(&submission.action);
     let request = Request::Submit { leader, submission, built_on, layer_bytes };
-    abridge::call(node, leader.node_id, request, TIMEOUT).await
+    to_leader::send(node, leader.node_id, request, may_repeat).await
 }

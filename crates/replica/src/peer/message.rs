@@ -48,7 +48,7 @@ pub enum Request {
     },
     /// Logs a submission under that leadership or not at all: `true` once it is committed,
     /// `false` if it was not logged. A block comes with the digest of the sender's state, and
-    /// with the size of its layer if the sender knows that.
+    /// with the size of its layer if the sender knows that. Another voter passes it on to that leader.
     Submit {
         leader: Leadership,
         submission: Submission,

@@ -13,6 +13,7 @@ mod state_machine;
 mod survey;
 pub mod tail;
 pub mod tenure;
+pub mod to_leader;
 pub mod voters_file;
 mod witnesses;
 

@@ -158,18 +158,24 @@ async fn a_follower_leaves_a_relay_that_hears_the_leader_but_cannot_call_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "it serves, and cannot commit"]
-async fn a_follower_that_is_cut_off_from_the_leader_alone_commits_or_says_so() {
+async fn a_follower_that_is_cut_off_from_the_leader_alone_commits_through_another_voter() {
     let (cluster, follower) = (Cluster::founded(3, 1, |_| {}).await, ServerId(4));
     cluster.start_all(1..=4).await;
     let (leader, _) = cluster.leader().await;
     cluster.wire.cut(&[follower], &[leader]);
-    let (_fork, commit) = cluster.propose(follower, 5).await;
-    let verdict = cluster.replica(follower).submit(commit).await;
-    // Its relay may be slow for a moment, so one look would not do.
-    for _ in 0..100 {
-        let serves = cluster.status(follower).phase == Phase::Serving;
-        assert!(verdict.is_ok() || !serves, "it serves, and cannot commit");
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
+    cluster.commit(follower).await;
+    cluster.assert_all_at(&*cluster.commit(follower).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_is_removed_does_not_serve_until_it_is_started_again() {
+    let (cluster, follower) = (Cluster::founded(1, 1, |_| {}).await, ServerId(2));
+    cluster.start_all(1..=2).await;
+    cluster.admin(ServerId(1), AdminCommand::Remove { id: follower }).await.unwrap();
+    cluster.until("it knows", || !cluster.status(follower).is_member).await;
+    let status = cluster.status(follower);
+    assert_eq!(status.phase, Phase::CutOff);
+    assert!(status.reason.contains("removed"), "{}", status.reason);
+    cluster.shut_down(follower).await;
+    cluster.start_all([follower]).await;
 }
