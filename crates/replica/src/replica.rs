@@ -122,6 +122,9 @@ impl Replica {
     /// Returns once the command is on a majority's disks, and applied here unless that takes
     /// seconds. After `outcome_unknown`, submit it again or fence its attempt.
     pub async fn submit(&self, command: Command) -> Verdict {
+        if !matches!(command, Command::GiveUp { .. }) {
+            command.attempt().map_or(Ok(()), Command::check_is_free)?;
+        }
         let node = self.node.clone();
         let submitted = async move { submit::submit_for_client(&node, command).await };
         let task = AbortOnDropHandle::new(self.runtime().spawn(submitted));
@@ -163,6 +166,7 @@ impl Replica {
 
     /// However often and wherever it is repeated with the same `attempt`, it takes effect once.
     pub async fn admin(&self, attempt: AttemptId, command: AdminCommand) -> Result<()> {
+        Command::check_is_free(attempt)?;
         let done = self.node.stop.run_until_cancelled(admin::run(&self.node, attempt, command));
         done.await.ok_or_else(|| Code::OutcomeUnknown.because("the server has stopped"))?
     }

@@ -1,10 +1,14 @@
 //! What can be asked of the chain. A replicated log carries these.
 
 use bytes::Bytes;
-use forkwood_trees::{AttemptId, BlockNumber, Header, ProposalId, Result, TreeState};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Header, ProposalId, Result, TreeState};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+
+/// The attempt ids of [`Command::GiveUp`] are this, followed by [`GIVE_UP_HASH_BITS`] of a hash.
+const GIVE_UP_PREFIX: u128 = 0x6769_7665_7570;
+const GIVE_UP_HASH_BITS: u32 = 80;
 
 /// The new block, or the tip after any other command. The same on every replica.
 pub type Verdict = Result<Arc<Header>>;
@@ -94,7 +98,17 @@ pub enum Setting {
 impl Command {
     /// Where the verdict on giving up a proposal is kept, so that its commit can look for it.
     pub(crate) fn attempt_to_give_up(proposal: ProposalId) -> AttemptId {
-        AttemptId(xxhash_rust::xxh3::xxh3_128(&proposal.0.to_le_bytes()))
+        let hash = blake3::hash(&proposal.0.to_le_bytes());
+        let hash = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+        AttemptId(GIVE_UP_PREFIX << GIVE_UP_HASH_BITS | hash >> (u128::BITS - GIVE_UP_HASH_BITS))
+    }
+
+    /// Refuses an id that is kept for [`Command::GiveUp`]. Whoever could use one could tell a secret
+    /// proposal from an unknown id by its verdict, or set that verdict.
+    pub fn check_is_free(attempt: AttemptId) -> Result<()> {
+        let kept = || format!("attempt {attempt} is reserved; give each attempt a random id");
+        let is_free = attempt.0 >> GIVE_UP_HASH_BITS != GIVE_UP_PREFIX;
+        is_free.then_some(()).ok_or_else(|| Code::InvalidArgument.because(kept()))
     }
 
     /// The block that the command offers, if it offers one.

@@ -1,6 +1,7 @@
 //! Any server takes a commit, and every server gives it the same verdict.
 
 use crate::harness::Cluster;
+use forkwood_replica::AdminCommand;
 use forkwood_store::Command;
 use forkwood_trees::{AttemptId, BlockNumber, Code, Field, ServerId, TreeId, Write};
 use futures::future::join_all;
@@ -111,5 +112,19 @@ async fn a_published_block_s_steps_are_sent_again_only_to_a_voter_that_lacks_the
                 .until("it is logged", || cluster.status(id).log_bytes > round * STEPS_BYTES)
                 .await;
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_client_can_take_or_read_the_verdict_on_giving_a_proposal_up() {
+    let (cluster, id) = (Cluster::of(1).await, ServerId(1));
+    let give_up = Command::GiveUp { proposal: forkwood_trees::ProposalId(7) };
+    let attempt = give_up.attempt().unwrap();
+    for _before_and_after in 0..2 {
+        let fenced = cluster.settle(id, Command::Fence { attempt }).await;
+        let ordered = cluster.replica(id).admin(attempt, AdminCommand::Remove { id }).await;
+        let codes = [fenced.unwrap_err().code, ordered.unwrap_err().code];
+        assert_eq!(codes, [Code::InvalidArgument; 2]);
+        assert_eq!(cluster.settle(id, give_up.clone()).await.unwrap_err().code, Code::ForkNotFound);
     }
 }

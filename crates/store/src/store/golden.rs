@@ -137,7 +137,7 @@ fn what_names_a_proposal() {
     assert_stored_as(Refusal::GivenUp, "09");
     assert_stored_as(
         Command::attempt_to_give_up(proposal),
-        "9fd6dce9ddf99682d68b82c0e5c3fbe6b0b901",
+        "89b4e0a7e48e85bbe5bf8187d7ae99bbe9ce01",
     );
 
     let number = BlockNumber(7);

@@ -3,7 +3,7 @@
 use crate::command::Command;
 use crate::fork::Cost;
 use crate::peers::{Link, Request};
-use forkwood_trees::{BlockNumber, Code, Error, Proposal, ProposalId, Result, ServerId};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Proposal, ProposalId, Result, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -40,9 +40,10 @@ pub(super) struct Unheard {
 
 impl Unheard {
     /// The id to give up. To ask for a secret must neither end it nor look any different, so an id
-    /// that nothing has stands in for it.
-    pub fn to_give_up(&self, id: ProposalId) -> ProposalId {
-        if self.is_secret { ProposalId(Command::attempt_to_give_up(id).0) } else { id }
+    /// that nothing has stands in for it. `None` for such an id, or asking would show if it was used.
+    pub fn to_give_up(&self, id: ProposalId) -> Option<ProposalId> {
+        Command::check_is_free(AttemptId(id.0)).ok()?;
+        Some(if self.is_secret { ProposalId(Command::attempt_to_give_up(id).0) } else { id })
     }
 }
 

@@ -66,7 +66,7 @@ impl Store {
     ) -> Result<ProposalHandle> {
         let found = match self.inner.find_proposal(id, &owner, share).await {
             Err(Missing::Unheard(unheard)) => {
-                let proposal = unheard.to_give_up(id);
+                let proposal = unheard.to_give_up(id).ok_or_else(|| unknown(id))?;
                 let is_lost = |refusal: Error| refusal.code == Code::ForkNotFound;
                 if self.inner.look_up(|chain| chain.is_given_up(proposal)).fetch().await?
                     || submit(Command::GiveUp { proposal }).await.is_err_and(is_lost)

@@ -179,6 +179,12 @@ async fn a_proposal_whose_holder_is_away_is_called_lost_only_once_the_log_has_gi
         assert_eq!(found.err().unwrap().code, Code::ForkNotFound);
     }
     assert_eq!(log.lock().len(), 3, "a secret looks like any other id, and a repeat logs nothing");
+    for proposal in [parent, secrets[0]] {
+        let stand_in = ProposalId(Command::GiveUp { proposal }.attempt().unwrap().0);
+        let found = asked.proposal_or_give_up(stand_in, committer("next"), &share, &submit).await;
+        assert_eq!(found.err().unwrap().code, Code::ForkNotFound);
+        assert_eq!(log.lock().len(), 3, "the log shows whether a stand-in has been used");
+    }
     assert!(asked.proposal(secrets[0]).await.is_ok() && other.proposal(secrets[1]).await.is_ok());
 
     // Its holder is back, and has yet to catch up.

@@ -1,0 +1,16 @@
+# A committer could tell a secret proposal from an unknown id while a server was away
+
+**Found by** a model's review of [the fix for lost proposals](published-called-lost.md).
+
+**How it showed.** The verdict on giving up a proposal is kept under an attempt id that anyone can work out. `Outcome` of that id said `fork_not_found` after a search for an unknown id, and `not_committed` after one for a secret.
+Asked beforehand, it also kept the proposal from ever being given up. And a search for the id that stands in for a secret logged nothing if that had been used.
+
+**Cause.** These ids lay among those that clients choose, and came from a hash that is not made to resist a search for collisions.
+
+**Fix.** They now have a fixed prefix of 48 bits and 80 bits of BLAKE3. The replica refuses such an id in any other command, and no proposal id with that prefix is given up on a client's behalf.
+
+**Tests.** `no_client_can_take_or_read_the_verdict_…` in the replica's `commits.rs`, and `a_proposal_whose_holder_is_away_…` in the store's `proposal_rules.rs`.
+
+**Cost.** One random attempt id in 2^48 is `invalid_argument`. No release has logged the earlier ids.
+
+**Still so.** One who watches the count of log entries while a server is away can tell that an id was a secret, once it no longer is: it is then given up a second time.
