@@ -15,7 +15,10 @@ use crate::{
 };
 use forkwood_trees::ServerId;
 use futures::future::join_all;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// The pause between swaps starts short, so that a new cluster knows itself when clients come.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -24,9 +27,11 @@ const TIMEOUT: Duration = Duration::from_millis(500);
 
 pub async fn run(node: Arc<Node>) {
     let swap = async |peer| {
+        let began = Instant::now();
         let request = Request::LoadReports(node.load_reports.gossip_table());
         if let Ok(heard) = node.links.call(peer, Lane::Control, &request, TIMEOUT).await {
             node.load_reports.merge(node.me.id, heard);
+            node.progress.lock().back_in_touch.take_if(|since| *since < began);
         }
         if !node.in_touch()
             && let Ok(roster) =

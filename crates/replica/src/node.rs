@@ -88,6 +88,8 @@ pub struct Progress {
     pub relay: Option<ServerId>,
     /// When news last came from the leader, directly or through relays.
     pub touched: Option<Instant>,
+    /// When such news came after a gap, until load reports have been swapped since.
+    pub back_in_touch: Option<Instant>,
 }
 
 impl Node {
@@ -168,7 +170,12 @@ impl Node {
     }
 
     pub fn touch(&self) {
-        self.progress.lock().touched = Some(Instant::now());
+        let (was_out, now) = (!self.hears_leader(), Some(Instant::now()));
+        let mut progress = self.progress.lock();
+        progress.touched = now;
+        if was_out {
+            progress.back_in_touch = now;
+        }
     }
 
     /// Why the disk takes no writes, while that lasts.

@@ -134,15 +134,41 @@ impl Peers for StorePeers {
     }
 
     /// Load reports come by way of any server, so one broken link is no silence. Nor is this
-    /// server's own being cut off.
+    /// server's own being cut off, after which its reports are old until its next swap.
     fn is_away(&self, peer: ServerId, failure: &Error, lease: Duration) -> bool {
         let has_stopped = *failure == Links::refused_by(peer);
         let silence = if has_stopped { STOPPED_SILENCE } else { lease.saturating_add(NEWS_DELAY) };
         let is_gone = |node: Arc<Node>| {
-            let is_silent =
-                self.since.elapsed() > silence && node.load_reports.of(peer, silence).is_none();
-            node.in_touch() && (is_silent || !self.members().contains(&peer))
+            let is_silent = || {
+                let back_in_touch = node.progress.lock().back_in_touch;
+                back_in_touch.is_none_or(|since| since.elapsed() > STOPPED_SILENCE)
+                    && self.since.elapsed() > silence
+                    && node.load_reports.of(peer, silence).is_none()
+            };
+            node.in_touch() && (is_silent() || !self.members().contains(&peer))
         };
         self.node.upgrade().is_some_and(is_gone)
     }
+}
+
+#[tokio::test]
+async fn a_server_that_is_just_back_in_touch_takes_nobody_for_away() {
+    use crate::consensus::{Leadership, LogId};
+    let (me, peer) = (ServerId(1), ServerId(2));
+    let members = vec![Member { id: me, address: "a:1".into(), role: Role::Follower }];
+    let config = crate::ReplicaConfig::new("test".into(), me, "unused".into(), members);
+    let node = Arc::new(Node::new(config, tokio::runtime::Handle::current()).unwrap());
+    node.applier.position.send_modify(|position| {
+        let position = Arc::make_mut(position);
+        position.last = Some(LogId::new(Leadership { term: 1, node_id: me }, 1));
+        position.followers.insert(peer, "b:1".into());
+    });
+    let peers = StorePeers { node: Arc::downgrade(&node), since: Instant::now() - NEWS_DELAY };
+    let back = Instant::now();
+    while !peers.is_away(peer, &Links::refused_by(peer), Duration::MAX) {
+        assert!(back.elapsed() < TIMEOUT, "it is never away");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        node.touch();
+    }
+    assert!(back.elapsed() > STOPPED_SILENCE, "it went by the reports from before the cut");
 }
