@@ -252,16 +252,20 @@ async fn check(node: &Host, run: &Incarnation, change: &MemberChange) -> Result<
 /// The operator may destroy a server that has left. One that is silent has nothing to give.
 fn check_parts_stay(node: &Host, position: &Position, change: &MemberChange) -> Result<()> {
     let Some(leaver) = change.remove else { return Ok(()) };
-    let members = position.members().map(|member| member.id);
-    let newcomer = change.add.iter().map(|(id, _)| *id);
-    let others = Vec::from_iter(members.chain(newcomer).filter(|id| *id != leaver));
-    match &node.applier.store()?.parts_only_on(leaver, &others)[..] {
+    match &node.applier.store()?.parts_only_on(leaver, &members_after(position, change))[..] {
         [] => Ok(()),
         parts => Err(invalid(format!(
             "server {leaver} is the last holder of parts {parts:?} that answers; add them to \
              `holds` of another server of its copy, and wait until that has them"
         ))),
     }
+}
+
+/// Those that stay after this change and all before it, though the voters may lag behind their goal.
+fn members_after(position: &Position, change: &MemberChange) -> Vec<ServerId> {
+    let members = position.goal().voter_ids().into_iter().chain(position.followers.keys().copied());
+    let newcomer = change.add.iter().map(|(id, _)| *id);
+    members.chain(newcomer).filter(|id| Some(*id) != change.remove).collect()
 }
 
 fn removes_follower(position: &Position, change: &MemberChange) -> bool {
@@ -368,4 +372,23 @@ async fn check_address(node: &Host, run: &Incarnation, id: ServerId, address: &s
 
 fn invalid(message: impl Into<String>) -> Error {
     Code::InvalidArgument.because(message)
+}
+
+#[test]
+fn a_voter_whose_removal_is_not_finished_does_not_count_as_staying() {
+    use crate::consensus::{Entry, Leadership, LogId, Submission, Voters};
+    let [stayer, leaver, follower] = [1, 2, 3].map(ServerId);
+    let remove = |id| MemberChange { add: None, remove: Some(id) };
+    let voters = openraft::Membership::new_with_defaults(vec![[stayer, leaver].into()], []);
+    let mut position = Position::default();
+    position.voters = Voters::new(None, voters);
+    position.followers.insert(follower, String::new());
+    let action = Action::ChangeMembers { attempt: AttemptId(1), change: remove(leaver) };
+    let entry = Entry {
+        log_id: LogId::new(Leadership { term: 1, node_id: stayer }, 0),
+        payload: openraft::EntryPayload::Normal(Submission { origin: stayer, nonce: 0, action }),
+    };
+    let (position, _) = position.after(&entry, false);
+    assert!(position.is_voter(leaver));
+    assert_eq!(members_after(&position, &remove(follower)), [stayer]);
 }

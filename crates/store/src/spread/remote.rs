@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -147,6 +147,30 @@ impl Remote {
         reports.filter(|report| report.held.contains_key(&part)).cloned().collect()
     }
 
+    /// A server that has died must not pass for one that stays, so `others` count only while on time.
+    pub fn parts_only_on(&self, base: &Base, server: ServerId, others: &[ServerId]) -> Vec<u16> {
+        let there = self.parts_heard(base, self.silence, |id| id == server);
+        let elsewhere = self.parts_on_time(base, |id| others.contains(&id));
+        there.difference(&elsewhere).copied().collect()
+    }
+
+    fn parts_on_time(&self, base: &Base, counts: impl Fn(ServerId) -> bool) -> BTreeSet<u16> {
+        self.parts_heard(base, late_after(self.peer_count.load(Relaxed)), counts)
+    }
+
+    /// What the servers that count, this one too, have said within `max_age` that they hold.
+    fn parts_heard(
+        &self,
+        base: &Base,
+        max_age: Duration,
+        counts: impl Fn(ServerId) -> bool,
+    ) -> BTreeSet<u16> {
+        let (own, known) = (self.own_report(base), self.known.read());
+        let heard = known.peer_table.reports.values().filter(|(at, _)| at.elapsed() <= max_age);
+        let reports = heard.map(|(_, report)| report).chain([&own]).filter(|it| counts(it.server));
+        reports.flat_map(|report| report.held.keys().map(|part| part.0)).collect()
+    }
+
     /// Whether the last word of `server`, however old, was that its settings give it `part`.
     pub fn claims(&self, server: ServerId, part: PartId) -> Option<bool> {
         let known = self.known.read();
@@ -188,13 +212,8 @@ impl Holders for Remote {
     }
 
     fn unheard_parts(&self, base: &Base) -> Vec<u16> {
-        let (own, late_after) = (self.own_report(base), late_after(self.peer_count.load(Relaxed)));
-        let known = self.known.read();
-        let on_time =
-            known.peer_table.reports.values().filter(|(at, _)| at.elapsed() <= late_after);
-        let reports = Vec::from_iter(on_time.map(|(_, report)| report).chain([&own]));
-        let is_heard = |part| reports.iter().any(|it| it.held.contains_key(&PartId(part)));
-        (1..=self.spread.parts).filter(|&part| !is_heard(part)).collect()
+        let heard = self.parts_on_time(base, |_| true);
+        (1..=self.spread.parts).filter(|part| !heard.contains(part)).collect()
     }
 
     fn horizon(&self, base: &Base) -> BlockNumber {

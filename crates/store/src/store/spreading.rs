@@ -1,7 +1,6 @@
 //! A store whose whole base becomes a spread one.
 
 use super::{Inner, Store};
-use crate::base::PartId;
 use crate::options::Options;
 use crate::peers::{Link, Peers, with_link};
 use crate::spread;
@@ -51,17 +50,11 @@ impl Store {
         self.inner.storage.base.unheard_parts()
     }
 
-    /// The parts of a spread base that `server` has lately said it holds, and none of `others` has.
+    /// The parts of a spread base that `server` has lately said it holds, and that none of `others`
+    /// has just said so of.
     pub fn parts_only_on(&self, server: ServerId, others: &[ServerId]) -> Vec<u16> {
-        let Some(remote) = &self.inner.remote else { return Vec::new() };
-        let own = remote.own_report(&self.inner.storage.base);
-        let is_only_there = |part: &u16| {
-            let reports = remote.reports_of(PartId(*part));
-            let here = Some(&own).filter(|own| own.held.contains_key(&PartId(*part)));
-            let holders = Vec::from_iter(reports.iter().chain(here).map(|report| report.server));
-            holders.contains(&server) && !others.iter().any(|other| holders.contains(other))
-        };
-        (1..=remote.spread.parts).filter(is_only_there).collect()
+        let (remote, base) = (self.inner.remote.as_ref(), &self.inner.storage.base);
+        remote.map_or(Vec::new(), |remote| remote.parts_only_on(base, server, others))
     }
 
     /// The parts that a server which began beside whole bases cannot read yet from any holder.
