@@ -12,6 +12,6 @@
 
 **Cost.** Such a commit is `overloaded`, with the reason, or `outcome_unknown` once its client has repeated it. So is one from a follower whose joining the leader has yet to apply, until it has.
 
-**Still so,** by reading: the leader goes by what it has applied, so a commit that reaches it between its logging and its applying the removal is taken.
+**Later.** A voter can return without a restart, and the leader went by what it had applied. [One rule](readded-voter-commits-lost-proposal.md) ended both.
 
 **Rejected.** Giving up every id that is not found, which would have each search for a secret proposal write to the log of a healthy cluster.

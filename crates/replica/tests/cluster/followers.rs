@@ -3,7 +3,6 @@
 use crate::harness::Cluster;
 use forkwood_replica::{AdminCommand, Phase, Role};
 use forkwood_trees::{Code, ServerId};
-use std::time::Duration;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_empty_follower_joins_commits_and_leaves() {
