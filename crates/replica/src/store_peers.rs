@@ -155,7 +155,7 @@ impl Peers for StorePeers {
 async fn a_server_that_is_just_back_in_touch_takes_nobody_for_away() {
     use crate::consensus::{Leadership, LogId};
     let (me, peer) = (ServerId(1), ServerId(2));
-    let members = vec![Member { id: me, address: "a:1".into(), role: Role::Follower }];
+    let members = vec![Member { id: me, address: "a:1".into(), role: Role::Voter }];
     let config = crate::ReplicaConfig::new("test".into(), me, "unused".into(), members);
     let node = Arc::new(Node::new(config, tokio::runtime::Handle::current()).unwrap());
     node.applier.position.send_modify(|position| {
