@@ -6,7 +6,7 @@
 
 **Cause.** The kernel had taken 4 MiB of its responses. The ping waited behind those, and no one stream came far enough for a window update, so the server saw no sign of life for over 6 s.
 
-**Fix.** A client's socket holds at most 128 KiB that are unsent (`TCP_NOTSENT_LOWAT`), and each time that a full one takes more counts as both life and movement.
+**Fix.** A client's socket holds at most 48 KiB that are unsent (`TCP_NOTSENT_LOWAT`), and each time that a full one takes more counts as both life and movement.
 
 **Test.** `a_link_so_slow_that_pings_and_window_updates_are_late_loses_no_fork` in `crates/server/tests/frozen.rs`.
 

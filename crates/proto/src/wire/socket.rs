@@ -57,7 +57,7 @@ impl Counted {
                 libc, setsockopt_impl,
                 sys::socket::{setsockopt, sockopt::SetUsize},
             };
-            const UNSENT_BYTES: usize = 128 << 10;
+            const UNSENT_BYTES: usize = 48 << 10;
             #[derive(Clone)]
             struct Unsent;
             setsockopt_impl!(Unsent, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize, SetUsize);
@@ -133,4 +133,29 @@ impl AsyncWrite for Counted {
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.tcp).poll_shutdown(cx)
     }
+}
+
+/// A server allows 6 s without a sign of life, and clients may be as slow as 12 kB/s.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_slow_link_drains_what_is_unsent_in_time() {
+    use nix::{libc, sys::socket::setsockopt};
+    use nix::{setsockopt_impl, sys::socket::sockopt::SetUsize};
+    #[derive(Clone)]
+    struct Segment;
+    setsockopt_impl!(Segment, libc::IPPROTO_TCP, libc::TCP_MAXSEG, usize, SetUsize);
+
+    let deaf = tokio::net::TcpSocket::new_v4().unwrap();
+    deaf.set_recv_buffer_size(1).unwrap();
+    setsockopt(&deaf, Segment, &1400).unwrap();
+    deaf.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let deaf = deaf.listen(1).unwrap();
+    let sender = tokio::net::TcpSocket::new_v4().unwrap();
+    sender.set_send_buffer_size(1 << 20).unwrap();
+    let tcp = sender.connect(deaf.local_addr().unwrap()).await.unwrap();
+    let socket = Counted::new(tcp, Arc::default()).unwrap();
+    socket.hold_little_unsent();
+    socket.tcp.writable().await.unwrap();
+    let taken: usize = std::iter::from_fn(|| socket.tcp.try_write(&[0; 1400]).ok()).sum();
+    assert!((1..6 * 12_000).contains(&taken), "{taken}");
 }
