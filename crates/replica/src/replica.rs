@@ -164,6 +164,11 @@ impl Replica {
         self.node.status()
     }
 
+    /// Whether a job on this server's disk is long overdue.
+    pub fn hangs(&self) -> bool {
+        self.node.hangs()
+    }
+
     /// However often and wherever it is repeated with the same `attempt`, it takes effect once.
     pub async fn admin(&self, attempt: AttemptId, command: AdminCommand) -> Result<()> {
         Command::check_is_free(attempt)?;

@@ -51,17 +51,22 @@ impl Node {
         too_long.map_or(Ok(()), |(since, _)| Err(self.redirect(since)))
     }
 
-    /// For a read that takes long: on a spread base, a server that is cut off may be waiting for
-    /// holders that the others can reach. It never ends while this server keeps up.
+    /// For a read that is stuck: on a spread base, a server that is cut off may be waiting for
+    /// holders that the others can reach. It never ends while this server keeps up, nor for a read
+    /// that is merely long.
     pub async fn until_better_read_elsewhere(&self, max_lag: MaxLag) -> Error {
         if self.config.spread.is_none() {
             return pending().await;
         }
+        sleep(HOLDERS_PATIENCE).await;
         loop {
-            sleep(HOLDERS_PATIENCE).await;
-            if let Err(redirect) = self.check_lag(max_lag) {
+            let lacks_holders = self.replica.store().is_ok_and(|it| it.waits_in_vain_for_holders());
+            if (lacks_holders || self.replica.hangs())
+                && let Err(redirect) = self.check_lag(max_lag)
+            {
                 return redirect;
             }
+            sleep(RETRY_PAUSE).await;
         }
     }
 

@@ -197,7 +197,17 @@ async fn a_cut_off_server_of_a_spread_base_sends_on_no_read_that_it_can_answer()
     cluster.stop(1).await;
     until(async || client.status_of(2).await.is_ok_and(|status| !status.ready)).await;
     tokio::time::sleep(Duration::from_millis(1500)).await;
+    let values = |count| {
+        let keys = (0..count).map(Field::from_noise).collect();
+        vec![Read::Values { tree: TreeId::PUBLIC_DATA, keys }]
+    };
+    // It needs the other holder until it has indexed its own keys.
+    until(async || client.read(BlockNumber(0), values(1)).await[0].is_ok()).await;
     let before = counter(&client, 2, "calls_sent_on").await;
     client.read(BlockNumber(0), vec![Read::Roots]).await.remove(0).unwrap();
+    assert_eq!(counter(&client, 2, "calls_sent_on").await, before);
+
+    // This one outlasts the patience with holders, but needs none.
+    client.read(BlockNumber(0), values(400_000)).await.remove(0).unwrap();
     assert_eq!(counter(&client, 2, "calls_sent_on").await, before);
 }

@@ -16,7 +16,7 @@ use crate::peers::Link;
 use crate::sched::{self, Phase};
 use forkwood_trees::{Result, ServerId};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// How long a read looks for a usable copy before it fails.
@@ -32,7 +32,21 @@ impl Drop for CloseOnDrop<'_> {
     }
 }
 
+/// Counts a read as stranded, however its asker ends.
+struct Stranded<'a>(&'a AtomicUsize);
+
+impl Drop for Stranded<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
 impl Remote {
+    fn strand(&self) -> Stranded<'_> {
+        self.stranded_reads.fetch_add(1, Relaxed);
+        Stranded(&self.stranded_reads)
+    }
+
     pub(super) async fn settle(
         &self,
         base: &Base,
@@ -40,7 +54,7 @@ impl Remote {
         effort: Effort,
     ) -> Result<Answers> {
         let deadline = Instant::now() + READ_TIMEOUT;
-        let mut failure = None;
+        let (mut failure, mut stranded) = (None, None);
         loop {
             let round = Round::new(queries.to_vec(), base.layouts.clone(), base.folding(), effort);
             let round = Arc::new(round);
@@ -58,6 +72,7 @@ impl Remote {
                 return Err(failure.unwrap_or_else(|| round.error()));
             }
             failure = Some(round.error());
+            stranded.get_or_insert_with(|| self.strand());
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }
@@ -98,6 +113,7 @@ impl Remote {
             if is_hopeless || all_are_down || now >= deadline {
                 break;
             }
+            let _stranded = review_at.is_none().then(|| self.strand());
             let until = review_at.map_or(deadline, |at| at.min(deadline));
             let _is_checked_above =
                 tokio::time::timeout_at(until.into(), round.changed.notified()).await;

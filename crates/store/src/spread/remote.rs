@@ -24,6 +24,8 @@ pub(crate) struct Remote {
     pub(super) routes: ArcSwap<Routes>,
     /// How often a request has waited for holders.
     pub rounds: AtomicU64,
+    /// The reads under way that have run out of holders to turn to.
+    pub stranded_reads: AtomicUsize,
     peer_count: AtomicUsize,
     silence: Duration,
     /// Since when this server's disk has taken no block.
@@ -48,6 +50,7 @@ impl Remote {
             spread,
             routes: ArcSwap::default(),
             rounds: AtomicU64::default(),
+            stranded_reads: AtomicUsize::default(),
             peer_count: AtomicUsize::default(),
             silence,
             full_since: Mutex::default(),
