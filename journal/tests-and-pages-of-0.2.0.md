@@ -35,6 +35,28 @@ Each new test was run with its fix taken out again, and failed.
 | A dropped and replaced block on the adapter and on the socket | They do differ, and each page says what its connector does |
 | Whether an Aztec node runs unchanged | Not shown: no whole node has run. The page now says only that it needs no change |
 
+## Was a promise reworded to match a bug?
+
+A model compared `guarantees.md`, `limits.md`, `protocol.md` and `invariants.md` with those of 0.2.0. An exception stayed only if a page of 0.2.0 gave it as design, or as the stated cost of a fix.
+
+| Narrowing | Verdict |
+|---|---|
+| A lagging server of a spread base sends on any read that takes 250 ms | **A bug.** 0.2.0 excepted only a read without a live holder. [Fixed](bugs/cut-off-server-keeps-reads.md) |
+| A new assumption, that a voters file does not go back in time | **Taken out of the guarantees.** 0.2.0 let the minority's disks do anything. It is a [known issue](bugs/lone-voters-old-disk.md), with a test that is expected to fail |
+| A request of 64 kB can end its fork below 12 kB/s | Kept. 0.2.0's protocol.md assumed 128 kB/s. At 4 and 8 kB/s its TypeScript client gave no answer in 100 s, where this one gives the reason after 33 s. At 12 kB/s both deliver, equally fast |
+| A view's refused write fails later calls | Kept: executor.md |
+| A script's commit runs behind a refused line, and a fault ends its fork | Kept: scripts.md for the first, and the guarantee that nothing runs behind a failed write for the second |
+| A lone copy needs a backup, and an overruled server must be emptied | Kept: operations.md, replication.md |
+| `overloaded` with no fault | Kept: limits.md |
+| A short disk loses its chain, layers and index before a copy | Kept: format.md |
+| An unreadable request ends its fork | Kept: protocol.md |
+| A restart of all voters waits for all | Kept: replication.md |
+| Pins keep at most 16,384 layers, and an identity has 8 changes to the chain under way | New limits, and kept as costs of fixes. Neither had a bound before |
+| Clients of 0.1.0 lose their exemptions | Kept as [the cost of a fix](bugs/no-user-agent-misread.md) for wrong answers. The changelog gives the step |
+
+Every test that `guarantees.md` names exists. Whether each fits its promise was judged by the tests' names, and by reading where those left doubt.
+No test tried that `finalize` and `admin history` ask first, and `cli::one_off` now does.
+
 ## The planted bugs
 
 All 14 of `crates/chaos/planted` were run, on a machine at a load of about 100. Twelve were caught at once.
@@ -46,6 +68,8 @@ All 14 of `crates/chaos/planted` were run, on a machine at a load of about 100. 
 
 Even then `old-catch-up` was missed once on the busy machine, where newcomers did not catch up before the partition. On a quiet one, `chaos` with its options and the seeds 11, 12 and 13 caught it three times of three, and found nothing in the real servers.
 A first try with 40 ms of latency never hit the moment.
+
+Both of `clients/aztec-socket/planted` were caught.
 
 ## The soak
 
