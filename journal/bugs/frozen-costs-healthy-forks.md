@@ -17,4 +17,7 @@
 
 **Still so.** A client that answers pings and takes nothing shows that only once it has a response. If more such identities wait than the memory has responses for, each memory-full of them costs one timeout.
 
+No order of the line can fix that, since any of those who wait may be the one that reads, and each may keep its response for 6 s. Serving the newest claim first was tried. It passes the expected-fail test, whose reader comes last.
+But when 72 idle identities came just after the reader, it waited 17.4 s, where it now waits 5.6 s (one run each). A fix would have to move untaken responses out of memory, to disk, and that was not written.
+
 **Tried.** Undoing the first fix, which brought back a wait of 6 s for each frozen claim. **Rejected.** Taking a response back after a second without progress, which would end the forks of clients that pause for less than the 6 s that they may.

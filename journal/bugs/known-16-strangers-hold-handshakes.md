@@ -17,5 +17,10 @@ Each address has its own line and at most half of the handshakes, and an IPv6 /6
 **Still so.** Before its handshake a caller has only its address. A stranger who shares a client's, and sends whole hellos, delays that client as before. Strangers at many addresses
 delay all others by half a second for each address. Neither can be told from a rush of slow clients.
 
+**Tried.** A line from which nobody had got in for a second gave each handshake an eighth of a second. Behind 768 stalled hellos a client then waited 2.2 s, down from 11.9 s. But in a test of the lobby alone, with such strangers among
+320 clients whose handshakes take 0.3 s, 32 of those got in, where all do now. That turns a wait into a refusal, so it was left out. Each figure is of one run, on a busy machine.
+
+**Why no order of the line fixes it.** Until its second message a stranger sends just what a client does. The server has memory for only so many handshakes, and must give each the time that a far client needs. So whichever order it picks, the client can be the last in it.
+
 **Considered, and not tried.** Serving an address's newest guest first would pass the expected-fail test, whose strangers come in one burst. A steady stream would bury the client all the same, and an honest rush would starve its first callers.
 A handshake for every guest needs memory for 8,192 of them.
