@@ -21,4 +21,6 @@ that hangs. `work_whose_reads_are_slow_and_get_on_has_no_deadline` in `sched/han
 **Cost.** A lock and an allocation for each batch of cold reads, and a reading of the clock for each read and each bulk job. A disk that stalls for 8 s ends the forks that are being committed. The rule is for the
 process, so a hung read of one store also ends the long proofs of another that is embedded beside it.
 
-**Left.** Other requests [still wait](requests-wait-for-hung-reads.md) for such a disk. So does a commit whose page is evicted after its prefetch and faults on a thread of the runtime, or on a blocking one, unless some timed read hangs too.
+Other requests have [their own account](requests-wait-for-hung-reads.md).
+
+**Left.** A commit whose page is evicted after its prefetch and faults on a thread of the runtime, or on a blocking one, still waits, unless some timed read hangs too.

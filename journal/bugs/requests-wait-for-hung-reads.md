@@ -1,15 +1,19 @@
-# A fork's requests wait without a bound for reads that hang
+# A fork's requests waited without a bound for reads that hang
 
-**Found by** a model, as what the fix of [proof-waits-for-hung-reads](proof-waits-for-hung-reads.md) left. It stands.
+**Found by** a model, as what the fix of [proof-waits-for-hung-reads](proof-waits-for-hung-reads.md) left.
 
-**How it showed.** A write that needs pages which are not in memory gets no answer while the disk's reads hang, and so nor does a commit that is queued behind it. No page gives a write a deadline, but
-one disk of a minority stops a builder, as in [commit-hangs-on-hung-disk](commit-hangs-on-hung-disk.md). Nothing is lost or answered wrongly. It was shown on the store alone, not on a server.
+**How it showed.** A write that needed pages which were not in memory got no answer while the disk's reads hung, and so nor did a commit that was queued behind it.
+One disk of a minority thus stopped a builder, as in [commit-hangs-on-hung-disk](commit-hangs-on-hung-disk.md). Nothing was lost or answered wrongly. It was shown on the store alone, not on a server.
 
-**Cause.** Only a proof, and the hashing for a commit's expected roots, run under `unless_reads_hang`. A fork's other requests and an embedded snapshot's reads have no limit. A server ends a `Read` call after 60 s.
+**Cause.** Only a proof, and the hashing for a commit's expected roots, ran under `unless_reads_hang`.
 
-**Fix.** None. Failing the read itself was rejected for the reasons in the proof's account. Putting every request under the proof's rule has not been tried. It would not help a request that faults on a mapped page,
-since that holds its thread.
+**Fix.** Every request of a fork, a seal and a snapshot's reads run under that rule. The fork ends, so all that is queued behind gets `fork_not_found` at once. A `Read` call fails whole as `unavailable`, which a client takes to another server.
 
-**Test.** `a_write_whose_cold_reads_hang_is_answered` in the store's `tests/hung_reads.rs` is expected to fail. With the hang left out, the write is answered at once.
+That would have spread a false alarm to every long request. A direct read was timed until its request was next polled, which under overload can be seconds after its page has come. It is now timed until the page arrives.
 
-**Cost.** The client must give up by itself, and use another server.
+**Test.** `a_write_whose_cold_reads_hang_is_answered` and `a_seal_and_a_snapshot_whose_cold_reads_hang_are_answered` in the store's `tests/hung_reads.rs`, and `a_request_that_waits_for_a_core_after_its_direct_reads_is_no_stall` in the disk's `tests/gather.rs`.
+No server has been tried on a real disk whose reads hang.
+
+**Cost.** A timer for each request that does not end in its first slice. While one read of the process hangs, every request that has lasted 8 s fails, whatever it waits for.
+
+**Left.** A request whose page is evicted after its prefetch holds its thread in the fault, so nothing can answer for it unless that is a bulk thread. A call that looks up an old header, opens an archived block or copies a proposal is not under the rule.

@@ -90,8 +90,7 @@ impl Gather {
             let reader = Reader::of_batch();
             // The last was queued last, so the others have mostly arrived by the time that it has.
             for (.., arrival) in coming.iter().rev() {
-                arrival.wait().await;
-                reader.step();
+                reader.wait_for(arrival).await;
             }
         }
         self.copy_arrived(&coming);

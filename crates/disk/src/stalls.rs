@@ -2,6 +2,7 @@
 //!
 //! A batch of reads may rightly take any time on a slow disk. So what is timed is each of its steps.
 
+use crate::page_read::Arrival;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -21,6 +22,8 @@ struct Step {
     /// It waits for a thread, which is no stall while the batches that have one get on.
     is_queued: AtomicBool,
     is_of_a_batch: bool,
+    /// The page that it waits for. Once that is here, it waits only for a core, which is no stall.
+    awaited: Mutex<Option<Arrival>>,
 }
 
 /// Work that may wait for the disk. It counts for [`longest_stall`] until it is dropped.
@@ -37,8 +40,8 @@ impl Reader {
     }
 
     fn new(began_ms: u64, is_of_a_batch: bool) -> Self {
-        let step = Step { began_ms: began_ms.into(), is_queued: false.into(), is_of_a_batch };
-        let step = Arc::new(step);
+        let (is_queued, awaited) = Default::default();
+        let step = Arc::new(Step { began_ms: began_ms.into(), is_queued, is_of_a_batch, awaited });
         READERS.lock().insert(Arc::as_ptr(&step).addr(), step.clone());
         Self(step)
     }
@@ -46,6 +49,15 @@ impl Reader {
     /// Begins something that a sound disk ends soon, such as one read.
     pub fn step(&self) {
         self.0.began_ms.store(now_ms(), Relaxed);
+    }
+
+    /// A step that ends as the page arrives, however much later its caller is polled.
+    pub(crate) async fn wait_for(&self, arrival: &Arrival) {
+        if !arrival.initialized() {
+            self.step();
+            *self.0.awaited.lock() = Some(arrival.clone());
+            arrival.wait().await;
+        }
     }
 
     pub fn rest(&self) {
@@ -79,6 +91,8 @@ pub fn longest_stall() -> Duration {
     let is_queued = |step: &Step| step.is_queued.load(Relaxed);
     let has_a_thread = readers.values().any(|step| step.is_of_a_batch && !is_queued(step));
     let counted = readers.values().filter(|step| !(has_a_thread && is_queued(step)));
+    let counted =
+        counted.filter(|step| step.awaited.lock().as_ref().is_none_or(|it| !it.initialized()));
     let oldest_ms = counted.map(|step| step.began_ms.load(Relaxed)).min().unwrap_or(RESTING);
     Duration::from_millis(now_ms().saturating_sub(oldest_ms))
 }

@@ -1,7 +1,9 @@
 //! A gather gives the file's bytes whether they are cached or not, and nothing past its end.
 
-use forkwood_disk::{Disk, File, Gather, PAGE_BYTES};
-use std::ops::Range;
+use forkwood_disk::{Disk, File, Gather, PAGE_BYTES, longest_stall};
+use std::task::{Context, Waker};
+use std::time::{Duration, Instant};
+use std::{ops::Range, pin::pin};
 use tempfile::TempDir;
 
 /// A file that is not in the page cache, and its content.
@@ -92,4 +94,22 @@ async fn more_direct_reads_than_the_queue_holds_all_end() {
         async move { assert_reads(&shared.0, &shared.1, &ranges).await }
     };
     (0..6).map(reader).collect::<tokio::task::JoinSet<_>>().join_all().await;
+}
+
+#[tokio::test]
+async fn a_request_that_waits_for_a_core_after_its_direct_reads_is_no_stall() {
+    let disk = Disk::default();
+    disk.bypass_page_cache(8 << 20);
+    let (_dir, file, _) = cold_file(&disk, 400 * PAGE_BYTES);
+    let pages = (0..400).step_by(2).map(|page| page * PAGE_BYTES..page * PAGE_BYTES + 9);
+    let mut gather = wanting(&file, &Vec::from_iter(pages));
+    let mut never_polled_again = pin!(gather.wait());
+    let _ = never_polled_again.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+
+    // The other tests' reads count too, until those end.
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_millis(10) || longest_stall() > Duration::ZERO {
+        assert!(began.elapsed() < Duration::from_secs(60), "the reads seem to hang");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
 }

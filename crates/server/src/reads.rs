@@ -77,7 +77,7 @@ async fn answer(
     };
     let answers = tokio::select! {
         biased;
-        answers = snapshot.read_as(&caller.cpu, reads) => answers,
+        answers = snapshot.try_read_as(&caller.cpu, reads) => answers?,
         redirect = node.until_better_read_elsewhere(max_lag) => return Err(redirect),
         () = stream.until_broken() => {
             node.counters.requests_stopped.fetch_add(1, Relaxed);

@@ -4,7 +4,7 @@
 
 use forkwood_disk::{Disk, Simulator};
 use forkwood_store::{Options, Store};
-use forkwood_trees::{AttemptId, Code, Field, Genesis, Seed, TreeId, Write};
+use forkwood_trees::{AttemptId, Code, Field, Genesis, LeafIndex, Op, Read, Seed, TreeId, Write};
 use parking_lot::Mutex;
 use std::{path::Path, sync::mpsc, time::Duration};
 
@@ -67,12 +67,45 @@ fn a_proof_whose_cold_reads_hang_is_answered() {
 }
 
 #[test]
-#[should_panic = "the write has no deadline"]
 fn a_write_whose_cold_reads_hang_is_answered() {
     on_a_store(async |store, write, hang_reads| {
         let mut fork = store.fork(None).unwrap();
-        let _hang = hang_reads();
-        let answer = tokio::time::timeout(PATIENCE, fork.run_one(write)).await;
-        assert!(answer.expect("the write has no deadline").is_err(), "it read no cold page");
+        let hang = hang_reads();
+        let ops = [write.clone().into(), Op::Checkpoint];
+        let answers = tokio::time::timeout(PATIENCE, fork.run(&ops)).await;
+        let answers = answers.expect("the write has no deadline");
+        let lost = fork.lost().expect("it read no cold page");
+        assert!(lost.message.contains("has hung"), "{lost}");
+        assert_eq!(answers, [Err(lost.clone()), Err(lost.clone())]);
+        assert_eq!(fork.propose(AttemptId(1), vec![]).await.unwrap_err(), lost);
+
+        drop(hang);
+        let mut fork = store.fork(None).unwrap();
+        fork.run_one(write).await.unwrap();
+        store.commit(&mut fork, vec![]).await.unwrap();
+    });
+}
+
+#[test]
+fn a_seal_and_a_snapshot_whose_cold_reads_hang_are_answered() {
+    on_a_store(async |store, write, hang_reads| {
+        let mut fork = store.fork(None).unwrap();
+        fork.run_one(write).await.unwrap();
+        let snapshot = store.snapshot(store.tip().number).unwrap();
+        let path = |n: u64| Read::Path { tree: TreeId::NOTES, index: LeafIndex(1000 * n) };
+        let reads = Vec::from_iter((0..16).map(path));
+
+        let hang = hang_reads();
+        let (sealed, answers) = tokio::join!(
+            tokio::time::timeout(PATIENCE, fork.seal()),
+            tokio::time::timeout(PATIENCE, snapshot.read(&reads)),
+        );
+        assert_eq!((sealed.is_ok(), answers.is_ok()), (true, true), "which has a deadline");
+        assert_eq!(sealed.unwrap().unwrap_err().code, Code::ForkNotFound);
+        let codes = answers.unwrap().into_iter().map(|answer| answer.unwrap_err().code);
+        assert_eq!(Vec::from_iter(codes), [Code::Unavailable; 16]);
+
+        drop(hang);
+        assert!(snapshot.read(&reads).await.iter().all(Result::is_ok));
     });
 }

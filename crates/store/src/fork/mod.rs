@@ -90,13 +90,20 @@ impl Fork {
     /// Runs `ops` in order and gives one answer for each. Adjacent reads run as one batch.
     ///
     /// A refused write changes nothing. One that fails for any reason but its content ends the
-    /// fork, so that nothing behind it runs. So does dropping this future before it is done.
+    /// fork, so that nothing behind it runs. So does dropping this future before it is done, and
+    /// waiting 8 s while a read of the disk hangs.
     pub async fn run(&mut self, ops: &[Op]) -> Vec<Result<Answer>> {
         self.run_as(&Share::default(), ops.to_vec()).await
     }
 
     /// [`Fork::run`] on a client's share of the CPU.
     pub async fn run_as(&mut self, share: &Share, ops: Vec<Op>) -> Vec<Result<Answer>> {
+        let count = ops.len();
+        let answers = unless_reads_hang(self.run_to_end(share, ops)).await;
+        answers.unwrap_or_else(|hang| vec![Err(self.revoke(&hang.message)); count])
+    }
+
+    async fn run_to_end(&mut self, share: &Share, ops: Vec<Op>) -> Vec<Result<Answer>> {
         if ops.iter().any(|op| !matches!(op, Op::Read(_))) {
             self.end_if_commit_is_unanswered();
         }
@@ -151,12 +158,12 @@ impl Fork {
         if expected.0.is_empty() {
             return Ok(());
         }
-        let roots = unless_reads_hang(self.roots(share)).await;
-        expected.check(&roots.inspect_err(|hang| drop(self.revoke(&hang.message)))??)
+        expected.check(&self.roots(share).await?)
     }
 
     async fn roots(&mut self, share: &Share) -> Result<Vec<TreeState>> {
-        let mut answers = self.run_as(share, vec![Read::Roots.into()]).await;
+        let answers = unless_reads_hang(self.run_to_end(share, vec![Read::Roots.into()])).await;
+        let mut answers = answers.inspect_err(|hang| drop(self.revoke(&hang.message)))?;
         let Answer::Roots(trees) = answers.pop().expect("one answer an operation")? else {
             unreachable!("a read has the answer of its name");
         };

@@ -3,7 +3,7 @@
 use super::bulk;
 use forkwood_disk::longest_stall;
 use forkwood_trees::{Code, Result};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// One read that has lasted this long is taken to hang.
 const HANG: Duration = Duration::from_secs(8);
@@ -12,13 +12,13 @@ const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// Drops `work` and fails once it has lasted as long as a read that hangs. That read may be another
 /// request's, since requests share their work.
 pub(crate) async fn unless_reads_hang<T>(work: impl Future<Output = T>) -> Result<T> {
-    let began = Instant::now();
     let hang = async {
+        bulk::rest(HANG - CHECK_EVERY).await;
         // After a pause of the whole process every read looks stuck, until its thread has run.
         let mut seen = 0;
         while seen < 2 {
             bulk::rest(CHECK_EVERY).await;
-            seen = if began.elapsed() >= HANG && longest_stall() >= HANG { seen + 1 } else { 0 };
+            seen = if longest_stall() >= HANG { seen + 1 } else { 0 };
         }
         Code::Unavailable.because(format!("a read of this server's disk has hung for {HANG:?}"))
     };

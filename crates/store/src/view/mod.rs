@@ -14,7 +14,7 @@ pub(crate) use write::{MAX_CHANGES, Steps, decode_steps, encode_steps, take_fiel
 pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 
 use crate::chain::Chain;
-use crate::sched::Share;
+use crate::sched::{Share, unless_reads_hang};
 use crate::trail::{Cursor, TrailedBlock};
 use forkwood_trees::{
     Answer, BlockNumber, Code, Header, Read, Result, TreeId, TreeSpec, TreeState,
@@ -140,7 +140,18 @@ impl Snapshot {
     }
 
     /// [`Snapshot::read`] on a client's share of the CPU.
-    pub async fn read_as(mut self, share: &Share, reads: Vec<Read>) -> Vec<Result<Answer>> {
+    pub async fn read_as(self, share: &Share, reads: Vec<Read>) -> Vec<Result<Answer>> {
+        let count = reads.len();
+        self.try_read_as(share, reads).await.unwrap_or_else(|hang| vec![Err(hang); count])
+    }
+
+    /// The same, but it fails whole where each read would: as `unavailable`, once it has waited 8 s
+    /// while a read of the disk hangs.
+    pub async fn try_read_as(
+        mut self,
+        share: &Share,
+        reads: Vec<Read>,
+    ) -> Result<Vec<Result<Answer>>> {
         let read = async move {
             let mut answers = Vec::with_capacity(reads.len());
             for reads in reads.chunks(OPS_PER_PREFETCH) {
@@ -155,6 +166,6 @@ impl Snapshot {
             }
             answers
         };
-        share.run(Box::pin(read)).await
+        unless_reads_hang(share.run(Box::pin(read))).await
     }
 }
