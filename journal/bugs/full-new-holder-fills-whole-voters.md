@@ -12,4 +12,4 @@
 
 **Cost.** None within those bounds.
 
-**Left.** Once a majority of the copies has every part, the wait for a laggard is [bounded by time alone](laggard-holds-back-folds.md), as it was before. That now includes a server whose copy of the state hangs.
+The wait for a laggard once a majority of the copies has every part has [its own account](laggard-holds-back-folds.md).

@@ -13,4 +13,4 @@ no more than it has room to fold at once, and a laggard is passed over only up t
 
 **Cost.** Such a server loses its pins, and may have to copy the state and fetch its parts again, after 30 s where it had 11 minutes.
 
-**Left.** A server that still has its whole base during a `grow`, and one whose disk hangs, [keep their permit](laggard-holds-back-folds.md) for the 11 minutes.
+A server that still has its whole base during a `grow`, and one whose disk hangs, have [their own account](laggard-holds-back-folds.md).

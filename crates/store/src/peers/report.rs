@@ -15,6 +15,8 @@ pub(crate) struct Report {
     pub holds: BTreeSet<PartId>,
     /// The furthest that holders may fold for this server. `None` if that is all the same to it.
     pub low_water_mark: Option<BlockNumber>,
+    /// Where its window started when it last looked for layers to fold. No pin holds this back.
+    pub window_start: BlockNumber,
     /// The parts that it reads for others, each with its folds.
     pub held: BTreeMap<PartId, Folding>,
     /// The held parts in which it can search for keys.
@@ -30,9 +32,11 @@ pub(crate) struct Cut {
 
 impl Report {
     /// What a server says that has no part of a spread base, as one with a whole base has not.
+    /// No pin counts in its `low_water_mark`.
     pub fn of_no_holder(server: ServerId, low_water_mark: Option<BlockNumber>) -> Self {
         let (holds, held, indexed) = (BTreeSet::new(), BTreeMap::new(), PartSet::default());
-        Self { server, cut: Cut::default(), copy: 0, holds, low_water_mark, held, indexed }
+        let (cut, window_start) = (Cut::default(), low_water_mark.unwrap_or_default());
+        Self { server, cut, copy: 0, holds, low_water_mark, window_start, held, indexed }
     }
 
     /// The folds of `part`, if it can answer every kind of query about that.

@@ -3,6 +3,7 @@
 //! New holders join first, and fetch their parts from the whole bases. Once they hold every part,
 //! each older server restarts with spread settings, keeps its top and layers, and drops the rest.
 
+use super::laggards::{FullDisk, patience};
 use super::peer_table::late_after;
 use super::{Remote, Spread};
 use crate::Options;
@@ -81,6 +82,7 @@ pub(crate) struct Successors {
     /// The block at which they stand behind this server's window, and since when.
     stuck_at: Mutex<Option<(BlockNumber, Instant)>>,
     trailing: Mutex<BTreeMap<ServerId, Trailing>>,
+    pub full_disk: FullDisk,
 }
 
 /// A holder that is behind this server's window while they still lack some part.
@@ -99,6 +101,7 @@ impl Default for Successors {
             heard: Mutex::default(),
             stuck_at: Mutex::default(),
             trailing: Mutex::default(),
+            full_disk: FullDisk::default(),
         }
     }
 }
@@ -106,6 +109,12 @@ impl Default for Successors {
 impl Successors {
     pub fn hear(&self, report: Report) {
         self.heard.lock().insert(report.server, (Instant::now(), report));
+    }
+
+    /// What this server, whose window starts at `oldest`, tells them. The asker fills in the id.
+    pub fn own_report(&self, oldest: BlockNumber, options: &Options) -> Report {
+        let permit = self.full_disk.reported(oldest, patience(options));
+        Report { window_start: oldest, ..Report::of_no_holder(ServerId(0), permit) }
     }
 
     /// How far this server, whose window starts at `oldest`, may fold and still be replaced. They

@@ -9,6 +9,7 @@
 
 mod batcher;
 mod growing;
+mod laggards;
 mod notice;
 mod peer_table;
 mod read;

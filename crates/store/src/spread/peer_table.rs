@@ -1,5 +1,6 @@
 //! What a server has heard from the others, and how far that lets it fold. Pure.
 
+use super::laggards::{Laggards, Window};
 use crate::base::PartId;
 use crate::peers::{Cut, Report};
 use forkwood_trees::{BlockNumber, ServerId};
@@ -41,6 +42,7 @@ pub(super) struct PeerTable {
     pub told: BTreeMap<ServerId, Report>,
     /// This server's low-water marks since the newest one that is older than `lag_timeout`.
     own_low_water_mark: VecDeque<(Instant, BlockNumber)>,
+    laggards: Laggards,
 }
 
 impl PeerTable {
@@ -55,6 +57,7 @@ impl PeerTable {
             reports: BTreeMap::new(),
             told: BTreeMap::new(),
             own_low_water_mark: VecDeque::new(),
+            laggards: Laggards::default(),
         }
     }
 
@@ -98,6 +101,27 @@ impl PeerTable {
         peers.iter().filter(|peer| is_due(peer)).copied().collect()
     }
 
+    /// Takes its say from each server that has trailed this one's window, which starts at `own`, for
+    /// as long as a silent one is waited for, if `too_much` is kept after the start of its window.
+    /// Returns those that it has just passed over.
+    pub fn pass_over_laggards(
+        &mut self,
+        own: BlockNumber,
+        too_much: impl Fn(BlockNumber) -> bool,
+        now: Instant,
+    ) -> Vec<ServerId> {
+        let mut passed_over = Vec::new();
+        for (&server, &(heard_at, ref report)) in &self.reports {
+            let window = Window { server, start: report.window_start, heard_at };
+            let has_a_say = report.low_water_mark.is_some() && now - heard_at < self.silence;
+            let is_costly = |start| has_a_say && too_much(start);
+            if self.laggards.judge(window, own, self.silence, is_costly, now) {
+                passed_over.push(server);
+            }
+        }
+        passed_over
+    }
+
     /// How far this server, which permits `own`, may fold its parts. The `removed` have no say.
     pub fn horizon(
         &mut self,
@@ -120,6 +144,7 @@ impl PeerTable {
         }
         let counts = |(id, (at, _)): &(&ServerId, &(Instant, Report))| {
             !removed.contains(id)
+                && !self.laggards.is_passed_over(**id)
                 && now - *at < self.silence + self.deaf_for.get(id).copied().unwrap_or_default()
         };
         let marks = self.reports.iter().filter(counts).filter_map(|(_, (_, it))| it.low_water_mark);
@@ -172,6 +197,7 @@ mod tests {
             copy,
             holds: BTreeSet::new(),
             low_water_mark: Some(BlockNumber(low_water_mark)),
+            window_start: BlockNumber(low_water_mark),
             held: [(PartId(1), Folding { folded, started: folded })].into(),
             indexed: PartSet::all(1),
         }

@@ -1,5 +1,6 @@
 //! What a server knows of the other servers of a spread base, and how it reaches them.
 
+use super::laggards::{FullDisk, patience};
 use super::peer_table::{PeerTable, late_after};
 use super::routes::{Holder, Routes};
 use super::{Spread, batcher::Batcher, batcher::note_reads};
@@ -9,15 +10,11 @@ use crate::peers::{Link, Report, Request};
 use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::future::BoxFuture;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
-
-/// The least silence after which a server is taken for down. It is several periods of the reports,
-/// so that a short lease cannot make healthy servers look silent.
-const SHORTEST_SILENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Remote {
     pub spread: Spread,
@@ -28,8 +25,8 @@ pub(crate) struct Remote {
     pub stranded_reads: AtomicUsize,
     peer_count: AtomicUsize,
     silence: Duration,
-    /// Since when this server's disk has taken no block.
-    full_since: Mutex<Option<Instant>>,
+    pub full_disk: FullDisk,
+    window_start: AtomicU64,
     link: OnceLock<(ServerId, Link)>,
     known: RwLock<Known>,
 }
@@ -41,8 +38,8 @@ struct Known {
 
 impl Remote {
     pub fn new(spread: Spread, options: &Options) -> Self {
+        let silence = patience(options);
         // A pin ends by its own server's deadline, so only a stuck server outlasts this timeout.
-        let silence = (options.lease / 2).max(SHORTEST_SILENCE);
         let lag_timeout = options.pin_deadline + options.lease;
         let peer_table = PeerTable::new(spread.cut(), silence, lag_timeout, Instant::now());
         let known = RwLock::new(Known { peer_table, batchers: BTreeMap::new() });
@@ -53,7 +50,8 @@ impl Remote {
             stranded_reads: AtomicUsize::default(),
             peer_count: AtomicUsize::default(),
             silence,
-            full_since: Mutex::default(),
+            full_disk: FullDisk::default(),
+            window_start: AtomicU64::default(),
             link: OnceLock::new(),
             known,
         }
@@ -68,22 +66,29 @@ impl Remote {
         connected.ok_or_else(|| Code::Unavailable.because("the store has no peers yet"))
     }
 
-    pub fn note_full(&self, is_full: bool) {
-        let mut since = self.full_since.lock();
-        *since = is_full.then(|| since.unwrap_or_else(Instant::now));
+    /// Call it on the thread that folds, so that a fold that hangs makes this server a laggard too.
+    pub fn note_window(&self, start: BlockNumber) {
+        self.window_start.store(start.0, Relaxed);
+    }
+
+    /// See [`PeerTable::pass_over_laggards`].
+    pub fn pass_over_laggards(&self, own: BlockNumber, too_much: impl Fn(BlockNumber) -> bool) {
+        let servers =
+            self.known.write().peer_table.pass_over_laggards(own, too_much, Instant::now());
+        for server in servers {
+            tracing::warn!(%server, "a server is too far behind to keep layers for");
+        }
     }
 
     pub fn own_report(&self, base: &Base) -> Report {
-        // It cannot apply even the command that would free room, so it is passed over like a server
-        // that is down, before its permit fills the others' disks or keeps them full.
-        let is_stuck = self.full_since.lock().is_some_and(|since| since.elapsed() >= self.silence);
         let parts = base.held().into_iter().filter(|part| part.id != PartId::TOP);
         Report {
             server: self.link.get().map_or(ServerId(0), |&(me, _)| me),
             cut: self.spread.cut(),
             copy: self.spread.copy,
             holds: self.spread.holds.clone(),
-            low_water_mark: (!is_stuck).then(|| base.started()),
+            low_water_mark: self.full_disk.reported(base.started(), self.silence),
+            window_start: BlockNumber(self.window_start.load(Relaxed)).max(base.started()),
             held: parts.map(|part| (part.id, part.folding())).collect(),
             indexed: base.indexed_parts(),
         }

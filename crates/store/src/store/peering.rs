@@ -124,7 +124,8 @@ impl Inner {
             // It may yet give up its base, and they must then not be ahead of its window.
             None => {
                 self.successors.hear(report);
-                Ok(Report::of_no_holder(ServerId(0), Some(self.chain.read().oldest().number)))
+                let oldest = self.chain.read().oldest().number;
+                Ok(self.successors.own_report(oldest, &self.storage.options))
             }
         }
     }

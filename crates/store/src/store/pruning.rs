@@ -48,6 +48,7 @@ impl Inner {
     fn prune_once(&self, go_on: &(dyn Fn() -> bool + Sync)) -> Result<bool> {
         let mut waiting = self.pruning.lock();
         let is_archive_behind = self.extend_archive(&|| unless_closed(go_on()))?;
+        self.remote.iter().for_each(|it| it.note_window(self.chain.read().oldest().number));
         let mut plan = self.plan();
         if let Some(archived) = &self.archived {
             plan.fold.retain(|layer| layer.number() <= archived.last());
@@ -261,15 +262,21 @@ impl Inner {
         }
     }
 
-    /// What is kept for a new holder may pass neither the budget for pins nor `room_bytes`.
+    /// What is kept for a new holder or a laggard may pass neither the budget for pins nor
+    /// `room_bytes`.
     pub(super) fn limit_layers_for_successors(&self, room_bytes: u64) {
         let chain = self.chain.read();
-        self.successors.pass_over(|permitted| {
-            let mut kept = self.layers_through(&chain, chain.oldest().number);
-            kept.retain(|layer| layer.number() > permitted);
+        let oldest = chain.oldest().number;
+        let too_much = |after| {
+            let mut kept = self.layers_through(&chain, oldest);
+            kept.retain(|layer| layer.number() > after);
             self.budget_passed_by(&kept).is_some()
                 || kept.iter().map(|layer| layer.disk_bytes()).sum::<u64>() > room_bytes
-        });
+        };
+        match &self.remote {
+            Some(remote) => remote.pass_over_laggards(oldest, too_much),
+            None => self.successors.pass_over(too_much),
+        }
     }
 
     /// The budget for pins that `layers` pass, if any.

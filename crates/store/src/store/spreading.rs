@@ -42,7 +42,8 @@ impl Store {
     /// Says whether this server's disk refuses what it must write to follow the chain. After half a
     /// lease of that, the holders of a spread base no longer wait for it.
     pub fn note_disk_is_full(&self, is_full: bool) {
-        self.inner.remote.iter().for_each(|remote| remote.note_full(is_full));
+        let (remote, successors) = (&self.inner.remote, &self.inner.successors);
+        remote.as_ref().map_or(&successors.full_disk, |remote| &remote.full_disk).note(is_full);
     }
 
     /// The parts of a spread base of which this server has lately heard no holder.

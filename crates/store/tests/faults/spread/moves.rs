@@ -53,10 +53,9 @@ impl Cluster {
     /// Takes all further blocks, which pass the budget for pins, and expects them to be folded.
     async fn folds_past_a_laggard(&mut self) {
         self.run_to(self.history.commands.len()).await;
-        let is_folded = tokio::time::timeout(2 * A_WHILE, self.folded()).await.is_ok();
-        let layers = self.up[&1].stats().layers;
+        self.folded().await;
+        self.check().await;
         self.net.dissolve().await;
-        assert!(is_folded, "the laggard holds back the folds, and server 1 keeps {layers} layers");
     }
 
     /// Has servers 8 to 10 claim parts 1 and 2 of each copy, and waits until they have them.
@@ -74,18 +73,22 @@ async fn cluster(seed: u64, lease: Duration) -> Cluster {
     Cluster::new(History::new(seed, 20_000, 20, 50, Field::from_noise).await, lease).await
 }
 
-/// Four commands in, with a budget for pins of two layers, and no deadline that a test could reach.
-async fn cluster_with_a_small_budget(seed: u64) -> Cluster {
-    let mut cluster = cluster(seed, PATIENT).await;
-    for id in 1..=7 {
+/// Four commands in, with the holders' budget for pins at `layers`, and no deadline for pins that a
+/// test could reach.
+async fn cluster_with_a_budget(seed: u64, layers: u64) -> Cluster {
+    let mut cluster = cluster(seed, LAGGARDS_LEASE).await;
+    for id in 1..=6 {
         cluster.stop(id).await;
-        cluster.disks.get_mut(&id).unwrap().1.pin_budget_layers = 2;
+        let options = &mut cluster.disks.get_mut(&id).unwrap().1;
+        (options.pin_budget_layers, options.pin_deadline) = (layers, PATIENT);
         cluster.start(id);
     }
     cluster.run_to(4).await;
     cluster
 }
 
+/// Any server is waited for during half of it, which no pause of a busy machine should last.
+const LAGGARDS_LEASE: Duration = Duration::from_secs(30);
 /// Long enough for several reports and folds, where a test shows that nothing happens.
 const A_WHILE: Duration = Duration::from_secs(3);
 
@@ -370,18 +373,16 @@ async fn a_holder_copies_the_state_and_its_parts_on_a_disk_that_cannot_hold_them
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic = "the laggard holds back the folds"]
 async fn holders_pass_over_a_laggard_that_hangs_beyond_the_budget() {
-    let mut cluster = cluster_with_a_small_budget(57).await;
+    let mut cluster = cluster_with_a_budget(57, 2).await;
     // It still reports, and applies nothing more.
     let _hung = cluster.up.remove(&7);
     cluster.folds_past_a_laggard().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic = "the laggard holds back the folds"]
 async fn holders_pass_over_a_laggard_whose_copy_hangs_beyond_the_budget() {
-    let mut cluster = cluster_with_a_small_budget(58).await;
+    let mut cluster = cluster_with_a_budget(58, 2).await;
     let (me, options) = (ServerId(8), cluster.disks[&7].1.clone());
     let peers = cluster.net.peers_of(me);
     // The copy never begins: the test runs in its place.
@@ -390,7 +391,38 @@ async fn holders_pass_over_a_laggard_whose_copy_hangs_beyond_the_budget() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic = "the laggard holds back the folds"]
+async fn holders_keep_a_laggards_layers_within_the_budget_until_they_need_the_room() {
+    let mut cluster = cluster_with_a_budget(60, 100).await;
+    let hung = cluster.up.remove(&7).unwrap();
+    cluster.run_to(20).await;
+    tokio::time::sleep(LAGGARDS_LEASE / 2 + A_WHILE).await;
+    assert!(cluster.up.values().all(|store| store.stats().folded <= hung.chain().oldest.number));
+
+    let is_folded = |store: &Store| {
+        store.limit_lending(1);
+        store.stats().folded == store.chain().oldest.number
+    };
+    let are_folded = async || cluster.up.values().filter(|it| is_folded(it)).count() == 6;
+    eventually("the laggard is passed over", are_folded).await;
+    cluster.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_pin_within_its_own_servers_budget_is_not_taken_for_a_laggard() {
+    let cluster = cluster_with_a_budget(61, 2).await;
+    let pinned = cluster.up[&7].snapshot(cluster.up[&7].tip().number).unwrap();
+    let block = pinned.header().number;
+    cluster.run_to(20).await;
+    cluster.folded_to(block, 1..=7).await;
+    tokio::time::sleep(LAGGARDS_LEASE / 2 + A_WHILE).await;
+    assert!(cluster.up.values().all(|store| store.stats().folded == block));
+    assert!(cluster.up[&1].chain().oldest.number.0 > block.0 + 2, "it is within every budget");
+    let (reads, expected) = cluster.history.expected(block, 17).await;
+    assert!(pinned.read(&reads).await == expected);
+    cluster.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn holders_pass_over_a_laggard_with_a_whole_base_and_a_full_disk() {
     let mut cluster = cluster(59, PATIENT).await;
     cluster.add_whole(8, false);
