@@ -15,4 +15,8 @@
 **What stands.** A node that is stopped cannot bar what it had not saved: on the socket a commit in flight, and on the adapter any change. If that lands late, the nodes may wait for the operator's step that their error names.
 The adapter has nowhere to save an id. The socket could save its fork's, but a fork that moves to another server takes a new one. `OPEN_LATE_CASES` is expected to fail.
 
+**Tried.** The socket sealed its fork, saved an id of its own, and committed the proposal under that id. The open case then passed on the socket, as did its tests of nodes, reorgs and faults.
+We did not keep it. By reading, it would cost every block a round trip and a sync, and change how plain faults end. An unpublished proposal cannot move as a fork does, so a server that falls silent after the seal can leave it in doubt for longer than
+the socket retries. A node that loses a race would also hold its proposal for a lease. None of that was tested, and the adapter would still have the bug.
+
 **Considered.** Repeating the change until it has a verdict. That drops or commits blocks on a word that the source has taken back.
