@@ -24,10 +24,10 @@ pub fn vouch(node: &Node, at: &Position, submission: &Submission) -> Result<()> 
     if !at.keeps(node.me.id) {
         return Err(no_member(node.me.id));
     }
-    let is_here = node.applier.store().is_ok_and(|store| store.has_proposal(id));
+    let has_ended = node.applier.store().is_ok_and(|store| store.has_ended(id));
     // A peer may have a sound copy, which a repeat finds.
     let gone = || format!("server {} no longer has proposal {id}; ask again", node.me.id);
-    is_here.then_some(()).ok_or_else(|| Code::Overloaded.because(gone()))
+    (!has_ended).then_some(()).ok_or_else(|| Code::Overloaded.because(gone()))
 }
 
 /// The leader refuses a server that may never get the entry that removed it.

@@ -3,7 +3,7 @@
 use crate::harness::{Cluster, member};
 use bytes::Bytes;
 use forkwood_replica::{AdminCommand, Role};
-use forkwood_store::{Command, LayerSource};
+use forkwood_store::{Command, LayerSource, Owner};
 use forkwood_trees::{AttemptId, BlockNumber, Code, ProposalId, ServerId};
 use futures::future::BoxFuture;
 use std::{future::pending, sync::Arc};
@@ -40,6 +40,15 @@ async fn a_voter_that_is_added_again_commits_only_the_proposals_that_it_has_got_
     assert!(cluster.replica(returner).submit(under_way).await.is_err());
     let (_, fresh) = seal(&cluster, returner).await;
     assert_eq!(cluster.settle(returner, fresh).await.unwrap().number, BlockNumber(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_members_commit_goes_on_though_its_proposal_is_released_meanwhile() {
+    let (cluster, home) = (Cluster::of(1).await, ServerId(1));
+    let (id, commit) = seal(&cluster, home).await;
+    let store = cluster.current(home).await;
+    store.release_proposal(id, &Owner::Local);
+    assert_eq!(cluster.settle(home, commit).await.unwrap().number, BlockNumber(1));
 }
 
 /// Says that it is asked for a layer, and never gives it.

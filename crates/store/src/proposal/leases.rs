@@ -8,19 +8,21 @@ use crate::owner::Owner;
 use crate::trail::{Holding, Trail};
 use forkwood_trees::{BlockNumber, ProposalId, ServerId};
 use parking_lot::Mutex;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 /// An identity's next lease ends the one that it has left unused for longest.
 const MAX_LEASES_PER_OWNER: usize = 1024;
 
-/// A store's proposals and their leases. Neither lock is taken under the other.
+/// A store's proposals and their leases. No lock is taken under another.
 #[derive(Default)]
 pub(crate) struct Proposals {
     /// The id of this server, with which the ids of its proposals start.
     pub server: OnceLock<ServerId>,
     known: Mutex<HashMap<ProposalId, Weak<Sealed>>>,
+    /// Those that [`Self::end_all`] has ended, and of which no copy has come since.
+    ended: Mutex<HashSet<ProposalId>>,
     leases: Mutex<HashMap<Owner, HashMap<ProposalId, Lease>>>,
 }
 
@@ -63,6 +65,7 @@ impl Proposals {
     /// Registers a proposal. If an earlier copy with its id is alive, that stays and is returned
     /// instead.
     pub fn add(&self, sealed: Arc<Sealed>) -> Arc<Sealed> {
+        self.ended.lock().remove(&sealed.id());
         let mut known = self.known.lock();
         let slot = known.entry(sealed.id()).or_default();
         let earlier = slot.upgrade().filter(|earlier| earlier.check_alive().is_ok());
@@ -121,7 +124,12 @@ impl Proposals {
     pub fn end_all(&self, reason: &str) {
         for sealed in self.all().iter().filter(|sealed| !sealed.is_committed()) {
             sealed.block.revoke(reason.into());
+            self.ended.lock().insert(sealed.id());
         }
+    }
+
+    pub fn was_ended(&self, id: ProposalId) -> bool {
+        self.ended.lock().contains(&id)
     }
 
     /// Ends the leases that have run out, and those on proposals that are committed or lost.

@@ -91,10 +91,9 @@ impl Store {
         self.inner.proposals.release(id, owner);
     }
 
-    /// Whether this store has the proposal in memory, and has not lost it.
-    pub fn has_proposal(&self, id: ProposalId) -> bool {
-        let sealed = self.inner.proposals.get(id);
-        sealed.is_some_and(|sealed| sealed.is_committed() || sealed.check_alive().is_ok())
+    /// Whether [`Store::end_proposals`] has ended the proposal, and no peer has given a copy since.
+    pub fn has_ended(&self, id: ProposalId) -> bool {
+        self.inner.proposals.was_ended(id)
     }
 
     /// Loses every proposal here that is not committed, and the forks of those.
