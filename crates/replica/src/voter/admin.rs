@@ -256,7 +256,8 @@ fn check_parts_stay(node: &Host, position: &Position, change: &MemberChange) -> 
         [] => Ok(()),
         parts => Err(invalid(format!(
             "server {leaver} is the last holder of parts {parts:?} that answers; add them to \
-             `holds` of another server of its copy, and wait until that has them"
+             `holds` of another server of its copy, take them out of this one's, restart both, and \
+             wait until the other has them"
         ))),
     }
 }

@@ -8,6 +8,7 @@
 //! [`Folding`]: crate::base::Folding
 
 mod batcher;
+mod claims;
 mod growing;
 mod laggards;
 mod notice;

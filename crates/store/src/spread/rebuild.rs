@@ -1,6 +1,7 @@
 //! Brings the parts on this server in line with its settings, while it serves.
 
 use super::Remote;
+use super::claims::gives_way;
 use crate::base::{Folding, Holders, PartId};
 use crate::chain::Chain;
 use crate::copy::{PartCopy, PartProgress, Workers, read_progress, save_progress};
@@ -50,11 +51,8 @@ impl PartMover<'_> {
             let own_start = own.held.get(&part).map_or(base.started(), |it| it.started);
             let readers = Folding { folded: base.folded(), started: own_start.max(horizon) };
             let takes_over = |other: &Report| {
-                let has_the_claim =
-                    other.holds.contains(&part) && (!wanted || other.server > own.server);
-                other.copy == own.copy
+                gives_way(&own, other, part)
                     && other.serves(part, readers)
-                    && has_the_claim
                     && peers.contains(&other.server)
             };
             let taker = holders.iter().find(|other| takes_over(other)).map(|other| other.server);

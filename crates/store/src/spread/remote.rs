@@ -1,5 +1,6 @@
 //! What a server knows of the other servers of a spread base, and how it reaches them.
 
+use super::claims::parts_lost_with;
 use super::laggards::{FullDisk, patience};
 use super::peer_table::{PeerTable, late_after};
 use super::routes::{Holder, Routes};
@@ -11,7 +12,7 @@ use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -34,6 +35,18 @@ pub(crate) struct Remote {
 struct Known {
     peer_table: PeerTable,
     batchers: BTreeMap<ServerId, Arc<Batcher>>,
+}
+
+impl Known {
+    /// The peers' reports that are no older than `max_age`, and this server's `own`.
+    fn reports_within<'a>(
+        &'a self,
+        max_age: Duration,
+        own: &'a Report,
+    ) -> impl Iterator<Item = &'a Report> {
+        let heard = self.peer_table.reports.values().filter(move |(at, _)| at.elapsed() <= max_age);
+        heard.map(|(_, report)| report).chain([own])
+    }
 }
 
 impl Remote {
@@ -157,26 +170,11 @@ impl Remote {
 
     /// A server that has died must not pass for one that stays, so `others` count only while on time.
     pub fn parts_only_on(&self, base: &Base, server: ServerId, others: &[ServerId]) -> Vec<u16> {
-        let there = self.parts_heard(base, self.silence, |id| id == server);
-        let elsewhere = self.parts_on_time(base, |id| others.contains(&id));
-        there.difference(&elsewhere).copied().collect()
-    }
-
-    fn parts_on_time(&self, base: &Base, counts: impl Fn(ServerId) -> bool) -> BTreeSet<u16> {
-        self.parts_heard(base, late_after(self.peer_count.load(Relaxed)), counts)
-    }
-
-    /// What the servers that count, this one too, have said within `max_age` that they hold.
-    fn parts_heard(
-        &self,
-        base: &Base,
-        max_age: Duration,
-        counts: impl Fn(ServerId) -> bool,
-    ) -> BTreeSet<u16> {
         let (own, known) = (self.own_report(base), self.known.read());
-        let heard = known.peer_table.reports.values().filter(|(at, _)| at.elapsed() <= max_age);
-        let reports = heard.map(|(_, report)| report).chain([&own]).filter(|it| counts(it.server));
-        reports.flat_map(|report| report.held.keys().map(|part| part.0)).collect()
+        let leaver = known.reports_within(self.silence, &own).find(|it| it.server == server);
+        let on_time = known.reports_within(late_after(self.peer_count.load(Relaxed)), &own);
+        let staying = Vec::from_iter(on_time.filter(|it| others.contains(&it.server)));
+        leaver.map_or(Vec::new(), |leaver| parts_lost_with(leaver, &staying))
     }
 
     /// Whether the last word of `server`, however old, was that its settings give it `part`.
@@ -220,8 +218,11 @@ impl Holders for Remote {
     }
 
     fn unheard_parts(&self, base: &Base) -> Vec<u16> {
-        let heard = self.parts_on_time(base, |_| true);
-        (1..=self.spread.parts).filter(|part| !heard.contains(part)).collect()
+        let (own, late_after) = (self.own_report(base), late_after(self.peer_count.load(Relaxed)));
+        let known = self.known.read();
+        let reports = Vec::from_iter(known.reports_within(late_after, &own));
+        let is_heard = |part| reports.iter().any(|it| it.held.contains_key(&PartId(part)));
+        (1..=self.spread.parts).filter(|&part| !is_heard(part)).collect()
     }
 
     fn horizon(&self, base: &Base) -> BlockNumber {
