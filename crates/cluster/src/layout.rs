@@ -131,7 +131,7 @@ impl Layout {
                 ServerConfig::new(cluster.clone(), own.id, "data".into(), known.cloned().collect());
             config.spread = spreading.place(own.id, voters)?;
             adjust(&mut config)?;
-            self.write_server(&authority, config)?;
+            self.write_server(&self.dir, &authority, config)?;
             write(&self.server_dir(own.id).join(GENESIS_FILE), &genesis.to_toml())?;
         }
         Ok(())
@@ -166,6 +166,18 @@ impl Layout {
         holding: &Holding,
         adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
     ) -> Result<Member> {
+        self.add_server_in(&self.dir, address, role, holding, adjust)
+    }
+
+    /// [`Self::add_server`] into `parent`. It is none of the cluster's servers until it is moved here.
+    pub fn add_server_in(
+        &self,
+        parent: &Path,
+        address: String,
+        role: Role,
+        holding: &Holding,
+        adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
+    ) -> Result<Member> {
         let newest = self.server_ids()?.pop().expect("the list is never empty");
         let mut config = self.template(holding)?;
         let id = ServerId(newest.0.max(self.last_id()?) + 1);
@@ -189,7 +201,7 @@ impl Layout {
         }
         adjust(&mut config)?;
         config.validate()?;
-        self.write_server(&self.authority()?, config)?;
+        self.write_server(parent, &self.authority()?, config)?;
         Ok(member)
     }
 
@@ -246,7 +258,12 @@ impl Layout {
     }
 
     /// The directory is made aside, since every `node-K/` counts as a server's.
-    fn write_server(&self, authority: &Authority, mut config: ServerConfig) -> Result<()> {
+    fn write_server(
+        &self,
+        parent: &Path,
+        authority: &Authority,
+        mut config: ServerConfig,
+    ) -> Result<()> {
         write(&self.dir.join(LAST_ID_FILE), &format!("{}\n", config.id.0.max(self.last_id()?)))?;
         let scratch = Scratch::new(&self.dir, "server")?;
         let name = format!("node-{}", config.id);
@@ -256,8 +273,8 @@ impl Layout {
             Some(authority.issue(&dir, &name, Access::Peer, &[host.into()], DEFAULT_DAYS)?);
         write(&dir.join(SERVER_FILE), &config.to_toml()?)?;
         let disk = Disk::default();
-        disk.rename(&dir, &self.server_dir(config.id))?;
-        Ok(disk.sync_dir(&self.dir)?)
+        disk.rename(&dir, &parent.join(&name))?;
+        Ok(disk.sync_dir(parent)?)
     }
 }
 

@@ -2,6 +2,8 @@
 
 mod support;
 
+use forkwood_client::{Client, ClientConfig};
+use forkwood_cluster::layout::Layout;
 use forkwood_cluster::local::{LocalCluster, copy_tree};
 use forkwood_server::ServerConfig;
 use forkwood_trees::ServerId;
@@ -347,26 +349,97 @@ fn a_growth_fails_if_a_new_holder_is_removed_meanwhile() {
     shell.fails("grow --dir c", &["server 5 was removed"]);
 }
 
-#[test]
-fn a_growth_fails_if_a_new_holder_joined_and_was_removed_while_none_ran() {
+/// Waits until servers 1 to `count` are ready, and each lists just those. `grow` may ask any.
+fn until_all_list(shell: &Shell, count: u64) {
+    let cluster = LocalCluster::open(&shell.path("c"), FORKWOOD.as_ref()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let lists_them = async |id| {
+        let servers = vec![cluster.config(ServerId(id))?.member()?.address.clone()];
+        let config = ClientConfig { servers, retry_ms: 0, ..cluster.client_config()? };
+        let client = Client::connect(&config).await?;
+        let listed = client.servers().len() as u64;
+        anyhow::Ok(listed == count && client.status_of(id).await?.ready)
+    };
+    let agree = || (1..=count).all(|id| runtime.block_on(lists_them(id)).unwrap_or(false));
+    eventually("all list the same servers", agree);
+}
+
+/// Server 5 has joined and been removed after its growth was killed. It still runs.
+fn with_a_removed_new_holder() -> (Shell, Child) {
     let shell = Shell::with_cluster("--voters 2 --parts 2");
     let [address] = free_addresses();
     let mut grow = start_growth(&shell, &address);
     grow.kill().unwrap();
     grow.wait().unwrap();
-    let mut holder = shell.serve("c/node-5");
-    let status =
-        || String::from_utf8(shell.output(&format!("status {CLUSTER} --json"), b"").stdout);
-    eventually("it has joined", || status().unwrap().matches("\"ready\":true").count() == 5);
+    let holder = shell.serve("c/node-5");
+    until_all_list(&shell, 5);
     shell.ok(&format!("admin remove 5 {CLUSTER}"));
+    until_all_list(&shell, 4);
+    (shell, holder)
+}
 
-    let mut grow = start_growth(&shell, &address);
+#[test]
+fn a_growth_fails_if_a_new_holder_joined_and_was_removed_while_none_ran() {
+    let (shell, mut holder) = with_a_removed_new_holder();
+    let mut grow = start_growth(&shell, &free_addresses::<1>()[0]);
     eventually("the growth ends", || grow.try_wait().unwrap().is_some());
     assert!(shell.read("errors").contains("server 5 was removed"));
     assert!(holder.wait().unwrap().success());
     let mut holder = shell.serve("c/node-5");
+    until_all_list(&shell, 5);
     shell.ok("grow --dir c");
     assert!(holder.wait().unwrap().success());
+}
+
+#[test]
+fn a_growth_asks_for_a_new_holder_that_was_removed_and_stopped_and_ends_once_it_is_started() {
+    let (shell, mut holder) = with_a_removed_new_holder();
+    assert!(holder.wait().unwrap().success());
+    let mut grow = shell.command("grow --dir c").spawn().unwrap();
+    let mut lines = BufReader::new(grow.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("node-5")));
+    assert!(lines.any(|line| line.contains("forkwood serve")));
+    let mut holder = shell.serve("c/node-5");
+    eventually("the growth ends", || grow.try_wait().unwrap().is_some());
+    assert!(grow.wait().unwrap().success());
+    assert!(holder.wait().unwrap().success());
+}
+
+#[test]
+fn a_growth_that_stops_before_its_plan_leaves_no_holder() {
+    let shell = Shell::with_cluster("--voters 1");
+    let layout = Layout::new(&shell.path("c")).unwrap();
+    // The second holder's id does not fit in a config.
+    shell.write("c/authority/last-id", (i64::MAX - 1).to_string());
+    shell.fails(&format!("grow --dir c --holders {}", free_addresses::<2>().join(",")), &[]);
+    assert!(shell.read("c/authority/last-id").trim().parse::<u64>().unwrap() > i64::MAX as u64);
+    assert_eq!(layout.server_ids().unwrap(), [ServerId(1)]);
+
+    shell.write("c/authority/last-id", "3");
+    shell.ok("cluster grow --dir c --holders 1");
+    assert_eq!(parts_held(&shell, CLUSTER), [0, 4]);
+    assert_eq!(layout.server_ids().unwrap(), [ServerId(1), ServerId(4)]);
+    assert!(!shell.path("c/unfinished-holders").exists());
+}
+
+#[test]
+fn a_growth_that_was_killed_while_it_put_its_holders_in_place_goes_on() {
+    let shell = Shell::with_cluster("--voters 1");
+    let mut grow = start_growth(&shell, &free_addresses::<2>().join(","));
+    grow.kill().unwrap();
+    grow.wait().unwrap();
+    let drafts = shell.path("c/unfinished-holders");
+    std::fs::create_dir_all(&drafts).unwrap();
+    for name in ["growing.toml", "node-3"] {
+        std::fs::rename(shell.path("c").join(name), drafts.join(name)).unwrap();
+    }
+    let mut grow = start_growth(&shell, &free_addresses::<1>()[0]);
+    let _holders = ["c/node-2", "c/node-3"].map(|dir| shell.serve(dir));
+    until_all_list(&shell, 3);
+    eventually("they have their parts", || parts_held(&shell, CLUSTER)[1..] == [4, 4]);
+    assert!(!shell.path("c/node-4").exists());
+    grow.kill().unwrap();
+    grow.wait().unwrap();
 }
 
 #[test]

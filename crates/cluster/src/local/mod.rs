@@ -90,7 +90,13 @@ impl LocalCluster {
     /// Configures one more server, with no data, and does not start it. A voter then has to be
     /// added to the cluster.
     pub fn add(&self, role: Role, holding: &Holding) -> Result<Member> {
-        self.layout.add_server(ports::free_address()?.to_string(), role, holding, create::localize)
+        self.add_in(self.layout.dir(), role, holding)
+    }
+
+    /// [`Self::add`], as in [`Layout::add_server_in`].
+    pub fn add_in(&self, parent: &Path, role: Role, holding: &Holding) -> Result<Member> {
+        let address = ports::free_address()?.to_string();
+        self.layout.add_server_in(parent, address, role, holding, create::localize)
     }
 
     /// Starts the servers that are not running, and returns those that serve. That is all of them

@@ -1,12 +1,14 @@
 //! `forkwood grow` and `forkwood cluster grow`: more holders for a state, while it serves.
 
 mod departures;
+mod drafts;
 mod plan;
 
 use super::init::{Address, listen_where_reachable};
 use crate::{arguments::connect, output, progress};
 use anyhow::{Context, Result, ensure};
 use departures::Departures;
+use drafts::Drafts;
 use forkwood_client::{Client, Server, ServerStatus, read_settings};
 use forkwood_cluster::layout::{CLIENT_FILE, Holding, Layout, SERVER_FILE};
 use forkwood_cluster::local::LocalCluster;
@@ -74,6 +76,8 @@ async fn grow(dir: &Path, count: u64, hosts: Hosts) -> Result<()> {
     let lock = std::fs::File::open(dir).with_context(|| dir.display().to_string())?;
     lock.try_lock().with_context(|| format!("another growth is at work in {}", dir.display()))?;
     let unfinished = dir.join(UNFINISHED_FILE);
+    let drafts = Drafts::of(dir, UNFINISHED_FILE);
+    drafts.settle()?;
     let read_unfinished = || read_settings::<Unfinished>(&unfinished, |_| Ok(()));
     if let Hosts::Local(cluster) = &hosts
         && unfinished.exists()
@@ -88,12 +92,13 @@ async fn grow(dir: &Path, count: u64, hosts: Hosts) -> Result<()> {
     } else {
         ensure!(count > 0, "no growth was begun, so give --holders");
         growth.take_up_hosts_edits().await?;
-        let new_holders = growth.add_holders(count, &members)?;
+        let new_holders = growth.add_holders(count, &members, drafts.dir())?;
         let older = members.iter().map(|server| ServerId(server.id)).collect();
         write(
-            &unfinished,
+            &drafts.dir().join(UNFINISHED_FILE),
             &toml::to_string(&Unfinished { new_holders, older, joined: BTreeSet::new() })?,
         )?;
+        drafts.settle()?;
     }
     let new_holders = read_unfinished()?.new_holders;
     let listed = members.iter().map(|server| server.id);
@@ -142,8 +147,8 @@ impl Growth {
         Ok(())
     }
 
-    /// Writes their directories, and returns their ids.
-    fn add_holders(&self, count: u64, servers: &[Server]) -> Result<Vec<ServerId>> {
+    /// Writes their directories into `drafts`, and returns their ids.
+    fn add_holders(&self, count: u64, servers: &[Server], drafts: &Path) -> Result<Vec<ServerId>> {
         let mut places = self.places(servers.iter().map(|server| ServerId(server.id)))?;
         let new_places = match places.is_empty() {
             true => {
@@ -157,17 +162,27 @@ impl Growth {
                 ensure!(taken.insert(address), "{address} is given twice, or is a server already");
             }
         }
-        let mut ids = Vec::new();
+        Disk::default().create_dir(drafts)?;
+        let (mut ids, drafted) = (Vec::new(), Layout::new(drafts)?);
         for (at, place) in new_places.into_iter().enumerate() {
             let (role, nothing) = (Role::Follower, Holding::default());
             let member = match &self.hosts {
-                Hosts::Local(cluster) => cluster.add(role, &nothing)?,
+                Hosts::Local(cluster) => cluster.add_in(drafts, role, &nothing)?,
                 Hosts::Remote(addresses) => {
                     let address = addresses[at].0.clone();
-                    self.layout.add_server(address, role, &nothing, listen_where_reachable)?
+                    self.layout.add_server_in(
+                        drafts,
+                        address,
+                        role,
+                        &nothing,
+                        listen_where_reachable,
+                    )?
                 }
             };
-            self.set_place(member.id, place)?;
+            let path = drafted.server_dir(member.id).join(SERVER_FILE);
+            let config =
+                ServerConfig { spread: Some(place), ..ServerConfig::read_upgraded(&path)? };
+            write(&path, &config.to_toml()?)?;
             ids.push(member.id);
         }
         Ok(ids)
