@@ -69,11 +69,11 @@ pub fn first_lacking<'a>(
     })
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_copy_with_no_room_to_join_its_history_to_its_state_or_to_index_it_is_refused() {
-    let dir = tempfile::tempdir().unwrap();
+/// An embedded store at block 8 whose history has only block 0, and the options to open it with.
+#[cfg(test)]
+async fn archive_with_a_gap(dir: &Path) -> (std::path::PathBuf, Options) {
     let options = Options { archive: true, ..Options::default() };
-    let [data, early] = ["data", "early"].map(|name| dir.path().join(name));
+    let [data, early] = ["data", "early"].map(|name| dir.join(name));
     for dir in [&data, &early] {
         Store::create(dir, &Default::default(), 2, &Options::default(), &|_| ()).unwrap();
     }
@@ -85,6 +85,13 @@ async fn a_copy_with_no_room_to_join_its_history_to_its_state_or_to_index_it_is_
     store.prune().await.unwrap();
     drop(store);
     std::fs::rename(early.join("archive"), data.join("archive")).unwrap();
+    (data, options)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_with_no_room_to_join_its_history_to_its_state_or_to_index_it_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let (data, options) = archive_with_a_gap(dir.path()).await;
 
     let source = [BlockNumber(0)..=BlockNumber(0)];
     for words in ["could not be joined", "cannot be served"] {
@@ -96,5 +103,25 @@ async fn a_copy_with_no_room_to_join_its_history_to_its_state_or_to_index_it_is_
         let refusal = check_has_history(Store::open(&data, short).unwrap(), &source).unwrap_err();
         assert!(refusal.to_string().contains(words), "{refusal}");
         check_has_history(Store::open(&data, options.clone()).unwrap(), &source).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_verifies_wherever_its_indexing_was_cut_short() {
+    let dir = tempfile::tempdir().unwrap();
+    let (data, options) = archive_with_a_gap(dir.path()).await;
+    drop(Store::open(&data, options.clone()).unwrap());
+
+    let index = data.join("archive/0/keys/1");
+    for calls in 0.. {
+        forkwood_disk::Disk::default().remove_all(&index).unwrap();
+        let simulator = forkwood_disk::Simulator::new(&data).unwrap();
+        simulator.cut_power_after(calls);
+        drop(Store::open(&data, Options { disk: simulator.disk(), ..options.clone() }));
+        Store::verify(&data, &|_, _| ()).unwrap_or_else(|error| panic!("{calls} calls: {error}"));
+        if index.join("manifest").exists() {
+            break;
+        }
+        assert!(calls < 1000, "it builds no index");
     }
 }

@@ -10,10 +10,13 @@ use crate::record::group_level;
 use forkwood_trees::{BlockNumber, Code, Field, Header, Leaf, LeafIndex, Result, TreeId};
 use futures::executor::block_on;
 use rayon::prelude::*;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const KEYS: &str = "keys";
+/// In [`KEYS`]: an index that is being built or deleted. One under a tree's name is always whole.
+const UNFINISHED: &str = "unfinished";
 const LEAVES_PER_STEP: u64 = 1 << 14;
 
 /// All the keys at one block of a span, which serve that block and the older ones.
@@ -34,15 +37,29 @@ impl Span {
 
     /// Reads every page of the indexes that it has of its own. It blocks.
     pub fn verify_keys(&self) -> Result<()> {
-        let of_tree = |tree: TreeId| self.dir.join(KEYS).join(tree.to_string());
-        let dirs = self.base.layouts.iter().map(|layout| of_tree(layout.tree));
+        let dirs = self.base.layouts.iter().map(|layout| self.keys_dir(layout.tree));
         dirs.filter(|dir| dir.exists())
             .try_for_each(|dir| FoldedKeys::open(&self.disk, &dir)?.scrub(&mut |_| Ok(())))
     }
 
     /// Indexes that are open go on working. It blocks.
     pub(super) fn remove_keys(&self) -> Result<()> {
+        self.base.layouts.iter().try_for_each(|layout| self.remove_keys_of(layout.tree))?;
         Ok(self.disk.remove_all(&self.dir.join(KEYS))?)
+    }
+
+    fn remove_keys_of(&self, tree: TreeId) -> Result<()> {
+        let (dir, unfinished) = (self.keys_dir(tree), self.keys_dir(UNFINISHED));
+        self.disk.remove_all(&unfinished)?;
+        if dir.try_exists()? {
+            self.disk.rename(&dir, &unfinished)?;
+            self.disk.sync_dir(&self.dir.join(KEYS))?;
+        }
+        Ok(self.disk.remove_all(&unfinished)?)
+    }
+
+    fn keys_dir(&self, name: impl ToString) -> PathBuf {
+        self.dir.join(KEYS).join(name.to_string())
     }
 }
 
@@ -117,7 +134,7 @@ impl TreeAt<'_> {
 
     fn open_or_build_keys(self, go_on: GoOn) -> Result<FoldedKeys> {
         let Self { span, block, tree, size, .. } = self;
-        let path = span.dir.join(KEYS).join(tree.to_string());
+        let (path, draft) = (span.keys_dir(tree), span.keys_dir(UNFINISHED));
         let scope = Scope { base: span.origin().0, tree, parts: [1].into() };
         let fits = |keys: &FoldedKeys| {
             let found = keys.scope();
@@ -127,8 +144,8 @@ impl TreeAt<'_> {
         if let Some(keys) = FoldedKeys::open(&span.disk, &path).ok().filter(fits) {
             return Ok(keys);
         }
-        span.disk.remove_all(&path)?;
-        let builder = KeysBuilder::new(&span.disk, &path)?;
+        span.remove_keys_of(tree)?;
+        let builder = KeysBuilder::new(&span.disk, &draft)?;
         (0..size.div_ceil(LEAVES_PER_STEP)).into_par_iter().try_for_each(|step| {
             go_on()?;
             let indices = step * LEAVES_PER_STEP..size.min((step + 1) * LEAVES_PER_STEP);
@@ -141,6 +158,8 @@ impl TreeAt<'_> {
             block,
             &|at: LeafIndex| Ok(block_on(self.leaves(&[at.0]))?[0].key),
         )?;
+        span.disk.rename(&draft, &path)?;
+        span.disk.sync_dir(&span.dir.join(KEYS))?;
         FoldedKeys::open(&span.disk, &path)
     }
 }
