@@ -17,4 +17,4 @@ takes the blocks in between from the logs or another archive, as after any absen
 
 **Tests.** In `directories.rs`: `a_server_does_not_start_before_its_layers_are_mounted`, and `a_server_that_started_on_an_empty_mount_point_stops_at_the_mount_and_loses_nothing`, for a voter and a lone archive, and `an_open_store_changes_nothing_on_a_volume_that_is_mounted_over_it`.
 
-**Cost.** One `stat` for each such call. A call that has passed its check at the very moment of the mount still reaches the volume. After `layers/` is really lost, an operator deletes the files that the message names. A store of 0.2.0 gets the file at its first start, so an empty mount point at that very start is not noticed.
+**Cost.** One `stat` for each such call. A call that has passed its check at the very moment of the mount [still reaches the volume](call-under-way-reaches-the-volume.md). After `layers/` is really lost, an operator deletes the files that the message names. A store of 0.2.0 gets the file at its first start, so an empty mount point at that very start is not noticed.

@@ -6,7 +6,7 @@
 
 **Cause.** Both opened it for writing if they could, and the store folded into new files.
 
-**Fix.** `upgrade`'s check now serves every command that would write to a store that is there. `export` and `run` only read another user's, and `upgrade` and `found` refuse it. `serve` runs as whoever starts it.
+**Fix.** `upgrade`'s check now serves every command that would write to a store that is there. `export` and `run` only read another user's, and `upgrade` and `found` refuse it. So [does `serve`](serve-as-root-locks-server-out.md), for root.
 
 **Test.** `old_data::reading_another_users_stopped_server_leaves_no_file_that_they_could_not_read`, which needs root.
 

@@ -15,4 +15,4 @@ it must heal. So a server adds one that stands for its cluster. Refusing every v
 
 **Tests.** `cut_short::a_repeated_command_deletes_nothing_in_a_volume_that_was_mounted_meanwhile` and `directories::a_server_does_not_replace_another_stores_volume`. `a_server_heals_from_a_volume_that_is_older_than_its_last_emptying` guards the other side.
 
-**Cost.** A backup that 0.2.0 left unfinished must be emptied. A running store still takes the volume of another server of its own cluster, or one that 0.3.0 has never opened, for its own and damaged. That stands: `a_server_does_not_replace_the_base_of_a_store_of_an_earlier_release` is expected to fail.
+**Cost.** A backup that 0.2.0 left unfinished must be emptied. It did not yet protect [the volume of another server of the cluster, or of an earlier release](server-replaces-anothers-volume.md).

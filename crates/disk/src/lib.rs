@@ -30,7 +30,7 @@ mod sim;
 mod stalls;
 mod unreadable;
 
-pub use anchor::Anchor;
+pub use anchor::{Anchor, is_bare_mount_point};
 pub use disk::Disk;
 pub use file::File;
 pub use gather::Gather;

@@ -5,7 +5,8 @@ use anyhow::{Result, ensure};
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use forkwood_store::{Inspected, Options, Store};
 use forkwood_trees::{Genesis, Seed};
-use std::{env::current_exe, path::Path};
+use rustix::process::geteuid;
+use std::{env::current_exe, os::unix::fs::MetadataExt, path::Path};
 
 /// [`LocalCluster::create`] for this binary, with a progress bar.
 pub fn create_cluster(dir: &Path, options: &LocalOptions) -> Result<LocalCluster> {
@@ -28,9 +29,26 @@ pub async fn start_seeded(dir: &Path, seed: Seed, local: LocalOptions) -> Result
 /// Refuses a store that is another user's. Root may write there, but its owner could not read the
 /// new files.
 pub fn check_is_this_users(dir: &Path) -> Result<()> {
-    let owner = Inspected::of(dir)?.owner()?;
+    check_is_owner(dir, Inspected::of(dir)?.owner()?, geteuid().as_raw())
+}
+
+/// [`check_is_this_users`] for a server. Any user but root was given its access on purpose.
+pub fn check_may_serve(dir: &Path) -> Result<()> {
+    if !geteuid().is_root() {
+        return Ok(());
+    }
+    // A file system may give root's files to another user, as NFS does.
+    let probe = tempfile::tempfile_in(dir).and_then(|file| file.metadata());
+    probe.map_or(Ok(()), |probe| check_is_served_by(dir, probe.uid()))
+}
+
+fn check_is_served_by(dir: &Path, user: u32) -> Result<()> {
+    Inspected::of(dir)?.servers_user().map_or(Ok(()), |owner| check_is_owner(dir, owner, user))
+}
+
+fn check_is_owner(dir: &Path, owner: u32, user: u32) -> Result<()> {
     ensure!(
-        owner == rustix::process::geteuid().as_raw(),
+        owner == user,
         "{} belongs to user {owner}, who could not read the files that this user would make. Run \
          the command as that user: sudo -u '#{owner}' forkwood ...",
         dir.display()
@@ -45,4 +63,22 @@ pub fn upgrade(dir: &Path) -> forkwood_trees::Result<bool> {
         bar.set_length(total);
         bar.set_position(done);
     })
+}
+
+#[test]
+fn a_servers_files_are_its_users_from_the_start_of_its_first_copy() {
+    let (dir, options) = (tempfile::tempdir().unwrap(), Options::default());
+    let [copying, whole] = ["copying", "whole"].map(|name| dir.path().join(name));
+    let user = dir.path().metadata().unwrap().uid();
+    std::fs::create_dir(&copying).unwrap();
+    check_is_served_by(&copying, user + 1).unwrap();
+
+    let id = forkwood_trees::ServerId(1);
+    Inspected::of(&copying).unwrap().mark_as_server_of(&options.disk, "test", id).unwrap();
+    Store::create(&whole, &Genesis::default(), 2, &options, &|_| ()).unwrap();
+    for dir in [copying, whole] {
+        check_is_served_by(&dir, user).unwrap();
+        let refusal = check_is_served_by(&dir, user + 1).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("belongs to user {user}")), "{refusal}");
+    }
 }

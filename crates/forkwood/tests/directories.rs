@@ -2,10 +2,10 @@
 
 mod support;
 
-use forkwood_disk::{Moment, Simulator};
+use forkwood_disk::{Disk, Moment, Simulator};
 use forkwood_store::{Options, Spread, Store};
 use serde_json::json;
-use std::fs;
+use std::{fs, process::Command};
 use support::{CLUSTER, Shell, eventually, free_addresses};
 
 fn files(shell: &Shell, dir: &str) -> Moment {
@@ -270,10 +270,49 @@ fn a_server_does_not_replace_another_stores_volume() {
     }
 }
 
-/// Nothing tells it from the server's own, damaged and without its tie.
 #[test]
-#[should_panic = "listening"]
-fn a_server_does_not_replace_the_base_of_a_store_of_an_earlier_release() {
+fn a_server_does_not_replace_the_volume_of_another_server_of_its_cluster() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.ok("cluster add --dir c");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    stop(&shell);
+    // The first two were founded on copies of one store, and the third has joined.
+    for (id, other) in [(2, 1), (2, 3), (3, 2)] {
+        for volume in ["base", "layers"] {
+            let [place, others] =
+                [id, other].map(|id| shell.path(format!("c/node-{id}/data/{volume}")));
+            fs::rename(&place, shell.path("aside")).unwrap();
+            fs::rename(&others, &place).unwrap();
+            assert_does_not_start(&shell, &format!("c/node-{id}"), "is another store's");
+            fs::rename(&place, &others).unwrap();
+            fs::rename(shell.path("aside"), &place).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_server_takes_a_whole_data_directory_from_another_and_heals_from_any_lost_tie() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.ok("cluster add --dir c");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    stop(&shell);
+    fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
+    fs::rename(shell.path("c/node-3/data"), shell.path("c/node-2/data")).unwrap();
+    shell.ok("cluster up --dir c");
+    for lost in 0..2 {
+        shell.kill("c/node-3/pid");
+        for place in ["", "base", "layers"].map(|it| shell.path("c/node-3/data").join(it)) {
+            let mut ties = Disk::default().list(&place).unwrap();
+            ties.retain(|name| name.starts_with("store-id-"));
+            let other = usize::from(place.ends_with("base"));
+            fs::remove_file(place.join(&ties[lost ^ other])).unwrap();
+        }
+        shell.ok("cluster up --dir c");
+    }
+}
+
+/// A server of an earlier release, if it `is_upgraded` one that has been started since.
+fn assert_keeps_the_base_of_an_earlier_release(is_upgraded: bool) {
     let shell = Shell::with_cluster("--voters 1 --followers 1");
     shell.commit_blocks("--data other --history-blocks 2", 1..=6);
     untie(&shell, "other/base");
@@ -281,7 +320,22 @@ fn a_server_does_not_replace_the_base_of_a_store_of_an_earlier_release() {
     fs::remove_dir_all(shell.path("c/node-2/data/base")).unwrap();
     fs::rename(shell.path("other/base"), shell.path("c/node-2/data/base")).unwrap();
     fs::remove_dir_all(shell.path("c/node-2/data/base/part-1")).unwrap();
+    if !is_upgraded {
+        ["c/node-2/data", "c/node-2/data/layers"].iter().for_each(|dir| untie(&shell, dir));
+    }
     assert_does_not_start(&shell, "c/node-2", "is another store's");
+}
+
+#[test]
+fn a_server_does_not_replace_the_base_of_a_store_of_an_earlier_release() {
+    assert_keeps_the_base_of_an_earlier_release(true);
+}
+
+/// Neither has a tie, so nothing tells it from the server's own, damaged.
+#[test]
+#[should_panic = "listening"]
+fn a_server_does_not_replace_anothers_base_at_its_first_start_after_the_upgrade() {
+    assert_keeps_the_base_of_an_earlier_release(false);
 }
 
 #[test]
@@ -317,7 +371,7 @@ fn a_voter_heals_from_its_base_as_it_was_founded() {
 }
 
 #[test]
-fn an_archives_store_is_replaced_as_the_manual_says() {
+fn an_archives_store_is_replaced_after_all_of_layers_is_moved_to_its_window() {
     let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 4");
     shell.commit_blocks(CLUSTER, 1..=8);
     let tip = || shell.json(&format!("status {CLUSTER} --json"))["servers"][1]["tip"] == 8;
@@ -333,6 +387,50 @@ fn an_archives_store_is_replaced_as_the_manual_says() {
     shell.ok("cluster up --dir c");
     let roots = Vec::from_iter((0..=8).map(|block| json!({"op": "roots", "block": block})));
     assert!(shell.script(CLUSTER, &roots).iter().all(|it| it.get("error").is_none()));
+}
+
+#[test]
+fn an_archive_that_is_emptied_as_its_refusal_says_keeps_its_window_also_the_second_time() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 8");
+    let data = shell.path("c/node-2/data");
+    let roots = Vec::from_iter((0..=12).map(|block| json!({"op": "roots", "block": block})));
+    shell.commit_blocks(CLUSTER, 1..=12);
+    for (tip, missed) in [(12, 13..=32), (32, 33..=34)] {
+        eventually("the archive has the blocks", || archives(&shell, "tip") == tip);
+        stop(&shell);
+        fs::remove_dir_all(data.join("base")).unwrap();
+        fs::create_dir(data.join("base")).unwrap();
+        let mut voter = shell.serve("c/node-1");
+        eventually("it serves", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
+        shell.commit_blocks(CLUSTER, missed);
+        assert!(voter.wait().unwrap().success());
+
+        assert_does_not_start(&shell, "c/node-2", "delete all but any archive/");
+        let log = shell.read("c/node-2/log");
+        let first = log.split("first run `").nth(1).and_then(|it| it.split('`').next());
+        let steps = format!("{} && ls | grep -vx archive | xargs rm -r", first.unwrap_or("true"));
+        let done = Command::new("sh").args(["-c", &steps]).current_dir(&data).status();
+        assert!(done.unwrap().success());
+        shell.ok("cluster up --dir c");
+        let answers = || shell.script(CLUSTER, &roots);
+        eventually("every block is read", || answers().iter().all(|it| it.get("error").is_none()));
+    }
+}
+
+#[test]
+fn a_server_stops_when_a_volume_is_mounted_on_a_directory_that_it_has_made() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1");
+    shell.kill("c/node-2/pid");
+    for volume in ["archive", "base", "layers"] {
+        let data = shell.path("c/node-2/data");
+        fs::remove_dir_all(&data).unwrap();
+        let mut server = shell.serve("c/node-2");
+        eventually("it has copied the state", || shell.read("c/node-2/log").contains("copied"));
+        fs::rename(data.join(volume), shell.path(volume)).unwrap();
+        fs::create_dir_all(data.join(volume)).unwrap();
+        eventually("it stops", || server.try_wait().unwrap().is_some());
+        assert!(shell.read("c/node-2/log").contains(&format!("{volume} was mounted over")));
+    }
 }
 
 #[test]
@@ -458,18 +556,43 @@ fn a_follower_that_the_second_release_left_before_its_copy_saved_any_progress_jo
     }
 }
 
-/// An emptied archive, which has stopped for its late volume. Its blocks 7 to 11 are in `below`.
-fn archive_with_a_late_volume() -> Shell {
+fn archives(shell: &Shell, key: &str) -> serde_json::Value {
+    shell.json(&format!("status {CLUSTER} --json"))["servers"][1][key].clone()
+}
+
+/// Its data directory is empty, and its history of blocks 0 to 5 is in `volume`.
+fn emptied_archive() -> Shell {
     let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
-    let archive =
-        |key: &str| shell.json(&format!("status {CLUSTER} --json"))["servers"][1][key].clone();
     shell.commit_blocks(CLUSTER, 1..=6);
-    eventually("it has archived them", || archive("folded") == 5);
+    eventually("it has archived them", || archives(&shell, "folded") == 5);
     shell.kill("c/node-2/pid");
-    let (data, history) = (shell.path("c/node-2/data"), shell.path("c/node-2/data/archive"));
-    fs::rename(&history, shell.path("volume")).unwrap();
-    fs::remove_dir_all(&data).unwrap();
-    fs::create_dir_all(&history).unwrap();
+    fs::rename(shell.path("c/node-2/data/archive"), shell.path("volume")).unwrap();
+    fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
+    fs::create_dir(shell.path("c/node-2/data")).unwrap();
+    shell
+}
+
+#[test]
+fn an_emptied_archive_has_all_blocks_after_its_volume_is_mounted_late() {
+    let shell = emptied_archive();
+    let history = shell.path("c/node-2/data/archive");
+    fs::create_dir(&history).unwrap();
+    assert_does_not_start(&shell, "c/node-2", "on which nothing is mounted");
+    fs::rename(shell.path("volume"), &history).unwrap();
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 7..=12);
+    let roots = Vec::from_iter((0..=12).map(|block| json!({"op": "roots", "block": block})));
+    let answers = || shell.script(CLUSTER, &roots);
+    eventually("every block is read", || answers().iter().all(|it| it.get("error").is_none()));
+}
+
+/// An emptied archive, which has stopped for the late volume that its link leads to. Its blocks 7 to
+/// 11 are in `below`.
+fn archive_with_a_late_volume() -> Shell {
+    let shell = emptied_archive();
+    let (archive, history) = (|key| archives(&shell, key), shell.path("mount-point"));
+    fs::create_dir(&history).unwrap();
+    std::os::unix::fs::symlink(&history, shell.path("c/node-2/data/archive")).unwrap();
     let mut server = shell.serve("c/node-2");
     eventually("it has copied the state", || shell.read("c/node-2/log").contains("copied"));
     shell.commit_blocks(CLUSTER, 7..=12);
@@ -482,10 +605,10 @@ fn archive_with_a_late_volume() -> Shell {
     shell
 }
 
-/// Nothing tells it from a new archive, so it begins a span in the mount point.
+/// A link may lead to any empty directory, so it begins a span in the mount point.
 #[test]
 #[should_panic = "it lacks a block"]
-fn an_emptied_archive_has_all_blocks_after_its_volume_is_mounted_late() {
+fn an_emptied_archive_has_all_blocks_after_a_late_mount_behind_a_link() {
     let shell = archive_with_a_late_volume();
     shell.ok("cluster up --dir c");
     let answers = shell.script(CLUSTER, &[json!({"op": "roots", "block": 8})]);

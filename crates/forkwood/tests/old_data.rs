@@ -167,6 +167,10 @@ fn reading_another_users_stopped_server_leaves_no_file_that_they_could_not_read(
         let before = Moment::capture(&shell.path(data)).unwrap();
         shell.ok(&format!("export --data {data} --to leaves"));
         shell.fails("found --config log-ahead/node-1/server.toml", &["user 54321"]);
+        shell.fails(
+            "serve --config log-ahead/node-1/server.toml --stop-with-stdin",
+            &["user 54321"],
+        );
         assert!(
             shell.script(&format!("--data {data}"), &[json!({"op": "tip"})])[0]["error"].is_null()
         );

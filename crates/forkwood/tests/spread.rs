@@ -192,7 +192,8 @@ fn assert_a_pile_stops_commits(voters: u64, tight: &[u64]) {
     let answer = commit();
     assert_eq!(answer["error"], "storage", "{answer}");
     assert!(answer["message"].to_string().contains("copies of part 2"), "{answer}");
-    let layers = std::fs::read_dir(shell.path("c/node-1/data/layers")).unwrap().count();
+    let files = std::fs::read_dir(shell.path("c/node-1/data/layers")).unwrap().flatten();
+    let layers = files.filter(|it| !it.file_name().to_string_lossy().ends_with("-spare")).count();
     assert!(layers <= 100, "{layers} layers are kept");
     shell.ok("cluster up --dir c");
     eventually("commits go on", || commit().get("error").is_none());

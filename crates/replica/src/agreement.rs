@@ -11,6 +11,7 @@ use crate::{
     peer::{Lane, Request},
     relay,
 };
+use forkwood_store::HOW_TO_EMPTY;
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
@@ -59,8 +60,7 @@ pub fn check_not_diverged(node: &Node) -> Result<(), Error> {
         return Ok(());
     }
     Err(Code::PermissionDenied.because(format!(
-        "the chain of server {} has diverged from the voters'; empty its data directory, but \
-         keep an archive's `archive/`",
+        "the chain of server {} has diverged from the voters'; {HOW_TO_EMPTY}",
         node.me.id
     )))
 }

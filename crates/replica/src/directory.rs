@@ -10,6 +10,9 @@ pub fn check_is_own(config: &ReplicaConfig) -> Result<()> {
     let found = Inspected::of(&config.data_dir)?;
     found.check_is_finished()?;
     found.check_is_mounted()?;
+    if config.store.archive {
+        found.check_history_is_mounted()?;
+    }
     if found.contents != Contents::Store {
         return found.check_is_replaceable(&config.cluster);
     }
@@ -22,5 +25,6 @@ pub fn check_is_own(config: &ReplicaConfig) -> Result<()> {
 
 /// Lets a later start know the files for this server's, whatever is left of them. It blocks.
 pub fn mark_as_own(config: &ReplicaConfig) -> Result<()> {
-    Inspected::of(&config.data_dir)?.mark_as_server_of(&config.store.disk, &config.cluster)
+    let found = Inspected::of(&config.data_dir)?;
+    found.mark_as_server_of(&config.store.disk, &config.cluster, config.id)
 }

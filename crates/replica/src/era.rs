@@ -10,6 +10,7 @@
 //! before. A voter therefore drops the rest of its log before it takes a vote of a newer era.
 
 use crate::consensus::{LogId, Vote};
+use forkwood_store::HOW_TO_EMPTY;
 use forkwood_trees::{BlockNumber, Code, Error, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,6 @@ impl Eras {
 pub fn overruled(id: ServerId) -> Error {
     Code::PermissionDenied.because(format!(
         "server {id} has entries that were dropped when an operator skipped a catch-up; \
-         empty its data directory, but keep an archive's `archive/`"
+         {HOW_TO_EMPTY}"
     ))
 }

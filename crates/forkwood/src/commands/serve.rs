@@ -1,6 +1,6 @@
 //! `forkwood serve`: one server, from its config.
 
-use crate::{allocator, signals};
+use crate::{allocator, setup, signals};
 use anyhow::Result;
 use forkwood_cluster::local::pid_file::PidFile;
 use forkwood_server::ServerConfig;
@@ -28,6 +28,7 @@ impl Args {
 
     pub async fn run(self) -> Result<()> {
         let mut config = ServerConfig::load(&self.config)?;
+        setup::check_may_serve(&config.data_dir)?;
         config.release_memory = Some(allocator::release_free_memory);
         config.followed_file = Some(self.config.clone());
         config.build = Some(env!("FORKWOOD_VERSION"));

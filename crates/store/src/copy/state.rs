@@ -6,6 +6,7 @@ use super::{CHUNK_BYTES, PartCopy, PartProgress, Workers};
 use crate::base::PartId;
 use crate::base::manifest::{self, Manifest};
 use crate::chain_log::ChainLog;
+use crate::directory::Volumes;
 use crate::layer::files::LayerFiles;
 use crate::layer::set::LayerSet;
 use crate::peers::copy::{CopyRequest, DonorKind, LentFile, Rest, SessionId, Start};
@@ -153,6 +154,10 @@ fn copy(
     }
     let saved: Option<Progress> = read_progress(&options.disk, &staging.progress_path());
     let saved = saved.filter(|_| purpose != Purpose::Restore);
+    if saved.is_some() {
+        // A volume may have been lost since, and must not be made again without its tie.
+        Volumes::of(dir)?.tie(&options.disk)?;
+    }
     let session = saved.as_ref().map_or_else(rand::random, |saved| saved.session);
     let copy = StateCopy {
         options,

@@ -2,13 +2,13 @@
 
 use super::volumes::{TIED, Volumes};
 use super::{
-    BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, HAS_HISTORY, INCOMING, PROGRESS, RAFT,
-    RAFT_LOG, SERVER_MARKER, VOLUMES, entries,
+    BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, HAS_HISTORY, HOW_TO_EMPTY, INCOMING, PROGRESS,
+    RAFT, RAFT_LOG, SERVER_MARKER, VOLUMES, entries,
 };
 use crate::archive::{ARCHIVE, Archive};
 use crate::names::is_tie;
-use forkwood_disk::Disk;
-use forkwood_trees::{Code, Error, Result};
+use forkwood_disk::{Disk, is_bare_mount_point};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -140,6 +140,12 @@ impl Inspected {
         Ok(self.dir.join(CHAIN).metadata()?.uid())
     }
 
+    /// The user whom its store belongs to, or else the one whose server has begun to make one.
+    pub fn servers_user(&self) -> Option<u32> {
+        let name = if self.has(CHAIN) { CHAIN } else { self.server_marker()? };
+        Some(self.dir.join(name).metadata().ok()?.uid())
+    }
+
     /// Whether a server was stopped here while it copied the state.
     pub fn has_a_cut_copy(&self) -> bool {
         let in_copy = |name| self.dir.join(INCOMING).join(name).is_file();
@@ -206,8 +212,8 @@ impl Inspected {
             self.empty_volumes.contains(&BASE) && entries(&self.dir.join(BASE))?.is_empty();
         if self.contents == Contents::Store && is_bare {
             return Err(self.refusal(&format!(
-                "has a store, but its {BASE}/ is empty. Mount that volume; if it is lost, delete \
-                 all but any {ARCHIVE}/"
+                "has a store, but its {BASE}/ is empty. Mount that volume; if it is lost, \
+                 {HOW_TO_EMPTY}"
             )));
         }
         if self.contents == Contents::Store || self.is_a_servers() {
@@ -237,7 +243,7 @@ impl Inspected {
     /// that a copy of the state would replace, unless that is known to be of this cluster.
     pub fn check_is_replaceable(&self, cluster: &str) -> Result<()> {
         if self.server_marker().is_some() {
-            return match self.has(&server_marker(cluster)) {
+            return match self.names.iter().any(|it| it.starts_with(&server_marker(cluster))) {
                 true => Ok(()),
                 false => Err(self.refusal(&format!("belongs to another cluster than `{cluster}`"))),
             };
@@ -252,19 +258,35 @@ impl Inspected {
             }
             _ => Err(self.refusal(&format!(
                 "has files that a copy of the state would replace, and nothing shows that they \
-                 are this server's. If they are, delete all but any {ARCHIVE}/"
+                 are this server's. If they are, {HOW_TO_EMPTY}"
             ))),
         }
     }
 
-    /// Records that a server of this cluster keeps its state here.
-    pub fn mark_as_server_of(&self, disk: &Disk, cluster: &str) -> Result<()> {
-        let own = server_marker(cluster);
+    /// For an archive: refuses a new or emptied directory with an `archive/` that awaits its volume,
+    /// since that would hide all that was archived until then.
+    pub fn check_history_is_mounted(&self) -> Result<()> {
+        let history = self.dir.join(ARCHIVE);
+        let is_new = matches!(self.contents, Contents::Empty | Contents::OtherFiles);
+        if is_new && !self.is_a_servers() && is_bare_mount_point(&history) {
+            return Err(self.refusal(&format!(
+                "has an empty {ARCHIVE}/ on which nothing is mounted. Mount that volume; if there \
+                 is none, delete the empty directory"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Records that this server keeps its state here, and no other any more.
+    pub fn mark_as_server_of(&self, disk: &Disk, cluster: &str, id: ServerId) -> Result<()> {
+        let own = format!("{}-{id}", server_marker(cluster));
         if !self.has(&own) {
             disk.create(&self.dir.join(&own))?;
             disk.sync_dir(&self.dir)?;
         }
-        Ok(())
+        let mut others =
+            self.names.iter().filter(|it| it.starts_with(SERVER_MARKER) && **it != own);
+        Ok(others.try_for_each(|other| disk.remove(&self.dir.join(other)))?)
     }
 
     /// Records whether the store has a history, for [`Inspected::check_is_mounted`].

@@ -1,8 +1,9 @@
 //! Ties `base/` and `layers/` to their directory, since either may be mounted or unmounted at any
 //! time. All three have an empty file of one name, from before anything else is written.
 //!
-//! The name is random, and a server adds one that stands for its cluster: it must heal from any older
-//! disk of its own, also one from before its last emptying.
+//! The name is random, and a server adds one that stands for its cluster and its id: it must heal from
+//! any older disk of its own, also one from before its last emptying. Each tie has a spare, so that
+//! one lost file does not make a volume a stranger's.
 
 use super::{BASE, CHAIN, INCOMING, SERVER_MARKER, entries};
 use crate::base::{PartId, holdings::HOLDS, index::KEYS};
@@ -13,6 +14,7 @@ use forkwood_trees::{Code, Error, Result};
 use std::path::{Path, PathBuf};
 
 pub(super) const TIED: [&str; 2] = [BASE, LAYERS];
+const SPARE: &str = "-spare";
 
 /// A directory's `base/` and `layers/`, as they were found.
 pub(crate) struct Volumes {
@@ -40,17 +42,21 @@ impl Volumes {
         };
         let volumes = TIED.into_iter().map(volume).collect::<Result<_>>()?;
         let (ties, files): (_, Vec<_>) = entries(dir)?.into_iter().partition(|it| is_tie(it));
-        let cluster = files.iter().find_map(|name| name.strip_prefix(SERVER_MARKER));
-        let servers_tie = cluster.map(|cluster| format!("{TIE}{cluster}"));
+        let server = files.iter().find_map(|name| name.strip_prefix(SERVER_MARKER));
+        let servers_tie = server.map(|server| format!("{TIE}{SERVER_MARKER}{server}"));
         Ok(Self { dir: dir.into(), ties, servers_tie, volumes })
     }
 
+    /// Servers that were founded on copies of one store share its random tie, so theirs decide.
     fn is_tied(&self, volume: &Volume) -> bool {
-        volume.ties.iter().any(|tie| self.ties.contains(tie))
+        let is_a_servers = |tie: &String| tie.contains(SERVER_MARKER);
+        let by_servers = self.ties.iter().any(is_a_servers) && volume.ties.iter().any(is_a_servers);
+        let is_own = |tie: &&String| self.ties.iter().any(|own| main_of(own) == main_of(tie));
+        let mut shared = volume.ties.iter().filter(is_own);
+        shared.any(|tie| !by_servers || is_a_servers(tie))
     }
 
     /// Refuses a store with an empty mount point, or another store's volume, in place of its own.
-    /// Files without any tie pass: that is one lost file.
     pub fn check_are_mounted(&self) -> Result<()> {
         if self.ties.is_empty() {
             return Ok(());
@@ -58,12 +64,13 @@ impl Volumes {
         for volume in self.volumes.iter().filter(|it| !self.is_tied(it)) {
             let found = match () {
                 () if !volume.ties.is_empty() => "is another store's",
-                () if volume.files.is_empty() && volume.path.exists() => "is empty",
+                () if !volume.files.is_empty() => "is another store's, or has lost its ties",
+                () if volume.path.exists() => "is empty",
                 () => continue,
             };
             return Err(Code::InvalidArgument.because(format!(
-                "{} has had a store, but its {}/ {found}. Mount its own volume; if that is lost, put \
-                 an empty one there and delete the files `{TIE}*` beside `{CHAIN}`",
+                "{} has had a store, but its {}/ {found}. Mount its own volume. If this is its own, \
+                 or an empty one in place of a lost one, delete the files `{TIE}*` beside `{CHAIN}`",
                 self.dir.display(),
                 volume.name
             )));
@@ -86,29 +93,35 @@ impl Volumes {
     pub fn tie(&self, disk: &Disk) -> Result<()> {
         let new = || format!("{TIE}{:016x}", rand::random::<u64>());
         let tie = self.servers_tie.as_ref().or(self.ties.first()).cloned().unwrap_or_else(new);
+        let tie = main_of(&tie);
+        let pair = [tie.to_owned(), format!("{tie}{SPARE}")];
+        let lacks = |ties: &[String]| !pair.iter().all(|name| ties.contains(name));
+        let put_in = |place: &Path| {
+            let mut missing = pair.iter().map(|name| place.join(name)).filter(|it| !it.exists());
+            missing.try_for_each(|path| disk.create(&path).map(drop))?;
+            disk.sync_dir(place)
+        };
         let mut all = self.volumes.iter().map(|volume| &volume.ties).chain([&self.ties]);
-        if disk.is_read_only() || all.all(|ties| ties.contains(&tie)) {
+        if disk.is_read_only() || !all.any(|ties| lacks(ties)) {
             return Ok(());
         }
-        for volume in self.volumes.iter().filter(|volume| !volume.ties.contains(&tie)) {
+        for volume in self.volumes.iter().filter(|volume| lacks(&volume.ties)) {
             // A new one is made aside, or a crash could leave what passes for a mount point.
             let is_new = !volume.path.try_exists()?;
             let draft = self.dir.join(format!("unfinished-{}", volume.name));
             let place = if is_new { &draft } else { &volume.path };
             disk.create_dir(place)?;
-            disk.create(&place.join(&tie))?;
-            disk.sync_dir(place)?;
+            put_in(place)?;
             if is_new {
                 disk.rename(&draft, &volume.path)?;
             }
         }
-        if self.ties.contains(&tie) {
+        if !lacks(&self.ties) {
             return Ok(disk.sync_dir(&self.dir)?);
         }
         // An earlier try may have been killed before its sync.
         self.volumes.iter().try_for_each(|volume| disk.sync_dir(&volume.path))?;
-        disk.create(&self.dir.join(&tie))?;
-        Ok(disk.sync_dir(&self.dir)?)
+        Ok(put_in(&self.dir)?)
     }
 
     /// For a directory without a store: no volume that an earlier one had there is its own any more.
@@ -124,6 +137,10 @@ impl Volumes {
         }
         self.disown(disk)
     }
+}
+
+fn main_of(tie: &str) -> &str {
+    tie.trim_end_matches(SPARE)
 }
 
 /// Whether a store that is being made has such a name in that volume.
