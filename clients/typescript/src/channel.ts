@@ -19,6 +19,8 @@ export interface Channel {
   readonly ended: Promise<void>;
   /** The caller has `attempt`, so the next commit must be made under it or not at all. */
   keepAttempt?(): void;
+  /** Renews the lease if the stream is whole. It waits for nothing, so it cannot lose the fork. */
+  nudge(): void;
   submit(op: PendingOp): void;
   seal(seal: Seal): void;
   commit(content: CommitContent, trustsIn: Change[]): Promise<proto.Header>;

@@ -86,6 +86,11 @@ export class Fork extends View implements AsyncDisposable {
   }
 
   /** @internal */
+  nudge(): void {
+    this.#channel.nudge();
+  }
+
+  /** @internal */
   protected submit(op: PendingOp): void {
     this.#channel.submit(op);
   }

@@ -101,6 +101,10 @@ export class Pipeline implements Channel {
     }
   }
 
+  nudge(): void {
+    if (!this.#closing) this.#call?.send([encode(proto.ForkRequest, { acked: this.#acked })]);
+  }
+
   submit(op: Submission): void {
     if (this.#gone) op.reject(this.#gone);
     else enqueue(this.#queue, op);

@@ -3,8 +3,9 @@
 import assert from 'node:assert/strict';
 import { readFile, writeFile } from 'node:fs/promises';
 import { after, test } from 'node:test';
-import { Fork } from '../src/fork.js';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { ExecutorView, field } from '../src/index.js';
+import { Call } from '../src/transport/call.js';
 import { LocalCluster } from './support/cluster.js';
 import { Network } from './support/proxy.js';
 
@@ -207,7 +208,7 @@ test('a view that is only read keeps its fork', async () => {
 
 test("a view's last use is followed by a renewal", async (context) => {
   await using view = await ExecutorView.open(client);
-  const renewals = context.mock.method(Fork.prototype, 'sizes', async () => ({})).mock;
+  const renewals = context.mock.method(Call.prototype, 'send').mock;
   context.mock.timers.enable({ apis: ['setTimeout'] });
   view.append('notes', SPENT);
   const quarters = (count: number) =>
@@ -217,4 +218,18 @@ test("a view's last use is followed by a renewal", async (context) => {
   quarters(8);
   context.mock.timers.reset();
   assert.deepEqual([afterUse, renewals.callCount()], [1, 1]);
+});
+
+test('an outage costs a view nothing while it is not used', async (context) => {
+  await using network = await Network.before(cluster, { retryMs: 200, resumeMs: 200 });
+  await using view = await ExecutorView.open(network.client);
+  context.mock.timers.enable({ apis: ['setTimeout'] });
+  view.append('notes', SPENT);
+  network.down = true;
+  network.cut();
+  context.mock.timers.tick(Number(client.leaseMs) / 4);
+  context.mock.timers.reset();
+  await sleep(3000);
+  network.down = false;
+  assert.equal((await view.roots()).notes?.size, 1);
 });

@@ -32,6 +32,19 @@ test('forks that write at once over a slow uplink are all answered', async () =>
   await Promise.all(forks.map((fork, at) => fork.write({ notes: notes[at] ?? [] })));
 });
 
+test("so are those whose server has only its share of the client's uplink", async () => {
+  await using three = await LocalCluster.start();
+  const [prefer = ''] = (await loadConfig(three.configPath)).servers;
+  await using network = await Network.before(three, { prefer });
+  network.uplinkBytesPerMs = 70;
+  network.cut();
+  const forks = await Promise.all(Array.from({ length: 48 }, () => network.client.fork()));
+  const notes = forks.map((_, at) => new Random(`fork ${at}`).fields(1500));
+  await Promise.all(forks.map((fork, at) => fork.write({ notes: notes[at] ?? [] })));
+  // The first connection is ended early. A second that is ended wastes most of the upload.
+  assert.ok(network.bytesOfClosed < (48 * 1500 * 32) / 2, `${network.bytesOfClosed}`);
+});
+
 test('a slow download is not taken for a dead connection', async () => {
   // A TLS record takes 4 s, which is twice the longest silence.
   await using network = await Network.before(cluster, { livenessMs: 2000 });

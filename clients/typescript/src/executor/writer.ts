@@ -40,8 +40,9 @@ export class Writer {
       this.#renew();
       this.mustYield = true;
     } else if (dueInMs <= LONGEST_TIMER_MS) {
-      // This use may be the last, and the lease counts from that.
-      this.#nextRenewal ??= setTimeout(() => this.#renew(), dueInMs).unref();
+      // This use may be the last, and the lease counts from that. A call in its place would lose
+      // the fork to an outage that may be over by the next use.
+      this.#nextRenewal ??= setTimeout(() => this.fork.nudge(), dueInMs).unref();
     }
   }
 

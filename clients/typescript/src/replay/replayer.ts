@@ -94,6 +94,10 @@ export class Replayer implements Channel {
     this.#kept ??= this.#loss && !this.inDoubt && !this.#gone ? randomBytes(16) : this.attempt;
   }
 
+  nudge(): void {
+    this.#current.nudge();
+  }
+
   submit(op: PendingOp): void {
     if (this.#held.length > 0) this.#held.push(op);
     else this.#forward(op);

@@ -117,6 +117,7 @@ export class Cluster {
     this.#facts.id ??= described.clusterId;
     this.#facts.protocolRevision = described.protocolRevision;
     this.#facts.leaseMs = described.leaseMs;
+    this.#facts.serverCount = described.servers.length;
     if (!this.#closed) this.#takeList(described);
     return described;
   }

@@ -65,6 +65,8 @@ export class Connection {
     private readonly address: string,
     private readonly settings: Settings,
     private readonly health: Health,
+    /** So many connections may share the client's uplink. */
+    private readonly serverCount = 1,
   ) {
     // A tick may have passed unseen before the silence began, hence one fewer.
     this.#dialTicks = health.isSilent ? DIAL_TICKS_AFTER_SILENCE : TICKS - 1;
@@ -253,7 +255,8 @@ export class Connection {
     const { cutUploadBytes, replacements } = this.health;
     const most = Math.max(STREAM_WINDOW_BYTES, cutUploadBytes - this.#arrivedBytes);
     const bytes = Math.min(this.#bytesOnTheirWay(), most);
-    const slowness = 2 ** Math.min(replacements, MAX_DOUBLINGS);
+    const sharers = bytes > STREAM_WINDOW_BYTES ? this.serverCount : 1;
+    const slowness = sharers * 2 ** Math.min(replacements, MAX_DOUBLINGS);
     const uploadMs = Math.min((bytes * slowness) / SLOW_UPLINK_BYTES_PER_MS, MAX_UPLOAD_MS);
     const { livenessMs } = this.settings;
     return Math.floor(((Math.min(this.#roundTripMs, livenessMs) + uploadMs) * TICKS) / livenessMs);

@@ -18,6 +18,7 @@ export interface ClusterFacts {
   id?: string;
   protocolRevision?: number;
   leaseMs?: number;
+  serverCount?: number;
 }
 
 export class Link {
@@ -61,7 +62,13 @@ export class Link {
   async call(method: string, maxLagMs?: number): Promise<Call> {
     if (this.#closed) throw this.#closed;
     if (!this.#connection?.isOpen) {
-      this.#connection = new Connection(this.server.address, this.settings, this.health);
+      const { serverCount } = this.cluster;
+      this.#connection = new Connection(
+        this.server.address,
+        this.settings,
+        this.health,
+        serverCount,
+      );
       void closeOnRenewal(this.#connection, this.server.address, this.settings);
     }
     const connection = this.#connection;

@@ -30,6 +30,8 @@ export class Network implements AsyncDisposable {
   /** Likewise for what the servers send. */
   downlinkBytesPerMs: number | undefined;
   connections = 0;
+  /** What reached the servers on connections that have since been closed. */
+  bytesOfClosed = 0;
   /** Each server's address, and its proxy's. */
   readonly via: Record<string, string> = {};
   readonly #listeners: Server[] = [];
@@ -76,7 +78,7 @@ export class Network implements AsyncDisposable {
   }
 
   #cut(pair: Pair): void {
-    this.#pairs.delete(pair);
+    if (this.#pairs.delete(pair)) this.bytesOfClosed += pair.server.bytesWritten;
     pair.client.destroy();
     pair.server.destroy();
   }
