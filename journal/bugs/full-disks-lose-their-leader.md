@@ -12,10 +12,14 @@
 
 The CI log fits 1 and 2 together, or 3. It does not say which.
 
-**Fix.** A write gets at most 32 pieces, of growing size. A leader that cannot write its log makes way by the rule for a disk that hangs: only if a majority can write, and does so in under half of the time that the leader has been stuck. A voter that cannot write its log does not campaign.
+**Fix.** A write gets at most 32 pieces, of growing size. A leader that cannot write its log makes way after 2 s, and only if a majority can write. A voter that cannot write its log does not campaign.
 
 **Test.** `a_full_leader_that_no_majority_could_replace_…` and `full_voters_that_miss_their_leader_…` in `crates/replica/tests/cluster/disks.rs`, and `a_change_that_room_does_not_help_…` in `crates/disk/tests/bad_disk.rs`.
 
 **Cost.** A voter whose store alone is full could save a vote, but does not count as able to. A leader with a full log then keeps its place until there is room, where it used to hand over.
+
+**A regression, `full-leader-stays`.** The first fix also asked, as for a disk that hangs, that the others be twice as quick as the leader. Their last job was the write that had waited for room, so after 30 s of full disks the leader stayed for 30 s more. An independent model tester of the fix found it. The test is `a_full_leader_makes_way_as_soon_as_…`.
+
+**What stands, `full-store-hands-over`.** The same tester filled the leader's store first, and all disks within a second. No log had yet had to write, so all looked healthy, the leader handed over, and there was no tip until there was room. It takes disks whose reserves are spent. A disk's refusal is known only from a write, so the leader would have to log a trial entry before it hands over. That was not written. `a_leader_whose_store_fills_before_any_log_…` is expected to fail.
 
 **Wrong guesses.** I first took the hang for a stall of the machine's disk, since three runs ended at the same moment. `top` showed each spinning on one core.

@@ -16,8 +16,8 @@ use std::{collections::BTreeSet, time::Duration};
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// How long an operator's command waits for one disk job.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// A disk that refuses the log is not just slow, so the leader waits less for it.
-const FULL_PATIENCE: Duration = Duration::from_secs(1);
+/// Disks tend to fill together, so the others get this long to notice theirs.
+const FULL_PATIENCE: Duration = Duration::from_secs(2);
 /// How many times as fast as the leader a voter must be to count as better off.
 const LEAST_ADVANTAGE: u32 = 2;
 
@@ -25,14 +25,15 @@ const LEAST_ADVANTAGE: u32 = 2;
 pub async fn make_way(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     loop {
         tokio::time::sleep(CHECK_EVERY).await;
-        let (stuck_for, patience) = match run.log.trouble() {
-            Some(_) => (run.log.pace().busy_for(), FULL_PATIENCE),
-            None => (node.stuck_for(), HANG),
-        };
+        let is_full = run.log.trouble().is_some();
+        let stuck_for = if is_full { run.log.pace().busy_for() } else { node.stuck_for() };
+        let patience = if is_full { FULL_PATIENCE } else { HANG };
         if stuck_for < patience || !raft.is_leader() || node.leader_id() != Some(node.me.id) {
             continue;
         }
-        let electors = electors(node, run, stuck_for / LEAST_ADVANTAGE);
+        // Any disk that takes writes is better than a full one, however long its last job waited.
+        let limit = if is_full { Duration::MAX } else { stuck_for / LEAST_ADVANTAGE };
+        let electors = electors(node, run, limit);
         if are_majority(&run.voters(node), |id| electors.contains(id))
             && let Ok(successor) = hand_over_to(node, |id| electors.contains(&id)).await
         {
@@ -63,7 +64,8 @@ pub async fn until_hopeless(node: &Host) -> Error {
 
 /// The voters that would save a vote within `limit`.
 fn electors(node: &Host, run: &Incarnation, limit: Duration) -> BTreeSet<ServerId> {
-    let own = (run.log.pace().lately() < limit).then_some(node.me.id);
+    let is_quick = run.log.trouble().is_none() && run.log.pace().lately() < limit;
+    let own = is_quick.then_some(node.me.id);
     let answers = run.answers.lock();
     let quick = answers.iter().filter(|(_, answer)| {
         let standing = &answer.standing;

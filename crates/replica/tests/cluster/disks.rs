@@ -115,6 +115,43 @@ async fn full_voters_that_miss_their_leader_for_a_moment_go_on_serving_the_tip()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_full_leader_makes_way_as_soon_as_the_others_have_room() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    fill_logs(&cluster, &disks, leader, &[leader, others[0], others[1]]).await;
+    let full_for = Duration::from_secs(30);
+    tokio::time::sleep(full_for).await;
+    others.iter().for_each(|id| disks[id.0 as usize - 1].set_full(false));
+    let another_leads = || others.iter().any(|id| cluster.status(*id).leader == Some(*id));
+    let replaced = cluster.until("another leads", another_leads);
+    tokio::time::timeout(full_for * 2 / 3, replaced).await.expect("it waits as long again");
+    cluster.commit_when_there_is_room(others[0], 5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "there is no tip"]
+async fn a_leader_whose_store_fills_before_any_log_goes_on_serving_the_tip() {
+    let (cluster, disks) = simulated().await;
+    let (mut leader, mut others) = cluster.leader().await;
+    // The other disks must fill before the leader has handed over, which a busy machine may miss.
+    for _ in 0..10 {
+        let layers = cluster.data_dir(leader).join("layers");
+        disks[leader.0 as usize - 1].set_full_under(Some(&layers));
+        cluster.commit_when_there_is_room(others[0], 5).await;
+        cluster.until_says(leader, "no storage space").await;
+        for id in &others {
+            cluster.current(*id).await.sync().await.unwrap();
+        }
+        disks.iter().for_each(|disk| disk.set_full(true));
+        tokio::time::sleep(LONGER_THAN_A_HAND_OVER).await;
+        cluster.replica(others[0]).current().await.map(drop).expect("there is no tip");
+        disks.iter().for_each(|disk| disk.set_full(false));
+        cluster.commit_when_there_is_room(leader, 5).await;
+        (leader, others) = cluster.leader().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_leader_with_a_full_disk_makes_way() {
     let (cluster, disks) = simulated().await;
     let (leader, others) = cluster.leader().await;
