@@ -309,6 +309,11 @@ async fn bring_up(
             added.map_err(|error| Code::Unavailable.because(error.to_string()))?;
         }
     }
+    // It ends its proposals as it applies this entry, and nobody may ask it for them before.
+    let taken_in = run.voters(node).log_id().next_index();
+    let has_come_in = async || {
+        probe(node, run, id, probe::TIMEOUT).await.map(|standing| standing.applied >= taken_in)
+    };
     let mut baseless_since = None;
     loop {
         run.awaited.lock().insert(id, Instant::now());
@@ -316,7 +321,10 @@ async fn bring_up(
         if run.voters(node).get_node(&id).is_none() {
             return Err(invalid(format!("server {id} was removed while it caught up")));
         }
-        if is_ready? && has_base(node, id, replaces, &mut baseless_since).await? {
+        if is_ready?
+            && has_come_in().await?
+            && has_base(node, id, replaces, &mut baseless_since).await?
+        {
             return Ok(());
         }
         run.confirmed_count().await?;

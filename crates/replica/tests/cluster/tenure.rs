@@ -6,7 +6,7 @@ use forkwood_replica::{AdminCommand, Role};
 use forkwood_store::{Command, LayerSource, Owner};
 use forkwood_trees::{AttemptId, BlockNumber, Code, ProposalId, ServerId};
 use futures::future::BoxFuture;
-use std::{future::pending, sync::Arc};
+use std::{future::pending, sync::Arc, time::Duration};
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -100,4 +100,24 @@ async fn a_removal_bars_a_proposal_before_the_leader_or_its_server_has_applied_i
     drop(held);
     assert_eq!(cluster.current(witness).await.block_of(id).await.unwrap(), None);
     assert!(verdict.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_whose_store_lags_is_not_added_again_until_it_has_ended_its_proposals() {
+    let (cluster, stayer, returner) = (Cluster::of(3).await, ServerId(1), ServerId(4));
+    cluster.start(returner).await;
+    let address = member(returner, Role::Voter).address;
+    let add = AdminCommand::AddVoter { id: returner, address };
+    cluster.admin(stayer, add.clone()).await.unwrap();
+    let (id, _) = seal(&cluster, returner).await;
+    let (_fork, block) = cluster.propose(stayer, 1).await;
+    let held = hold_store(&cluster, returner, block).await;
+    cluster.admin(stayer, AdminCommand::Remove { id: returner }).await.unwrap();
+
+    let mut adding = std::pin::pin!(cluster.admin(stayer, add));
+    let early = tokio::time::timeout(Duration::from_secs(3), &mut adding).await;
+    assert!(early.is_err(), "the others ask it for proposals that they may have called lost");
+    drop(held);
+    adding.await.unwrap();
+    assert!(cluster.replica(returner).store().unwrap().has_ended(id));
 }
