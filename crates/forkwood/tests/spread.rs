@@ -267,7 +267,7 @@ fn the_last_holder_of_a_part_is_neither_replaced_nor_removed() {
     let mut newcomer = shell.serve("c/node-3");
     shell.fails(&format!("admin remove 2 {CLUSTER}"), &["last holder of parts [2, 4, 6, 8]"]);
     let replace = format!("admin replace-voter 1 3 {address} {CLUSTER}");
-    shell.fails(&replace, &["last holder of parts [1, 3, 5, 7]"]);
+    shell.fails(&replace, &["last holder of parts [1, 3, 5, 7]", "take them out"]);
 
     shell.ok("cluster add --dir c --copy 1 --holds 2,4,6,8");
     await_parts(&shell, CLUSTER, 4, &[2, 4, 6, 8]);
