@@ -78,3 +78,8 @@ Resident memory was 1,832, 2,101, 2,116 and 2,197 MiB over the three servers, wh
 
 Three short soaks of 2,500 blocks each then compared 0.2.0 with 5248177 on an idle machine of 32 cores. Both used about 1.9 GB, so the fixes did not double it. The newer had 5 to 6% more layers and log, and took 6% longer.
 All six failed, five because the heap was still warming up, and one of 0.2.0 for a needless error. So whether the layers stay flat is not settled.
+
+Two more runs of 15,000 blocks on 8ae18b8, at loads of 50 to 300, broke no promise. The first passed, with 53, 69, 99 and 72 MiB of layers. The second had 47, 76, 106 and 92, which fails.
+It also counted the blocks since the load's oldest pin: 1,034, 1,078 and 1,057 in the last three quarters. So the guess about abandoned forks was wrong, and a check of the layers for each of those blocks failed too, and was dropped.
+In one look at the first run, the layers went back about 1,000 blocks, as they should. The bytes for each pinned block rise and fall again, and are highest when the log grows slowest. That suggests that smaller forks win more races on a busy machine,
+and no leak, but the blocks' sizes were not measured. The check is unchanged.
