@@ -8,6 +8,6 @@
 
 **Fix.** `ArchiveSummary::reaches_state` tells, and the check of a copy, which `backup` and `restore` share, requires it. Opening for reading goes on too, so such a backup still restores to a server that is no archive.
 
-**Test.** `stopped::a_copy_with_no_room_to_join_its_history_to_its_state_is_refused`, and the end of `backup::a_history_that_is_damaged_or_gone_is_neither_verified_nor_left_out`.
+**Test.** `stopped::a_copy_with_no_room_to_join_its_history_to_its_state_or_to_index_it_is_refused`, and the end of `backup::a_history_that_is_damaged_or_gone_is_neither_verified_nor_left_out`.
 
 **Cost.** Such a backup needs room for one more base. The same command resumes it.
