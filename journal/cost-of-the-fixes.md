@@ -25,3 +25,15 @@ Those had the voters [reserve room](bugs/known-3-disk-taken-by-another.md) for e
 | Path reads with 8,192 in flight, thousands a second | 1,908, 1,757, 1,871 | 1,873, 1,860, 1,841 |
 
 A commit may cost 2 ms more, but the ranges overlap and each figure is of five commits. Loopback says nothing of that socket option on a link with delay.
+
+## After the last fixes
+
+Those check a proposal's commit against the changes of members, watch every request for hung reads, and lower that socket option to 48 KiB. The first command ran the same way.
+
+| | 0.2.0 (e6a08f9) | ccfd097 |
+|---|---|---|
+| Slot, ms | 3,638, 3,655, 3,548 | 3,642, 3,621, 3,534 |
+| Commit, ms | 9.2, 8.6, 8.8 | 13.3, 10.7, 11.1 |
+| Server CPU for a slot, s | 91.5, 90.5, 89.7 | 91.5, 90.9, 89.3 |
+
+The slot is unchanged. The commit's ranges no longer overlap: it costs about 2 ms more, as the earlier runs had hinted.

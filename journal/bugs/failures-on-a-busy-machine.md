@@ -1,9 +1,17 @@
 # Fault tests that failed once on an overloaded machine
 
-Each failed at a load of over 100 on 32 cores, and none is explained. No test was changed for them.
+Each failed at a load of over 100 on 32 cores. The first three are not explained, and no test was changed for them.
 
 | Test | What happened | What was tried |
 |---|---|---|
 | `faults::pruning_outlasts…` | See [its own account](known-4-pruning-test-failed-once.md) | |
 | `faults::large_blocks::the_leader_stays_while_the_largest_block_…` | The term rose by one. Its servers run in the test's process and left no log | With logs turned on it passed 7 of 7 runs, three at a time, at a load of about 90 |
 | `faults::random_faults::followers_that_hold_no_part_…` | In the audit, one server answered neither a scan nor a ping for 780 ms, and the client called it silent | The same scan took 270 and 535 ms on two others just then. Neither that server nor the harness noted a pause. A connection's first read runs on the connection's own task, so a page fault there would hold up its pings; that is a guess |
+
+Two whole suites at once, beside testers' clusters and at a load of up to 200, gave three more:
+
+| Test | What happened | What it was |
+|---|---|---|
+| `faults::random_faults::five_voters_and_two_followers_…` | As above: in the audit a server answered nothing for 750 ms | Not explained. No answer was wrong, and the harness noted no pause of its own |
+| `faults::pruning_outlasts…` | Six calls to one server were `unavailable` for the same silence | The same. Requests on its peers waited up to 190 ms for a core just then. It may be what [that test met before](known-4-pruning-test-failed-once.md) |
+| `faults::flipped_bits::in_a_layer_that_every_peer_has_folded_since` | A server still kept 41 layers 60 s after the load had stopped | **The test was wrong.** The load had left a proposal on block 9, and used it last just before it stopped. Its lease is 60 s, and so was the test's wait. The wait for garbage now begins when a lease has passed. The count also took in the volume's ties, which are no layers |

@@ -11,8 +11,15 @@ use forkwood_chaos::{
 };
 use forkwood_cluster::local::LocalOptions;
 use forkwood_server::ServerConfig;
+use forkwood_store::Options;
 use forkwood_trees::{Code, Genesis, Header, Op, Seed, ServerId};
-use std::{path::Path, sync::LazyLock, thread::available_parallelism, time::Duration};
+use std::{
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+    sync::LazyLock,
+    thread::available_parallelism,
+    time::Duration,
+};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -83,11 +90,17 @@ impl Rig {
 
     /// Waits until the server keeps no more layers than the window and its dropped blocks need.
     pub async fn garbage_is_collected(&self, id: ServerId) -> Result<()> {
-        let collected = async || match files_under(&self.cluster.data_dir(id).join("layers")).len()
-        {
+        let is_layer =
+            |file: &PathBuf| !file.file_name().unwrap().as_bytes().starts_with(b"store-id");
+        let dir = self.cluster.data_dir(id).join("layers");
+        let collected = async || match files_under(&dir).into_iter().filter(is_layer).count() {
             count if (1..=4 * WINDOW as usize).contains(&count) => Ok(()),
             count => Err(Code::Storage.because(format!("server {id} keeps {count} layers"))),
         };
+        // What the load has left behind rightly pins its base until its lease ends.
+        let lease_ms = self.cluster.config(id)?.limits.lease_ms;
+        let lease = lease_ms.map_or(Options::default().lease, Duration::from_millis);
+        let _maybe_pinned = tokio::time::timeout(lease, eventually(collected)).await;
         Ok(eventually(collected).await?)
     }
 

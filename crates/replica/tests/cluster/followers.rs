@@ -162,7 +162,8 @@ async fn a_follower_that_is_cut_off_from_the_leader_alone_commits_through_anothe
     cluster.start_all(1..=4).await;
     let (leader, _) = cluster.leader().await;
     cluster.wire.cut(&[follower], &[leader]);
-    cluster.commit(follower).await;
+    let (_fork, commit) = cluster.propose(follower, 5).await;
+    cluster.replica(follower).submit(commit).await.unwrap();
     cluster.assert_all_at(&*cluster.commit(follower).await).await;
 }
 
