@@ -184,8 +184,13 @@ impl Forkwood for Service {
     }
 
     async fn publish_proposal(&self, request: Request<proto::ProposalId>) -> Reply<Empty> {
-        let cpu = &caller(&request).cpu;
-        reply(async { self.proposal(&request).await?.publish(cpu).await.map(|()| Empty {}) }).await
+        let caller = caller(&request);
+        reply(async {
+            // Its layer takes as much memory again as its writes.
+            caller.account.check_may_grow()?;
+            self.proposal(&request).await?.publish(&caller.cpu).await.map(|()| Empty {})
+        })
+        .await
     }
 
     async fn release_proposal(&self, request: Request<proto::ProposalId>) -> Reply<Empty> {

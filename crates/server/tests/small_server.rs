@@ -99,3 +99,29 @@ async fn forks_that_fill_a_share_are_resumed_beside_their_old_connection_and_oth
         assert_eq!(resumed.next().await.unwrap().opened.unwrap().fork, *id);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_committer_whose_share_is_full_is_refused_a_publish_and_can_still_commit() {
+    let share = Limits { client_share_percent: Some(1), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, Limits { memory_bytes: Some(2 << 30), ..share }).await;
+    let client = cluster.admin().await;
+    let seal = async |first: u64| {
+        let fork = client.fork(None).await?;
+        fork.write(notes(first..first + 2000)).await?;
+        fork.seal().await
+    };
+    let mut proposals = Vec::new();
+    while let Ok(proposal) = seal(1 + 2000 * proposals.len() as u64).await {
+        proposals.push(proposal.id);
+    }
+    assert!(!proposals.is_empty());
+    // Their layers take as much again as their writes, which have filled the share.
+    let start = std::time::Instant::now();
+    for id in proposals.iter().cycle() {
+        if client.publish_proposal(*id).await.is_err_and(|it| it.code == Code::Overloaded) {
+            break;
+        }
+        assert!(start.elapsed().as_secs() < 60, "no publish was refused");
+    }
+    client.commit_proposal(proposals[0], Vec::new()).await.unwrap();
+}

@@ -127,6 +127,14 @@ impl Account {
         })
     }
 
+    /// For a call that makes the client hold more. One whose share is full is let in only to commit
+    /// or end what it has.
+    pub fn check_may_grow(&self) -> Result<()> {
+        let has_room = self.admission.ledger.lock().lacking_bytes(self.id, CALL_BYTES) == 0;
+        let why = "this client's share of memory is full; commit or release some of its proposals";
+        has_room.then_some(()).ok_or_else(|| Code::Overloaded.because(why))
+    }
+
     /// Takes on a connection or a fork, or refuses it as `overloaded`.
     pub fn admit(self: &Arc<Self>, usage: Use) -> Result<Seat> {
         let seat = self.trusted_holder().admit(usage)?;
