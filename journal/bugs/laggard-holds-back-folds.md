@@ -15,7 +15,9 @@ pass the holder's budget for pins or its spare room (`spread/laggards.rs`). That
 | Judge the permit itself | A holder with a smaller budget would end another server's rightful pins. On nearly full disks, sound servers' permits also stand still behind the laggard's |
 | Pass over at the budget at once | With a small budget, a restart of a few seconds would cost a holder all its parts. Even a dead server is waited for during half of `lease_ms` |
 
-**Test.** The three `holders_pass_over_a_laggard_…` and `holders_keep_a_laggards_layers_within_the_budget_until_they_need_the_room` in the store's `faults/spread/moves.rs`. `a_pin_within_its_own_servers_budget_is_not_taken_for_a_laggard` is the other side.
+A copy that hangs [stands again](slow-copy-never-ends.md): passing copies over kept slow ones from ever ending.
+
+**Test.** The other two `holders_pass_over_a_laggard_…` and `holders_keep_a_laggards_layers_within_the_budget_until_they_need_the_room` in the store's `faults/spread/moves.rs`. `a_pin_within_its_own_servers_budget_is_not_taken_for_a_laggard` is the other side.
 While they were expected to fail, two of them gave the holders 6 s, with a lease of 10 minutes, which asked for the second option above. They now have a lease of 30 s, wait for the fold, and check all reads afterwards. The bound by time alone is still out of their reach.
 
-**Cost.** A sound server, or a sound copy, that is 30 s and a whole budget behind must copy the state again, where it had 11 minutes. For the first half of `lease_ms`, no budget bounds the layers. A pinned server now sends a report for each block, as the others do.
+**Cost.** A sound server that is 30 s and a whole budget behind must copy the state again, where it had 11 minutes. For the first half of `lease_ms`, no budget bounds the layers. A pinned server now sends a report for each block, as the others do.

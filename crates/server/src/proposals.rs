@@ -7,7 +7,7 @@ use crate::{
     node::{Caller, Node},
 };
 use forkwood_proto::{proto, wire::id_from_bytes};
-use forkwood_store::{Owner, ProposalHandle, Verdict};
+use forkwood_store::{Owner, ProposalHandle, ProposalUse, Verdict};
 use forkwood_trees::{AttemptId, Code, ProposalId, Result};
 use std::time::Instant;
 
@@ -30,6 +30,16 @@ impl Node {
         caller: &Caller,
         max_lag: MaxLag,
     ) -> Result<ProposalHandle> {
+        self.proposal_to(ProposalUse::Look, id, caller, max_lag).await
+    }
+
+    async fn proposal_to(
+        &self,
+        purpose: ProposalUse,
+        id: ProposalId,
+        caller: &Caller,
+        max_lag: MaxLag,
+    ) -> Result<ProposalHandle> {
         let give_up = async |command| {
             if matches!(caller.owner(), Owner::Reader(_)) {
                 self.readers_entries.take(Instant::now())?;
@@ -37,7 +47,8 @@ impl Node {
             self.submit_in_turn(command, caller, ()).await
         };
         let store = self.replica.store()?;
-        let found = store.proposal_or_give_up(id, caller.owner(), &caller.cpu, give_up).await;
+        let found =
+            store.proposal_or_give_up(id, purpose, caller.owner(), &caller.cpu, give_up).await;
         drop(store);
         if let Some(block) = found.as_ref().ok().and_then(|found| found.describe().block) {
             self.replica.store()?.load(block).await;
@@ -63,7 +74,7 @@ impl Node {
         let attempt = AttemptId(id_from_bytes(&commit.attempt)?);
         let roots = commit.expected_roots()?;
         self.check_lag(max_lag)?;
-        let proposal = self.proposal(id, caller, max_lag).await?;
+        let proposal = self.proposal_to(ProposalUse::Commit, id, caller, max_lag).await?;
         let (trees, extent) = (proposal.describe().trees, proposal.extent());
         roots.check(&trees)?;
         self.admit_block(extent)?;

@@ -16,7 +16,8 @@ pub(crate) struct Report {
     /// The furthest that holders may fold for this server. `None` if that is all the same to it.
     pub low_water_mark: Option<BlockNumber>,
     /// Where its window started when it last looked for layers to fold. No pin holds this back.
-    pub window_start: BlockNumber,
+    /// `None` while it copies the state, and if it never holds back a fold.
+    pub window_start: Option<BlockNumber>,
     /// The parts that it reads for others, each with its folds.
     pub held: BTreeMap<PartId, Folding>,
     /// The held parts in which it can search for keys.
@@ -35,7 +36,7 @@ impl Report {
     /// No pin counts in its `low_water_mark`.
     pub fn of_no_holder(server: ServerId, low_water_mark: Option<BlockNumber>) -> Self {
         let (holds, held, indexed) = (BTreeSet::new(), BTreeMap::new(), PartSet::default());
-        let (cut, window_start) = (Cut::default(), low_water_mark.unwrap_or_default());
+        let (cut, window_start) = (Cut::default(), low_water_mark);
         Self { server, cut, copy: 0, holds, low_water_mark, window_start, held, indexed }
     }
 

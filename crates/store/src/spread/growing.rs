@@ -114,7 +114,7 @@ impl Successors {
     /// What this server, whose window starts at `oldest`, tells them. The asker fills in the id.
     pub fn own_report(&self, oldest: BlockNumber, options: &Options) -> Report {
         let permit = self.full_disk.reported(oldest, patience(options));
-        Report { window_start: oldest, ..Report::of_no_holder(ServerId(0), permit) }
+        Report { window_start: Some(oldest), ..Report::of_no_holder(ServerId(0), permit) }
     }
 
     /// How far this server, whose window starts at `oldest`, may fold and still be replaced. They

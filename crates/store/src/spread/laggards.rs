@@ -2,11 +2,14 @@
 //!
 //! A server's pins are bounded by its own budget. So a laggard is told not by its permit but by the
 //! start of its window, which no pin holds back.
+//!
+//! A server that copies the state is no laggard, nor while it catches up afterwards: if it were
+//! passed over, it would start again, and be no faster.
 
 use crate::Options;
 use forkwood_trees::{BlockNumber, ServerId};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 /// It is several periods of the reports, so that a short lease cannot make healthy servers look
@@ -38,7 +41,11 @@ impl FullDisk {
 
 /// The peers whose windows start before this server's. Pure.
 #[derive(Default)]
-pub(super) struct Laggards(BTreeMap<ServerId, Laggard>);
+pub(super) struct Laggards {
+    behind: BTreeMap<ServerId, Laggard>,
+    /// Those that have not kept pace since they copied the state.
+    newcomers: BTreeSet<ServerId>,
+}
 
 struct Laggard {
     /// Where this server's window started at `since`, or as it passed the laggard over. Once the
@@ -51,7 +58,7 @@ struct Laggard {
 /// Where a peer's window starts, by its last report.
 pub(super) struct Window {
     pub server: ServerId,
-    pub start: BlockNumber,
+    pub start: Option<BlockNumber>,
     pub heard_at: Instant,
 }
 
@@ -66,16 +73,26 @@ impl Laggards {
         too_much: impl Fn(BlockNumber) -> bool,
         now: Instant,
     ) -> bool {
-        if self.0.get(&window.server).is_some_and(|it| window.start >= it.to_reach) {
-            self.0.remove(&window.server);
+        let Window { server, start, heard_at } = window;
+        let Some(start) = start else {
+            self.behind.remove(&server);
+            self.newcomers.insert(server);
+            return false;
+        };
+        let reached = self.behind.get(&server).filter(|it| start >= it.to_reach);
+        if start >= own || reached.is_some_and(|it| heard_at < it.since + patience) {
+            self.newcomers.remove(&server);
         }
-        if window.start >= own {
+        if reached.is_some() {
+            self.behind.remove(&server);
+        }
+        if start >= own {
             return false;
         }
         let new = Laggard { to_reach: own, since: now, is_passed_over: false };
-        let it = self.0.entry(window.server).or_insert(new);
-        let is_due =
-            !it.is_passed_over && window.heard_at >= it.since + patience && too_much(window.start);
+        let it = self.behind.entry(server).or_insert(new);
+        let is_late = heard_at >= it.since + patience && !self.newcomers.contains(&server);
+        let is_due = !it.is_passed_over && is_late && too_much(start);
         if is_due {
             (it.to_reach, it.is_passed_over) = (own, true);
         }
@@ -83,13 +100,16 @@ impl Laggards {
     }
 
     pub fn is_passed_over(&self, server: ServerId) -> bool {
-        self.0.get(&server).is_some_and(|it| it.is_passed_over)
+        self.behind.get(&server).is_some_and(|it| it.is_passed_over)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Stands for the start of the window of a peer that copies the state.
+    const COPYING: u64 = u64::MAX;
 
     /// Whether a peer is passed over after each step, with a patience of 30 s and room for 10
     /// layers. A step has the second, the second of the peer's last report, and where its window
@@ -98,7 +118,8 @@ mod tests {
         let (mut laggards, server, epoch) = (Laggards::default(), ServerId(2), Instant::now());
         let at = |second| epoch + Duration::from_secs(second);
         steps.map(|(now, heard, start, own)| {
-            let window = Window { server, start: BlockNumber(start), heard_at: at(heard) };
+            let start = (start != COPYING).then_some(BlockNumber(start));
+            let window = Window { server, start, heard_at: at(heard) };
             let too_much = |after: BlockNumber| own - after.0 > 10;
             laggards.judge(window, BlockNumber(own), Duration::from_secs(30), too_much, at(now));
             laggards.is_passed_over(server)
@@ -125,5 +146,23 @@ mod tests {
     fn a_laggard_counts_again_once_it_is_where_the_window_was_as_it_was_passed_over() {
         let steps = [(0, 0, 5, 6), (30, 30, 5, 50), (31, 31, 49, 51), (32, 32, 50, 70)];
         assert_eq!(passed_over(steps), [false, true, true, false]);
+    }
+
+    #[test]
+    fn a_peer_that_copies_the_state_is_no_laggard_until_it_has_kept_pace() {
+        let steps = [
+            ((0, 0, 5, 6), false),
+            ((30, 30, 5, 50), true),
+            ((31, 31, COPYING, 51), false),
+            ((200, 200, COPYING, 220), false),
+            ((201, 201, 50, 221), false),
+            ((250, 250, 150, 270), false),
+            ((280, 280, 221, 300), false),
+            ((312, 312, 290, 332), false),
+            ((320, 320, 300, 340), false),
+            ((335, 335, 340, 355), false),
+            ((365, 365, 340, 385), true),
+        ];
+        assert_eq!(passed_over(steps.map(|step| step.0)), steps.map(|step| step.1));
     }
 }

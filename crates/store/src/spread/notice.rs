@@ -15,8 +15,8 @@ use tokio::time::{sleep, timeout};
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Runs `copy` while the peers fold no further than `donor` permits now. Afterwards this server
-/// is passed over like any other that falls silent, unless its store opens. A copy for which they
-/// keep too much is passed over like any other laggard.
+/// is passed over like any other that falls silent, unless its store opens. It reports no window,
+/// so they do not take it for a laggard.
 pub(crate) async fn while_layers_are_kept<T>(
     link: &Link,
     spread: &Spread,
@@ -26,9 +26,7 @@ pub(crate) async fn while_layers_are_kept<T>(
     let (cut, holds) = (spread.cut(), spread.holds.clone());
     let mut own = Report { cut, copy: spread.copy, holds, ..Report::of_no_holder(me, None) };
     let of_donor = link.ask::<Report>(donor, &Request::Report(own.clone())).await;
-    if let Ok(report) = of_donor {
-        (own.low_water_mark, own.window_start) = (report.low_water_mark, report.window_start);
-    }
+    own.low_water_mark = of_donor.ok().and_then(|report| report.low_water_mark);
 
     let request = Request::Report(own);
     let tell_all = || {

@@ -197,7 +197,7 @@ mod tests {
             copy,
             holds: BTreeSet::new(),
             low_water_mark: Some(BlockNumber(low_water_mark)),
-            window_start: BlockNumber(low_water_mark),
+            window_start: Some(BlockNumber(low_water_mark)),
             held: [(PartId(1), Folding { folded, started: folded })].into(),
             indexed: PartSet::all(1),
         }

@@ -101,7 +101,7 @@ impl Remote {
             copy: self.spread.copy,
             holds: self.spread.holds.clone(),
             low_water_mark: self.full_disk.reported(base.started(), self.silence),
-            window_start: BlockNumber(self.window_start.load(Relaxed)).max(base.started()),
+            window_start: Some(BlockNumber(self.window_start.load(Relaxed)).max(base.started())),
             held: parts.map(|part| (part.id, part.folding())).collect(),
             indexed: base.indexed_parts(),
         }

@@ -29,7 +29,7 @@ mod verifying;
 pub use chain_file::ChainCheck;
 pub use changes::{CHANGES_PAGE_LEAVES, EVENTS_PER_PAGE};
 pub use open::OpenError;
-pub use proposals::ProposalHandle;
+pub use proposals::{ProposalHandle, ProposalUse};
 pub use restoring::restore_state;
 pub use tending::NeedsCopy;
 

@@ -25,30 +25,32 @@ pub(super) enum Whereabouts {
 pub(super) enum Located {
     Published(ServerId, Proposal, Cost),
     Committed(BlockNumber),
-    Nowhere,
-    Unheard(Unheard),
+    Absent(Absence),
 }
 
-/// No server offers the proposal, but some that could have it are away. They may come
-/// back with it, so it is not lost until the log says so.
+/// No server offers the proposal. One that is away may come back with it, and a commit that was
+/// sent earlier may still be on its way, so only the log can make the loss final.
 #[derive(Clone)]
-pub(super) struct Unheard {
-    pub doubt: Error,
+pub(super) struct Absence {
+    pub id: ProposalId,
+    /// Set if a server that could have it is away.
+    pub doubt: Option<Error>,
     /// A server that answers has it, for its maker alone.
     pub is_secret: bool,
 }
 
-impl Unheard {
+impl Absence {
     /// The id to give up. To ask for a secret must neither end it nor look any different, so an id
     /// that nothing has stands in for it. `None` for such an id, or asking would show if it was used.
-    pub fn to_give_up(&self, id: ProposalId) -> Option<ProposalId> {
+    pub fn to_give_up(&self) -> Option<ProposalId> {
+        let id = self.id;
         Command::check_is_free(AttemptId(id.0)).ok()?;
         Some(if self.is_secret { ProposalId(Command::attempt_to_give_up(id).0) } else { id })
     }
 }
 
-/// The first peer that offers the proposal. Any may have fetched a copy, so `Nowhere` needs the
-/// word of each, or that it does not run.
+/// The first peer that offers the proposal. Any may have fetched a copy, so there is doubt
+/// without the word of each, or that it does not run.
 pub(super) async fn locate(link: &Link, id: ProposalId, lease: Duration) -> Result<Located> {
     let peers = link.peers.ids();
     let has_home = peers.iter().any(|peer| id.may_be_from(*peer));
@@ -76,9 +78,7 @@ pub(super) async fn locate(link: &Link, id: ProposalId, lease: Duration) -> Resu
             Err(failure) => awaited = Some(in_doubt(id, peer, &failure)),
         }
     }
-    let located =
-        away.map_or(Located::Nowhere, |doubt| Located::Unheard(Unheard { doubt, is_secret }));
-    awaited.map_or(Ok(located), Err)
+    awaited.map_or(Ok(Located::Absent(Absence { id, doubt: away, is_secret })), Err)
 }
 
 fn in_doubt(id: ProposalId, peer: ServerId, failure: &Error) -> Error {

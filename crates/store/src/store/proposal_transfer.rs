@@ -4,7 +4,7 @@
 //! description is fetched. Otherwise its steps are, and they must give its roots here.
 
 use super::Inner;
-use super::proposal_search::{Located, Unheard, Whereabouts, locate};
+use super::proposal_search::{Absence, Located, Whereabouts, locate};
 use super::proposals::Found;
 use crate::fork::Cost;
 use crate::options::{CopyClaim, CopyRoom};
@@ -47,7 +47,7 @@ pub(super) type Fetched = Result<Found, Missing>;
 #[derive(Clone)]
 pub(super) enum Missing {
     Failed(Error),
-    Unheard(Unheard),
+    Absent(Absence),
 }
 
 impl From<Error> for Missing {
@@ -59,7 +59,8 @@ impl From<Error> for Missing {
 impl From<Missing> for Error {
     fn from(missing: Missing) -> Self {
         match missing {
-            Missing::Failed(error) | Missing::Unheard(Unheard { doubt: error, .. }) => error,
+            Missing::Failed(error) => error,
+            Missing::Absent(Absence { id, doubt, .. }) => doubt.unwrap_or_else(|| unknown(id)),
         }
     }
 }
@@ -76,7 +77,7 @@ impl Inner {
             (fetch, false) => match fetch.await {
                 // That fetch may have asked before the proposal was published, or for another
                 // identity, which had no room.
-                Err(Missing::Unheard(_))
+                Err(Missing::Absent(_))
                 | Err(Missing::Failed(Error {
                     code: Code::ForkNotFound | Code::Overloaded, ..
                 })) => self.join_fetch(id, owner, share).0.await,
@@ -127,11 +128,10 @@ impl Inner {
                     self.wait_for_block(block).await?;
                 }
                 Located::Committed(block) => return Err(lacks(block).into()),
-                Located::Nowhere => return Err(unknown(id).into()),
-                Located::Unheard(mut unheard) => {
+                Located::Absent(mut absence) => {
                     let here = self.proposal_here(id, &Owner::Local).await;
-                    unheard.is_secret |= matches!(here, Ok(Some(_)));
-                    return Err(Missing::Unheard(unheard));
+                    absence.is_secret |= matches!(here, Ok(Some(_)));
+                    return Err(Missing::Absent(absence));
                 }
             }
         }

@@ -21,6 +21,15 @@ pub struct ProposalHandle {
     found: Found,
 }
 
+/// What a proposal is looked up for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProposalUse {
+    /// To describe, read, fork or publish it.
+    Look,
+    /// To commit it. `fork_not_found` must then also hold for a commit that is on its way to the log.
+    Commit,
+}
+
 #[derive(Clone)]
 pub(super) enum Found {
     Sealed(Arc<Sealed>),
@@ -55,18 +64,22 @@ impl Store {
         Ok(ProposalHandle { store: self.clone(), owner, id, found })
     }
 
-    /// [`Store::proposal_for`], which does not stay in doubt over servers that are away.
-    /// If no other has the proposal, it has `submit` log a command after which none can commit it.
+    /// [`Store::proposal_for`], which does not stay in doubt over servers that are away, nor for a
+    /// commit over earlier ones. If no server offers the proposal, it has `submit` log a command
+    /// after which none can commit it.
     pub async fn proposal_or_give_up(
         &self,
         id: ProposalId,
+        purpose: ProposalUse,
         owner: Owner,
         share: &Share,
         submit: impl AsyncFnOnce(Command) -> Verdict,
     ) -> Result<ProposalHandle> {
         let found = match self.inner.find_proposal(id, &owner, share).await {
-            Err(Missing::Unheard(unheard)) => {
-                let proposal = unheard.to_give_up(id).ok_or_else(|| unknown(id))?;
+            Err(Missing::Absent(absence))
+                if absence.doubt.is_some() || purpose == ProposalUse::Commit =>
+            {
+                let proposal = absence.to_give_up().ok_or_else(|| unknown(id))?;
                 let is_lost = |refusal: Error| refusal.code == Code::ForkNotFound;
                 if self.inner.look_up(|chain| chain.is_given_up(proposal)).fetch().await?
                     || submit(Command::GiveUp { proposal }).await.is_err_and(is_lost)
@@ -74,7 +87,10 @@ impl Store {
                     return Err(unknown(id));
                 }
                 // Its commit may have come first.
-                Found::Committed(self.block_of(id).await?.ok_or(unheard.doubt)?)
+                let block = self.block_of(id).await?;
+                Found::Committed(
+                    block.ok_or_else(|| absence.doubt.unwrap_or_else(|| undecided(id)))?,
+                )
             }
             found => found?,
         };
@@ -259,4 +275,11 @@ impl Inner {
             }
         }
     }
+}
+
+fn undecided(id: ProposalId) -> Error {
+    Code::Unavailable.because(format!(
+        "no server offers proposal {id}, and the log has yet to say whether an earlier commit of it \
+         won; ask again"
+    ))
 }

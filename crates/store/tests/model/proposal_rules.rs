@@ -2,6 +2,7 @@
 
 use crate::net::{Net, eventually};
 use crate::world::{Pair, World};
+use forkwood_store::ProposalUse::{Commit, Look};
 use forkwood_store::{AdmitCopy, Command, CopyRoom, Fork, NoPeers, Options, Owner, Share, Store};
 use forkwood_trees::{
     Answer, AttemptId, BlockNumber, Code, Field, Genesis, LeafIndex, MAX_PROPOSAL_DEPTH, Op,
@@ -172,16 +173,18 @@ async fn a_proposal_whose_holder_is_away_is_called_lost_only_once_the_log_has_gi
     };
     let no_majority = async |_| Err(Code::OutcomeUnknown.because("there is no leader"));
     let share = Share::default();
-    let in_doubt = asked.proposal_or_give_up(parent, committer("next"), &share, no_majority).await;
+    let in_doubt =
+        asked.proposal_or_give_up(parent, Look, committer("next"), &share, no_majority).await;
     assert_eq!(in_doubt.err().unwrap().code, Code::Unavailable);
     for id in [parent, secrets[0], secrets[1]].repeat(2) {
-        let found = asked.proposal_or_give_up(id, committer("next"), &share, &submit).await;
+        let found = asked.proposal_or_give_up(id, Look, committer("next"), &share, &submit).await;
         assert_eq!(found.err().unwrap().code, Code::ForkNotFound);
     }
     assert_eq!(log.lock().len(), 3, "a secret looks like any other id, and a repeat logs nothing");
     for proposal in [parent, secrets[0]] {
         let stand_in = ProposalId(Command::GiveUp { proposal }.attempt().unwrap().0);
-        let found = asked.proposal_or_give_up(stand_in, committer("next"), &share, &submit).await;
+        let found =
+            asked.proposal_or_give_up(stand_in, Look, committer("next"), &share, &submit).await;
         assert_eq!(found.err().unwrap().code, Code::ForkNotFound);
         assert_eq!(log.lock().len(), 3, "the log shows whether a stand-in has been used");
     }
@@ -201,6 +204,58 @@ async fn a_proposal_whose_holder_is_away_is_called_lost_only_once_the_log_has_gi
             assert_eq!(fork_as(store, id, Owner::Local).await.err(), Some(Code::ForkNotFound));
         }
     }
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_is_told_that_a_proposal_is_lost_only_once_no_earlier_commit_can_win() {
+    let (mut worlds, net) = ([0, 1].map(|_| World::new(&Genesis::default(), 8)), Net::default());
+    let mut in_flight = Vec::new();
+    for attempt in 1..=2 {
+        let id = seal(&mut worlds[0].fork_tip(), 1..9).await;
+        let held = worlds[0].store().proposal(id).await.unwrap();
+        in_flight.push((id, held.commit_command(AttemptId(attempt), vec![]).await.unwrap()));
+    }
+    let [(late, late_commit), (early, early_commit)] = in_flight.try_into().unwrap();
+    worlds[0].restart();
+    (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
+    let [asked, other] = worlds.each_ref().map(World::store);
+    let secrets = [
+        seal(&mut worlds[0].fork_tip(), 20..30).await,
+        seal(&mut worlds[1].fork_tip(), 30..40).await,
+    ];
+    let (entries, share) = (parking_lot::Mutex::new(0), Share::default());
+    let submit = async |command: Command| {
+        *entries.lock() += 1;
+        let _same_verdict = other.apply(vec![], &command, &NoPeers).await?;
+        asked.apply(vec![], &command, &NoPeers).await?
+    };
+    let code = async |id, purpose| {
+        let found = asked.proposal_or_give_up(id, purpose, committer("next"), &share, &submit);
+        found.await.err().map(|error| error.code)
+    };
+
+    assert_eq!((code(late, Look).await, *entries.lock()), (Some(Code::ForkNotFound), 0));
+    assert_eq!(code(late, Commit).await, Some(Code::ForkNotFound));
+    let verdict = submit(late_commit).await.map(|block| block.number);
+    assert_eq!(verdict.map_err(|error| error.code), Err(Code::ForkNotFound));
+
+    *entries.lock() = 0;
+    for id in [secrets[0], secrets[1], ProposalId(secrets[0].0 ^ 1)].repeat(2) {
+        assert_eq!(code(id, Commit).await, Some(Code::ForkNotFound));
+    }
+    assert_eq!(*entries.lock(), 3, "a secret looks like any other id, and a repeat logs nothing");
+    assert!(asked.proposal(secrets[0]).await.is_ok() && other.proposal(secrets[1]).await.is_ok());
+
+    let no_majority = async |_| Err(Code::OutcomeUnknown.because("there is no leader"));
+    let found = asked.proposal_or_give_up(early, Commit, committer("next"), &share, no_majority);
+    assert_eq!(found.await.err().unwrap().code, Code::Unavailable);
+    let overtaken = async |command| {
+        submit(early_commit).await.unwrap();
+        submit(command).await
+    };
+    let found = asked.proposal_or_give_up(early, Commit, committer("next"), &share, overtaken);
+    assert_eq!(found.await.unwrap().describe().block, Some(BlockNumber(1)));
     net.dissolve().await;
 }
 

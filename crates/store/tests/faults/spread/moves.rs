@@ -28,8 +28,9 @@ impl Cluster {
         self.start(id);
     }
 
-    /// A new holder copies server 2's state, and the others take all further blocks before it opens.
-    async fn join_late(&mut self, id: u64, spread: Spread) {
+    /// A new holder copies server 2's state, and the others take all further blocks. It opens after
+    /// `delay` more.
+    async fn join_late(&mut self, id: u64, spread: Spread, delay: Duration) {
         let dir = tempdir().unwrap();
         let options = Options { spread: Some(spread), ..quick_options(dir.path()) };
         let (me, donor) = (ServerId(id), ServerId(2));
@@ -37,7 +38,7 @@ impl Cluster {
         let slow_copy = async {
             eventually("it has a copy", async || copy().await.is_ok()).await;
             self.run_to(self.history.commands.len()).await;
-            tokio::time::sleep(A_WHILE).await;
+            tokio::time::sleep(delay).await;
         };
         Store::while_layers_are_kept(&options, me, self.net.peers_of(me), donor, slow_copy).await;
         self.disks.insert(id, (dir, options));
@@ -310,7 +311,7 @@ async fn whole_bases_keep_the_layers_that_their_first_holder_needs_to_catch_up()
     let mut cluster = Cluster { history, net: Net::default(), up, disks };
     (1..=2).for_each(|id| cluster.add_whole(id, false));
     cluster.run_to(4).await;
-    cluster.join_late(8, Spread { from_whole_base: true, ..place(1) }).await;
+    cluster.join_late(8, Spread { from_whole_base: true, ..place(1) }, A_WHILE).await;
     cluster.holds(8, &[1, 3, 5, 7]).await;
     cluster.folded_to(cluster.up[&1].chain().oldest.number, 1..=2).await;
     cluster.net.dissolve().await;
@@ -320,7 +321,7 @@ async fn whole_bases_keep_the_layers_that_their_first_holder_needs_to_catch_up()
 async fn holders_keep_the_layers_that_a_new_server_needs_to_catch_up() {
     let mut cluster = cluster(54, PATIENT).await;
     cluster.run_to(4).await;
-    cluster.join_late(8, place(7)).await;
+    cluster.join_late(8, place(7), A_WHILE).await;
     cluster.check().await;
     cluster.folded().await;
     cluster.stop_and_verify().await;
@@ -381,13 +382,28 @@ async fn holders_pass_over_a_laggard_that_hangs_beyond_the_budget() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn holders_wait_for_a_slow_copy_beyond_the_budget() {
+    let mut cluster = cluster_with_a_budget(62, 2).await;
+    cluster.join_late(8, place(7), LAGGARDS_LEASE / 2 + A_WHILE).await;
+    cluster.check().await;
+    cluster.folded().await;
+    cluster.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic = "the hung copy holds back the folds"]
 async fn holders_pass_over_a_laggard_whose_copy_hangs_beyond_the_budget() {
     let mut cluster = cluster_with_a_budget(58, 2).await;
     let (me, options) = (ServerId(8), cluster.disks[&7].1.clone());
     let peers = cluster.net.peers_of(me);
     // The copy never begins: the test runs in its place.
-    let meanwhile = cluster.folds_past_a_laggard();
-    Store::while_layers_are_kept(&options, me, peers, ServerId(2), meanwhile).await;
+    let meanwhile = async {
+        cluster.run_to(cluster.history.commands.len()).await;
+        tokio::time::timeout(LAGGARDS_LEASE / 2 + A_WHILE, cluster.folded()).await.is_ok()
+    };
+    let is_folded = Store::while_layers_are_kept(&options, me, peers, ServerId(2), meanwhile).await;
+    assert!(is_folded, "the hung copy holds back the folds");
+    cluster.folds_past_a_laggard().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
