@@ -10,7 +10,7 @@ It ran on one machine of 32 cores, with release builds, beside other work. The l
 | `forkwood demo` | Both | Passed |
 | The 136 scripts of the bugs of 0.2.0 | e450341 | 132 hold. The other four cannot be set up any more, since a fix refuses their set-up, and have tests in the suite |
 | Loaded clusters of 0.1.0 and 0.2.0, whole and spread, upgraded by the changelog's steps, and a backup of each restored on both layouts | e450341 | Every acknowledged block was there. The spread cluster of 0.2.0 had an archive |
-| The README's first cluster, in a new clone | e450341 | As it says. The program was built beforehand, and not by `cargo install` |
+| The README's `cargo install` and first cluster, in a new clone | e450341 | As it says. The cluster ran on an earlier build of that commit |
 
 Three of the 132 scripts needed a second run. One had met a port in use, and one its own time limit. The third, `describe-large-genesis`, failed with a wait of 7 s against its 6. Its [account](bugs/describe-large-genesis.md) traces such waits to the script's own interpreter, but we did not measure that again.
 
@@ -21,6 +21,7 @@ The tester's checker reported two answers that proposals.md gives for a proposal
 - No tester attacked the last three fixes: the refusal of a publish, the giving up of a proposal before a commit is told it is lost, and the wait for a slow copy. Their finders' scripts pass.
 - Nor did one attack the repairs that followed the testers' reports on the full leader, the last holder, the promoted newcomer and the TypeScript view.
 - The record had no TypeScript, Aztec or embedded client, no power cut that loses unsynced writes, and no check of access or memory.
+- The upgrades above followed a clean stop. Those after a kill were last tried on 8ae18b8.
 - Nothing ran under a cgroup's limit, under systemd or Docker, or on several machines.
 
 ## Leads that nobody followed
