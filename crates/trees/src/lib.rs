@@ -9,6 +9,7 @@ mod block;
 mod error;
 mod events;
 mod expected_roots;
+mod extent;
 mod field;
 mod genesis;
 mod get;
@@ -27,6 +28,7 @@ pub use events::{
     ChainEvent, ChangesPage, EventCursor, EventKind, EventsFrom, EventsPage, TreeChanges,
 };
 pub use expected_roots::{ExpectedRoot, ExpectedRoots};
+pub use extent::{ExtentId, ExtentLevel};
 pub use field::Field;
 pub use forkwood_hash::Kernel as HashKernel;
 pub use genesis::{Genesis, MAX_TREE_SIZE, Seed, TreeKind, TreeSpec};
