@@ -13,9 +13,16 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     copying(bytes, || postcard::to_extend(value, Vec::with_capacity(bytes))).expect(writable)
 }
 
-pub fn decode<T: DeserializeOwned>(what: &str, bytes: &[u8]) -> Result<T> {
-    copying(bytes.len(), || postcard::from_bytes(bytes))
-        .map_err(|error| Code::Corrupt.because(format!("{what} cannot be decoded: {error}")))
+pub fn decode<T: DeserializeOwned>(what: &str, mut bytes: &[u8]) -> Result<T> {
+    take(what, &mut bytes)
+}
+
+/// Decodes the start of `bytes`, and leaves the rest there.
+pub fn take<T: DeserializeOwned>(what: &str, bytes: &mut &[u8]) -> Result<T> {
+    let (value, rest) = copying(bytes.len(), || postcard::take_from_bytes(bytes))
+        .map_err(|error| Code::Corrupt.because(format!("{what} cannot be decoded: {error}")))?;
+    *bytes = rest;
+    Ok(value)
 }
 
 /// Hands this thread's other tasks to another during a large copy, since heartbeats are among them.

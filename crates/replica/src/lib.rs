@@ -46,6 +46,7 @@ mod position;
 mod raft;
 mod read_index;
 mod recent;
+mod registry;
 mod relay;
 mod replica;
 mod reserve;

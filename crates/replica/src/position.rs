@@ -5,6 +5,7 @@ use crate::{
     consensus::{self, Action, Entry, Leadership, LogId, Voters},
     era::Eras,
     goal::Goal,
+    registry::Registry,
 };
 use forkwood_store::{Command, Setting, Store};
 use forkwood_trees::{Code, Result, ServerId};
@@ -33,6 +34,9 @@ pub struct Position {
     /// The members that keep an archive. Follows `changes` in a stamp, and is left out while empty.
     #[serde(skip)]
     pub archives: BTreeSet<ServerId>,
+    /// Follows `archives` in a stamp, and is left out while empty.
+    #[serde(skip)]
+    pub registry: Registry,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -65,6 +69,7 @@ impl Position {
             followers: BTreeMap::new(),
             changes: Changes::default(),
             archives: BTreeSet::new(),
+            registry: Registry::default(),
         }
     }
 
@@ -95,25 +100,31 @@ impl Position {
     }
 
     pub fn stamp(&self) -> Vec<u8> {
-        match (self.changes == Changes::default(), self.archives.is_empty()) {
-            (true, true) => codec::encode(self),
-            (false, true) => codec::encode(&(self, &self.changes)),
-            (_, false) => codec::encode(&(self, &self.changes, &self.archives)),
+        let Self { changes, archives, registry, .. } = self;
+        if *registry != Registry::default() {
+            codec::encode(&(self, changes, archives, registry.to_json()))
+        } else if !archives.is_empty() {
+            codec::encode(&(self, changes, archives))
+        } else if *changes != Changes::default() {
+            codec::encode(&(self, changes))
+        } else {
+            codec::encode(self)
         }
     }
 
-    pub fn from_stamp(stamp: &[u8]) -> Result<Self> {
-        let position: Self = codec::decode("the store's stamp", stamp)?;
-        if position.stamp().len() == stamp.len() {
-            return Ok(position);
+    pub fn from_stamp(mut stamp: &[u8]) -> Result<Self> {
+        const WHAT: &str = "the store's stamp";
+        let mut position: Self = codec::take(WHAT, &mut stamp)?;
+        if !stamp.is_empty() {
+            position.changes = codec::take(WHAT, &mut stamp)?;
         }
-        let (position, changes) = codec::decode("the store's stamp", stamp)?;
-        let position = Self { changes, ..position };
-        if position.stamp().len() == stamp.len() {
-            return Ok(position);
+        if !stamp.is_empty() {
+            position.archives = codec::take(WHAT, &mut stamp)?;
         }
-        let (_, _, archives): (Self, Changes, _) = codec::decode("the store's stamp", stamp)?;
-        Ok(Self { archives, ..position })
+        if !stamp.is_empty() {
+            position.registry = Registry::from_json(&codec::take::<String>(WHAT, &mut stamp)?)?;
+        }
+        Ok(position)
     }
 
     pub fn goal(&self) -> Goal {

@@ -1,0 +1,22 @@
+//! What the log has decided about the cluster, beyond who its members are.
+
+use forkwood_trees::{Code, Result};
+use serde::{Deserialize, Serialize};
+
+/// It ends a stamp as JSON, so a new field needs no migration: older stamps give it its default.
+/// A stamp is saved again from its start to its last changed byte, so fields should change seldom.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Registry {}
+
+impl Registry {
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("it is plain data")
+    }
+
+    pub fn from_json(text: &str) -> Result<Self> {
+        serde_json::from_str(text).map_err(|error| {
+            Code::Corrupt.because(format!("the store's stamp cannot be decoded: {error}"))
+        })
+    }
+}
