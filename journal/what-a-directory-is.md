@@ -30,4 +30,4 @@ in `store/src/directory`. Work of several steps writes a marker before the first
 
 A mount point in place of the whole data directory [looks like a new disk](bugs/empty-mount-point.md).
 
-`forkwood/tests/cut_short.rs` kills `backup`, `restore`, `import` and `found` at each step, and runs every other command on what is left.
+`forkwood/tests/cli/cut_short.rs` kills `backup`, `restore`, `import` and `found` at each step, and runs every other command on what is left.

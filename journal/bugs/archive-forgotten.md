@@ -17,6 +17,6 @@ So it survives restarts, comes with the state to a server that joins or is empti
 
 The first try still failed: both clients believed the list of archives only for servers that also had a load report, which suited gossip.
 
-**Test.** `an_archive_that_is_down_is_remembered_by_restarted_and_new_servers_until_it_ends` in `crates/forkwood/tests/archive.rs`. An older test there covers removal, and `clients/typescript/test/archive.test.ts` the other client.
+**Test.** `an_archive_that_is_down_is_remembered_by_restarted_and_new_servers_until_it_ends` in `crates/forkwood/tests/cli/archive.rs`. An older test there covers removal, and `clients/typescript/test/archive.test.ts` the other client.
 
 **Cost.** A new action in the log and a trailer in the stamp, which 0.2.0 cannot read. A client of 0.2.0 still says `block_pruned` here. An archive of 0.2.0 is known only once it has started under this version.

@@ -10,6 +10,6 @@ another cluster's store if that was damaged, since the name is compared only aft
 **Fix.** Before it changes anything, a start reads the stamp from the chain file alone. If that is damaged too, the directory's marker decides. The copier stops
 on a refusal. See [what a directory is](../what-a-directory-is.md).
 
-**Test.** `forkwood/tests/directories.rs`: `another_clusters_data_is_not_replaced_even_if_it_is_damaged`.
+**Test.** `forkwood/tests/cli/directories.rs`: `another_clusters_data_is_not_replaced_even_if_it_is_damaged`.
 
 **Cost.** A new, empty file in a server's directory.

@@ -8,6 +8,6 @@
 
 **Fix.** Block 0 counts only if its genesis has a seed, or every root is that of the prefill. An import drops the seed.
 
-**Test.** `forkwood/tests/sparing.rs`: `bench_asks_before_it_buries_an_imported_state_and_obeys_a_signal_meanwhile`.
+**Test.** `forkwood/tests/cli/sparing.rs`: `bench_asks_before_it_buries_an_imported_state_and_obeys_a_signal_meanwhile`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is asked before signals are caught, as those of other commands are.
 
-**Test.** `forkwood/tests/sparing.rs`: `bench_asks_before_it_buries_an_imported_state_and_obeys_a_signal_meanwhile`.
+**Test.** `forkwood/tests/cli/sparing.rs`: `bench_asks_before_it_buries_an_imported_state_and_obeys_a_signal_meanwhile`.
 
 **Cost.** None.

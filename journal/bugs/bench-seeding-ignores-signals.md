@@ -8,6 +8,6 @@
 
 **Fix.** It runs on another thread.
 
-**Test.** `forkwood/tests/logs_and_signals.rs`: `bench_stops_while_it_seeds_its_cluster`.
+**Test.** `forkwood/tests/cli/logs_and_signals.rs`: `bench_stops_while_it_seeds_its_cluster`.
 
 **Cost.** None.

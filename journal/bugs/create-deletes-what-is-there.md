@@ -10,7 +10,7 @@ an empty one.
 **Fix.** A creation writes `chain.new` first. Without that file, anything under a store's names is a refusal. A server's copy had the same fault, and follows
 the same rule. See [what a directory is](../what-a-directory-is.md).
 
-**Test.** `forkwood/tests/directories.rs`: `no_store_is_made_over_a_strangers_files_or_a_store_that_has_lost_its_chain`.
+**Test.** `forkwood/tests/cli/directories.rs`: `no_store_is_made_over_a_strangers_files_or_a_store_that_has_lost_its_chain`.
 `a_follower_that_has_lost_its_own_chain_file_copies_the_state` guards the other side.
 
 **Cost.** What a killed creation of 0.2.0 left has no mark, and must be deleted by hand.

@@ -9,6 +9,6 @@
 **Fix.** `unfinished-restore` goes only after the history is there and compared. `import` got such a marker too: after a killed one, `found` made an empty
 state. See [what a directory is](../what-a-directory-is.md).
 
-**Test.** `forkwood/tests/cut_short.rs`: `a_restore` and `an_import`.
+**Test.** `forkwood/tests/cli/cut_short.rs`: `a_restore` and `an_import`.
 
 **Cost.** The repeated restore starts from the beginning.

@@ -8,6 +8,6 @@
 
 **Fix.** It refuses what another command has yet to finish: see [what a directory is](../what-a-directory-is.md).
 
-**Test.** `forkwood/tests/cut_short.rs`: `a_restore` and `an_import`.
+**Test.** `forkwood/tests/cli/cut_short.rs`: `a_restore` and `an_import`.
 
 **Cost.** None.

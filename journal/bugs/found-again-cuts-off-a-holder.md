@@ -11,6 +11,6 @@ one copy of a spread base, its parts were out of reach.
 cluster's name that is past the founding entry. `deploy/load-test serve` had the same habit, and founded whenever the data was missing: founding is a step of
 its own there.
 
-**Test.** `forkwood/tests/directories.rs`: `a_follower_is_not_founded_again`.
+**Test.** `forkwood/tests/cli/directories.rs`: `a_follower_is_not_founded_again`.
 
 **Cost.** A backup cannot be founded under its own cluster's name, which the manual already ruled out. Nothing tells it from a follower of 0.2.0.

@@ -10,7 +10,7 @@ ever for a log that it thought lost.
 **Fix.** `unfinished-found` is there from before the first write until after the last. `found` goes on where it is, and all else refuses it. See [what a
 directory is](../what-a-directory-is.md).
 
-**Test.** `forkwood/tests/cut_short.rs`: `a_founding`.
+**Test.** `forkwood/tests/cli/cut_short.rs`: `a_founding`.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@
 **Fix.** That path is gone. The store opens with a span of its own, and healing copies the history while it serves, as it always did for an archive that started alone.
 `cluster add --archive` used to return with the history in place, and an operator might remove the old archive next. So the command now waits for that itself.
 
-**Test.** `a_new_archive_opens_its_store_before_it_copies_anothers_history` in `crates/forkwood/tests/archive.rs`. It checks the order by the server's log, and slows no link.
+**Test.** `a_new_archive_opens_its_store_before_it_copies_anothers_history` in `crates/forkwood/tests/cli/archive.rs`. It checks the order by the server's log, and slows no link.
 
 **Cost.** A new archive, or one after a gap, copies its own base once and holds two until it has caught up. Being ready no longer means that it has the others' blocks.

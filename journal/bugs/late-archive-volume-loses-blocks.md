@@ -12,7 +12,7 @@ there had been a history.
 If `archive/` is gone altogether an operator deleted it, which is the documented way to end an archive, and the file goes too. See [what a directory
 is](../what-a-directory-is.md).
 
-**Test.** `forkwood/tests/directories.rs`: `a_server_does_not_start_before_its_volumes_are_mounted`.
+**Test.** `forkwood/tests/cli/directories.rs`: `a_server_does_not_start_before_its_volumes_are_mounted`.
 
 **Cost.** After a volume is really lost, an operator must delete a file, which the message names. An archive of 0.2.0 gets the file at its first start, so an
 empty mount point at that very start is not noticed.

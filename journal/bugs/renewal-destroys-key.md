@@ -9,6 +9,6 @@ certificate.
 
 **Fix.** Only the first certificate's text is replaced, in the file that any link leads to.
 
-**Test.** `forkwood/tests/sparing.rs`: `a_renewal_changes_only_the_certificate_in_its_file_and_follows_a_link`.
+**Test.** `forkwood/tests/cli/sparing.rs`: `a_renewal_changes_only_the_certificate_in_its_file_and_follows_a_link`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ got.
 **Fix.** It fails on a fault of the history, and at the end compares the restored ranges with the backup's. `backup` makes the same comparison with its donor's.
 A restore for a server that is no archive does not need the history, and still works: in a disaster the voters come first.
 
-**Test.** `forkwood/tests/backup.rs`: `a_history_that_is_damaged_or_gone_is_neither_verified_nor_left_out`.
+**Test.** `forkwood/tests/cli/backup.rs`: `a_history_that_is_damaged_or_gone_is_neither_verified_nor_left_out`.
 
 **Cost.** None.

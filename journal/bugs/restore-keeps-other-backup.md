@@ -10,6 +10,6 @@ block.
 **Fix.** `unfinished-restore` has the backup's path, and another is refused. The same path may hold another backup by then, so a restore first deletes what the
 earlier one left. See [what a directory is](../what-a-directory-is.md).
 
-**Test.** `forkwood/tests/backup.rs`: `a_restore_keeps_nothing_of_an_earlier_one_and_refuses_that_of_another_backup`, and `a_restore` in `cut_short.rs`.
+**Test.** `forkwood/tests/cli/backup.rs`: `a_restore_keeps_nothing_of_an_earlier_one_and_refuses_that_of_another_backup`, and `a_restore` in `cut_short.rs`.
 
 **Cost.** A restore that was cut short starts from the beginning, as it nearly always did.

@@ -9,6 +9,6 @@
 **Fix.** The marker names the cluster, and another is refused. A marker of 0.2.0 names none, so its files are deleted first. The chain always comes from this
 run's donor: see [resumed-backup-misses-rewind](resumed-backup-misses-rewind.md).
 
-**Test.** `forkwood/tests/backup.rs`: `an_unfinished_backup_is_not_taken_for_another_clusters`.
+**Test.** `forkwood/tests/cli/backup.rs`: `an_unfinished_backup_is_not_taken_for_another_clusters`.
 
 **Cost.** An unfinished backup of 0.2.0 starts from the beginning.

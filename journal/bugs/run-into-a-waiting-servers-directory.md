@@ -11,7 +11,7 @@ reason and copied.
 **Fix.** The server holds the lock from its start, and the copier replaces only a store that was open or is damaged. See [what a directory
 is](../what-a-directory-is.md).
 
-**Test.** `forkwood/tests/directories.rs`: `a_server_without_a_state_keeps_all_others_out_of_its_directory`, which also tries `restore`, `import`, `found` and
+**Test.** `forkwood/tests/cli/directories.rs`: `a_server_without_a_state_keeps_all_others_out_of_its_directory`, which also tries `restore`, `import`, `found` and
 `backup` there.
 
 **Cost.** None.

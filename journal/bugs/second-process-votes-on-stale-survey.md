@@ -11,7 +11,7 @@ all.
 **Fix.** `Replica::start` claims the directory before it reads anything, and keeps it until it has shut down. See [what a directory
 is](../what-a-directory-is.md).
 
-**Test.** `forkwood/tests/directories.rs`: `a_server_without_a_state_keeps_all_others_out_of_its_directory` and `a_voter_that_is_rebuilt_keeps_a_second_server_out_of_its_directory_throughout`.
+**Test.** `forkwood/tests/cli/directories.rs`: `a_server_without_a_state_keeps_all_others_out_of_its_directory` and `a_voter_that_is_rebuilt_keeps_a_second_server_out_of_its_directory_throughout`.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The start is raced with the signal. Whatever opening does can be cut short, as by a crash.
 
-**Test.** `forkwood/tests/logs_and_signals.rs`: `a_server_stops_while_it_is_still_opening_its_store`.
+**Test.** `forkwood/tests/cli/logs_and_signals.rs`: `a_server_stops_while_it_is_still_opening_its_store`.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@ before its history verified and restored without it.
 
 **Fix.** The lock that every way to a store takes refuses a marker, unless it is the holder's own. See [what a directory is](../what-a-directory-is.md).
 
-**Test.** `forkwood/tests/cut_short.rs`: `a_backup`.
+**Test.** `forkwood/tests/cli/cut_short.rs`: `a_backup`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It asks for the tree's own levels.
 
-**Test.** `forkwood/tests/old_data.rs`: `trees_of_the_least_and_the_greatest_height`, on a store that 0.1.0 wrote with every kind of tree at heights 4 and 52.
+**Test.** `forkwood/tests/cli/old_data.rs`: `trees_of_the_least_and_the_greatest_height`, on a store that 0.1.0 wrote with every kind of tree at heights 4 and 52.
 
 **Cost.** None.

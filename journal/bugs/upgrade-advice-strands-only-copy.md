@@ -10,7 +10,7 @@ one copy, half of the base could then be read by neither release.
 **Fix.** With one copy the advice is to go back, and the server stops before it changes anything. With more, the copy must itself bring every part that is here
 in format 1, so it cannot end while no peer has one. Otherwise all copies of a part could strand it, one after the other.
 
-**Test.** `forkwood/tests/old_data.rs`: `the_only_copy_of_parts_that_cannot_be_upgraded_is_left_for_the_old_release` and
+**Test.** `forkwood/tests/cli/old_data.rs`: `the_only_copy_of_parts_that_cannot_be_upgraded_is_left_for_the_old_release` and
 `parts_that_cannot_be_upgraded_go_only_with_a_copy_that_has_them`.
 
 **Cost.** Such a holder serves only once it has all its parts.

@@ -10,7 +10,7 @@ drafts in place, and neither release could open the result.
 **Fix.** The top is replaced first, and 0.1.0 refuses that. While the top is old, the drafts are opened together with the chain as it is. If they lack a block,
 the upgrade starts again.
 
-**Test.** `forkwood/tests/upgrade.rs`: `drafts_that_lack_a_later_block_are_made_again_and_others_are_kept`.
+**Test.** `forkwood/tests/cli/upgrade.rs`: `drafts_that_lack_a_later_block_are_made_again_and_others_are_kept`.
 
 **Cost.** None: the marker is as it was.
 

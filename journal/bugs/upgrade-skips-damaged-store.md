@@ -8,6 +8,6 @@
 
 **Fix.** Only a sound manifest of the present format does.
 
-**Test.** `forkwood/tests/upgrade.rs`: `a_damaged_or_missing_manifest_is_not_taken_for_the_present_format`.
+**Test.** `forkwood/tests/cli/upgrade.rs`: `a_damaged_or_missing_manifest_is_not_taken_for_the_present_format`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `verify` reads each span's manifest itself. A server writes a damaged one again as it starts or scrubs, so the fault does not last.
 
-**Test.** `forkwood/tests/backup.rs`: `verify_finds_a_flipped_bit_in_a_spans_manifest`.
+**Test.** `forkwood/tests/cli/backup.rs`: `verify_finds_a_flipped_bit_in_a_spans_manifest`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ too".
 
 **Fix.** The key index lists the parts that it was built of, and all of those must be there. That covers backups of 0.2.0, as a new marker would not.
 
-**Test.** `forkwood/tests/backup.rs`: `a_backup_of_a_spread_base_that_has_lost_a_part_does_not_verify`.
+**Test.** `forkwood/tests/cli/backup.rs`: `a_backup_of_a_spread_base_that_has_lost_a_part_does_not_verify`.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@
 **Fix.** It is part of opening, also after a repair, and asks the voters for the members while it waits. Damage leads to a repair or a copy, as on any other
 layout.
 
-**Test.** `forkwood/tests/growing.rs`: `a_voter_whose_whole_base_is_from_before_the_growth_rejoins_also_if_it_is_damaged`.
+**Test.** `forkwood/tests/cli/growing.rs`: `a_voter_whose_whole_base_is_from_before_the_growth_rejoins_also_if_it_is_damaged`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ writing. `run` and `export` upgraded in place.
 
 **Fix.** The copy gets its own mode, and old files are opened for reading. For the rest see [export-converts-old-backup](export-converts-old-backup.md).
 
-**Test.** `forkwood/tests/old_data.rs`: `a_write_protected_backup_is_verified_restored_and_read`. Run as root, it gives up the capability to write anyway.
+**Test.** `forkwood/tests/cli/old_data.rs`: `a_write_protected_backup_is_verified_restored_and_read`. Run as root, it gives up the capability to write anyway.
 
 **Cost.** None.

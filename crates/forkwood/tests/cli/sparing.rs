@@ -1,10 +1,8 @@
 //! Commands spare what cannot be had again: a real state, and a private key.
 
-mod support;
-
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use rustix::process::{Pid, Signal, kill_process};
 use std::io::{BufRead, BufReader};
-use support::{CLUSTER, Shell, eventually, free_addresses};
 
 #[test]
 fn bench_asks_before_it_buries_an_imported_state_and_obeys_a_signal_meanwhile() {

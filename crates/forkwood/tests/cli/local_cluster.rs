@@ -1,10 +1,8 @@
 //! `cluster up`, `cluster down` and `serve` manage real processes and keep their data.
 
-mod support;
-
+use crate::support::{CLUSTER, Shell, eventually};
 use serde_json::json;
 use std::io::{BufRead, BufReader, Write};
-use support::{CLUSTER, Shell, eventually};
 
 #[test]
 fn a_reopened_cluster_has_its_blocks_and_its_settings() {

@@ -1,13 +1,11 @@
 //! Certificates are renewed and revoked while the servers run.
 
-mod support;
-
+use crate::support::{CLUSTER, Shell, eventually};
 use forkwood_client::{Client, ClientConfig};
 use forkwood_trees::Code;
 use std::fs::Permissions;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::time::Duration;
-use support::{CLUSTER, Shell, eventually};
 
 fn succeeds(shell: &Shell, line: &str) -> bool {
     shell.output(line, b"").status.success()

@@ -1,8 +1,6 @@
 //! The README's first command runs, and leaves nothing behind.
 
-mod support;
-
-use support::Shell;
+use crate::support::Shell;
 
 #[test]
 fn the_demo_runs_slots_survives_its_leader_and_cleans_up() {

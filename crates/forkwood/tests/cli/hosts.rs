@@ -1,10 +1,8 @@
 //! An operator's way from a list of hosts to a cluster that serves.
 
-mod support;
-
+use crate::support::{CLUSTER, FORKWOOD, Shell, eventually, free_addresses};
 use serde_json::json;
 use std::process::Command;
-use support::{CLUSTER, FORKWOOD, Shell, eventually, free_addresses};
 
 #[test]
 fn hosts_found_one_cluster_and_clients_get_only_their_role() {

@@ -1,8 +1,6 @@
 //! No two servers share an id.
 
-mod support;
-
-use support::{CLUSTER, Shell, eventually, free_addresses};
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 
 #[test]
 fn an_id_is_not_issued_again_when_its_directory_has_moved_to_its_host() {

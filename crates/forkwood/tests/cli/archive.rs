@@ -1,9 +1,7 @@
 //! An archive follower answers at blocks that the others have pruned, and clients find it unasked.
 
-mod support;
-
+use crate::support::{CLUSTER, Shell, eventually};
 use serde_json::{Value, json};
-use support::{CLUSTER, Shell, eventually};
 
 /// Reads of every kind at each of the blocks, a fork of each, and its changes.
 fn answers(shell: &Shell, options: &str, blocks: std::ops::RangeInclusive<u64>) -> Vec<Value> {

@@ -1,9 +1,7 @@
 //! A cluster with a spread base loses a zone, rebuilds a holder and takes on a new one.
 
-mod support;
-
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use serde_json::{Value, json};
-use support::{CLUSTER, Shell, eventually, free_addresses};
 
 const GENESIS: &str = "--leaves 60000 --history-blocks 2";
 
@@ -109,16 +107,16 @@ fn init_deals_the_parts_and_each_host_seeds_its_own() {
 #[test]
 fn a_holder_without_a_state_says_that_its_parts_are_missing() {
     let shell = Shell::new();
-    let [voter, holder] = support::free_addresses();
+    let [voter, holder] = crate::support::free_addresses();
     shell.ok(&format!("init --dir c --parts 2 --voters {voter} --followers {holder}"));
     let config = shell.read("c/node-2/server.toml");
-    let [monitor] = support::free_addresses();
+    let [monitor] = crate::support::free_addresses();
     let config = config.lines().filter(|line| !line.starts_with("monitor"));
     let config = config.fold(format!("monitor = \"{monitor}\"\n"), |all, line| all + line + "\n");
     shell.write("c/node-2/server.toml", config);
     let mut holder = shell.serve("c/node-2");
     let mut metrics = String::new();
-    support::eventually("it gives its metrics", || {
+    crate::support::eventually("it gives its metrics", || {
         use std::io::{Read, Write};
         std::net::TcpStream::connect(&monitor).is_ok_and(|mut monitor| {
             monitor.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();

@@ -1,7 +1,6 @@
 //! A state outgrows its disks while it is being written, and answers as one that never moved.
 
-mod support;
-
+use crate::support::{CLUSTER, FORKWOOD, Shell, eventually, free_addresses};
 use forkwood_client::{Client, ClientConfig};
 use forkwood_cluster::layout::Layout;
 use forkwood_cluster::local::{LocalCluster, copy_tree};
@@ -11,7 +10,6 @@ use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
 use std::process::Child;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use support::{CLUSTER, FORKWOOD, Shell, eventually, free_addresses};
 
 /// Runs `command` while blocks are committed from `first` on, and returns the last of them.
 fn under_load(shell: &Shell, first: u64, command: &str) -> u64 {

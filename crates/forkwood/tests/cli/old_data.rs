@@ -1,14 +1,12 @@
 //! The data directories that released versions wrote still verify, read and serve.
 
-mod support;
-
+use crate::support::{Shell, eventually, free_addresses};
 use forkwood_disk::Moment;
 use serde_json::{Value, json};
 use std::fs::Permissions;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use support::{Shell, eventually, free_addresses};
 
 /// A version whose binary wrote a directory of fixtures, with `fixtures/make`.
 #[derive(Clone, Copy)]

@@ -1,7 +1,6 @@
 //! A backup that is taken under load verifies, and becomes a new cluster with the same blocks.
 
-mod support;
-
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use bytes::Bytes;
 use forkwood_client::{Client, ClientConfig};
 use forkwood_disk::Moment;
@@ -13,7 +12,6 @@ use serde_json::json;
 use std::io::{BufRead, BufReader, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use support::{CLUSTER, Shell, eventually, free_addresses};
 
 #[test]
 fn a_backup_taken_while_blocks_are_folded_founds_a_new_cluster() {

@@ -1,11 +1,9 @@
 //! A small server rebuilds whatever it could build. It is a process of its own, since it counts all
 //! the memory of the one that it runs in.
 
-mod support;
-
+use crate::support::Shell;
 use forkwood_client::{Client, ClientConfig, ReplayableFork};
 use forkwood_trees::{Field, Op, Read, TreeId, WitnessKind};
-use support::Shell;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rebuild_sends_no_request_larger_than_those_that_built_the_fork() {

@@ -1,7 +1,6 @@
 //! `forkwood bench` runs every kind of load on a real cluster, and notices wrong answers.
 
-mod support;
-
+use crate::support::{CLUSTER, Shell, eventually};
 use forkwood_bench::{Execution, Options, Team, Workload};
 use forkwood_client::ClientConfig;
 use forkwood_trees::{Answer, Field};
@@ -9,7 +8,6 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use support::{CLUSTER, Shell, eventually};
 
 /// Flat out, with a deadline that no machine misses.
 const SMALL: &str = "initial_leaves = 20000\npace = 'flat'\nslot_period_ms = 600000\nslots = 4\n\
@@ -258,7 +256,7 @@ fn a_server_that_has_yet_to_copy_the_state_is_named_and_not_waited_for() {
     shell.kill("c/node-4/pid");
     std::fs::rename(shell.path("c/node-4/data"), shell.path("lost")).unwrap();
     // It dials its peers where nothing listens, so it answers clients and never gets a state.
-    let [nowhere] = support::free_addresses();
+    let [nowhere] = crate::support::free_addresses();
     let mut config: toml::Table = shell.read("c/node-4/server.toml").parse().unwrap();
     let dial = ["1", "2", "3"].map(|id| (id.into(), nowhere.clone().into()));
     config.insert("dial".into(), toml::Table::from_iter(dial).into());

@@ -1,9 +1,7 @@
 //! Each suite of `forkwood timings` runs to its end on a small state, and gives its figures.
 
-mod support;
-
+use crate::support::Shell;
 use serde_json::Value;
-use support::Shell;
 
 /// The names of the suite's figures, after checking each figure.
 fn names(suite: &str, is_measured: impl Fn(&Value) -> bool) -> String {

@@ -1,8 +1,5 @@
 //! Runs the built `forkwood` binary as a user would.
 
-// Each test file uses its own part of this.
-#![allow(dead_code)]
-
 use serde_json::Value;
 use std::io::Write;
 use std::path::{Path, PathBuf};

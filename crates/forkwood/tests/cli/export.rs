@@ -1,9 +1,7 @@
 //! Leaves go out as CSV files and come back in with the same roots, or not at all.
 
-mod support;
-
+use crate::support::Shell;
 use serde_json::{Value, json};
-use support::Shell;
 
 fn exported() -> Shell {
     let shell = Shell::new();

@@ -1,10 +1,8 @@
 //! An operator adds, replaces, drains and removes the servers of a running cluster.
 
-mod support;
-
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_client::{Client, ClientConfig};
 use std::{io::Write, net::TcpStream};
-use support::{CLUSTER, Shell, eventually, free_addresses};
 
 #[test]
 fn voters_are_added_replaced_and_removed_and_the_leader_moved() {

@@ -1,8 +1,6 @@
 //! The commands that people type to look at a chain, prove things about it and rewind it.
 
-mod support;
-
-use support::{CLUSTER, Shell};
+use crate::support::{CLUSTER, Shell};
 
 fn three_blocks() -> Shell {
     let shell = Shell::with_cluster("--voters 1");

@@ -3,13 +3,11 @@
 //! The kill follows the first sight of a file, so the exact moment varies. All that is asserted
 //! holds at every moment, also after the command's end.
 
-mod support;
-
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_cluster::local::copy_tree;
 use forkwood_disk::Moment;
 use serde_json::{Value, json};
 use std::fs;
-use support::{CLUSTER, Shell, eventually, free_addresses};
 
 const DATA: &str = "new/node-1/data";
 const FOUND: &str = "found --config new/node-1/server.toml";

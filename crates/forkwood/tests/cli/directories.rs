@@ -1,12 +1,10 @@
 //! No server or command replaces what is not its own, or shares a directory with another.
 
-mod support;
-
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_disk::{Disk, Moment, Simulator};
 use forkwood_store::{Options, Spread, Store};
 use serde_json::json;
 use std::{fs, process::Command};
-use support::{CLUSTER, Shell, eventually, free_addresses};
 
 fn files(shell: &Shell, dir: &str) -> Moment {
     Moment::capture(&shell.path(dir)).unwrap()

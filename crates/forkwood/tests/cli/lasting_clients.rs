@@ -1,7 +1,6 @@
 //! A client or a script that runs for long, while its cluster changes under it.
 
-mod support;
-
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_client::{Client, ClientConfig, ExecutorView};
 use forkwood_trees::{BlockNumber, Code, Field, Read, TreeId};
 use serde_json::{Value, json};
@@ -9,7 +8,6 @@ use std::{
     io::{BufRead, BufReader, Write},
     time::Duration,
 };
-use support::{CLUSTER, Shell, eventually, free_addresses};
 
 async fn connect(shell: &Shell) -> Client {
     Client::connect(&ClientConfig::load(shell.path("c/client.toml")).unwrap()).await.unwrap()

@@ -1,7 +1,5 @@
 //! Clients that take all they can get leave a server within its memory, and a modest fork at work.
 
-mod support;
-
 use forkwood_chaos::probe::eventually;
 use forkwood_client::{Client, ClientConfig, Fork, wire};
 use forkwood_cluster::Authority;
@@ -298,11 +296,11 @@ async fn until_calm(client: &Client) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn connections_cannot_take_the_descriptors_that_the_files_need() {
-    let shell = support::Shell::with_cluster("--voters 1 --leaves 100");
+    let shell = crate::support::Shell::with_cluster("--voters 1 --leaves 100");
     shell.ok("cluster down --dir c");
     let serve = "ulimit -n 256 && exec \"$0\" serve --config \"$1\" --stop-with-stdin";
     let mut command = tokio::process::Command::new("sh");
-    command.args(["-c", serve, support::FORKWOOD]).arg(shell.path("c/node-1/server.toml"));
+    command.args(["-c", serve, crate::support::FORKWOOD]).arg(shell.path("c/node-1/server.toml"));
     let _server = command.stdin(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let own = ClientConfig::load(shell.path("c/client.toml")).unwrap();
     let client = eventually(|| Client::connect(&own)).await.unwrap();

@@ -1,10 +1,8 @@
 //! Neither a server's log nor a stray signal stops it, and no log filter hides errors by mistake.
 
-mod support;
-
+use crate::support::{CLUSTER, Shell, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 use std::process::{Child, Stdio};
-use support::{CLUSTER, Shell, eventually};
 
 fn serve_again(shell: &Shell, log: impl Into<Stdio>) -> Child {
     shell.ok("cluster down --dir c");

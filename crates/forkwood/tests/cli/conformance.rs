@@ -1,10 +1,8 @@
 //! `forkwood run` gives the answers that Aztec's world state gave, embedded and on a cluster.
 
-mod support;
-
+use crate::support::Shell;
 use serde_json::Value;
 use std::{collections::HashSet, fs::File, io::read_to_string, path::Path};
-use support::Shell;
 
 macro_rules! cases {
     ($($test:ident: $file:literal,)*) => {$(

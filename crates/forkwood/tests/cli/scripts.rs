@@ -1,10 +1,8 @@
 //! How `forkwood run` treats its input, its output and its store.
 
-mod support;
-
+use crate::support::Shell;
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Write};
-use support::Shell;
 
 const SCRIPT: &str = r#"{"op":"fork","name":"a"}
 {"op":"write","fork":"a","leaves":{"notes":["0xAb"]}}
@@ -161,7 +159,7 @@ fn get_is_a_low_leaf_with_its_leaf_and_path() {
         on("get", "keys", json!(["0x500"])),
         json!({"op": "get", "block": 0, "tree": "notes", "keys": []}),
     ];
-    for target in ["", support::CLUSTER] {
+    for target in ["", crate::support::CLUSTER] {
         let answers = shell.script(target, &lines);
         let (leaf, path) = (&answers[2]["leaf"], &answers[4]["path"]);
         let entry = |present| json!({"index": 128, "present": present, "leaf": leaf, "path": path});

@@ -1,0 +1,29 @@
+//! The `forkwood` program, run as a user would.
+
+mod archive;
+mod backup;
+mod bench_runs;
+mod certificates;
+mod conformance;
+mod cut_short;
+mod demo;
+mod directories;
+mod export;
+mod gathering;
+mod greedy_clients;
+mod growing;
+mod hosts;
+mod large_rebuild;
+mod lasting_clients;
+mod local_cluster;
+mod logs_and_signals;
+mod membership;
+mod old_data;
+mod one_off;
+mod scripts;
+mod server_ids;
+mod sparing;
+mod spread;
+mod support;
+mod timings_run;
+mod upgrade;
