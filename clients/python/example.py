@@ -14,9 +14,8 @@ import grpc
 from forkwood_pb2_grpc import ForkwoodStub
 
 
-def connect(config_path: Path) -> grpc.Channel:
-    config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
-    ca, key, cert = (config_path.parent / config["tls"][name] for name in ("ca", "key", "cert"))
+def connect(config: dict, directory: Path) -> grpc.Channel:
+    ca, key, cert = (directory / config["tls"][name] for name in ("ca", "key", "cert"))
     credentials = grpc.ssl_channel_credentials(ca.read_bytes(), key.read_bytes(), cert.read_bytes())
     # The default limit of 4 MiB is below the largest answers.
     options = [("grpc.max_receive_message_length", 255 << 20)]
@@ -35,14 +34,16 @@ def checked(response: pb.ForkResponse) -> list[pb.Answer]:
     return list(response.answers)
 
 
-def main(server: ForkwoodStub) -> None:
-    trees = [tree.name for tree in server.Describe(pb.Empty()).trees]
+def main(server: ForkwoodStub, cluster: str | None) -> None:
+    # A server of another cluster, such as one restored at the same address, refuses such a call.
+    named = [("forkwood-cluster-bin", cluster.encode())] if cluster else []
+    trees = [tree.name for tree in server.Describe(pb.Empty(), metadata=named).trees]
     nullifiers = trees.index("nullifiers")
     key = random_field()
 
     # A fork is one stream. Its requests run in order, so they need not wait for their answers.
     requests: queue.SimpleQueue[pb.ForkRequest | None] = queue.SimpleQueue()
-    responses = server.Fork(iter(requests.get, None))
+    responses = server.Fork(iter(requests.get, None), metadata=named)
     write = pb.Op(write=pb.Write(trees=[pb.Items(tree=nullifiers, keys=key)]))
     find = pb.Op(low_leaf=pb.Key(tree=nullifiers, key=key))
     requests.put(pb.ForkRequest(open=pb.Open()))
@@ -62,15 +63,17 @@ def main(server: ForkwoodStub) -> None:
         block = verdict.block
     elif verdict.error.code == pb.OUTCOME_UNKNOWN:
         # The commit may have won. Any server can tell, by the attempt's id.
-        block = server.Outcome(pb.Attempt(id=attempt))
+        block = server.Outcome(pb.Attempt(id=attempt), metadata=named)
     else:
         sys.exit(f"{pb.ErrorCode.Name(verdict.error.code)}: {verdict.error.message}")
 
     leaf = pb.Op(leaf=pb.Position(tree=nullifiers, index=after.low_leaf.index))
-    [answer] = server.Read(pb.ReadRequest(block=block.number, ops=[leaf])).answers
+    [answer] = server.Read(pb.ReadRequest(block=block.number, ops=[leaf]), metadata=named).answers
     print(f"block {block.number} holds the key: {answer.leaf.key == key}")
 
 
 if __name__ == "__main__":
-    with connect(Path(sys.argv[1])) as channel:
-        main(ForkwoodStub(channel))
+    path = Path(sys.argv[1])
+    settings = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    with connect(settings, path.parent) as channel:
+        main(ForkwoodStub(channel), settings.get("cluster"))

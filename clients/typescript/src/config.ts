@@ -8,6 +8,11 @@ import { entries, options } from './input.js';
 import { followed } from './tls-files.js';
 
 export interface ClientConfig {
+  /**
+   * The cluster's name. A server of any other takes no call, though it has the same address and
+   * authority. Without it, the client keeps to the cluster of the first server that answers.
+   */
+  cluster?: string;
   /** `host:port` of one or more servers. The client learns the others from them. */
   servers: string[];
   /** The address of a server that takes everything while it answers, such as one on this host. */
@@ -27,12 +32,13 @@ export interface ClientConfig {
   via?: Record<string, string>;
 }
 
-export type Settings = ClientConfig & Required<Omit<ClientConfig, 'tls' | 'prefer'>>;
+export type Settings = ClientConfig & Required<Omit<ClientConfig, 'cluster' | 'tls' | 'prefer'>>;
 
 export function withDefaults(config: ClientConfig): Settings {
   options(
     'the settings',
     config,
+    'cluster',
     'servers',
     'prefer',
     'tls',
@@ -42,6 +48,7 @@ export function withDefaults(config: ClientConfig): Settings {
     'via',
   );
   const {
+    cluster,
     servers,
     prefer,
     tls,
@@ -55,7 +62,10 @@ export function withDefaults(config: ClientConfig): Settings {
     const needs = '`servers`, a liveness above 0 and other times of at least 0';
     throw new ForkwoodError('invalid_argument', `the client's settings need ${needs}`);
   }
-  return { servers, prefer, tls, livenessMs, retryMs, resumeMs, via };
+  if (cluster !== undefined && !(isString(cluster) && cluster)) {
+    throw new ForkwoodError('invalid_argument', "`cluster` must be the cluster's name");
+  }
+  return { cluster, servers, prefer, tls, livenessMs, retryMs, resumeMs, via };
 }
 
 const isString = (value: unknown) => typeof value === 'string';
@@ -63,6 +73,7 @@ const isTableOfStrings = (value: unknown) =>
   typeof value === 'object' && !Array.isArray(value) && Object.values(value ?? {}).every(isString);
 
 const KEYS = new Map<string, (value: unknown) => boolean>([
+  ['cluster', isString],
   ['servers', (value) => Array.isArray(value) && value.every(isString)],
   ['prefer', isString],
   ['liveness_ms', Number.isSafeInteger],
@@ -81,6 +92,7 @@ function keysOf(table: unknown): string {
 }
 
 interface File {
+  cluster?: string;
   servers: string[];
   prefer?: string;
   liveness_ms?: number;
@@ -99,12 +111,13 @@ export async function loadConfig(path: string): Promise<ClientConfig> {
       if (!fits) throw new Error(`unknown key \`${key}\``);
       if (!fits(value)) throw new Error(`\`${key}\` has the wrong form`);
     }
-    const { servers, prefer, liveness_ms, retry_ms, resume_ms, via, tls } =
+    const { cluster, servers, prefer, liveness_ms, retry_ms, resume_ms, via, tls } =
       table as unknown as File;
     const beside = (file: string) => resolve(dirname(path), file);
     const pem =
       tls && followed({ ca: beside(tls.ca), cert: beside(tls.cert), key: beside(tls.key) });
     return {
+      cluster,
       servers,
       prefer,
       livenessMs: liveness_ms,

@@ -68,5 +68,11 @@ test('a client does not move to another cluster at the same address', async () =
   await using before = await changing.connect({ retryMs: 0 });
   await changing.down();
   await changing.refound('another');
-  await assert.rejects(before.tip(), { code: 'unavailable', message: /of cluster another/ });
+  const refusal = { code: 'unavailable', message: /of cluster another/ };
+  await assert.rejects(before.tip(), refusal);
+  await assert.rejects(changing.connect({ retryMs: 0 }), refusal);
+  for (const cluster of ['another', undefined]) {
+    await using after = await changing.connect({ cluster });
+    assert.equal((await after.tip()).number, 0);
+  }
 });

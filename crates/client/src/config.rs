@@ -16,6 +16,9 @@ fn is_default_resume(ms: &u64) -> bool {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClientConfig {
+    /// The cluster's name. A server of any other takes no call, though it has the same address and
+    /// authority. Without it, the client keeps to the cluster of the first server that answers.
+    pub cluster: Option<String>,
     /// `host:port` of one or more servers. The client learns the others from them.
     pub servers: Vec<String>,
     /// The address of a server that takes everything while it answers, such as one on this host.
@@ -39,8 +42,9 @@ pub struct ClientConfig {
 
 impl Default for ClientConfig {
     fn default() -> Self {
-        let (servers, prefer, via) = Default::default();
+        let (cluster, servers, prefer, via) = Default::default();
         Self {
+            cluster,
             servers,
             prefer,
             liveness_ms: 900,
@@ -62,6 +66,7 @@ impl ClientConfig {
     }
 
     pub(crate) fn validate(&self) -> Result<(), BadSetting> {
+        BadSetting::unless(self.cluster.as_deref() != Some(""), "cluster", "must not be empty")?;
         BadSetting::unless(!self.servers.is_empty(), "servers", "must list at least one")?;
         BadSetting::unless(self.liveness_ms > 0, "liveness_ms", "must be above 0")
     }

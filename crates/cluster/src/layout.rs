@@ -227,14 +227,15 @@ impl Layout {
     pub fn write_client(&self, out: &Path, name: &str, role: Access, days: u32) -> Result<PathBuf> {
         let path = out.join(CLIENT_FILE);
         ensure!(!path.exists(), "{} exists already", path.display());
-        let mut servers = Vec::new();
+        let (mut cluster, mut servers) = (None, Vec::new());
         for id in self.server_ids()? {
             let config = self.server_config(id)?;
             let member = config.member()?;
             servers.extend((member.role == Role::Voter).then(|| member.address.clone()));
+            cluster = Some(config.cluster);
         }
         let tls = self.authority()?.issue(out, name, role, &[], days)?;
-        let config = ClientConfig { servers, tls: Some(tls), ..ClientConfig::default() };
+        let config = ClientConfig { cluster, servers, tls: Some(tls), ..ClientConfig::default() };
         write(&path, &config.to_toml()?)?;
         Ok(path)
     }

@@ -73,7 +73,7 @@ export class Link {
     }
     const connection = this.#connection;
     await connection.greeted;
-    const { id } = this.cluster;
+    const id = this.settings.cluster ?? this.cluster.id;
     return connection.call(method, {
       ...(id && { 'forkwood-cluster-bin': Buffer.from(id).toString('base64') }),
       // A seed's is 0, since any server may answer there.

@@ -34,7 +34,7 @@ const RENEWAL_NOTICE: Duration = Duration::from_secs(60);
 /// How to reach servers.
 pub(crate) struct Dialer {
     pub config: ClientConfig,
-    /// The header that names the cluster in every call, once the first server has told it.
+    /// The header that names the cluster in every call, as the config or the first server tells it.
     pub cluster: OnceLock<HeaderValue>,
     tls: Option<TlsConnector>,
 }
@@ -51,7 +51,9 @@ impl Dialer {
     pub fn new(config: &ClientConfig) -> Result<Arc<Self>> {
         let tls = config.tls.as_ref().map(|files| files.for_client()).transpose()?;
         let tls = tls.map(|tls| Arc::new(tls).into());
-        Ok(Arc::new(Self { config: config.clone(), cluster: OnceLock::new(), tls }))
+        let named = config.cluster.as_deref().map(wire::cluster_header);
+        let cluster = named.map(OnceLock::from).unwrap_or_default();
+        Ok(Arc::new(Self { config: config.clone(), cluster, tls }))
     }
 
     pub fn liveness(&self) -> Duration {

@@ -219,7 +219,8 @@ impl LocalCluster {
 
     fn direct_config(&self, id: ServerId) -> Result<ClientConfig> {
         let servers = vec![self.config(id)?.member()?.address.clone()];
-        Ok(ClientConfig { servers, retry_ms: 0, ..self.client_config()? })
+        let cluster = Some(self.config(id)?.cluster);
+        Ok(ClientConfig { cluster, servers, retry_ms: 0, ..self.client_config()? })
     }
 
     fn process(&self, id: ServerId) -> Arc<Process> {

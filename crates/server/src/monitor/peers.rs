@@ -72,6 +72,7 @@ impl State {
         }
         let dialled = |m: &Member| Some((m.address.clone(), node.config.dial.get(&m.id)?.clone()));
         let config = ClientConfig {
+            cluster: Some(node.config.cluster.clone()),
             servers: members.iter().map(|member| member.address.clone()).collect(),
             retry_ms: 0,
             tls: node.config.tls.clone(),

@@ -123,3 +123,17 @@ async fn a_call_for_one_server_is_refused_by_another_at_its_address() {
     assert_eq!(drained.unwrap_err().code, Code::Unavailable);
     assert!(!client.status_of(1).await.unwrap().draining);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_config_that_names_a_cluster_reaches_no_other_of_the_same_authority() {
+    let cluster = Cluster::of(1).await;
+    let config = ClientConfig { retry_ms: 0, ..cluster.client_config("a", Access::Reader) };
+    let connect = async |name: Option<&str>| {
+        let config = ClientConfig { cluster: name.map(String::from), ..config.clone() };
+        forkwood_client::Client::connect(&config).await?.cluster_name().await
+    };
+    let refusal = connect(Some("restored")).await.unwrap_err();
+    assert!(refusal.message.contains("is of cluster test"), "{refusal}");
+    assert_eq!(connect(Some("test")).await.unwrap(), "test");
+    assert_eq!(connect(None).await.unwrap(), "test");
+}
