@@ -10,7 +10,9 @@ use crate::{
     turns::{Failed, Turn},
     wire,
 };
-use forkwood_trees::{AttemptId, BlockNumber, Code, Header, Height, Result};
+use forkwood_trees::{
+    AttemptId, BlockNumber, ChainMarks, ChainVersion, Code, HeadHold, Header, Height, Result,
+};
 use futures::future::select;
 use prost::Message;
 use std::pin::pin;
@@ -61,8 +63,46 @@ impl Client {
         from: BlockNumber,
         to: BlockNumber,
     ) -> Result<Header> {
+        self.send_rewind(attempt, from, to, None).await
+    }
+
+    /// A rewind that is refused as `stale_base` unless the chain still has this version, and as
+    /// `not_committed` if it would drop a [held](Self::hold_head) block. After `outcome_unknown`,
+    /// [`raise_version`](Self::raise_version) bars it.
+    pub async fn rewind_if(
+        &self,
+        from: BlockNumber,
+        to: BlockNumber,
+        version: ChainVersion,
+    ) -> Result<Header> {
+        self.send_rewind(AttemptId(rand::random()), from, to, Some(version.0)).await
+    }
+
+    /// Holds a block and its ancestors for 10 s, so that no [`rewind_if`](Self::rewind_if) drops
+    /// them. The marks are linearizable.
+    pub async fn hold_head(&self, hold: HeadHold) -> Result<ChainMarks> {
+        let (id, head) = (hold.id.to_be_bytes().into(), hold.head.map(|it| it.0));
+        let request = proto::HoldHeadRequest { id, seq: hold.seq, head };
+        let marks: proto::ChainMarks = self.ask("HoldHead", &request).await?;
+        Ok(ChainMarks { version: ChainVersion(marks.version), oldest: Height(marks.oldest_height) })
+    }
+
+    /// Bars every commit and rewind that names a version from before this call.
+    pub async fn raise_version(&self) -> Result<()> {
+        let request = proto::Attempt { id: rand::random::<[u8; 16]>().into() };
+        let raised = self.send::<proto::Empty>("RaiseVersion", &request).await;
+        raised.map(drop).map_err(Failed::for_a_change)
+    }
+
+    async fn send_rewind(
+        &self,
+        attempt: AttemptId,
+        from: BlockNumber,
+        to: BlockNumber,
+        if_version: Option<u64>,
+    ) -> Result<Header> {
         let attempt = attempt.0.to_be_bytes().into();
-        let request = proto::RewindRequest { attempt, from: from.0, to: to.0 };
+        let request = proto::RewindRequest { attempt, from: from.0, to: to.0, if_version };
         self.send::<proto::Header>("Rewind", &request)
             .await
             .map_err(Failed::for_a_change)?

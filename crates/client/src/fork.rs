@@ -4,6 +4,7 @@ use crate::requests::cut_into_requests;
 use crate::{
     pipeline::{Commit, Handle, Job, Seal},
     refusals::Report,
+    wire::CommitTerms,
 };
 use forkwood_trees::{
     Answer, AttemptId, BatchWitness, BlockNumber, Code, Entry, Error, ExpectedRoots, Field, ForkId,
@@ -208,7 +209,14 @@ impl Fork {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> impl Future<Output = Result<Header>> + Send + use<> {
-        self.send_commit(metadata, roots, self.0.refusals.first_unheard())
+        self.commit_on(CommitTerms { metadata, roots, if_version: None })
+    }
+
+    pub(crate) fn commit_on(
+        &self,
+        terms: CommitTerms,
+    ) -> impl Future<Output = Result<Header>> + Send + use<> {
+        self.send_commit(terms, self.0.refusals.first_unheard())
     }
 
     /// Like [`commit_expecting`](Self::commit_expecting), for a caller that wants the block whether
@@ -218,17 +226,16 @@ impl Fork {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> impl Future<Output = Result<Header>> + Send + use<> {
-        self.send_commit(metadata, roots, u64::MAX)
+        self.send_commit(CommitTerms { metadata, roots, if_version: None }, u64::MAX)
     }
 
     fn send_commit(
         &self,
-        metadata: Vec<u8>,
-        roots: ExpectedRoots,
+        terms: CommitTerms,
         first_unheard: u64,
     ) -> impl Future<Output = Result<Header>> + Send + use<> {
         let (reply, replied) = oneshot::channel();
-        self.send(Job::Commit(Commit { metadata, roots, first_unheard, reply }));
+        self.send(Job::Commit(Commit { terms, first_unheard, reply }));
         self.finish_earlier_jobs();
         async {
             let unknown = |_| Err(Code::OutcomeUnknown.because(stopped().message));

@@ -7,7 +7,7 @@ use crate::{
     service, submit,
 };
 use forkwood_store::{Claim, Command, Store, Verdict};
-use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Result, ServerId};
+use forkwood_trees::{AttemptId, BlockNumber, ChainMarks, Code, Error, HeadHold, Result, ServerId};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
@@ -129,6 +129,11 @@ impl Replica {
         let submitted = async move { submit::submit_for_client(&node, command).await };
         let task = AbortOnDropHandle::new(self.runtime().spawn(submitted));
         joined(task.await).map_err(|error| Code::OutcomeUnknown.because(error.message))?
+    }
+
+    /// Returns once the leader has the hold. The marks are linearizable.
+    pub async fn hold_head(&self, identity: String, hold: HeadHold) -> Result<ChainMarks> {
+        self.node.hold_head(identity, hold, false).await
     }
 
     /// The voters, then the followers, as far as this server knows.

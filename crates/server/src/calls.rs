@@ -48,7 +48,9 @@ pub(crate) struct Router {
 /// The role that a call needs. Whatever is not listed needs a peer, so nothing opens by oversight.
 fn role_for(path: &str) -> Access {
     match path.strip_prefix(SERVICE_PATH) {
-        Some("Outcome" | "PublishProposal" | "CommitProposal") => Access::Committer,
+        Some("Outcome" | "PublishProposal" | "CommitProposal" | "HoldHead" | "RaiseVersion") => {
+            Access::Committer
+        }
         Some("Describe" | "Fork" | "Read" | "Tip" | "GetHeader" | "CanonicalAt") => Access::Reader,
         Some("WatchTip" | "Events" | "Changes" | "Status") => Access::Reader,
         Some("GetProposal" | "ReleaseProposal") => Access::Reader,

@@ -8,7 +8,7 @@ use crate::{
 };
 use forkwood_proto::{proto, wire::id_from_bytes};
 use forkwood_store::{Owner, ProposalHandle, ProposalUse, Verdict};
-use forkwood_trees::{AttemptId, Code, ProposalId, Result};
+use forkwood_trees::{AttemptId, ChainVersion, Code, ProposalId, Result};
 use std::time::Instant;
 
 impl Caller {
@@ -80,6 +80,7 @@ impl Node {
         self.admit_block(extent)?;
         let room = room_for_commit(&caller.connection, extent).await?;
         let command = proposal.commit_command(attempt, commit.metadata).await?;
+        let command = command.if_version(commit.if_version.map(ChainVersion));
         let block = self.submit_in_turn(command, caller, room).await;
         self.timings.commit.observe(started.elapsed());
         let reused = || format!("attempt {attempt} has been used for something else");

@@ -14,7 +14,8 @@ use forkwood_proto::{
 use forkwood_replica::{AdminCommand, Member, Role};
 use forkwood_store::{Command, ProposalHandle, Setting, Store};
 use forkwood_trees::{
-    AttemptId, BlockNumber, Code, Height, ProposalId, Result, ServerId, TreeKind,
+    AttemptId, BlockNumber, ChainVersion, Code, HeadHold, Height, ProposalId, Result, ServerId,
+    TreeKind,
 };
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -212,10 +213,34 @@ impl Forkwood for Service {
     }
 
     async fn rewind(&self, request: Request<proto::RewindRequest>) -> Reply<proto::Header> {
-        let proto::RewindRequest { attempt, from, to } = request.get_ref();
+        let proto::RewindRequest { attempt, from, to, if_version } = request.get_ref();
         let attempt = attempt_of(attempt).map_err(to_status)?;
         let (from, to) = (BlockNumber(*from), BlockNumber(*to));
-        reply(self.submit(Command::Rewind { attempt, from, to }, &request)).await
+        let command = match if_version.map(ChainVersion) {
+            Some(version) => Command::RewindIf { attempt, from, to, version, held: None },
+            None => Command::Rewind { attempt, from, to },
+        };
+        reply(self.submit(command, &request)).await
+    }
+
+    async fn hold_head(
+        &self,
+        request: Request<proto::HoldHeadRequest>,
+    ) -> Reply<proto::ChainMarks> {
+        let proto::HoldHeadRequest { id, seq, head } = request.get_ref();
+        let identity = caller(&request).identity.name.to_string();
+        reply(async {
+            let hold = HeadHold { id: id_from_bytes(id)?, seq: *seq, head: head.map(BlockNumber) };
+            let marks = self.0.replica.hold_head(identity, hold).await?;
+            Ok(proto::ChainMarks { version: marks.version.0, oldest_height: marks.oldest.0 })
+        })
+        .await
+    }
+
+    async fn raise_version(&self, request: Request<proto::Attempt>) -> Reply<Empty> {
+        let attempt = attempt_of(&request.get_ref().id).map_err(to_status)?;
+        let command = Command::Administer { attempt, setting: Setting::Version };
+        reply(async { self.submit(command, &request).await.map(|_| Empty {}) }).await
     }
 
     async fn finalize(&self, request: Request<proto::FinalizeRequest>) -> Reply<Empty> {

@@ -1,7 +1,9 @@
 //! What can be asked of the chain. A replicated log carries these.
 
 use bytes::Bytes;
-use forkwood_trees::{AttemptId, BlockNumber, Code, Header, ProposalId, Result, TreeState};
+use forkwood_trees::{
+    AttemptId, BlockNumber, ChainVersion, Code, Header, ProposalId, Result, TreeState,
+};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -72,6 +74,21 @@ pub enum Command {
         /// The proposal, which no server that can be reached has.
         proposal: ProposalId,
     },
+    /// A [`Command::CommitLinked`] that is refused unless the chain has this version.
+    CommitIf(Candidate, Box<Links>, ChainVersion),
+    /// A [`Command::Rewind`] that is refused if it is late, or would drop a block that is held.
+    RewindIf {
+        /// A repeat under this id gets the first verdict, and does nothing.
+        attempt: AttemptId,
+        /// The command is refused unless this block is the tip.
+        from: BlockNumber,
+        /// The canonical block that becomes the tip.
+        to: BlockNumber,
+        /// The command is refused unless the chain has this version.
+        version: ChainVersion,
+        /// A held head that the rewind would drop. The leader fills it in as it logs the command.
+        held: Option<BlockNumber>,
+    },
 }
 
 /// How a candidate stands to proposals.
@@ -93,9 +110,21 @@ pub enum Setting {
     Finalize(BlockNumber),
     /// A change to the cluster's servers or its leader, which leaves the chain as it is.
     Members,
+    /// Raises the chain's version, which bars every guarded commit and rewind that is on its way.
+    Version,
 }
 
 impl Command {
+    /// With a version, a commit is refused unless the chain still has that one.
+    pub fn if_version(self, version: Option<ChainVersion>) -> Self {
+        match (self.links(), self, version) {
+            (links, Self::Commit(candidate) | Self::CommitLinked(candidate, _), Some(version)) => {
+                Self::CommitIf(candidate, links.into(), version)
+            }
+            (_, command, _) => command,
+        }
+    }
+
     /// Where the verdict on giving up a proposal is kept, so that its commit can look for it.
     pub(crate) fn attempt_to_give_up(proposal: ProposalId) -> AttemptId {
         let hash = blake3::hash(&proposal.0.to_le_bytes());
@@ -114,7 +143,9 @@ impl Command {
     /// The block that the command offers, if it offers one.
     pub fn candidate(&self) -> Option<&Candidate> {
         match self {
-            Self::Commit(candidate) | Self::CommitLinked(candidate, _) => Some(candidate),
+            Self::Commit(candidate)
+            | Self::CommitLinked(candidate, _)
+            | Self::CommitIf(candidate, ..) => Some(candidate),
             _ => None,
         }
     }
@@ -122,7 +153,9 @@ impl Command {
     /// [`Command::candidate`], to change it.
     pub fn candidate_mut(&mut self) -> Option<&mut Candidate> {
         match self {
-            Self::Commit(candidate) | Self::CommitLinked(candidate, _) => Some(candidate),
+            Self::Commit(candidate)
+            | Self::CommitLinked(candidate, _)
+            | Self::CommitIf(candidate, ..) => Some(candidate),
             _ => None,
         }
     }
@@ -130,7 +163,7 @@ impl Command {
     /// The proposals that the command names.
     pub fn links(&self) -> Links {
         match *self {
-            Self::CommitLinked(_, ref links) => **links,
+            Self::CommitLinked(_, ref links) | Self::CommitIf(_, ref links, _) => **links,
             Self::Recommit { proposal, .. } | Self::GiveUp { proposal } => {
                 Links { id: Some(proposal), parent: None }
             }
@@ -144,7 +177,9 @@ impl Command {
             Self::Commit(Candidate { attempt, .. })
             | Self::CommitLinked(Candidate { attempt, .. }, _)
             | Self::Recommit { attempt, .. }
+            | Self::CommitIf(Candidate { attempt, .. }, ..)
             | Self::Rewind { attempt, .. }
+            | Self::RewindIf { attempt, .. }
             | Self::Administer { attempt, .. }
             | Self::Fence { attempt } => Some(attempt),
             Self::GiveUp { proposal } => Some(Self::attempt_to_give_up(proposal)),

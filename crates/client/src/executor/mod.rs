@@ -21,9 +21,10 @@ pub use key_list::KeyList;
 
 use crate::{Client, ReplayableFork};
 use base::BaseReader;
+use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{
-    Answer, AttemptId, BlockNumber, Code, ExpectedRoots, Field, Header, Item, Op, Read, Result,
-    TreeId, TreeKind, TreeState,
+    Answer, AttemptId, BlockNumber, ChainVersion, Code, ExpectedRoots, Field, Header, Item, Op,
+    Read, Result, TreeId, TreeKind, TreeState,
 };
 use futures::{FutureExt, future::BoxFuture};
 use index::{Key, KeySet};
@@ -246,11 +247,25 @@ impl ExecutorView {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> impl Future<Output = Result<Header>> + Send + use<> {
+        self.commit_on(CommitTerms { metadata, roots, if_version: None })
+    }
+
+    /// Like [`commit`](Self::commit), but refused as `stale_base` unless the chain still has the
+    /// version that [`Client::hold_head`] gave.
+    pub fn commit_if(
+        &self,
+        metadata: Vec<u8>,
+        version: ChainVersion,
+    ) -> impl Future<Output = Result<Header>> + Send + use<> {
+        self.commit_on(CommitTerms { metadata, if_version: Some(version), ..Default::default() })
+    }
+
+    fn commit_on(&self, terms: CommitTerms) -> impl Future<Output = Result<Header>> + Send + use<> {
         let verdict = self.check_sound().and(self.writer()).map(|writer| {
             let mut local = self.0.local.lock();
             local.commits_called += 1;
             writer.stream(local.overlay.take_queue());
-            writer.commit(metadata, roots, local.commits_called)
+            writer.commit(terms, local.commits_called)
         });
         async { verdict?.await }
     }

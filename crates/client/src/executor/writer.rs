@@ -4,7 +4,8 @@ use super::base::{PendingParent, Unanswered};
 use crate::ReplayableFork;
 use crate::interest::Interest;
 use crate::refusals::{Refusals, Report};
-use forkwood_trees::{Answer, AttemptId, Code, Error, ExpectedRoots, Header, Op, Proposal, Result};
+use forkwood_proto::wire::CommitTerms;
+use forkwood_trees::{Answer, AttemptId, Code, Error, Header, Op, Proposal, Result};
 use futures::{FutureExt, future::OptionFuture};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -66,8 +67,7 @@ enum Job {
         reply: oneshot::Sender<Report<Result<Proposal>>>,
     },
     Commit {
-        metadata: Vec<u8>,
-        roots: ExpectedRoots,
+        terms: CommitTerms,
         serial: u64,
         /// As [`Refusals::first_unheard`] gave it at the call.
         first_unheard: u64,
@@ -225,13 +225,12 @@ impl Writer {
 
     pub fn commit(
         &self,
-        metadata: Vec<u8>,
-        roots: ExpectedRoots,
+        terms: CommitTerms,
         serial: u64,
     ) -> impl Future<Output = Result<Header>> + use<> {
         let (reply, replied) = oneshot::channel();
         let first_unheard = self.progress.refusals.first_unheard();
-        self.send(Job::Commit { metadata, roots, serial, first_unheard, reply });
+        self.send(Job::Commit { terms, serial, first_unheard, reply });
         self.send(Job::Finish(self.interest.clone()));
         self.interest.in_answer(async {
             replied.await.map_or_else(|_| Err(stopped(Code::OutcomeUnknown)), Report::deliver)
@@ -294,9 +293,9 @@ impl Task {
                         self.submit(std::mem::take(&mut together)).await;
                         _ = reply.send(self.seal(parent, first_unheard).await);
                     }
-                    Job::Commit { metadata, roots, serial, first_unheard, reply } => {
+                    Job::Commit { terms, serial, first_unheard, reply } => {
                         self.submit(std::mem::take(&mut together)).await;
-                        let verdict = self.commit(metadata, roots, first_unheard).await;
+                        let verdict = self.commit(terms, first_unheard).await;
                         *self.progress.attempt_in_doubt.lock() = self.fork.attempt_in_doubt();
                         if !self.fork.may_have_won() {
                             self.progress.last_refused_commit.store(serial, Relaxed);
@@ -313,19 +312,14 @@ impl Task {
         }
     }
 
-    async fn commit(
-        &mut self,
-        metadata: Vec<u8>,
-        roots: ExpectedRoots,
-        first_unheard: u64,
-    ) -> Report<Result<Header>> {
+    async fn commit(&mut self, terms: CommitTerms, first_unheard: u64) -> Report<Result<Header>> {
         // To refuse a commit that is in doubt would pass for its verdict.
         if !self.fork.may_have_won()
             && let Some(refusal) = self.refuse_block(|it| it.refuse_commit(first_unheard))
         {
             return refusal;
         }
-        self.fork.commit_expecting(metadata, roots).await.into()
+        self.fork.commit_on(terms).await.into()
     }
 
     async fn answer(&mut self, misses: Unanswered) {

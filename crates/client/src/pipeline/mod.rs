@@ -18,9 +18,9 @@ use crate::{
     turns::Turn,
     wire::{self, Response, ResponseBody, Weight},
 };
+use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{
-    Answer, AttemptId, BlockNumber, Code, Error, ExpectedRoots, ForkId, Header, Op, Proposal,
-    Result,
+    Answer, AttemptId, BlockNumber, Code, Error, ForkId, Header, Op, Proposal, Result,
 };
 use parking_lot::Mutex;
 use recovery::{Stall, until_cut_off};
@@ -41,8 +41,7 @@ const SHARED_REQUEST_BYTES: usize = 32 << 10;
 type Reply = oneshot::Sender<Report<Vec<Result<Answer>>>>;
 
 pub(crate) struct Commit {
-    pub metadata: Vec<u8>,
-    pub roots: ExpectedRoots,
+    pub terms: CommitTerms,
     /// As [`Refusals::first_unheard`] gave it at the call.
     pub first_unheard: u64,
     pub reply: oneshot::Sender<Report<Result<Header>>>,
@@ -313,7 +312,9 @@ impl Pipeline {
     }
 
     fn refuse_commit(&self, commit: &Commit) -> Option<Report<Result<Header>>> {
-        if !commit.roots.0.is_empty() && self.client.cluster.protocol_revision.load(Relaxed) == 0 {
+        if !commit.terms.roots.0.is_empty()
+            && self.client.cluster.protocol_revision.load(Relaxed) == 0
+        {
             let why = "servers of release 0.1 would commit without checking the expected roots";
             return Some(Err(Code::InvalidArgument.because(why)).into());
         }
@@ -346,8 +347,11 @@ impl Pipeline {
     }
 
     fn send_commit(&mut self) {
-        let Some(Commit { metadata, roots, .. }) = &self.commit else { return };
-        let commit = proto::Commit::new(self.attempt.lock().0, metadata.clone(), roots);
+        let Some(Commit { terms, .. }) = &self.commit else { return };
+        let commit = proto::Commit {
+            if_version: terms.if_version.map(|it| it.0),
+            ..proto::Commit::new(self.attempt.lock().0, terms.metadata.clone(), &terms.roots)
+        };
         self.call.send(wire::frame(&proto::ForkRequest {
             seq: self.acked + 1,
             acked: self.acked,

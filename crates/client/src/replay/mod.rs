@@ -4,6 +4,7 @@ mod record;
 mod seal;
 
 use crate::{Client, Fork, pipeline::became};
+use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{
     Answer, AttemptId, BlockNumber, Code, Error, ExpectedRoots, Header, Op, Read, Result,
 };
@@ -157,16 +158,23 @@ impl ReplayableFork {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> impl Future<Output = Result<Header>> + Send {
+        self.commit_on(CommitTerms { metadata, roots, if_version: None })
+    }
+
+    pub(crate) fn commit_on(
+        &mut self,
+        terms: CommitTerms,
+    ) -> impl Future<Output = Result<Header>> + Send {
         self.start_call(false);
         let follows_dropped = matches!(self.standing, Standing::Committing(..)) && !self.is_owed;
         if matches!(self.standing, Standing::InStep) && self.loss.is_none() {
-            self.start_attempt(&metadata, &roots);
+            self.start_attempt(&terms);
         }
         async move {
-            let mut verdict = self.attempt(&metadata, &roots).await;
+            let mut verdict = self.attempt(&terms).await;
             if follows_dropped && !self.may_have_won() {
                 // That was the dropped call's refusal, which may be out of date.
-                verdict = self.attempt(&metadata, &roots).await;
+                verdict = self.attempt(&terms).await;
             }
             for _ in 0..MAX_REBUILDS {
                 match verdict.as_ref().map_err(|error| error.code) {
@@ -176,7 +184,7 @@ impl ReplayableFork {
                     }
                     _ => break,
                 }
-                verdict = self.attempt(&metadata, &roots).await;
+                verdict = self.attempt(&terms).await;
             }
             self.note_if_lost(&verdict);
             self.is_owed = matches!(self.standing, Standing::InDoubt);
@@ -329,14 +337,14 @@ impl ReplayableFork {
         Err(why)
     }
 
-    fn start_attempt(&mut self, metadata: &[u8], roots: &ExpectedRoots) {
+    fn start_attempt(&mut self, terms: &CommitTerms) {
         let attempt = self.fork.attempt();
-        let own = self.fork.commit_expecting(metadata.to_vec(), roots.clone());
+        let own = self.fork.commit_on(terms.clone());
         self.standing = Standing::Committing(attempt, own.boxed().shared());
     }
 
     /// One attempt's verdict: from the fork's server, or if that is silent, from any other.
-    async fn attempt(&mut self, metadata: &[u8], roots: &ExpectedRoots) -> Result<Header> {
+    async fn attempt(&mut self, terms: &CommitTerms) -> Result<Header> {
         let (attempt, own) = loop {
             match &self.standing {
                 Standing::Committed(block) => return Ok(block.clone()),
@@ -345,7 +353,7 @@ impl ReplayableFork {
                 Standing::InDoubt => {}
                 Standing::InStep | Standing::Abandoned => self.prepare().await?,
             }
-            self.start_attempt(metadata, roots);
+            self.start_attempt(terms);
         };
         let from_another = async {
             self.server_falls_silent().await;

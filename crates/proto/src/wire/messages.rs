@@ -11,8 +11,8 @@ use super::{
 use crate::proto::{self, sealed::Sealed, verdict::Verdict};
 use bytes::Bytes;
 use forkwood_trees::{
-    Answer, AttemptId, BlockNumber, ExpectedRoot, ExpectedRoots, ForkId, Header, Op, Parent,
-    Proposal, ProposalId, Result, TreeId,
+    Answer, AttemptId, BlockNumber, ChainVersion, ExpectedRoot, ExpectedRoots, ForkId, Header, Op,
+    Parent, Proposal, ProposalId, Result, TreeId,
 };
 
 /// About what a `Timing` takes.
@@ -109,11 +109,20 @@ pub enum RequestBody<T> {
     Commit {
         /// The id under which the verdict can be asked for again.
         attempt: AttemptId,
-        /// The committer's own bytes, for the block's header.
-        metadata: Vec<u8>,
-        /// The commit is refused unless the fork has these roots.
-        roots: ExpectedRoots,
+        /// What the committer asks for.
+        terms: CommitTerms,
     },
+}
+
+/// What a committer gives with a commit. Each attempt at it has the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CommitTerms {
+    /// The committer's own bytes, for the block's header.
+    pub metadata: Vec<u8>,
+    /// The commit is refused unless the fork has these roots.
+    pub roots: ExpectedRoots,
+    /// The commit is refused unless the chain has this version.
+    pub if_version: Option<ChainVersion>,
 }
 
 impl<T> Request<T> {
@@ -165,7 +174,7 @@ fn optional_id(value: Value) -> Result<Option<u128>> {
 }
 
 fn decode_commit<T>(message: &[u8]) -> Result<RequestBody<T>> {
-    let [attempt, metadata, _] = parse_exactly(message)?;
+    let [attempt, metadata, _, if_version] = parse_exactly(message)?;
     let roots = list(message, 3, usize::from(u8::MAX) + 1, |expected| {
         let [tree, root, size] = parse_exactly(expected)?;
         let tree = TreeId(small(tree, "tree")?);
@@ -173,8 +182,11 @@ fn decode_commit<T>(message: &[u8]) -> Result<RequestBody<T>> {
     })?;
     Ok(RequestBody::Commit {
         attempt: AttemptId(id_from_bytes(attempt.bytes()?)?),
-        metadata: metadata.bytes()?.to_vec(),
-        roots: ExpectedRoots(roots),
+        terms: CommitTerms {
+            metadata: metadata.bytes()?.to_vec(),
+            roots: ExpectedRoots(roots),
+            if_version: optional_uint(if_version)?.map(ChainVersion),
+        },
     })
 }
 

@@ -18,7 +18,9 @@ pub use convert::{
     cluster_header, from_status, id_from_bytes, is_verdict, to_status, verdict_or_unknown,
 };
 pub use framing::{Broken, Inbox, Source};
-pub use messages::{Request, RequestBody, Response, ResponseBody, encode_ops, encode_reads, frame};
+pub use messages::{
+    CommitTerms, Request, RequestBody, Response, ResponseBody, encode_ops, encode_reads, frame,
+};
 pub use ops::{
     WireOp, WriteDigest, decode_op, decode_write, encode_write, is_worth_a_digest, require_values,
 };

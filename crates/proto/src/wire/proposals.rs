@@ -63,7 +63,7 @@ impl proto::Commit {
             size,
         };
         let roots = roots.0.iter().map(expected).collect();
-        Self { attempt: attempt.to_be_bytes().into(), metadata, roots }
+        Self { attempt: attempt.to_be_bytes().into(), metadata, roots, if_version: None }
     }
 
     /// Its `roots`, checked to be trees and fields.

@@ -7,7 +7,7 @@ use crate::{
     status::Order,
 };
 use forkwood_store::PublicationId;
-use forkwood_trees::AttemptId;
+use forkwood_trees::{AttemptId, HeadHold};
 use openraft::{
     alias::SnapshotMetaOf,
     raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse},
@@ -88,6 +88,8 @@ pub enum Request {
     LackedParts,
     /// Those of which the receiver hears no holder: `Vec<u16>`.
     UnheardParts,
+    /// A client's hold, for the leader: `ChainMarks`.
+    HoldHead { identity: String, hold: HeadHold, leader_only: bool },
 }
 
 /// Of a spread base. Both are empty with a whole one.

@@ -3,6 +3,7 @@
 use super::{
     Files, Raft,
     backlog::MOST_UNAPPLIED_COMMANDS,
+    heads::Heads,
     intake::Intake,
     probe, stopped,
     survey::{Floor, Standing, highest_vote},
@@ -79,6 +80,8 @@ pub struct Incarnation {
     pub(super) is_overridden: AtomicBool,
     /// Of this voter's latest leadership. It is locked before the log's index.
     pub(super) intake: Mutex<Option<Intake>>,
+    /// Of this voter's latest leadership.
+    pub(super) heads: Mutex<Option<Heads>>,
     /// The room that the next probe asks each voter to reserve.
     pub(super) to_reserve: Mutex<HashMap<ServerId, u64>>,
     pub(super) unapplied_commands: Arc<Semaphore>,
@@ -134,6 +137,7 @@ impl Incarnation {
             block_turn: tokio::sync::Mutex::default(),
             new_era,
             is_overridden: AtomicBool::new(false),
+            heads: Mutex::default(),
             intake: Mutex::default(),
             to_reserve: Mutex::default(),
             unapplied_commands: Arc::new(Semaphore::new(MOST_UNAPPLIED_COMMANDS)),

@@ -2,6 +2,8 @@
 
 mod backlog;
 mod files;
+mod heads;
+mod holding;
 mod incarnation;
 mod intake;
 #[cfg(test)]

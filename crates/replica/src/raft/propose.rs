@@ -2,6 +2,7 @@
 
 use super::{
     Incarnation,
+    holding::Dropped,
     intake::{Cost, End, Intake, MOST_BLOCKS_BEHIND, Refusal, Report},
     probe::Answer,
     stopped,
@@ -46,7 +47,7 @@ impl Incarnation {
         self: &Arc<Self>,
         node: &Node,
         leader: Leadership,
-        submission: Submission,
+        mut submission: Submission,
         layer_bytes: Option<u64>,
         sent_at: u64,
     ) -> Result<bool> {
@@ -55,6 +56,13 @@ impl Incarnation {
         let Some(raft) = self.raft().ok().filter(|_| can_log(node, leader) && is_vouched()) else {
             return Ok(false);
         };
+        if let Action::Chain(Command::RewindIf { to, version, held, .. }) = &mut submission.action {
+            *held = match self.dropped_by_rewind(node, leader, *to, *version).await? {
+                Dropped::Unheld => None,
+                Dropped::HeldAs(head) => Some(head),
+                Dropped::Unknown => return Ok(false),
+            };
+        }
         let Some(charge) = self.charge(node, leader, &submission.action).await else {
             return Ok(false);
         };
@@ -66,7 +74,9 @@ impl Incarnation {
                 return Ok(false);
             };
             _placing = Some(Placing(self, end));
-        } else if matches!(submission.action, Action::Chain(Command::Rewind { .. })) {
+        } else if let Action::Chain(Command::Rewind { .. } | Command::RewindIf { .. }) =
+            submission.action
+        {
             self.intake(leader).note_rewind();
         }
         let changes_members = matches!(submission.action, Action::ChangeMembers { .. });

@@ -2,15 +2,15 @@
 
 use super::Session;
 use crate::{blocks::room_for_commit, credentials::Access};
-use forkwood_proto::wire::verdict_or_unknown;
+use forkwood_proto::wire::{CommitTerms, verdict_or_unknown};
 use forkwood_store::Verdict;
-use forkwood_trees::{AttemptId, Code, Error, ExpectedRoots, Header, Op, Result};
+use forkwood_trees::{AttemptId, Code, Error, Header, Op, Result};
 
 /// A commit that may or may not be in the log. The fork is frozen, so it can propose the same
 /// again.
 pub(super) struct InDoubt {
     attempt: AttemptId,
-    metadata: Vec<u8>,
+    terms: CommitTerms,
     refused_a_change: bool,
 }
 
@@ -33,26 +33,25 @@ impl Session {
     pub(super) async fn commit(
         &mut self,
         attempt: AttemptId,
-        metadata: Vec<u8>,
-        roots: &ExpectedRoots,
+        terms: CommitTerms,
         acked: u64,
     ) -> Result<Header> {
-        let metadata = match &self.doubt {
+        let terms = match &self.doubt {
             // Only here: to refuse an attempt that is in doubt would pass for its verdict.
             None => {
                 self.caller.identity.require(Access::Committer)?;
                 self.check_refusals_arrived(acked)?;
                 self.node.admit_block(self.fork.extent()?)?;
-                self.fork.check_roots(&self.caller.cpu, roots).await?;
-                metadata
+                self.fork.check_roots(&self.caller.cpu, &terms.roots).await?;
+                terms
             }
-            Some(doubt) if doubt.attempt == attempt => doubt.metadata.clone(),
+            Some(doubt) if doubt.attempt == attempt => doubt.terms.clone(),
             Some(InDoubt { attempt, .. }) => {
                 let why = format!("the outcome of attempt {attempt} comes first");
                 return Err(Code::InvalidArgument.because(why));
             }
         };
-        let mut verdict = self.submit(attempt, metadata.clone()).await;
+        let mut verdict = self.submit(attempt, &terms).await;
         // If the lease has run out meanwhile, the next op says so.
         let _ = self.fork.touch();
         let earlier = self.doubt.take();
@@ -63,7 +62,7 @@ impl Session {
         match &verdict {
             Ok(block) => drop(self.fork.revoke(&format!("it became block {}", block.number))),
             Err(error) if error.code == Code::OutcomeUnknown => {
-                self.doubt = Some(InDoubt { attempt, metadata, refused_a_change });
+                self.doubt = Some(InDoubt { attempt, terms, refused_a_change });
             }
             Err(_) => {}
         }
@@ -86,10 +85,11 @@ impl Session {
         )))
     }
 
-    async fn submit(&mut self, attempt: AttemptId, metadata: Vec<u8>) -> Verdict {
+    async fn submit(&mut self, attempt: AttemptId, terms: &CommitTerms) -> Verdict {
         let proposed = async {
             let room = room_for_commit(self.place.holder(), self.fork.extent()?).await?;
-            Ok((room, self.fork.commit_command(attempt, metadata).await?))
+            let command = self.fork.commit_command(attempt, terms.metadata.clone()).await?;
+            Ok((room, command.if_version(terms.if_version)))
         };
         let (_room, command) = proposed.await.map_err(|error: Error| match self.doubt {
             Some(_) => Code::OutcomeUnknown.because(error.message),

@@ -237,10 +237,10 @@ impl Session {
                 self.node.counters.digests_missed.fetch_add(1, Relaxed);
                 return self.tell(stream, seq, ResponseBody::Resend).await;
             }
-            RequestBody::Commit { attempt, metadata, roots } => {
+            RequestBody::Commit { attempt, terms } => {
                 let memory = self.reserve_for_header().await?;
                 let started = Instant::now();
-                let verdict = self.commit(attempt, metadata, &roots, acked).await;
+                let verdict = self.commit(attempt, terms, acked).await;
                 self.node.timings.commit.observe(started.elapsed());
                 self.node.counters.refusals.count_among([&verdict]);
                 (ResponseBody::Verdict(verdict), memory, None)

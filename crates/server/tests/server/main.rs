@@ -11,6 +11,7 @@ mod executor_view;
 mod expected_roots;
 mod failover;
 mod fork_order;
+mod held_heads;
 mod last_resort;
 mod limits;
 mod lost_forks;

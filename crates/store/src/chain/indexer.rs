@@ -105,8 +105,8 @@ impl Indexer {
             return Ok(Replay::default());
         }
         let body = body.and_then(|body| body.strip_prefix(MAGIC));
-        let decoded = body.and_then(|body| postcard::from_bytes(body).ok());
-        let (mut saved, runs): (Replay, Vec<RunId>) =
+        let decoded = body.and_then(decode);
+        let (mut saved, runs) =
             decoded.ok_or_else(|| record::damaged("the checkpoint of the chain's index".into()))?;
         if saved.last.1 != hash(Journal::record(journal, saved.last.0.start)?) {
             return Err(Code::Corrupt.because("the chain's index belongs to another chain file"));
@@ -196,7 +196,8 @@ impl Indexer {
 
     fn save(&mut self, next: Replay) -> Result<()> {
         let runs: Vec<_> = next.chain.chain_index.runs.iter().map(|run| run.id).collect();
-        let body = postcard::to_extend(&(&next, &runs), MAGIC.to_vec()).expect("it is plain data");
+        let content = (&next, &runs, next.chain.version_raises);
+        let body = postcard::to_extend(&content, MAGIC.to_vec()).expect("it is plain data");
         self.disk.write_atomic(&self.dir.join(CHECKPOINT), &record::sealed(&body))?;
         self.saved = next;
         for name in self.disk.list(&self.dir)? {
@@ -206,4 +207,13 @@ impl Indexer {
         }
         Ok(())
     }
+}
+
+/// A checkpoint of 0.3.0 or earlier ends after its runs, and no version was raised then.
+fn decode(body: &[u8]) -> Option<(Replay, Vec<RunId>)> {
+    let ((mut saved, runs), rest) = postcard::take_from_bytes::<(Replay, _)>(body).ok()?;
+    if !rest.is_empty() {
+        saved.chain.version_raises = postcard::from_bytes(rest).ok()?;
+    }
+    Some((saved, runs))
 }

@@ -20,7 +20,10 @@ pub(crate) use rules::check_history;
 
 use crate::chain::refusal::Refusal;
 use crate::command::{Command, Verdict};
-use forkwood_trees::{AttemptId, BlockNumber, Code, Genesis, Header, Height, ProposalId, Result};
+use forkwood_trees::{
+    AttemptId, BlockNumber, ChainMarks, ChainVersion, Code, Genesis, Header, Height, ProposalId,
+    Result,
+};
 use history::History;
 use numbering::Numbering;
 use serde::{Deserialize, Serialize};
@@ -47,6 +50,15 @@ pub struct ChainSummary {
     pub next_number: BlockNumber,
     /// How many canonical blocks stay readable.
     pub history_blocks: u64,
+    /// What a guarded commit or rewind must name.
+    pub version: ChainVersion,
+}
+
+impl ChainSummary {
+    /// What a client that holds a head is told.
+    pub fn marks(&self) -> ChainMarks {
+        ChainMarks { version: self.version, oldest: self.oldest.height }
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -69,6 +81,9 @@ pub(crate) struct Chain {
     /// A running hash of every header, in the order of their numbers.
     headers_digest: u128,
     history: History,
+    /// The index's checkpoint has it last, where those of earlier releases have nothing.
+    #[serde(skip)]
+    version_raises: u64,
     /// The verdicts that the index lacks, each after the count of events before it.
     #[serde(skip)]
     verdicts: BTreeMap<AttemptId, (u64, Accepted<Arc<Header>>)>,
@@ -97,6 +112,10 @@ impl Chain {
 
     pub fn tip(&self) -> &Arc<Header> {
         &self.headers[self.canonical.back().expect("it was founded")]
+    }
+
+    fn version(&self) -> ChainVersion {
+        ChainVersion(self.numbering.next().0 + self.version_raises)
     }
 
     pub fn oldest(&self) -> &Arc<Header> {
@@ -249,6 +268,7 @@ impl Chain {
             dropped: self.dropped.keys().copied().collect(),
             next_number: self.numbering.next(),
             history_blocks: self.history_blocks,
+            version: self.version(),
         }
     }
 

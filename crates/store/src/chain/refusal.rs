@@ -15,6 +15,8 @@ pub(crate) enum Refusal {
     ParentUncommitted { tip: BlockNumber },
     ProposalDropped(BlockNumber),
     GivenUp,
+    StaleVersion { tip: BlockNumber },
+    Held(BlockNumber),
 }
 
 // `docs/limits.md` counts on this.
@@ -44,6 +46,10 @@ impl From<Refusal> for Error {
             )),
             Refusal::GivenUp => Code::ForkNotFound
                 .because("the proposal was given up while no server that had it could be reached"),
+            Refusal::StaleVersion { tip } => Code::StaleBase
+                .because(format!("the chain has another version now, and its tip is block {tip}")),
+            Refusal::Held(head) => Code::NotCommitted
+                .because(format!("a client holds block {head}, which the rewind would drop")),
             Refusal::Fenced => Code::NotCommitted.because("the attempt did not happen"),
             Refusal::BadHistory { blocks } => {
                 let most = crate::chain::MAX_HISTORY_BLOCKS;

@@ -23,12 +23,18 @@ impl Chain {
         }
         let named = match *command {
             Command::Rewind { to: block, .. }
+            | Command::RewindIf { to: block, .. }
             | Command::Finalize { block }
             | Command::Administer { setting: Setting::Finalize(block), .. } => block,
             _ => self.tip().number,
         };
         let accepted = match *command {
-            Command::CommitLinked(ref candidate, _) => {
+            Command::CommitIf(.., version) | Command::RewindIf { version, .. }
+                if version != self.version() =>
+            {
+                Err(Refusal::StaleVersion { tip: self.tip().number })
+            }
+            Command::CommitLinked(ref candidate, _) | Command::CommitIf(ref candidate, ..) => {
                 self.accept_linked(candidate, command.links())?
             }
             Command::Recommit { attempt, proposal } => {
@@ -54,15 +60,21 @@ impl Chain {
         let tip = self.tip().clone();
         match *command {
             Command::Commit(ref candidate) => self.accept_commit(candidate, candidate.base, None),
-            Command::CommitLinked(..) | Command::Recommit { .. } | Command::GiveUp { .. } => {
+            Command::CommitLinked(..)
+            | Command::CommitIf(..)
+            | Command::Recommit { .. }
+            | Command::GiveUp { .. } => {
                 unreachable!("commands that name proposals are decided apart")
             }
-            Command::Rewind { attempt, from, to } => {
+            Command::Rewind { attempt, from, to } | Command::RewindIf { attempt, from, to, .. } => {
                 self.numbering.check(to)?;
                 self.check_is_tip(from)?;
                 let target = named?;
                 if target.height < self.finalized {
                     return Err(Refusal::BelowFinalized { to, finalized: self.finalized().number });
+                }
+                if let Command::RewindIf { held: Some(head), .. } = *command {
+                    return Err(Refusal::Held(head));
                 }
                 Ok((Event::Rewound { attempt, to }, target))
             }
@@ -76,7 +88,7 @@ impl Chain {
                 match setting {
                     Setting::Finalize(_) => named.map(drop)?,
                     Setting::History(blocks) => check_history(blocks)?,
-                    Setting::Members => {}
+                    Setting::Members | Setting::Version => {}
                 }
                 Ok((Event::Administered { attempt, setting, tip: tip.number }, tip))
             }
@@ -190,6 +202,7 @@ impl Chain {
             | Event::Administered { setting: Setting::History(blocks), .. } => {
                 self.history_blocks = blocks
             }
+            Event::Administered { setting: Setting::Version, .. } => self.version_raises += 1,
             Event::NumbersSkipped { count } => {
                 self.numbering.skip(count);
                 self.history.skip(count);

@@ -120,6 +120,21 @@ fn a_record_with_its_stamp() {
 }
 
 #[test]
+fn what_names_a_version() {
+    let (trees, stored_trees) = trees();
+    let (attempt, version) = (ATTEMPT, forkwood_trees::ChainVersion(9));
+    let (from, to) = (BlockNumber(7), BlockNumber(6));
+    let candidate = Candidate { attempt, base: to, trees, metadata: vec![], steps: vec![].into() };
+    let commit = Command::Commit(candidate).if_version(Some(version));
+    assert_stored_as(commit, &format!("0bb42406{stored_trees}0000000009"));
+    let rewind = Command::RewindIf { attempt, from, to, version, held: Some(from) };
+    assert_stored_as(rewind, "0cb4240706090107");
+    assert_stored_as(Command::Administer { attempt, setting: Setting::Version }, "07b42403");
+    assert_stored_as(Refusal::StaleVersion { tip: from }, "0a07");
+    assert_stored_as(Refusal::Held(from), "0b07");
+}
+
+#[test]
 fn what_names_a_proposal() {
     let (trees, stored_trees) = trees();
     let attempt = ATTEMPT;
