@@ -1,6 +1,11 @@
 //! Makes a data directory one of a new cluster's first. Nothing else ever founds a cluster.
 
-use crate::{ReplicaConfig, Role, directory::mark_as_own, position::Position, raft::Files};
+use crate::{
+    ReplicaConfig, Role,
+    directory::mark_as_own,
+    position::Position,
+    raft::{Files, voters_file},
+};
 use forkwood_store::{Command, Contents, NoPeers, Options, Store, Work};
 use forkwood_trees::{Code, Error, Genesis, Result};
 
@@ -41,6 +46,7 @@ pub fn found_with(
             "belongs to a server already, which must not be founded again",
         ));
     }
+    check_has_not_run(config)?;
     if found.contents != Contents::Store {
         found.check_is_vacant()?;
         claim.begin(Work::Found, "")?;
@@ -80,6 +86,21 @@ pub fn found_with(
     }
     mark_as_own(config)?;
     claim.finish()
+}
+
+/// An empty data directory may be a lost disk, or one that is not mounted.
+fn check_has_not_run(config: &ReplicaConfig) -> Result<()> {
+    let ReplicaConfig { id, cluster, voters_file: file, .. } = config;
+    let unreadable = |error| Code::Storage.because(format!("{}: {error}", file.display()));
+    if !voters_file::shows_a_run(config).map_err(unreadable)? {
+        return Ok(());
+    }
+    Err(Code::InvalidArgument.because(format!(
+        "server {id} has run in the cluster `{cluster}`, as {} shows, and to found that again would \
+         give its block numbers twice. Mount the server's data, or start it without any, and it \
+         copies the state. A new cluster needs a new name, as `forkwood init` gives it",
+        file.display()
+    )))
 }
 
 fn refusal(config: &ReplicaConfig, why: &str) -> Error {

@@ -60,6 +60,7 @@ mod store_peers;
 mod submit;
 mod unsettled;
 mod voter;
+mod voter_sets;
 mod watched;
 
 pub use config::{AdmitPeer, Member, ReplicaConfig, Role, default_voters_file};

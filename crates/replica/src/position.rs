@@ -6,6 +6,7 @@ use crate::{
     era::Eras,
     goal::Goal,
     registry::Registry,
+    voter_sets::VoterSets,
 };
 use forkwood_store::{Command, Setting, Store};
 use forkwood_trees::{Code, Result, ServerId};
@@ -131,6 +132,21 @@ impl Position {
         self.changes.goal.clone().unwrap_or_else(|| Goal::of(&self.voters))
     }
 
+    /// Every set of voters that the cluster has had, or has been asked to have.
+    pub fn voter_sets(&self) -> VoterSets {
+        let kept = &self.registry.voter_sets;
+        let earlier = match kept.is_empty() && self.membership() > 0 {
+            true => VoterSets::possible_before(&self.voters.voter_ids().collect()),
+            false => kept.clone(),
+        };
+        earlier.with(self.voters.get_joint_config().clone()).with([self.goal().voter_ids()])
+    }
+
+    /// The index of the entry that named the voters. It is 0 for the founders.
+    pub fn membership(&self) -> u64 {
+        self.voters.log_id().index().unwrap_or(0)
+    }
+
     /// The position after `entry`, and what the entry asks of the store. `is_repeat` says that it
     /// changes the members under an attempt that has a verdict already.
     pub fn after<'a>(&self, entry: &'a Entry, is_repeat: bool) -> (Self, Cow<'a, Command>) {
@@ -170,6 +186,9 @@ impl Position {
             }),
         };
         next.changes.goal.take_if(|goal| goal.next_step(&next.voters).is_none());
+        if next.voters != self.voters || next.changes.goal != self.changes.goal {
+            next.registry.voter_sets = self.voter_sets();
+        }
         // A follower that is being made a voter is listed once.
         next.followers.retain(|id, _| next.voters.get_node(id).is_none());
         next.archives

@@ -1,5 +1,6 @@
 //! What the log has decided about the cluster, beyond who its members are.
 
+use crate::voter_sets::VoterSets;
 use forkwood_trees::{Code, Result};
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +8,10 @@ use serde::{Deserialize, Serialize};
 /// A stamp is saved again from its start to its last changed byte, so fields should change seldom.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Registry {}
+pub struct Registry {
+    /// Up to the last change of members. `Position::voter_sets` adds the present ones.
+    pub voter_sets: VoterSets,
+}
 
 impl Registry {
     pub fn to_json(&self) -> String {

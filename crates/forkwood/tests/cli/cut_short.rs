@@ -45,6 +45,7 @@ fn import() -> String {
 /// Runs `command` on a new directory, and kills it once that has the file `step`.
 fn kill_at(shell: &Shell, command: &str, step: &str) {
     let _missing_at_first = fs::remove_dir_all(shell.path(DATA));
+    let _missing_unless_it_has_served = fs::remove_file(shell.voters_file("new/node-1"));
     let mut child = shell.command(command).spawn().unwrap();
     while !shell.path(DATA).join(step).exists() && child.try_wait().unwrap().is_none() {
         std::thread::yield_now();

@@ -359,7 +359,9 @@ fn a_voter_heals_from_its_base_as_it_was_founded() {
     shell.kill("c/node-3/pid");
     let (data, base) = (shell.path("c/node-3/data"), shell.path("c/node-3/data/base"));
     fs::rename(&data, shell.path("later")).unwrap();
+    fs::rename(shell.voters_file("c/node-3"), shell.path("voters")).unwrap();
     shell.ok("found --config c/node-3/server.toml");
+    fs::rename(shell.path("voters"), shell.voters_file("c/node-3")).unwrap();
     fs::rename(&base, shell.path("founded")).unwrap();
     fs::remove_dir_all(&data).unwrap();
     fs::rename(shell.path("later"), &data).unwrap();

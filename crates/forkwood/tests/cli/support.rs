@@ -46,6 +46,12 @@ impl Shell {
         self.dir.path().join(relative)
     }
 
+    /// That of the server whose config is in `dir`.
+    pub fn voters_file(&self, dir: &str) -> PathBuf {
+        let config = forkwood_server::ServerConfig::load(self.path(dir).join("server.toml"));
+        config.unwrap().voters_file.unwrap()
+    }
+
     pub fn write(&self, file: &str, content: impl AsRef<[u8]>) {
         std::fs::write(self.path(file), content).unwrap();
     }

@@ -24,6 +24,14 @@ pub fn read(config: &ReplicaConfig, files: &Files) -> Result<(Voters, u64)> {
     if cluster == config.cluster { Ok((voters, era)) } else { absent() }
 }
 
+/// Whether this voter may have run in this cluster. A damaged file may have said so. It blocks.
+pub fn shows_a_run(config: &ReplicaConfig) -> io::Result<bool> {
+    match std::fs::read(&config.voters_file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        read => Ok(decode(&read?).ok().is_none_or(|(cluster, ..)| cluster == config.cluster)),
+    }
+}
+
 fn decode(bytes: &[u8]) -> Result<(String, Voters, u64)> {
     let checked = bytes.split_first_chunk().filter(|(sum, body)| blake3::hash(body) == **sum);
     let (_, body) = checked.ok_or_else(|| Code::Corrupt.because("it fails its checksum"))?;

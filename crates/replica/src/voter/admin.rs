@@ -284,7 +284,11 @@ fn voters_after(position: &Position, change: &MemberChange) -> Result<BTreeSet<S
         }
     }
     let goal = position.goal().after(change);
-    Ok(goal.ok_or_else(|| invalid("the last voter cannot be removed"))?.voter_ids())
+    let next = goal.ok_or_else(|| invalid("the last voter cannot be removed"))?.voter_ids();
+    if let Some(added) = &change.add {
+        position.voter_sets().allow(&position.goal().voter_ids(), &next, added).map_err(invalid)?;
+    }
+    Ok(next)
 }
 
 /// Sends the log to a server without counting it, until it is close behind and has its base.

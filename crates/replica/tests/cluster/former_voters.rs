@@ -1,10 +1,10 @@
 //! Servers that were once the voters never lead a chain of their own, whatever disks they have.
 
-use crate::harness::{Cluster, copy_dir, member};
+use crate::harness::{Cluster, HISTORY_BLOCKS, copy_dir, genesis, member};
 use forkwood_disk::Simulator;
 use forkwood_replica::{AdminCommand, LoadReport, Phase, Replica, ReplicaConfig, Role};
 use forkwood_trees::{Code, Header, ServerId};
-use std::{path::PathBuf, sync::Arc};
+use std::{ops::RangeInclusive, path::PathBuf, sync::Arc};
 
 fn add(id: u64) -> AdminCommand {
     AdminCommand::AddVoter { id: ServerId(id), address: member(ServerId(id), Role::Voter).address }
@@ -19,13 +19,16 @@ fn ids(range: impl IntoIterator<Item = u64>) -> Vec<ServerId> {
 }
 
 fn snapshot_dir(cluster: &Cluster, id: ServerId) -> PathBuf {
-    cluster.dir.path().join(format!("snapshot-{id}"))
+    cluster.dir.path().join(format!("before/{id}"))
 }
 
 async fn take_snapshots(cluster: &Cluster, of: &[ServerId]) {
     for &id in of {
         cluster.kill(id).await;
-        copy_dir(&cluster.data_dir(id), &snapshot_dir(cluster, id));
+        let snapshot = snapshot_dir(cluster, id);
+        std::fs::create_dir_all(&snapshot).unwrap();
+        copy_dir(&cluster.data_dir(id), &snapshot.join("data"));
+        std::fs::copy(cluster.config(id).voters_file, snapshot.join("voters")).unwrap();
     }
     cluster.start_all(of.to_vec()).await;
 }
@@ -33,8 +36,35 @@ async fn take_snapshots(cluster: &Cluster, of: &[ServerId]) {
 async fn put_snapshots_back(cluster: &Cluster, of: &[ServerId]) {
     for &id in of {
         cluster.wipe(id).await;
-        copy_dir(&snapshot_dir(cluster, id), &cluster.data_dir(id));
+        copy_dir(&snapshot_dir(cluster, id).join("data"), &cluster.data_dir(id));
     }
+}
+
+/// With their data, that makes the whole machines of that time.
+fn put_voters_files_back(cluster: &Cluster, of: &[ServerId]) {
+    for &id in of {
+        let earlier = snapshot_dir(cluster, id).join("voters");
+        std::fs::copy(earlier, cluster.config(id).voters_file).unwrap();
+    }
+}
+
+/// Runs a cluster that release 0.3.0 has grown, with snapshots of its founders from before that.
+async fn grown_by_an_earlier_release(founders: u64, to: u64) -> Cluster {
+    let (cluster, mut tar) = (Cluster::founded(founders, 0, |_| {}).await, Vec::new());
+    lzma_rs::xz_decompress(&mut &include_bytes!("../fixtures/grown.tar.xz")[..], &mut tar).unwrap();
+    tar::Archive::new(&tar[..]).unpack(&cluster.dir).unwrap();
+    let fixture = cluster.dir.path().join(format!("{founders}-to-{to}"));
+    std::fs::rename(fixture.join("before"), cluster.dir.path().join("before")).unwrap();
+    for id in ids(1..=founders) {
+        cluster.wipe(id).await;
+    }
+    for id in ids(1..=to) {
+        let machine = fixture.join(format!("now/{id}"));
+        std::fs::rename(machine.join("data"), cluster.data_dir(id)).unwrap();
+        std::fs::rename(machine.join("voters"), cluster.config(id).voters_file).unwrap();
+    }
+    cluster.start_all(1..=to).await;
+    cluster
 }
 
 async fn assert_wait_for_later_voters(cluster: &Cluster, waiting: &[ServerId]) {
@@ -55,23 +85,17 @@ async fn assert_wait_for_later_voters(cluster: &Cluster, waiting: &[ServerId]) {
 
 /// Leaves the founders stopped and cut off, with their data from before the growth. Returns a block
 /// from after it. No config names a voter that was added later.
-async fn grow_and_put_founders_back(cluster: &Cluster, founders: u64, to: u64) -> Arc<Header> {
+async fn grown_with_founders_put_back(founders: u64, to: u64) -> (Cluster, Arc<Header>) {
+    let cluster = grown_by_an_earlier_release(founders, to).await;
     let (old, new) = (ids(1..=founders), ids(founders + 1..=to));
-    cluster.commit(ServerId(1)).await;
-    take_snapshots(cluster, &old).await;
-    for &id in &new {
-        cluster.start(id).await;
-        cluster.admin(ServerId(1), add(id.0)).await.unwrap();
-    }
     let header = cluster.commit(new[0]).await;
-    put_snapshots_back(cluster, &old).await;
+    put_snapshots_back(&cluster, &old).await;
     cluster.wire.cut(&old, &new);
-    header
+    (cluster, header)
 }
 
 async fn founders_with_old_disks_wait(founders: u64, grown_to: u64) {
-    let cluster = Cluster::of(founders).await;
-    let header = grow_and_put_founders_back(&cluster, founders, grown_to).await;
+    let (cluster, header) = grown_with_founders_put_back(founders, grown_to).await;
     assert_wait_for_later_voters(&cluster, &ids(1..=founders)).await;
     cluster.wire.heal();
     cluster.assert_all_at(&header).await;
@@ -194,8 +218,7 @@ async fn no_voter_is_added_until_the_others_can_record_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_voters_file_is_not_taken_for_none_and_is_written_again() {
-    let cluster = Cluster::of(1).await;
-    let header = grow_and_put_founders_back(&cluster, 1, 3).await;
+    let (cluster, header) = grown_with_founders_put_back(1, 3).await;
     let file = cluster.config(ServerId(1)).voters_file;
     std::fs::write(&file, "damage").unwrap();
     cluster.start(ServerId(1)).await;
@@ -207,8 +230,7 @@ async fn a_damaged_voters_file_is_not_taken_for_none_and_is_written_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_data_directory_on_a_new_machine_without_its_voters_file_waits() {
-    let cluster = Cluster::of(1).await;
-    let header = grow_and_put_founders_back(&cluster, 1, 3).await;
+    let (cluster, header) = grown_with_founders_put_back(1, 3).await;
     std::fs::remove_file(cluster.config(ServerId(1)).voters_file).unwrap();
     cluster.start(ServerId(1)).await;
     let tip = cluster.replica(ServerId(1)).current().await.map(|store| store.tip());
@@ -218,26 +240,119 @@ async fn an_old_data_directory_on_a_new_machine_without_its_voters_file_waits() 
     cluster.assert_all_at(&header).await;
 }
 
-/// Its machine is then bit for bit the cluster of one that it was.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic = "it leads a chain of its own"]
-async fn a_voter_that_is_restored_with_its_voters_file_from_when_it_was_alone_waits() {
-    let (cluster, first) = (Cluster::of(1).await, ServerId(1));
-    let file = cluster.config(first).voters_file;
-    let recorded = std::fs::read(&file).unwrap();
-    let header = grow_and_put_founders_back(&cluster, 1, 3).await;
-    std::fs::write(&file, recorded).unwrap();
-    cluster.start(first).await;
-    let serves = || cluster.status(first).phase == Phase::Serving;
-    let waits = || cluster.status(first).reason.contains("the voters have changed");
-    cluster.until("it serves, or says why it waits", || serves() || waits()).await;
-    if !waits() {
-        assert_ne!(
-            cluster.commit(first).await.number,
-            header.number,
-            "it leads a chain of its own"
-        );
+/// Adds each server, or where that is refused, does as the refusal says. Returns whom that replaced.
+async fn grow_as_advised(cluster: &Cluster, newcomers: RangeInclusive<u64>) -> Vec<u64> {
+    let mut replaced = Vec::new();
+    for id in newcomers {
+        cluster.start(ServerId(id)).await;
+        if let Err(refusal) = cluster.admin(ServerId(id - 1), add(id)).await {
+            assert_eq!(refusal.code, Code::InvalidArgument, "{refusal}");
+            let (_, advice) = refusal.message.split_once("replace-voter ").expect(&refusal.message);
+            let old = advice.split(' ').next().unwrap().parse().unwrap();
+            cluster.admin(ServerId(id - 1), replace(old, id)).await.unwrap();
+            cluster.kill(ServerId(old)).await;
+            replaced.push(old);
+        }
     }
+    replaced
+}
+
+/// In the end the oldest minority of the voters comes back as the whole machines that it first was.
+async fn grows_under_load_and_restored_machines_wait(founders: u64) {
+    let cluster = Cluster::of(founders).await;
+    let (first_new, last_new) = (founders + 1, 2 * founders + 2);
+    take_snapshots(&cluster, &ids(1..=founders)).await;
+    grow_as_advised(&cluster, first_new..=first_new).await;
+    take_snapshots(&cluster, &ids([first_new])).await;
+    let mut replaced = Vec::new();
+    let growth = async { replaced = grow_as_advised(&cluster, first_new + 1..=last_new).await };
+    let header = cluster.under_load(ServerId(first_new), growth).await;
+
+    let voters = cluster.ids();
+    let (minority, rest) = voters.split_at(founders as usize);
+    put_snapshots_back(&cluster, minority).await;
+    put_voters_files_back(&cluster, minority);
+    cluster.wire.cut(minority, rest);
+    for &id in minority {
+        cluster.start(id).await;
+    }
+    let tip = cluster.replica(minority[0]).current().await.map(|store| store.tip());
+    assert_eq!(tip.expect_err("it leads a chain of its own").code, Code::Unavailable);
+    assert!(minority.iter().all(|id| cluster.status(*id).phase == Phase::Waiting));
+    cluster.wire.heal();
+    cluster.assert_all_at(&header).await;
+    assert_eq!(replaced, [1]);
+    assert_eq!(cluster.replica(rest[0]).members().len() as u64, 2 * founders + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_voter_grows_to_three_and_one_that_is_restored_with_its_voters_file_waits() {
+    grows_under_load_and_restored_machines_wait(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_voters_grow_to_seven_and_three_that_are_restored_with_their_voters_files_wait() {
+    grows_under_load_and_restored_machines_wait(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_leader_knows_the_earlier_voters_after_a_restart_of_all() {
+    let cluster = Cluster::of(3).await;
+    for id in [1, 2].map(ServerId) {
+        cluster.admin(ServerId(3), AdminCommand::Remove { id }).await.unwrap();
+        cluster.wipe(id).await;
+    }
+    cluster.start(ServerId(2)).await;
+    cluster.admin(ServerId(3), add(2)).await.unwrap();
+    take_snapshots(&cluster, &ids(2..=3)).await;
+    cluster.admin(ServerId(2), AdminCommand::HandOver { to: Some(ServerId(2)) }).await.unwrap();
+    cluster.start(ServerId(4)).await;
+    let refusal = cluster.admin(ServerId(2), add(4)).await.unwrap_err();
+    assert!(refusal.message.contains("replace-voter 3 4"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_voters_that_are_added_to_one_at_once_the_second_is_refused() {
+    let (cluster, first) = (Cluster::of(1).await, ServerId(1));
+    cluster.start(ServerId(2)).await;
+    cluster.start(ServerId(3)).await;
+    let (a, b) = tokio::join!(cluster.admin(first, add(2)), cluster.admin(first, add(3)));
+    assert!(a.is_ok() || b.is_ok(), "{a:?}, {b:?}");
+    assert!(a.and(b).unwrap_err().message.contains("second chain"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_an_earlier_release_has_grown_replaces_dead_voters_but_gets_no_worse() {
+    let (cluster, first) = (grown_by_an_earlier_release(1, 3).await, ServerId(1));
+    cluster.kill(ServerId(3)).await;
+    cluster.start(ServerId(4)).await;
+    cluster.admin(first, replace(3, 4)).await.unwrap();
+    cluster.kill(ServerId(4)).await;
+    cluster.start(ServerId(5)).await;
+    cluster.admin(first, add(5)).await.unwrap();
+    cluster.start(ServerId(6)).await;
+    let refusal = cluster.admin(first, add(6)).await.unwrap_err();
+    assert!(refusal.message.contains("servers [1, 2] may once"), "{refusal}");
+    cluster.kill(ServerId(6)).await;
+    cluster.admin(first, AdminCommand::Remove { id: ServerId(4) }).await.unwrap();
+    cluster.assert_all_at(&*cluster.commit(first).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_whose_file_shows_a_run_or_is_damaged_is_not_founded_again() {
+    let (cluster, id) = (Cluster::of(1).await, ServerId(1));
+    let found = |config| forkwood_replica::found(&config, &genesis(), HISTORY_BLOCKS, &|_| {});
+    let assert_refused = || {
+        let refusal = found(cluster.config(id)).unwrap_err();
+        assert!(refusal.message.contains("has run in the cluster `test`"), "{refusal}");
+        assert!(!forkwood_store::Store::exists(&cluster.data_dir(id)));
+    };
+    cluster.wipe(id).await;
+    assert_refused();
+    found(ReplicaConfig { cluster: "other".into(), ..cluster.config(id) }).unwrap();
+    cluster.wipe(id).await;
+    std::fs::write(cluster.config(id).voters_file, "damage").unwrap();
+    assert_refused();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,6 +9,7 @@ use forkwood_trees::{Code, Genesis, ServerId};
 async fn a_voter_of_another_genesis_or_cluster_gets_nothing() {
     let cluster = Cluster::of(3).await;
     let strangers = [("test", "aztec", "another genesis"), ("other", "ledgerline", "`test`")];
+    cluster.edit(ServerId(3), |config| config.voters_file = cluster.dir.path().join("new"));
     for (name, profile, why) in strangers {
         cluster.wipe(ServerId(3)).await;
         cluster.edit(ServerId(3), |config| config.cluster = name.into());

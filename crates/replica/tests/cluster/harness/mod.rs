@@ -27,7 +27,7 @@ use wire::Wire;
 /// Only so that a hung test ends. No test depends on being faster than this.
 pub const HUNG_AFTER: Duration = Duration::from_secs(90);
 /// Ids past the founders', for servers that join later.
-const SPARE_IDS: u64 = 4;
+const SPARE_IDS: u64 = 5;
 pub const HISTORY_BLOCKS: u64 = 4;
 
 pub struct Cluster {
