@@ -4,10 +4,12 @@
 //! Raft cannot: after a state copy, or when the leader's log no longer reaches back.
 
 use crate::{
+    ReplicaConfig,
     consensus::{self, Action, Entry, LogId},
     pace::{Allowance, Pace, Timed},
     position::Position,
     recent::Recent,
+    revoked::KnownRevocations,
     watched,
 };
 use forkwood_store::{Candidate, Command, LayerSource, Store, Verdict};
@@ -35,6 +37,8 @@ pub struct Applier {
     pub store: watch::Sender<Option<Store>>,
     pub position: watch::Sender<Arc<Position>>,
     pub recent: watch::Sender<Recent>,
+    /// Never behind `position`, so that no later block is shown to a revoked identity.
+    revocations: watch::Sender<KnownRevocations>,
     /// No more is kept in memory than of the log on disk.
     log_keep_bytes: u64,
     /// The feed runs until this many entries are applied.
@@ -63,8 +67,9 @@ pub struct Digest {
 }
 
 impl Applier {
-    pub fn new(me: ServerId, log_keep_bytes: u64) -> Self {
-        Self { me, log_keep_bytes, ..Self::default() }
+    pub fn new(config: &ReplicaConfig) -> Self {
+        let (log_keep_bytes, revocations) = (config.log_keep_bytes, config.revocations.clone());
+        Self { me: config.id, log_keep_bytes, revocations, ..Self::default() }
     }
 
     pub fn position(&self) -> Arc<Position> {
@@ -102,6 +107,7 @@ impl Applier {
         self.recent.send_replace(Recent::after(position.applied()));
         self.digests.lock().clear();
         self.note_digest(&store, &position);
+        KnownRevocations::learn(&self.revocations, &position.registry.revoked);
         self.store.send_replace(Some(store));
         self.position.send_replace(Arc::new(position));
     }
@@ -221,6 +227,7 @@ impl Applier {
             store.end_proposals("its server had it while it was no member of the cluster");
         }
         self.note_digest(&store, &next);
+        KnownRevocations::learn(&self.revocations, &next.registry.revoked);
         let waiter = submission.and_then(|s| self.waiters.lock().remove(&s.nonce));
         // In one step, so that whoever sees either the verdict or the position finds the other.
         self.position.send_modify(|position| {

@@ -1,5 +1,6 @@
 //! What a replica is told when it starts.
 
+use crate::revoked::KnownRevocations;
 use forkwood_trees::{Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -8,6 +9,7 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
+use tokio::sync::watch;
 use tokio_rustls::rustls;
 
 /// JavaScript's numbers, and so JSON's in practice, are exact only up to this.
@@ -64,6 +66,8 @@ pub struct ReplicaConfig {
     pub tls: Option<std::sync::Arc<rustls::ClientConfig>>,
     /// `None` admits every peer that TLS does.
     pub admit_peer: Option<AdmitPeer>,
+    /// The replica adds each revocation that it learns of, and logs those that are here at its start.
+    pub revocations: watch::Sender<KnownRevocations>,
     /// Sets the options of each connection that this server dials.
     pub tune_socket: TuneSocket,
     pub store: forkwood_store::Options,
@@ -94,6 +98,7 @@ impl ReplicaConfig {
             dial: BTreeMap::new(),
             tls: None,
             admit_peer: None,
+            revocations: watch::Sender::default(),
             tune_socket: |tcp| tcp.set_nodelay(true),
             store: Default::default(),
             leader_lease: Duration::from_millis(500),

@@ -1,5 +1,6 @@
 //! The types that Raft is built over, and what a log entry holds.
 
+use crate::revoked::Revocations;
 use bytes::Bytes;
 use forkwood_store::{Candidate, Command};
 use forkwood_trees::{AttemptId, ServerId};
@@ -48,6 +49,11 @@ pub enum Action {
         id: ServerId,
         is_archive: bool,
     },
+    /// It has no effect if the admin who asked is revoked by then, so two cannot revoke each other.
+    Revoke {
+        names: Revocations,
+        by: Option<String>,
+    },
 }
 
 /// Adds a voter, removes a server of any kind, or both at once.
@@ -69,9 +75,10 @@ impl Action {
         match self {
             Self::Chain(command) => command.attempt(),
             Self::ChangeMembers { attempt, .. } => Some(*attempt),
-            Self::AddFollower { .. } | Self::RemoveFollower { .. } | Self::SetArchive { .. } => {
-                None
-            }
+            Self::AddFollower { .. }
+            | Self::RemoveFollower { .. }
+            | Self::SetArchive { .. }
+            | Self::Revoke { .. } => None,
         }
     }
 

@@ -34,6 +34,8 @@ fn actions() {
     let change = MemberChange { add: Some((ServerId(4), "d".into())), remove: Some(ServerId(5)) };
     assert_stored_as(Action::ChangeMembers { attempt: AttemptId(7), change }, "0307010401640105");
     assert_stored_as(Action::SetArchive { id: ServerId(4), is_archive: true }, "040401");
+    let names = ["b".to_owned().try_into().unwrap()].into_iter().collect();
+    assert_stored_as(Action::Revoke { names, by: Some("a".into()) }, "05010162010161");
 }
 
 #[test]
@@ -108,4 +110,8 @@ fn a_stamp() {
     let position = Position::from_stamp(&stamp).unwrap();
     assert_eq!(position.archives, BTreeSet::from([ServerId(4)]));
     assert_eq!(position.stamp(), stamp);
+
+    let with_registry = [&stamp, &b"\x11{\"revoked\":[\"b\"]}"[..]].concat();
+    let revoked = Position::from_stamp(&with_registry).unwrap().registry.revoked;
+    assert_eq!(Vec::from_iter(revoked.into_iter().map(String::from)), ["b"]);
 }

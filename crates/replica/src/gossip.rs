@@ -37,7 +37,7 @@ pub async fn run(node: Arc<Node>) {
             && let Ok(roster) =
                 node.links.call(peer, Lane::Control, &Request::Roster, TIMEOUT).await
         {
-            node.roster.note(roster, &node.links);
+            node.note_roster(roster);
         }
     };
     let mut pause = FIRST_PAUSE;

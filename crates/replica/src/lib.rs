@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! replica, lifecycle, service, founding     the way in, and the answers to peers
-//! admin, enlist, voter, submit, confirm, feed   what needs Raft
+//! admin, enlist, revoke, voter, submit, confirm, feed   what needs Raft
 //! raft                                      one run of Raft, and the survey before it
 //! abridge, copy, scrub, agreement, reserve, gossip, holders, spreading, store_peers, layers, relay
 //! directory                                 whose the data directory is
@@ -50,6 +50,8 @@ mod registry;
 mod relay;
 mod replica;
 mod reserve;
+mod revoke;
+mod revoked;
 mod room;
 mod roster;
 mod scrub;
@@ -69,5 +71,6 @@ pub use load_reports::LoadReport;
 pub use peer::{ENTRY_BYTES_HEADER, RPC_MARK};
 pub use raft::verify_log;
 pub use replica::Replica;
+pub use revoked::{KnownRevocations, Revocations, Revoked};
 pub use service::RpcConnections;
 pub use status::{AdminCommand, Phase, ReplicaStatus};

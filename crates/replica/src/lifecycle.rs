@@ -6,7 +6,7 @@ use crate::{
     feed, gossip, holders,
     node::{Node, blocking},
     raft::Host,
-    relay, reserve, scrub,
+    relay, reserve, revoke, scrub,
     spreading::open_as_configured,
     store_peers::lacks_history,
     voter,
@@ -98,6 +98,7 @@ async fn become_current(node: Arc<Host>) {
         node.applier.reach(1).await;
         stores.mark_unchanged();
         node.applier.reach(node.read_index.count().await).await;
+        revoke::reconcile(&node).await;
         if !std::mem::replace(&mut listed, true) {
             enlist(&node).await;
         }

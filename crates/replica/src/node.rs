@@ -9,8 +9,9 @@ use crate::{
     pace::{HANG, Pace},
     peer::{Health, Links},
     read_index::ReadIndex,
+    revoked::KnownRevocations,
     room::Room,
-    roster::HeardRoster,
+    roster::{HeardRoster, Roster},
     unsettled::Unsettled,
     watched,
 };
@@ -94,7 +95,7 @@ pub struct Progress {
 
 impl Node {
     pub fn new(config: ReplicaConfig, runtime: Handle) -> Result<Self> {
-        let applier = Applier::new(config.id, config.log_keep_bytes);
+        let applier = Applier::new(&config);
         let (me, config) = (config.me()?.clone(), Arc::new(config));
         Ok(Self {
             links: Links::new(config.clone(), applier.position.subscribe(), runtime.clone()),
@@ -176,6 +177,12 @@ impl Node {
         if was_out {
             progress.back_in_touch = now;
         }
+    }
+
+    /// Takes in a peer's roster. A server that gets no entries learns of revocations only so.
+    pub fn note_roster(&self, roster: Roster) {
+        KnownRevocations::learn(&self.config.revocations, &roster.revoked);
+        self.roster.note(roster, &self.links);
     }
 
     /// Why the disk takes no writes, while that lasts.

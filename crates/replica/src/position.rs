@@ -170,6 +170,12 @@ impl Position {
                 next.archives.extend(is_archive.then_some(id));
                 Cow::Owned(Command::Nothing)
             }
+            Some(Action::Revoke { names, by }) => {
+                if by.as_ref().is_none_or(|by| self.registry.revoked.check(by).is_ok()) {
+                    next.registry.revoked.add(names);
+                }
+                Cow::Owned(Command::Nothing)
+            }
             Some(&Action::ChangeMembers { attempt, ref change }) => {
                 Cow::Owned(match self.goal().after(change).filter(|_| !is_repeat) {
                     Some(goal) => {

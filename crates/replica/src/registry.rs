@@ -1,6 +1,6 @@
 //! What the log has decided about the cluster, beyond who its members are.
 
-use crate::voter_sets::VoterSets;
+use crate::{revoked::Revocations, voter_sets::VoterSets};
 use forkwood_trees::{Code, Result};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct Registry {
     /// Up to the last change of members. `Position::voter_sets` adds the present ones.
     pub voter_sets: VoterSets,
+    pub revoked: Revocations,
 }
 
 impl Registry {

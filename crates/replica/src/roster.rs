@@ -2,7 +2,7 @@
 //!
 //! The leader sends a removed voter no more entries, so that voter's position lists it for ever.
 
-use crate::{Member, ReplicaConfig, Role, peer::Links, position::Position};
+use crate::{Member, ReplicaConfig, Role, peer::Links, position::Position, revoked::Revocations};
 use forkwood_trees::ServerId;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ pub struct Roster {
     applied: u64,
     members: Vec<Member>,
     archives: BTreeSet<ServerId>,
+    pub revoked: Revocations,
 }
 
 impl Roster {
@@ -27,6 +28,7 @@ impl Roster {
             applied: position.applied(),
             members: position.members().map(readdress).collect(),
             archives: position.archives.clone(),
+            revoked: position.registry.revoked.clone(),
         }
     }
 }

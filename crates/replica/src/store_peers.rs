@@ -57,7 +57,7 @@ pub async fn lacks_history(node: &Node) -> bool {
 pub async fn learn_members(node: &Node, from: impl IntoIterator<Item = ServerId>) {
     let ask = |id| node.links.call::<Roster>(id, Lane::Control, &Request::Roster, ROSTER_TIMEOUT);
     let rosters = join_all(from.into_iter().map(ask)).await;
-    rosters.into_iter().flatten().for_each(|roster| node.roster.note(roster, &node.links));
+    rosters.into_iter().flatten().for_each(|roster| node.note_roster(roster));
 }
 
 /// The store's way to its peers. The pointer is weak, because the node owns the store that owns

@@ -1,17 +1,16 @@
 //! The server's end of TLS: who gets in, and until when.
 
 use crate::ServerConfig;
-use crate::credentials::{Access, Identity, Revoked};
+use crate::credentials::{Access, Identity};
 use forkwood_proto::{Reloading, in_file, wire::Socket};
-use forkwood_replica::AdmitPeer;
+use forkwood_replica::{AdmitPeer, KnownRevocations};
 use forkwood_trees::Result;
 use std::{
-    collections::BTreeSet,
     io,
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 use tokio_rustls::{
     TlsAcceptor,
     rustls::pki_types::{CertificateDer, pem::PemObject},
@@ -19,17 +18,18 @@ use tokio_rustls::{
 };
 
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// How long a new connection of a revoked identity lasts.
+const REFUSAL_TIME: Duration = Duration::from_secs(1);
 /// For this long after a certificate's end, calls can finish and new ones are told why they fail.
 const EXPIRY_GRACE: Duration = Duration::from_secs(5);
 /// A server that has been renewed replaces its links to peers over this time before the old end.
 /// A cluster's certificates all end together, and its links must not all fail then.
 const RELINKING_TIME: Duration = Duration::from_secs(60);
 
-/// Decides who gets in. It follows the server's TLS files, and the `revoked` list in its config
-/// file.
+/// Decides who gets in. It follows the server's TLS files, and the revocations that it is given.
 pub(crate) struct Gate {
     tls: Reloading<Tls>,
-    revoked: Reloading<BTreeSet<Revoked>>,
+    revocations: watch::Receiver<KnownRevocations>,
 }
 
 struct Tls {
@@ -39,7 +39,11 @@ struct Tls {
 
 impl Gate {
     /// `None` for a server without TLS. `protocol` is the name that the handshake agrees on.
-    pub fn new(config: &ServerConfig, protocol: &'static str) -> Result<Option<Arc<Self>>> {
+    pub fn new(
+        config: &ServerConfig,
+        protocol: &'static str,
+        revocations: watch::Receiver<KnownRevocations>,
+    ) -> Result<Option<Arc<Self>>> {
         let Some(files) = config.tls.clone() else { return Ok(None) };
         let tls = Reloading::new(files.paths(), move || {
             let mut tls = files.for_server()?;
@@ -47,13 +51,8 @@ impl Gate {
             let own = CertificateDer::from_pem_file(&files.cert).map_err(in_file(&files.cert))?;
             Ok(Tls { acceptor: Arc::new(tls).into(), own: Identity::from_certificate(&own) })
         })?;
-        let (file, given) = (config.followed_file.clone(), config.revoked.clone());
-        let revoked = Reloading::new(Vec::from_iter(file.clone()), move || match &file {
-            Some(file) => Ok(ServerConfig::load(file)?.revoked),
-            None => Ok(given.clone()),
-        })?;
         let warn = |error| tracing::warn!("the earlier credentials stay in use: {error}");
-        Ok(Some(Arc::new(Self { tls: tls.reporting(warn), revoked: revoked.reporting(warn) })))
+        Ok(Some(Arc::new(Self { tls: tls.reporting(warn), revocations })))
     }
 
     /// A revoked identity is let in with no role, so that its calls can be told why they fail.
@@ -87,15 +86,16 @@ impl Gate {
     fn pass(self: &Arc<Self>, tls: &Tls, other: &Identity) -> Pass {
         let expires = tls.own.expires.into_iter().chain(other.expires).min();
         let own_end = tls.own.expires.filter(|_| other.roles.contains(&Access::Peer));
-        Pass { gate: self.clone(), name: other.name.clone(), expires, own_end }
+        let (name, was_revoked) = (other.name.clone(), other.is_revoked);
+        Pass { gate: self.clone(), name, was_revoked, expires, own_end }
     }
 
     pub fn revoked(&self) -> Vec<String> {
-        self.revoked.current().iter().cloned().map(String::from).collect()
+        self.revocations.borrow().revoked.clone().into_iter().map(String::from).collect()
     }
 
     fn is_revoked(&self, name: &str) -> bool {
-        self.revoked.current().iter().any(|entry| entry.names(name))
+        self.revocations.borrow().revoked.check(name).is_err()
     }
 }
 
@@ -103,6 +103,8 @@ impl Gate {
 pub(crate) struct Pass {
     gate: Arc<Gate>,
     name: String,
+    /// It was let in only to be told so.
+    was_revoked: bool,
     /// When the first of the connection's two certificates runs out.
     expires: Option<SystemTime>,
     /// On a link to a peer, when the certificate runs out that this server showed.
@@ -112,12 +114,26 @@ pub(crate) struct Pass {
 impl Pass {
     /// Says why the connection must end. A call that never ends would otherwise outlast that.
     pub async fn until_void(self) -> &'static str {
+        tokio::select! {
+            biased;
+            () = self.until_revoked() => "its identity is revoked",
+            why = self.until_outdated() => why,
+        }
+    }
+
+    async fn until_revoked(&self) {
+        if self.was_revoked {
+            return sleep(REFUSAL_TIME).await;
+        }
+        let mut revocations = self.gate.revocations.clone();
+        let revoked = revocations.wait_for(|known| known.revoked.check(&self.name).is_err());
+        let _or_the_server_has_stopped = revoked.await;
+    }
+
+    async fn until_outdated(&self) -> &'static str {
         // Timers follow neither a clock that is set nor a machine that is suspended.
         while self.expires.is_none_or(|expiry| SystemTime::now() <= expiry) {
             sleep(CHECK_PERIOD).await;
-            if self.gate.is_revoked(&self.name) {
-                return "its identity is revoked";
-            }
             if self.is_time_to_relink() {
                 return "this server has a new certificate";
             }

@@ -58,13 +58,13 @@ type Failure = Box<dyn Error + Send + Sync>;
 
 pub(crate) struct Listener {
     tcp: TcpListener,
-    pub tls: Option<Arc<Gate>>,
+    tls: Option<Arc<Gate>>,
 }
 
 impl Listener {
-    pub async fn bind(config: &ServerConfig) -> Result<Self> {
+    pub async fn bind(config: &ServerConfig, tls: Option<Arc<Gate>>) -> Result<Self> {
         let address = config.listen.as_ref().unwrap_or(&config.member()?.address);
-        Ok(Self { tcp: bind(address, config).await?, tls: Gate::new(config, "h2")? })
+        Ok(Self { tcp: bind(address, config).await?, tls })
     }
 
     pub async fn run(self, router: Arc<Router>) {
@@ -227,9 +227,10 @@ async fn serve_connection(
         }
     };
     let ended = tokio::select! {
+        // Only `serving` reads and writes the socket, so nothing passes after a revocation.
         biased;
-        ended = serving => ended,
         void = until_void(pass) => Err(void),
+        ended = serving => ended,
         evicted = caller.connection.until_evicted() => Err(evicted.into()),
     };
     caller.connection.pulse.await_answer();

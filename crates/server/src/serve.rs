@@ -54,14 +54,16 @@ fn checked(config: &ServerConfig) -> Result<ReplicaConfig> {
 pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
     config.validate()?;
     check_hash_kernel()?;
-    let listener = Listener::bind(&config).await?;
-    let monitor = monitor::Listener::bind(&config).await?;
-    let (sender, published_writes) = mpsc::channel(PUBLISHED_BLOCKS_QUEUED);
     let mut replica_config = config.replica_config()?;
+    let gate_for = |protocol| Gate::new(&config, protocol, replica_config.revocations.subscribe());
+    let gate = gate_for("h2")?;
+    let listener = Listener::bind(&config, gate.clone()).await?;
+    let monitor = monitor::Listener::bind(&config, gate_for("http/1.1")?).await?;
+    let (sender, published_writes) = mpsc::channel(PUBLISHED_BLOCKS_QUEUED);
     replica_config.store.published_writes = Some(sender);
     let admission = Admission::new(config.sizes());
     replica_config.store.admit_copy = Some(admission.clone().admit_copy());
-    replica_config.admit_peer = listener.tls.clone().map(Gate::for_dialling);
+    replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
     let mut shutdown = std::pin::pin!(shutdown);
     // Opening may upgrade the store or build its indexes, and can be cut short at any point.
     let replica = tokio::select! {
@@ -71,7 +73,6 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     };
     let control = ControlThreads::start()?;
     let (tasks, owner) = Tasks::new();
-    let gate = listener.tls.clone();
     let node = Node::new(
         config,
         replica,

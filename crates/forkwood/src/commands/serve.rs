@@ -30,7 +30,6 @@ impl Args {
         let mut config = ServerConfig::load(&self.config)?;
         setup::check_may_serve(&config.data_dir)?;
         config.release_memory = Some(allocator::release_free_memory);
-        config.followed_file = Some(self.config.clone());
         config.build = Some(env!("FORKWOOD_VERSION"));
         abort_on_panic();
         let signalled = signals::stop_request()?;

@@ -50,7 +50,8 @@ fn a_revoked_client_loses_its_connection_and_is_told_why_until_it_has_a_new_iden
 
     let file = "c/node-1/server.toml";
     shell.write(file, format!("revoked = [\"leaked\"]\n{}", shell.read(file)));
-    eventually("the client is refused", || tip().is_err());
+    shell.ok("cluster down --dir c");
+    shell.ok("cluster up --dir c");
     assert_eq!(tip(), Err(Code::PermissionDenied.because("\"leaked\" is revoked")));
     shell.ok(&format!("tip {CLUSTER}"));
 
@@ -63,18 +64,20 @@ fn a_revoked_client_loses_its_connection_and_is_told_why_until_it_has_a_new_iden
 
 #[test]
 fn a_revoked_server_gets_no_block_on_a_link_that_the_others_dialled() {
-    let shell = Shell::with_cluster("");
+    let shell = Shell::with_cluster("--followers 1");
     shell.ok(&format!("admin hand-over 1 {CLUSTER}"));
     shell.commit_blocks(CLUSTER, 1..=1);
-    for file in ["c/node-1/server.toml", "c/node-2/server.toml"] {
-        shell.write(file, format!("revoked = [\"node-3\"]\n{}", shell.read(file)));
-    }
+    // Only a config of an earlier release can revoke a member.
+    let file = "c/node-4/server.toml";
+    shell.write(file, format!("revoked = [\"node-3\"]\n{}", shell.read(file)));
+    shell.kill("c/node-4/pid");
+    let mut restarted = shell.serve("c/node-4");
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
     let client = runtime.block_on(Client::connect(&config)).unwrap();
     let commit = async || client.on(1).fork(None).await?.commit(vec![]).await;
-    // The list takes two seconds to apply.
-    std::thread::sleep(Duration::from_secs(5));
+    let has_it = |id| runtime.block_on(client.status_of(id)).unwrap().revoked == ["node-3"];
+    eventually("the other two have the revocation", || has_it(1) && has_it(2));
     eventually("the other two commit", || runtime.block_on(commit()).is_ok());
     let tip_of = |id| runtime.block_on(client.status_of(id)).unwrap().tip;
     std::thread::sleep(Duration::from_secs(1));
@@ -82,6 +85,7 @@ fn a_revoked_server_gets_no_block_on_a_link_that_the_others_dialled() {
 
     shell.kill("c/node-2/pid");
     assert!(runtime.block_on(commit()).is_err(), "the revoked voter made a majority");
+    restarted.wait().unwrap();
 }
 
 #[test]

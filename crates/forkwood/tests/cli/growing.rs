@@ -187,7 +187,6 @@ fn a_growth_keeps_what_was_revoked_and_moved_on_the_hosts() {
             && parts_held(&shell, "--cluster kept/client.toml") == [5, 3, 4]
     });
 
-    // As when the servers are of a release that lists none.
     let mut only_kept = config("kept", 1).unwrap();
     only_kept.revoked.insert("other".to_owned().try_into().unwrap());
     shell.write("kept/node-1/server.toml", only_kept.to_toml().unwrap());
@@ -198,12 +197,11 @@ fn a_growth_keeps_what_was_revoked_and_moved_on_the_hosts() {
     assert!(grow.wait().unwrap().success());
     assert_eq!(parts_held(&shell, "--cluster kept/client.toml"), [3, 3, 3, 3]);
     assert!(holds("kept", 1).contains(&moved) && !holds("kept", 2).contains(&moved));
-    assert!(shell.ok(&format!("issue server {fifth} --dir kept")).contains("thief"));
-    for id in 1..=5 {
-        let revoked = config("kept", id).unwrap().revoked.into_iter().map(String::from);
-        let expected = if [2, 3].contains(&id) { "thief" } else { "other thief" };
-        assert_eq!(Vec::from_iter(revoked).join(" "), expected);
-    }
+    assert!(shell.ok(&format!("issue server {fifth} --dir kept")).contains("other"));
+    eventually("all four refuse both", || {
+        let status = shell.ok("status --cluster kept/client.toml --json");
+        status.matches(r#""revoked":["other","thief"]"#).count() == 4
+    });
     servers.into_iter().chain([holder]).for_each(stop);
 }
 

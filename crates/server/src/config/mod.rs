@@ -54,12 +54,9 @@ pub struct ServerConfig {
     pub dial: BTreeMap<ServerId, String>,
     /// Without it the server listens on loopback only, and every caller has every role.
     pub tls: Option<TlsFiles>,
-    /// Identities whose certificates this server refuses, such as those of removed servers.
+    /// Where releases up to 0.3.0 kept revocations. The server refuses these, and puts them in the log.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<Revoked>,
-    /// The file whose `revoked` list the server follows while it runs, in place of the one above.
-    #[serde(skip)]
-    pub followed_file: Option<PathBuf>,
     /// Without it the server holds the whole base.
     pub spread: Option<Spread>,
     #[serde(default)]
@@ -141,7 +138,6 @@ impl ServerConfig {
             dial: BTreeMap::new(),
             tls: None,
             revoked: BTreeSet::new(),
-            followed_file: None,
             spread: None,
             limits: Limits::default(),
             disk: Disk::default(),
@@ -270,6 +266,9 @@ impl ServerConfig {
         let mut config = ReplicaConfig::new(cluster, self.id, dir, self.members.clone());
         config.voters_file = self.voters_file.clone().unwrap_or(config.voters_file);
         config.dial = self.dial.clone();
+        config
+            .revocations
+            .send_modify(|known| known.revoked = self.revoked.iter().cloned().collect());
         config.tune_socket = forkwood_proto::wire::tune;
         config.store = self.store_options();
         config.tls = self.tls.as_ref().map(TlsFiles::for_client).transpose()?.map(Into::into);

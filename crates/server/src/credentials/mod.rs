@@ -3,9 +3,7 @@
 //! The subject's common name is the identity, and its organizational unit is the role, so any
 //! authority can issue them.
 
-mod revoked;
-
-pub use revoked::Revoked;
+pub use forkwood_replica::{Revocations, Revoked};
 
 use forkwood_trees::{Code, Error, Result};
 use std::{

@@ -40,9 +40,9 @@ pub(crate) struct Listener {
 }
 
 impl Listener {
-    pub async fn bind(config: &ServerConfig) -> Result<Self> {
+    pub async fn bind(config: &ServerConfig, tls: Option<Arc<Gate>>) -> Result<Self> {
         let tcp = bind(config.monitor.as_deref().unwrap_or(DEFAULT_ADDRESS), config).await?;
-        Ok(Self { address: tcp.local_addr()?, tcp, tls: Gate::new(config, "http/1.1")? })
+        Ok(Self { address: tcp.local_addr()?, tcp, tls })
     }
 
     pub async fn run(self, node: Arc<Node>) {

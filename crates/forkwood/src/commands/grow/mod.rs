@@ -13,7 +13,7 @@ use forkwood_client::{Client, Server, ServerStatus, read_settings};
 use forkwood_cluster::layout::{CLIENT_FILE, Holding, Layout, SERVER_FILE};
 use forkwood_cluster::local::LocalCluster;
 use forkwood_disk::Disk;
-use forkwood_server::{Role, ServerConfig, credentials::Revoked};
+use forkwood_server::{Role, ServerConfig};
 use forkwood_store::{Spread, base::PartId};
 use forkwood_trees::ServerId;
 use indicatif::{HumanBytes, ProgressBar};
@@ -119,8 +119,8 @@ struct Growth {
 }
 
 impl Growth {
-    /// The hosts run from copies of the configs here, in which the operator revokes identities and
-    /// moves parts. A config that is made from a stale one would undo that.
+    /// The hosts run from copies of the configs here, in which the operator moves parts. A config
+    /// that is made from a stale one would undo that.
     async fn take_up_hosts_edits(&self) -> Result<()> {
         if matches!(self.hosts, Hosts::Local(_)) {
             return Ok(());
@@ -128,11 +128,6 @@ impl Growth {
         for (id, status) in self.statuses(&[]).await? {
             let (before, is_settled) = (self.config(id)?, is_up(&status) && is_spread(&status));
             let mut config = before.clone();
-            let revoked = status.revoked.into_iter().map(Revoked::try_from);
-            // It only adds, since a server of 0.2.0 lists none.
-            config
-                .revoked
-                .extend(revoked.collect::<Result<Vec<_>, _>>().map_err(anyhow::Error::msg)?);
             if let Some(spread) = config.spread.as_mut().filter(|_| is_settled) {
                 // A part that it should hold and lacks is among the missing ones.
                 spread.holds.retain(|part| status.missing_parts.contains(&part.0.into()));
@@ -140,7 +135,7 @@ impl Growth {
                     spread.holds.insert(PartId(part.try_into()?));
                 }
             }
-            if (&config.revoked, &config.spread) != (&before.revoked, &before.spread) {
+            if config.spread != before.spread {
                 self.save_config(&config)?;
             }
         }

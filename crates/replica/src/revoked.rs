@@ -1,0 +1,119 @@
+//! The identities that a cluster refuses.
+//!
+//! No revocation is ever undone. So a server may take them from any source, in any order, and no
+//! old state or late message can let an identity in again.
+
+use forkwood_trees::{Code, Result};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use tokio::sync::watch;
+
+/// The name of one identity. What looks like a slip is refused, since it would revoke nobody.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Revoked(String);
+
+impl Revoked {
+    /// Names are compared as in X.500, without regard to case, outer spaces, or how Unicode
+    /// composes their letters.
+    pub fn names(&self, identity: &str) -> bool {
+        let [entry, identity] = [&self.0, identity].map(|name| name.replace('\\', ""));
+        caseless::compatibility_caseless_match_str(&entry, identity.trim())
+    }
+}
+
+impl From<Revoked> for String {
+    fn from(entry: Revoked) -> Self {
+        entry.0
+    }
+}
+
+impl TryFrom<String> for Revoked {
+    type Error = String;
+
+    fn try_from(entry: String) -> Result<Self, String> {
+        let is_escaped = |at: usize| entry[..at].ends_with('\\');
+        let fault = if entry.is_empty() || entry.trim() != entry {
+            "is empty or has a space at one end"
+        } else if entry.contains(|c: char| c.is_control() || "\u{200b}\u{feff}".contains(c)) {
+            "has an invisible character"
+        } else if entry.match_indices([',', ';', '=', '*']).any(|(at, _)| !is_escaped(at)) {
+            "must be one whole name, such as \"validator-17\"; \
+             if that has one of , ; = * then put a backslash before it"
+        } else {
+            return Ok(Self(entry));
+        };
+        Err(format!("the revoked identity {entry:?} {fault}"))
+    }
+}
+
+/// A set of revoked identities.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations(BTreeSet<Revoked>);
+
+impl Revocations {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Fails with `PermissionDenied` if `identity` is among them.
+    pub fn check(&self, identity: &str) -> Result<()> {
+        match self.0.iter().any(|entry| entry.names(identity)) {
+            true => Err(Code::PermissionDenied.because(format!("{identity:?} is revoked"))),
+            false => Ok(()),
+        }
+    }
+
+    /// Says whether any of `more` was new.
+    pub fn add(&mut self, more: &Self) -> bool {
+        let before = self.0.len();
+        self.0.extend(more.without(self));
+        self.0.len() > before
+    }
+
+    pub fn without(&self, others: &Self) -> Self {
+        self.0.difference(&others.0).cloned().collect()
+    }
+}
+
+impl FromIterator<Revoked> for Revocations {
+    fn from_iter<I: IntoIterator<Item = Revoked>>(names: I) -> Self {
+        Self(names.into_iter().collect())
+    }
+}
+
+impl IntoIterator for Revocations {
+    type Item = Revoked;
+    type IntoIter = std::collections::btree_set::IntoIter<Revoked>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
+    }
+}
+
+/// What one run of a server has learned of the cluster's revocations.
+#[derive(Clone, Debug, Default)]
+pub struct KnownRevocations {
+    pub revoked: Revocations,
+    /// Whether it has all that were acknowledged before this run began.
+    pub is_caught_up: bool,
+}
+
+impl KnownRevocations {
+    pub fn learn(known: &watch::Sender<Self>, revoked: &Revocations) {
+        known.send_if_modified(|known| known.revoked.add(revoked));
+    }
+}
+
+#[test]
+fn an_entry_is_one_whole_name() {
+    let entry = |text: &str| Revoked::try_from(text.to_owned());
+    for slip in ["", "v-17 ", "v-17, v-18", "v-17;v-18", "CN=v-17", "v-*", "v-17\u{200b}"] {
+        assert!(entry(slip).is_err(), "{slip:?}");
+    }
+    assert!(entry("V-17").unwrap().names("v-17"));
+    assert!(entry("électricité").unwrap().names("ÉLECTRICITÉ"));
+    assert!(entry("e\u{301}-strasse").unwrap().names("É-Straße"));
+    assert!(!entry("v-1").unwrap().names("v-17"));
+    assert!(entry(r"Acme\, Inc.").unwrap().names("Acme, Inc."));
+}
