@@ -20,6 +20,30 @@ impl ClusterArg {
     }
 }
 
+/// For a command that has `--cluster`, and otherwise works on a state that it deletes afterwards.
+#[derive(clap::Args)]
+pub struct TemporaryArg {
+    /// Use a temporary state, even though FORKWOOD_CLUSTER is set
+    #[arg(long, conflicts_with = "cluster")]
+    temporary: bool,
+}
+
+impl TemporaryArg {
+    /// Ends the process if the user may expect the variable's cluster. To take that unasked would be
+    /// worse than to ignore it, since a trial's blocks would stay on a real chain.
+    pub fn exit_unless_meant(&self) {
+        let named = std::env::var_os("FORKWOOD_CLUSTER").filter(|config| !config.is_empty());
+        if let (Some(config), false) = (named, self.temporary) {
+            let choices = format!(
+                "FORKWOOD_CLUSTER is set, but this command changes a cluster only if it is named. \
+                 Give `--cluster {}`, or `--temporary` for a state that is deleted afterwards\n",
+                config.display()
+            );
+            clap::Error::raw(clap::error::ErrorKind::MissingRequiredArgument, choices).exit();
+        }
+    }
+}
+
 pub async fn connect(config: &Path) -> Result<Client> {
     let client = Client::connect(&ClientConfig::load(config)?).await;
     client.with_context(|| format!("cannot reach the cluster of {}", config.display()))

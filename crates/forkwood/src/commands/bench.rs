@@ -1,6 +1,6 @@
 //! `forkwood bench`.
 
-use crate::arguments::{Confirmation, history_blocks};
+use crate::arguments::{Confirmation, TemporaryArg, history_blocks};
 use crate::{output, signals::until_stopped};
 use anyhow::{Context, Result, bail};
 use forkwood_bench::{
@@ -33,6 +33,8 @@ pub struct Args {
     /// [default: a temporary cluster of three]
     #[arg(long, value_name = "CLIENT.TOML")]
     cluster: Option<PathBuf>,
+    #[command(flatten)]
+    temporary: TemporaryArg,
     /// The cluster's ca.pem and ca.key, with which each client gets an identity and a role of its
     /// own [default: authority/ beside CLIENT.TOML, if it is there]
     #[arg(long, value_name = "DIR", requires = "cluster")]
@@ -74,6 +76,9 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
+        if self.cluster.is_none() {
+            self.temporary.exit_unless_meant();
+        }
         let (workload, options) = (self.workload()?, self.options()?);
         if let (Some(config), Some(1..)) = (&self.cluster, self.process) {
             let config = ClientConfig::load(config)?;

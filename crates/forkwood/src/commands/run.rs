@@ -1,6 +1,6 @@
 //! `forkwood run`.
 
-use crate::arguments::{GenesisArgs, connect, history_blocks};
+use crate::arguments::{GenesisArgs, TemporaryArg, connect, history_blocks};
 use crate::{script, target::Target};
 use anyhow::{Context, Result, ensure};
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
@@ -14,8 +14,13 @@ pub struct Args {
     cluster: Option<PathBuf>,
     /// Run on the store in this directory, and create it if there is none [default: a temporary
     /// one]
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", conflicts_with = "temporary")]
     data: Option<PathBuf>,
+    #[command(flatten)]
+    temporary: TemporaryArg,
+    /// Seal or commit a fork even behind a refused change, for a driver that reads each answer
+    #[arg(long, env = "FORKWOOD_KEEP_GOING", value_parser = is_on)]
+    keep_going: bool,
     #[command(flatten)]
     genesis: GenesisArgs,
     /// How many blocks a new store keeps readable [default: 256]
@@ -23,6 +28,14 @@ pub struct Args {
     history_blocks: Option<u64>,
     /// The script: one JSON request a line [default: standard input]
     file: Option<PathBuf>,
+}
+
+fn is_on(value: &str) -> Result<bool, &'static str> {
+    match value {
+        "1" | "true" => Ok(true),
+        "" | "0" | "false" => Ok(false),
+        _ => Err("it must be 1 or 0"),
+    }
 }
 
 impl Args {
@@ -40,11 +53,12 @@ impl Args {
             (Some(config), _) => Target::Cluster(connect(config).await?),
             (_, Some(dir)) => self.open(dir)?,
             _ => {
+                self.temporary.exit_unless_meant();
                 self.open(temporary.insert(tempfile::TempDir::with_prefix("forkwood-")?).path())?
             }
         };
         self.genesis.check(target.genesis())?;
-        crate::signals::until_stopped(script::run(target, &name, source)).await
+        crate::signals::until_stopped(script::run(target, &name, source, self.keep_going)).await
     }
 
     fn open(&self, dir: &Path) -> Result<Target> {

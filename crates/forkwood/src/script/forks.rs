@@ -41,6 +41,10 @@ impl Forks {
         self.0.lock().get(name).map(|named| named.fork.clone()).ok_or_else(|| not_found(name))
     }
 
+    pub fn names(&self) -> Vec<String> {
+        self.0.lock().keys().cloned().collect()
+    }
+
     /// A frozen fork that is sent a change runs nothing behind it, and ends. A refused line must
     /// change nothing, so none is sent.
     pub fn check_not_frozen(&self, name: &str) -> Result<()> {

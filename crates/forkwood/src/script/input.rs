@@ -1,7 +1,7 @@
 //! Cuts a script into batches of parsed lines.
 
-use super::request::Request;
-use forkwood_trees::{Code, Genesis, Result};
+use super::request::{MeantFor, Request, Unreadable};
+use forkwood_trees::{Code, Genesis};
 use std::io::{self, BufRead, BufReader, Read};
 
 const BATCH_BYTES: usize = 256 << 10;
@@ -12,7 +12,7 @@ const MAX_LINE_BYTES: u64 = 512 << 20;
 pub struct Line {
     /// From 1, blank lines included.
     pub number: u64,
-    pub request: Result<Request>,
+    pub request: Result<Request, Unreadable>,
 }
 
 pub struct Input {
@@ -44,7 +44,9 @@ impl Input {
             let text = self.text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&self.text);
             let request = if length as u64 == MAX_LINE_BYTES && !text.ends_with(b"\n") {
                 self.reader.skip_until(b'\n')?;
-                Err(Code::InvalidArgument.because(format!("longer than {MAX_LINE_BYTES} bytes")))
+                let error =
+                    Code::InvalidArgument.because(format!("longer than {MAX_LINE_BYTES} bytes"));
+                Err(Unreadable { error, meant_for: MeantFor::AnyFork })
             } else if text.trim_ascii().is_empty() {
                 continue;
             } else {

@@ -5,6 +5,7 @@
 
 mod forks;
 mod input;
+mod refusals;
 pub mod reply;
 mod request;
 mod session;
@@ -30,15 +31,21 @@ const WINDOW_GROUPS: usize = 1024;
 type Pending = BoxFuture<'static, Vec<Reply>>;
 type WindowShare = Arc<OwnedSemaphorePermit>;
 
-/// `name` is what refusals call the script.
-pub async fn run(target: Target, name: &str, source: Box<dyn Read + Send>) -> anyhow::Result<()> {
+/// `name` is what refusals call the script. Without `keep_going`, it fails at the end of the input
+/// if a seal or commit came behind a refused change of its fork.
+pub async fn run(
+    target: Target,
+    name: &str,
+    source: Box<dyn Read + Send>,
+    keep_going: bool,
+) -> anyhow::Result<()> {
     let genesis = target.genesis().clone();
     let (batch_sender, mut batches) = mpsc::channel(2);
     let (to_print, pending) = mpsc::channel(WINDOW_GROUPS);
     let reader = spawn_blocking(move || read(Input::new(source), &genesis, batch_sender));
     let printer = spawn_blocking(move || print(pending));
 
-    let session = Session::new(target, name);
+    let session = Session::new(target, name, keep_going);
     let submit = async {
         while let Some((lines, share)) = batches.recv().await {
             let mut lines = lines.into_iter().peekable();
@@ -55,9 +62,10 @@ pub async fn run(target: Target, name: &str, source: Box<dyn Read + Send>) -> an
     }
     drop(to_print);
     let printed = printer.await?.context("cannot write the answers");
-    session.close().await;
+    let verdict = session.close().await;
     printed?;
-    reader.await?.with_context(|| format!("cannot read {name}"))
+    reader.await?.with_context(|| format!("cannot read {name}"))?;
+    verdict
 }
 
 fn read(

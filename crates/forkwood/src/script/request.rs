@@ -13,6 +13,9 @@ use std::fmt::{self, Display};
 const MAX_INTEGER: u64 = (1 << 53) - 1;
 /// Any request may carry these, for people and for tests.
 const IGNORED_KEYS: [&str; 2] = ["comment", "expect"];
+/// A mistake in one of these leaves no fork without a change. Any other op may be a misspelt write.
+const UNCHANGING_OPS: &str = "roots leaf path low_leaf find get leaf_block changes tip publish seal \
+    commit close rewind finalize";
 
 pub enum Request {
     OnFork { fork: String, op: Op },
@@ -35,16 +38,31 @@ pub enum Control {
     Finalize { block: BlockNumber },
 }
 
+/// A line that is no request.
+pub struct Unreadable {
+    pub error: Error,
+    pub meant_for: MeantFor,
+}
+
+/// The forks that an unreadable line may have been meant to change.
+pub enum MeantFor {
+    NoFork,
+    Fork(String),
+    AnyFork,
+}
+
 impl Request {
-    pub fn parse(line: &[u8], genesis: &Genesis) -> Result<Self> {
+    pub fn parse(line: &[u8], genesis: &Genesis) -> Result<Self, Unreadable> {
         let fields: Object = serde_json::from_slice(line).map_err(|error| {
             let (column, fault) = (error.column(), without_position(&error));
-            Code::InvalidArgument.because(format!("not a JSON object: column {column}: {fault}"))
+            let fault = format!("not a JSON object: column {column}: {fault}");
+            Unreadable { error: Code::InvalidArgument.because(fault), meant_for: MeantFor::AnyFork }
         })?;
-        let name: String = fields.get("op")?;
-        let request = Self::from_fields(&name, &fields, genesis)?;
-        fields.refuse_unasked_keys(&name)?;
-        Ok(request)
+        let request = fields.get::<String>("op").and_then(|name| {
+            let request = Self::from_fields(&name, &fields, genesis)?;
+            fields.refuse_unasked_keys(&name).map(|()| request)
+        });
+        request.map_err(|error| Unreadable { error, meant_for: fields.meant_for() })
     }
 
     fn from_fields(name: &str, fields: &Object, genesis: &Genesis) -> Result<Self> {
@@ -77,6 +95,16 @@ struct Object<'a> {
 }
 
 impl<'a> Object<'a> {
+    fn meant_for(&self) -> MeantFor {
+        match self.get::<String>("op") {
+            Ok(op) if UNCHANGING_OPS.split(' ').any(|it| it == op) => MeantFor::NoFork,
+            _ => self
+                .get("fork")
+                .or_else(|_| self.get("name"))
+                .map_or(MeantFor::AnyFork, MeantFor::Fork),
+        }
+    }
+
     /// A misspelt optional key would otherwise give its default, and so another answer.
     fn refuse_unasked_keys(&self, op: &str) -> Result<()> {
         let asked = self.asked.borrow();

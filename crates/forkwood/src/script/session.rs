@@ -7,9 +7,11 @@
 use super::Pending;
 use super::forks::Forks;
 use super::input::Line;
+use super::refusals::Refusals;
 use super::reply::{Changes, Reply, tree_shown};
-use super::request::{Control, Request};
-use crate::target::Target;
+use super::request::{Control, MeantFor, Request, Unreadable};
+use crate::target::{Fork, Target};
+use anyhow::bail;
 use forkwood_trees::{Answer, BlockNumber, Error, Genesis, Op, Read, Result, TreeId};
 use futures::future::{FutureExt, ready};
 use std::iter::Peekable;
@@ -25,14 +27,16 @@ pub struct Session {
     genesis: Arc<Genesis>,
     script: Arc<str>,
     forks: Forks,
+    refusals: Refusals,
     block_reads: Arc<Semaphore>,
 }
 
 impl Session {
-    pub fn new(target: Target, script: &str) -> Self {
+    pub fn new(target: Target, script: &str, keep_going: bool) -> Self {
         Self {
             genesis: Arc::new(target.genesis().clone()),
             forks: Forks::new(&target),
+            refusals: Refusals::new(keep_going),
             target,
             script: script.into(),
             block_reads: Arc::new(Semaphore::new(BLOCK_READS_AT_ONCE as usize)),
@@ -44,7 +48,10 @@ impl Session {
         let Line { number, request } = lines.next()?;
         let reply = match request {
             Ok(Request::OnFork { fork, op }) => match self.forks.check_not_frozen(&fork) {
-                Err(frozen) if op.is_change() => Err(frozen),
+                Err(frozen) if op.is_change() => {
+                    self.refusals.note(&fork, number, &frozen);
+                    Err(frozen)
+                }
                 thawed => {
                     let mut ops = vec![(number, op)];
                     if thawed.is_ok() {
@@ -60,29 +67,44 @@ impl Session {
             }
             Ok(Request::Close { fork }) => match self.forks.close(&fork).await {
                 Ok(closed) => {
+                    self.refusals.forget(&fork);
                     let answers = closed.map(|closed| vec![closed.map(|()| Answer::Written)]);
                     return Some(self.replies(vec![(number, None)], answers));
                 }
                 Err(error) => Err(error),
             },
-            Ok(Request::Control(control)) => self.control(control).await,
-            Err(error) => Err(error),
+            Ok(Request::Control(control)) => self.control(control, number).await,
+            Err(Unreadable { error, meant_for }) => {
+                let forks = match meant_for {
+                    MeantFor::NoFork => Vec::new(),
+                    MeantFor::Fork(fork) => vec![fork],
+                    MeantFor::AnyFork => self.forks.names(),
+                };
+                forks.iter().for_each(|fork| self.refusals.note(fork, number, &error));
+                Err(error)
+            }
         };
         let reply = reply.unwrap_or_else(|error| refused(error, &self.script, number));
         Some(ready(vec![reply]).boxed())
     }
 
-    pub async fn close(self) {
+    /// Fails if a seal or commit came behind a refused change.
+    pub async fn close(self) -> anyhow::Result<()> {
         self.forks.close_all().await;
+        match self.refusals.first_held_back() {
+            Some((line, error)) => bail!("{}:{line}: {}", self.script, error.message),
+            None => Ok(()),
+        }
     }
 
     async fn run_on_fork(&self, name: &str, ops: Vec<(u64, Op)>) -> Pending {
         let lines: Vec<_> = ops.iter().map(|(line, op)| (*line, tree_shown(op))).collect();
+        let changes = ops.iter().map(|(line, op)| op.is_change().then_some(*line)).collect();
         let answers = match self.forks.get(name) {
             Ok(fork) => fork.submit(ops.into_iter().map(|(_, op)| op).collect()).await,
             Err(error) => ready(vec![Err(error); ops.len()]).boxed(),
         };
-        self.replies(lines, answers)
+        self.replies(lines, self.refusals.watch(name, changes, answers))
     }
 
     async fn read_block(&self, block: BlockNumber, reads: Vec<(u64, Read)>) -> Pending {
@@ -110,7 +132,24 @@ impl Session {
         answers.map(|answers| lines.into_iter().zip(answers).map(reply).collect()).boxed()
     }
 
-    async fn control(&self, control: Control) -> Result<Reply> {
+    /// Returns the new fork's base. If the name is taken, the lines that were meant for the new fork
+    /// will go to the old one, which is then not what its script believes either.
+    async fn open(
+        &self,
+        name: String,
+        line: u64,
+        fork: impl Future<Output = Result<Fork>>,
+    ) -> Result<BlockNumber> {
+        let free = self.forks.check_free(&name).await;
+        free.inspect_err(|taken| self.refusals.note(&name, line, taken))?;
+        let fork = fork.await?;
+        let base = fork.base().number;
+        self.refusals.forget(&name);
+        self.forks.insert(name, fork);
+        Ok(base)
+    }
+
+    async fn control(&self, control: Control, line: u64) -> Result<Reply> {
         use Control::{Commit, CommitProposal, Finalize, Fork, Rewind, Tip};
         if matches!(
             control,
@@ -121,26 +160,26 @@ impl Session {
         }
         match control {
             Fork { name, block } => {
-                self.forks.check_free(&name).await?;
-                let fork = self.target.fork(block).await?;
-                let base = fork.base().number;
-                self.forks.insert(name, fork);
-                Ok(Reply::Forked { base })
+                Ok(Reply::Forked { base: self.open(name, line, self.target.fork(block)).await? })
             }
             Commit { fork, roots } => {
+                let whole = self.refusals.check(&fork, line).await;
+                // A frozen fork may be a block already, and then a refusal would be untrue.
+                if self.forks.check_not_frozen(&fork).is_ok() {
+                    whole?;
+                }
                 let verdict = self.forks.get(&fork)?.commit(roots).await;
                 self.forks.note_verdict(&fork, &verdict);
                 Ok(Reply::tip(&verdict?))
             }
             Control::Seal { fork } => {
                 self.forks.check_not_frozen(&fork)?;
+                self.refusals.check(&fork, line).await?;
                 let id = self.forks.get(&fork)?.seal().await?.id;
                 Ok(Reply::Sealed { proposal: id.to_string() })
             }
             Control::ForkProposal { name, id } => {
-                self.forks.check_free(&name).await?;
-                self.forks.insert(name, self.target.fork_proposal(id).await?);
-                Ok(Reply::Done {})
+                self.open(name, line, self.target.fork_proposal(id)).await.map(|_| Reply::Done {})
             }
             Control::PublishProposal { id } => {
                 self.target.publish_proposal(id).await.map(|()| Reply::Done {})

@@ -73,7 +73,7 @@ fn check(case: &[Value], shell: &Shell, options: &str) {
     let mut requests = case.to_vec();
     let take = |line: &mut Value| line.as_object_mut().unwrap().remove("expect").unwrap();
     let expected: Vec<_> = requests.iter_mut().map(take).collect();
-    let answers = shell.script(options, &requests);
+    let answers = shell.script(&format!("--keep-going {options}"), &requests);
     for (at, mut answer) in answers.into_iter().enumerate() {
         let message = answer.as_object_mut().unwrap().remove("message");
         assert_eq!(answer, expected[at], "request {}: {} {message:?}", at + 1, requests[at]);

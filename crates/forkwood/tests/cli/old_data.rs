@@ -9,12 +9,15 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 /// A version whose binary wrote a directory of fixtures, with `fixtures/make`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Release(&'static str);
 
 const FORMAT_1: Release = Release("0.1.0");
 const FORMAT_2: Release = Release("0.2.0");
-const RELEASES: [Release; 2] = [FORMAT_1, FORMAT_2];
+/// The first whose volumes are tied to their directory.
+const WITH_TIES: Release = Release("0.3.0");
+const OF_FORMAT_2: [Release; 2] = [FORMAT_2, WITH_TIES];
+const RELEASES: [Release; 3] = [FORMAT_1, FORMAT_2, WITH_TIES];
 
 #[test]
 fn voters_and_a_follower_with_a_whole_base() {
@@ -33,7 +36,7 @@ fn three_copies_of_a_spread_base() {
 
 #[test]
 fn an_archive_and_blocks_that_were_proposals() {
-    serves_the_released_answers(FORMAT_2, "archive");
+    OF_FORMAT_2.into_iter().for_each(|release| serves_the_released_answers(release, "archive"));
 }
 
 #[test]
@@ -108,7 +111,9 @@ fn a_released_holder_verifies_by_its_config_unless_it_has_lost_a_part() {
         shell.ok(&format!("verify --config {config}"));
         std::fs::remove_dir_all(shell.path("spread/node-4/data/base/part-4")).unwrap();
         shell.fails(&format!("verify --config {config}"), &["part-4 is missing"]);
-        shell.fails("verify --data spread/node-4/data", &["is missing", "--config"]);
+        // Earlier releases kept no record of a holder's parts.
+        let words = if release == WITH_TIES { "part-4" } else { "--config" };
+        shell.fails("verify --data spread/node-4/data", &["is missing", words]);
     }
 }
 
@@ -247,9 +252,11 @@ fn parts_that_cannot_be_upgraded_go_only_with_a_copy_that_has_them() {
 #[test]
 fn every_server_of_the_present_format_verifies_as_it_is() {
     for (layout, servers) in [("whole", 4), ("log-ahead", 1), ("spread", 6), ("archive", 2)] {
-        let shell = unpack(FORMAT_2, layout);
-        for id in 1..=servers {
-            shell.ok(&format!("verify --data {layout}/node-{id}/data"));
+        for release in OF_FORMAT_2 {
+            let shell = unpack(release, layout);
+            for id in 1..=servers {
+                shell.ok(&format!("verify --data {layout}/node-{id}/data"));
+            }
         }
     }
 }
@@ -286,7 +293,7 @@ where
 {
     let questions = &lines_of(release, "questions.jsonl")[range.clone()];
     let released = &lines_of(release, "answers.jsonl")[range];
-    let answers = shell.script(target, questions);
+    let answers = shell.script(&format!("--keep-going {target}"), questions);
     for ((question, mut answer), released) in questions.iter().zip(answers).zip(released) {
         let message = answer.as_object_mut().unwrap().remove("message");
         assert_eq!(&answer, released, "{question} of {target}: {message:?}");
@@ -371,7 +378,7 @@ fn every_kept_data_directory_answers_as_a_new_one_with_the_same_chain() {
     let chain = std::fs::read(fixtures.join("chain.jsonl")).unwrap();
     let new = Shell::new();
     assert!(!new.ok_with("run --data data --history-blocks 8", &chain).contains("error"));
-    let expected = new.script("--data data", &questions());
+    let expected = new.script("--keep-going --data data", &questions());
     assert_eq!(expected.last().unwrap()["block"], 41);
 
     let files = std::fs::read_dir(fixtures).unwrap().map(|entry| entry.unwrap().path());
@@ -391,7 +398,11 @@ fn every_kept_data_directory_answers_as_a_new_one_with_the_same_chain() {
         old.write("client.toml", format!("servers = [{address:?}]"));
         let mut server = old.serve(".");
         eventually("it serves", || old.output("tip --cluster client.toml", b"").status.success());
-        assert_eq!(old.script("--cluster client.toml", &questions()), expected, "{archive:?}");
+        assert_eq!(
+            old.script("--keep-going --cluster client.toml", &questions()),
+            expected,
+            "{archive:?}"
+        );
         assert!(server.wait().unwrap().success());
         old.ok("verify --data data");
     }

@@ -1,6 +1,6 @@
 //! How `forkwood run` treats its input, its output and its store.
 
-use crate::support::Shell;
+use crate::support::{CLUSTER, Shell};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Write};
 
@@ -159,12 +159,100 @@ fn get_is_a_low_leaf_with_its_leaf_and_path() {
         on("get", "keys", json!(["0x500"])),
         json!({"op": "get", "block": 0, "tree": "notes", "keys": []}),
     ];
-    for target in ["", crate::support::CLUSTER] {
+    for target in ["", CLUSTER] {
         let answers = shell.script(target, &lines);
         let (leaf, path) = (&answers[2]["leaf"], &answers[4]["path"]);
         let entry = |present| json!({"index": 128, "present": present, "leaf": leaf, "path": path});
         assert_eq!(answers[3], json!({"entries": [entry(true), entry(false)]}));
         assert_eq!(answers[5], json!({"entries": [{"index": 128, "present": true, "leaf": leaf}]}));
         assert_eq!(answers[6]["error"], "invalid_argument");
+    }
+}
+
+/// The exit code, and each answer's error or "ok".
+fn outcomes(shell: &Shell, line: &str, variables: &[(&str, &str)]) -> (i32, Vec<String>) {
+    let output = shell.command(line).envs(variables.iter().copied()).output().unwrap();
+    let outcome = |answer: &str| {
+        serde_json::from_str::<Value>(answer).unwrap()["error"].as_str().unwrap_or("ok").into()
+    };
+    let answers = String::from_utf8(output.stdout).unwrap();
+    (output.status.code().unwrap(), answers.lines().map(outcome).collect())
+}
+
+const DOUBLE_SPEND: &str = r#"{"op":"write","fork":"a","leaves":{"nullifiers":["0x1"]}}"#;
+const COMMIT: &str = r#"{"op":"commit","fork":"a"}"#;
+const SEAL_AND_COMMIT: &str = r#"{"op":"seal","fork":"a"}
+{"op":"commit","fork":"a"}
+"#;
+
+#[test]
+fn a_fork_that_lacks_a_change_is_neither_sealed_nor_committed() {
+    let shell = Shell::with_cluster("--voters 1");
+    for target in ["--data d", CLUSTER] {
+        for refused in [
+            DOUBLE_SPEND,
+            r#"{"op":"revert","fork":"a"}"#,
+            r#"{"op":"write","fork":"a","leaves":{"nullifiers":["0xg"]}}"#,
+            r#"{"op":"wirte","fork":"a","leaves":{}}"#,
+            r#"{"op":"write","frok":"a","leaves":{}}"#,
+            r#"{"op":"write","fork":"a","leaves":{"null"#,
+            r#"{"op":"fork","name":"a"}"#,
+        ] {
+            shell.write("s", format!("{SCRIPT}{refused}\n{SEAL_AND_COMMIT}{SEAL_AND_COMMIT}"));
+            let (code, answers) = outcomes(&shell, &format!("run {target} s"), &[]);
+            assert_eq!(answers[4..], ["invalid_argument"; 4], "{refused} on {target}");
+            assert_eq!(code, 1);
+        }
+        shell.fails(&format!("run {target} s"), &["s:5:", "line 4", "--keep-going"]);
+        assert_eq!(shell.script(target, &[json!({"op": "tip"})])[0]["block"], 0);
+    }
+    shell.write("s", format!("{DOUBLE_SPEND}\n{SEAL_AND_COMMIT}"));
+    assert_eq!(outcomes(&shell, "run s", &[]), (1, vec!["fork_not_found".into(); 3]));
+}
+
+#[test]
+fn a_refused_read_or_another_forks_refused_change_holds_no_commit_back() {
+    let shell = Shell::with_cluster("--voters 1");
+    let earlier = format!("{SCRIPT}{DOUBLE_SPEND}\n");
+    let other = earlier.replace("\"a\"", "\"b\"");
+    let close = r#"{"op":"close","fork":"a"}"#;
+    let reads = r#"{"op":"low_leaf","fork":"a","tree":"notes","key":"0x1"}
+        {"op":"leaf","fork":"a"}"#;
+    shell.write("s", format!("{earlier}{close}\n{SCRIPT}{other}{reads}\n{COMMIT}"));
+    for target in ["", CLUSTER] {
+        let (code, answers) = outcomes(&shell, &format!("run {target} s"), &[]);
+        let last = ["duplicate_key", "invalid_argument", "invalid_argument", "ok"];
+        assert_eq!(answers[11..], last);
+        assert_eq!(code, 0);
+    }
+}
+
+#[test]
+fn keep_going_commits_behind_a_refused_change() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.write("s", format!("{SCRIPT}{DOUBLE_SPEND}\n{COMMIT}"));
+    for target in ["--data d", CLUSTER] {
+        let cases =
+            [("--keep-going", "", 0), ("", "1", 0), ("", "0", 1), ("", "", 1), ("", "no!", 2)];
+        for (option, value, code) in cases {
+            let line = format!("run {target} {option} s");
+            assert_eq!(outcomes(&shell, &line, &[("FORKWOOD_KEEP_GOING", value)]).0, code);
+        }
+        assert_eq!(shell.script(target, &[json!({"op": "tip"})])[0]["block"], 2);
+    }
+}
+
+#[test]
+fn with_a_cluster_in_the_environment_a_temporary_state_must_be_asked_for() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.write("s", SCRIPT);
+    let exported = [("FORKWOOD_CLUSTER", "c/client.toml")];
+    for line in ["run s", "bench missing.toml"] {
+        assert_eq!(outcomes(&shell, line, &exported), (2, vec![]), "{line}");
+    }
+    assert_eq!(outcomes(&shell, "bench --temporary missing.toml", &exported).0, 1);
+    for target in ["--temporary", "--data d", CLUSTER] {
+        let line = format!("run {target} s");
+        assert_eq!(outcomes(&shell, &line, &exported), (0, vec!["ok".into(); 3]), "{line}");
     }
 }

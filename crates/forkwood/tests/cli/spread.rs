@@ -180,7 +180,8 @@ fn assert_a_pile_stops_commits(voters: u64, tight: &[u64]) {
     let block = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];
     let commit = || shell.script(CLUSTER, &block).remove(1);
     let offer = |blocks: usize| {
-        shell.script(CLUSTER, &Vec::from_iter(block.iter().cloned().cycle().take(2 * blocks)))
+        let lines = Vec::from_iter(block.iter().cloned().cycle().take(2 * blocks));
+        shell.script(&format!("--keep-going {CLUSTER}"), &lines)
     };
     // How many blocks pass before the holders are missed depends on the machine, so that is awaited.
     offer(70);

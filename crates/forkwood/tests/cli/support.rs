@@ -63,6 +63,7 @@ impl Shell {
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(FORKWOOD);
         command.args(line.split_whitespace()).current_dir(&self.dir).env_remove("FORKWOOD_CLUSTER");
+        command.env_remove("FORKWOOD_KEEP_GOING");
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }
