@@ -387,7 +387,7 @@ async function attach(
   first: proto.DeepPartial<proto.ForkRequest>,
   maxLagMs?: number,
 ): Promise<Attached> {
-  const call = await link.call('Fork', maxLagMs);
+  const call = await link.call('Fork', maxLagMs, first.resume !== undefined);
   call.send([encode(proto.ForkRequest, first)]);
   try {
     const { seq, opened } = decode(proto.ForkResponse, await call.expect());

@@ -141,6 +141,21 @@ impl Replica {
         self.node.roster.members(&self.node.applier.position(), &self.node.config)
     }
 
+    /// The index of the entry that named this server's newest voters.
+    pub fn membership(&self) -> u64 {
+        self.node.applier.position.borrow().membership()
+    }
+
+    /// Waits until [`Self::membership`] is at least this. Asks no peer.
+    pub async fn reach_membership(&self, membership: u64) {
+        self.node.applier.until(|position| position.membership() >= membership).await;
+    }
+
+    /// That of [`Self::members`], which a server that gets no more entries learns from its peers.
+    pub fn listed_membership(&self) -> u64 {
+        self.node.roster.membership(&self.node.applier.position())
+    }
+
     /// The members that keep an archive, whether they run or not.
     pub fn archives(&self) -> impl Iterator<Item = ServerId> {
         self.node.roster.archives(&self.node.applier.position()).into_iter()

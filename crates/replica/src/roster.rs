@@ -13,6 +13,7 @@ use std::{collections::BTreeSet, sync::Arc};
 #[derive(Serialize, Deserialize)]
 pub struct Roster {
     applied: u64,
+    membership: u64,
     members: Vec<Member>,
     archives: BTreeSet<ServerId>,
     pub revoked: Revocations,
@@ -26,6 +27,7 @@ impl Roster {
         };
         Self {
             applied: position.applied(),
+            membership: position.membership(),
             members: position.members().map(readdress).collect(),
             archives: position.archives.clone(),
             revoked: position.registry.revoked.clone(),
@@ -61,6 +63,11 @@ impl HeardRoster {
     pub fn members_for_store(&self, position: &Position, config: &ReplicaConfig) -> Vec<Member> {
         let discarded = position.members().filter(|_| position.last.is_none());
         self.members(position, config).into_iter().chain(discarded).unique_by(|it| it.id).collect()
+    }
+
+    /// That of [`Self::members`].
+    pub fn membership(&self, position: &Position) -> u64 {
+        self.newer_than(position).map_or(position.membership(), |roster| roster.membership)
     }
 
     /// Those of [`Self::members`] that keep an archive.

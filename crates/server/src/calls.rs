@@ -1,5 +1,7 @@
 //! Admitting each call by its caller's role and budget, and starting what serves it.
 
+mod membership;
+
 use crate::{
     admission::{Permit, Pulse, Seat, Use},
     answers::Answers,
@@ -13,7 +15,6 @@ use crate::{
     reads,
     service::Service,
     session,
-    stats::Refusals,
     stream::{Stream, refusal},
 };
 use bytes::Bytes;
@@ -22,7 +23,7 @@ use forkwood_proto::{
     wire::{self, Broken, Inbox, Source},
 };
 use forkwood_replica::ENTRY_BYTES_HEADER;
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Error, Result};
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use h2::server::SendResponse;
@@ -94,9 +95,9 @@ impl Router {
     /// If `may_run_here`, a read gets its first slice on the connection's own task. Most need no
     /// more, and so need no task, and their headers, answer and trailers leave as one packet.
     pub fn start(
-        &self,
+        self: &Arc<Self>,
         caller: &Caller,
-        mut request: Request<Body>,
+        request: Request<Body>,
         mut respond: SendResponse<Bytes>,
         may_run_here: bool,
     ) {
@@ -111,21 +112,53 @@ impl Router {
             }
             call => Ok((call?, work_ahead(caller, path)?)),
         });
-        let (call, ahead) = match admitted {
-            Ok(admitted) => admitted,
-            Err(error) => {
-                self.node.counters.refusals.count(error.code);
-                let head = wire::to_status(error).into_http();
-                return drop(Outbox::open(&mut respond, head, true, request.body().entry.clone()));
+        let lacked = |admitted| Ok((admitted, membership::lacked(&self.node.replica, &request)?));
+        let (admitted, seen) = match admitted.and_then(lacked) {
+            Err(error) => return self.refuse(&request, respond, error),
+            Ok((admitted, None)) => {
+                return self.serve(caller, request, respond, admitted, may_run_here);
             }
+            Ok((admitted, Some(seen))) => (admitted, seen),
         };
+        let (router, caller) = (self.clone(), caller.clone());
+        self.node.spawn(async move {
+            let max_lag = MaxLag::of(request.headers());
+            let reached = tokio::select! {
+                reached = membership::reach(&router.node.replica, seen, max_lag) => reached,
+                _ = poll_fn(|cx| respond.poll_reset(cx)) => return,
+            };
+            match reached {
+                Ok(()) => router.serve(&caller, request, respond, admitted, false),
+                Err(error) => router.refuse(&request, respond, error),
+            }
+        });
+    }
+
+    fn refuse(&self, request: &Request<Body>, mut respond: SendResponse<Bytes>, error: Error) {
+        self.node.counters.refusals.count(error.code);
+        let head = wire::to_status(error).into_http();
+        drop(Outbox::open(&mut respond, head, true, request.body().entry.clone()));
+    }
+
+    fn serve(
+        &self,
+        caller: &Caller,
+        mut request: Request<Body>,
+        respond: SendResponse<Bytes>,
+        (call, ahead): (Option<Seat>, Option<Permit>),
+        may_run_here: bool,
+    ) {
+        let path = request.uri().path();
+        let role = role_for(path);
         let is_fork = path == wire::FORK_PATH;
         let is_read = path == wire::READ_PATH;
         if is_fork || is_read {
             let max_lag = MaxLag::of(request.headers());
             let refusals = self.node.counters.refusals.clone();
             let (body, connection) = (request.into_body(), caller.connection.clone());
-            let Ok(stream) = Stream::accept(body, respond, connection, refusals) else {
+            let mut head = http::Response::default();
+            membership::tell(&self.node.replica, head.headers_mut());
+            let Ok(stream) = Stream::accept(body, respond, head, connection, refusals) else {
                 return;
             };
             let (node, caller) = (self.node.clone(), caller.clone());
@@ -154,13 +187,13 @@ impl Router {
         let (routes, peer) = (self.routes.clone(), caller.connection.clone());
         let header = request.headers().get(ENTRY_BYTES_HEADER).filter(|_| role == Access::Peer);
         let entry_bytes = header.and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
-        let refusals = self.node.counters.refusals.clone();
+        let node = self.node.clone();
         self.node.spawn_on(runtime, async move {
             // Until then the entry stays with its sender, however many servers send one.
             let room = entry_bytes.map(|bytes| blocks::room_for_entry(&peer, bytes));
             let _room = OptionFuture::from(room).await;
             // A broken stream leaves nobody to tell.
-            let _ = through_tonic(routes, request, respond, call, &peer.pulse, &refusals).await;
+            let _ = through_tonic(routes, request, respond, call, &peer.pulse, &node).await;
             drop(ahead);
         });
     }
@@ -198,9 +231,9 @@ async fn through_tonic(
     mut respond: SendResponse<Bytes>,
     call: Option<Seat>,
     pulse: &Pulse,
-    refusals: &Refusals,
+    node: &Node,
 ) -> Result<(), Broken> {
-    let entry = request.body().entry.clone();
+    let (entry, refusals) = (request.body().entry.clone(), &node.counters.refusals);
     let method = request.uri().path().strip_prefix(SERVICE_PATH).map(String::from);
     let mut request = request.map(|mut body| {
         let pieces = match method {
@@ -222,6 +255,7 @@ async fn through_tonic(
     if let Some(refusal) = status.as_ref().and_then(wire::from_status) {
         refusals.count(refusal.code);
     }
+    membership::tell(&node.replica, &mut head.headers);
     let mut answers = Answers::new(call, &mut head.extensions);
     let is_all = http_body::Body::is_end_stream(&body);
     let mut outbox =

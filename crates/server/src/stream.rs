@@ -52,10 +52,11 @@ impl Stream {
     pub fn accept(
         body: Body,
         mut respond: SendResponse<Bytes>,
+        head: http::Response<()>,
         connection: Arc<Holder>,
         refusals: Arc<Refusals>,
     ) -> Result<Self, Broken> {
-        let outbox = Outbox::open(&mut respond, <_>::default(), false, body.entry.clone())?;
+        let outbox = Outbox::open(&mut respond, head, false, body.entry.clone())?;
         Ok(Self {
             inbox: Inbox::new(body, wire::MAX_REQUEST_BYTES),
             outbox,

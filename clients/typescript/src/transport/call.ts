@@ -38,6 +38,11 @@ export class Call {
     });
   }
 
+  /** `listener` gets the response's headers before any of its messages is read. */
+  onResponse(listener: (headers: IncomingHttpHeaders) => void): void {
+    this.stream.once('response', listener);
+  }
+
   /** Sends one message, given in parts. If the call has ended, `receive` says why. */
   send(parts: Uint8Array[], last = false): void {
     if (this.#end !== undefined) return;

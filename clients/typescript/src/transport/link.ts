@@ -12,10 +12,14 @@ import { Unreachable } from './failure.js';
 import { Health } from './health.js';
 import { closeOnRenewal } from './renewal.js';
 
-/** What the first server has told of its cluster. All links of a client share one. */
+const MEMBERSHIP_HEADER = 'forkwood-membership';
+
+/** What the servers have told of their cluster. All links of a client share one. */
 export interface ClusterFacts {
   /** Every call names it, so that another cluster at the same address refuses the call. */
   id?: string;
+  /** The newest that any server has told. Every call names it, and an older server refuses. */
+  membership?: number;
   protocolRevision?: number;
   leaseMs?: number;
   serverCount?: number;
@@ -58,8 +62,11 @@ export class Link {
     this.#draw = Math.random();
   }
 
-  /** With `maxLagMs`, a server that has been behind for that long refuses the call. */
-  async call(method: string, maxLagMs?: number): Promise<Call> {
+  /**
+   * With `maxLagMs`, a server that has been behind for that long refuses the call. One that
+   * `resumes` a fork can go to no other server, whichever voters this one has.
+   */
+  async call(method: string, maxLagMs?: number, resumes = false): Promise<Call> {
     if (this.#closed) throw this.#closed;
     if (!this.#connection?.isOpen) {
       const { serverCount } = this.cluster;
@@ -74,12 +81,19 @@ export class Link {
     const connection = this.#connection;
     await connection.greeted;
     const id = this.settings.cluster ?? this.cluster.id;
-    return connection.call(method, {
+    const membership = !resumes && this.cluster.membership;
+    const call = connection.call(method, {
+      ...(membership && { [MEMBERSHIP_HEADER]: membership }),
       ...(id && { 'forkwood-cluster-bin': Buffer.from(id).toString('base64') }),
       // A seed's is 0, since any server may answer there.
       ...(this.server.id && { 'forkwood-server': this.server.id }),
       ...(maxLagMs && { 'forkwood-max-lag-ms': maxLagMs }),
     });
+    call.onResponse((headers) => {
+      const told = Number(headers[MEMBERSHIP_HEADER]);
+      if (told > (this.cluster.membership ?? 0)) this.cluster.membership = told;
+    });
+    return call;
   }
 
   async unary<T>(

@@ -33,10 +33,17 @@ export class LocalCluster implements AsyncDisposable {
     await cluster.down();
     const data = join(cluster.dir, 'node-1/data');
     await rm(data, { recursive: true });
+    await cluster.#removeVotersFile();
     await forkwood('import', '--from', csv, '--data', data);
     await forkwood('found', '--config', join(cluster.dir, 'node-1/server.toml'));
     await cluster.up();
     return cluster;
+  }
+
+  async #removeVotersFile(): Promise<void> {
+    for (const name of await readdir(join(this.dir, 'node-1'))) {
+      if (name.endsWith('.voters')) await rm(join(this.dir, 'node-1', name));
+    }
   }
 
   get configPath(): string {
@@ -114,9 +121,7 @@ export class LocalCluster implements AsyncDisposable {
       await rm(join(this.dir, 'node-1/data'), { recursive: true });
       await rename(oldDisk, join(this.dir, 'node-1/data'));
     }
-    for (const name of await readdir(join(this.dir, 'node-1'))) {
-      if (name.endsWith('.voters')) await rm(join(this.dir, 'node-1', name));
-    }
+    await this.#removeVotersFile();
     const skip = () =>
       this.operate('admin', 'skip-catch-up', '1').then(
         () => true,

@@ -16,7 +16,10 @@ use h2::{Ping, PingPong, client::SendRequest};
 use http::{HeaderValue, uri::Authority};
 use std::{
     io,
-    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant, SystemTime},
 };
 use tokio::{
@@ -36,6 +39,8 @@ pub(crate) struct Dialer {
     pub config: ClientConfig,
     /// The header that names the cluster in every call, as the config or the first server tells it.
     pub cluster: OnceLock<HeaderValue>,
+    /// The newest that any server has told. Every call names it, and an older server refuses.
+    membership: Arc<AtomicU64>,
     tls: Option<TlsConnector>,
 }
 
@@ -53,7 +58,7 @@ impl Dialer {
         let tls = tls.map(|tls| Arc::new(tls).into());
         let named = config.cluster.as_deref().map(wire::cluster_header);
         let cluster = named.map(OnceLock::from).unwrap_or_default();
-        Ok(Arc::new(Self { config: config.clone(), cluster, tls }))
+        Ok(Arc::new(Self { config: config.clone(), cluster, membership: Arc::default(), tls }))
     }
 
     pub fn liveness(&self) -> Duration {
@@ -117,6 +122,7 @@ impl Dialer {
             driver: driver.clone(),
             watch: watch.clone(),
             cluster: self.cluster.get().cloned(),
+            membership: self.membership.clone(),
             server_id,
             max_lag_ms: None,
         };

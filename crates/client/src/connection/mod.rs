@@ -17,7 +17,10 @@ use forkwood_trees::{Code, Error, Result};
 use h2::{RecvStream, SendStream, client::SendRequest};
 use http::{HeaderMap, HeaderValue, uri::Authority};
 use liveness::Watch;
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 const USER_AGENT: &str = concat!("forkwood-rust/", env!("CARGO_PKG_VERSION"));
 
@@ -67,6 +70,8 @@ pub(crate) struct Connection {
     driver: driver::Driver,
     watch: Arc<Watch>,
     cluster: Option<HeaderValue>,
+    /// As in [`Dialer`].
+    membership: Arc<AtomicU64>,
     /// The server that its calls are meant for, since another may have taken over the address.
     server_id: Option<u64>,
     /// The lag that the calls of this clone allow their server.
@@ -82,6 +87,11 @@ impl Connection {
         Self { max_lag_ms, ..self }
     }
 
+    /// For a call that only this server can take, whichever voters it has.
+    pub fn without_membership(self) -> Self {
+        Self { membership: Arc::default(), ..self }
+    }
+
     /// Starts a call with its first message, which is also its `last` unless it streams requests.
     pub async fn call(&self, path: &str, first: Bytes, last: bool) -> Result<Call, Failure> {
         let uri = http::Uri::builder().scheme("http").authority(self.authority.clone());
@@ -94,6 +104,9 @@ impl Connection {
                 .expect("constant headers are valid");
         if let Some(cluster) = &self.cluster {
             request.headers_mut().insert(wire::CLUSTER_HEADER, cluster.clone());
+        }
+        if let seen @ 1.. = self.membership.load(Relaxed) {
+            request.headers_mut().insert(wire::MEMBERSHIP_HEADER, seen.into());
         }
         if let Some(id) = self.server_id {
             request.headers_mut().insert(wire::SERVER_HEADER, id.into());
@@ -111,6 +124,10 @@ impl Connection {
         // If this fails then so does the response, and with the better reason.
         let _ = outbox.send_data(first, last);
         let (head, body) = response.await.map_err(|error| self.cut(error.into()))?.into_parts();
+        let told = head.headers.get(wire::MEMBERSHIP_HEADER);
+        if let Some(told) = told.and_then(|told| told.to_str().ok()?.parse().ok()) {
+            self.membership.fetch_max(told, Relaxed);
+        }
         self.check_status(&head.headers)?;
         let inbox = Inbox::new(body, wire::MAX_RESPONSE_BYTES);
         Ok(Call { connection: self.clone(), unanswered_bytes, outbox, inbox })

@@ -461,7 +461,10 @@ pub(crate) async fn attach(
     turn: &Turn,
     first: proto::ForkRequest,
 ) -> Result<(Call, Response), Failure> {
-    let connection = turn.connection().await?;
+    let mut connection = turn.connection().await?;
+    if first.resume.is_some() {
+        connection = connection.without_membership();
+    }
     let mut call = connection.call(wire::FORK_PATH, wire::frame(&first), false).await?;
     let response = Response::decode(&call.expect().await?).map_err(|_| misfit())?;
     Ok((call, response))

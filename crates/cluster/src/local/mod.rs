@@ -124,7 +124,7 @@ impl LocalCluster {
 
     /// The client config names the founding voters. Once they are all out, it gets the present
     /// servers.
-    fn keep_reachable(&self, members: &[ServerId]) -> Result<()> {
+    pub fn keep_reachable(&self, members: &[ServerId]) -> Result<()> {
         let path = self.client_config_path();
         let mut config: ClientConfig = read_settings(&path, |_| Ok(()))?;
         for address in &config.servers {

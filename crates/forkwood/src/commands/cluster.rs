@@ -4,9 +4,10 @@ use crate::arguments::{GenesisArgs, HoldingArgs, connect, default_history_blocks
 use crate::stopped::{first_lacking, history_of};
 use crate::{output, progress, setup};
 use anyhow::{Result, ensure};
-use forkwood_client::{AdminCommand, Client, Server, ServerStatus};
+use forkwood_client::{AdminCommand, Client, Server, ServerStatus, proto::Replacement};
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use forkwood_server::Role;
+use forkwood_trees::ServerId;
 use std::env::current_exe;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -31,6 +32,9 @@ pub enum Command {
         /// Make it a voter, not a follower
         #[arg(long)]
         voter: bool,
+        /// Let it take this voter's place, and stop that one
+        #[arg(long, value_name = "ID", requires = "voter")]
+        replace: Option<u64>,
         #[command(flatten)]
         holding: HoldingArgs,
     },
@@ -78,7 +82,7 @@ impl Command {
         match self {
             Self::Up(up) => up.run().await,
             Self::Down { dir } => LocalCluster::open(&dir, &current_exe()?)?.down().await,
-            Self::Add { dir, voter, holding } => add(&dir, voter, holding).await,
+            Self::Add { dir, voter, replace, holding } => add(&dir, voter, replace, holding).await,
             Self::Grow { dir, holders } => super::grow::grow_local(&dir, holders).await,
         }
     }
@@ -149,7 +153,7 @@ impl Up {
     }
 }
 
-async fn add(dir: &Path, voter: bool, holding: HoldingArgs) -> Result<()> {
+async fn add(dir: &Path, voter: bool, replace: Option<u64>, holding: HoldingArgs) -> Result<()> {
     let mut cluster = LocalCluster::open(dir, &current_exe()?)?;
     cluster.detach();
     let client = connect(&cluster.client_config_path()).await?;
@@ -158,9 +162,14 @@ async fn add(dir: &Path, voter: bool, holding: HoldingArgs) -> Result<()> {
     let role = member.role;
     let joining = progress::spinner("Joining");
     cluster.start(id)?;
-    if voter {
-        let command = AdminCommand::AddVoter(Server { id: id.0, address: member.address, voter });
-        client.administer(command).await?;
+    let new = Server { id: id.0, address: member.address, voter };
+    if let Some(old) = replace {
+        client.administer(AdminCommand::ReplaceVoter(Replacement { old, new: Some(new) })).await?;
+        let members = client.refresh_servers().await?.into_iter().map(|it| ServerId(it.id));
+        cluster.keep_reachable(&Vec::from_iter(members.filter(|id| id.0 != old)))?;
+        cluster.stop(ServerId(old)).await?;
+    } else if voter {
+        client.administer(AdminCommand::AddVoter(new)).await?;
     }
     cluster.serving(id).await?;
     if cluster.config(id)?.archive {

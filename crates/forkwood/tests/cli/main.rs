@@ -9,6 +9,7 @@ mod cut_short;
 mod demo;
 mod directories;
 mod export;
+mod former_voters;
 mod gathering;
 mod greedy_clients;
 mod growing;

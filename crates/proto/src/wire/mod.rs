@@ -39,6 +39,8 @@ pub const MAX_LAG_HEADER: &str = "forkwood-max-lag-ms";
 pub const CLUSTER_HEADER: &str = "forkwood-cluster-bin";
 /// On a request: refuse it unless this is your id.
 pub const SERVER_HEADER: &str = "forkwood-server";
+/// On a response: the log index of the server's newest voters. On a request: refuse it if yours is lower.
+pub const MEMBERSHIP_HEADER: &str = "forkwood-membership";
 /// As `Description.protocol_revision` gives it.
 pub const PROTOCOL_REVISION: u32 = 1;
 

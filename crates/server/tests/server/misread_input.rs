@@ -137,3 +137,19 @@ async fn a_config_that_names_a_cluster_reaches_no_other_of_the_same_authority() 
     assert_eq!(connect(Some("test")).await.unwrap(), "test");
     assert_eq!(connect(None).await.unwrap(), "test");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_caller_that_names_later_voters_is_refused_alone() {
+    let cluster = Cluster::of(1).await;
+    let mut stub = ForkwoodClient::new(cluster.channel("a", Access::Reader).await);
+    let having_seen = |membership: &str| {
+        let mut request = tonic::Request::new(proto::Empty {});
+        request.metadata_mut().insert(wire::MEMBERSHIP_HEADER, membership.parse().unwrap());
+        request.metadata_mut().insert(wire::MAX_LAG_HEADER, 2000.into());
+        request
+    };
+    assert_eq!(code_of(stub.tip(having_seen("7")).await), Code::Unavailable);
+    assert_eq!(code_of(stub.tip(having_seen("-7")).await), Code::InvalidArgument);
+    assert!(stub.status(having_seen("7")).await.unwrap().into_inner().ready);
+    assert_eq!(stub.tip(having_seen("0")).await.unwrap().into_inner().number, 0);
+}

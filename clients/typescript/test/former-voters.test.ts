@@ -1,0 +1,34 @@
+// A client that has seen later voters is not served by earlier ones.
+
+import assert from 'node:assert/strict';
+import { spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { cp } from 'node:fs/promises';
+import { join } from 'node:path';
+import { test } from 'node:test';
+import { FORKWOOD, forkwood, LocalCluster, until } from './support/cluster.js';
+
+test('a removed voter that is restored as it was refuses only a client that knows better', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1');
+  const machine = join(cluster.dir, 'earlier');
+  await cluster.down();
+  await cp(join(cluster.dir, 'node-1'), machine, { recursive: true });
+  await cluster.up();
+  await using knowing = await cluster.connect({ retryMs: 0 });
+  await using unaware = await cluster.connect({ retryMs: 0 });
+  await forkwood('cluster', 'add', '--dir', cluster.dir, '--voter');
+  await knowing.tip();
+  await forkwood('admin', 'remove', '1', '--cluster', cluster.configPath);
+  await cluster.down();
+
+  const restored = spawn(FORKWOOD, ['serve', '--config', join(machine, 'server.toml')]);
+  try {
+    await until(() => unaware.tip().then(Boolean, () => false));
+    await assert.rejects(knowing.tip(), { code: 'unavailable', message: /this client has seen/ });
+    await assert.rejects(knowing.fork(), { code: 'unavailable' });
+    assert.equal((await unaware.tip()).number, 0);
+  } finally {
+    restored.kill();
+    await once(restored, 'exit');
+  }
+});
