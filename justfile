@@ -5,8 +5,7 @@ default:
 
 # Formatting, lints and the direction of imports. Under a minute, after the first time.
 check:
-    cargo fmt --all --check
-    cargo clippy --workspace --all-targets --locked -- -D warnings
+    .ci/lint format clippy
     cargo test --quiet -p forkwood-trees --test imports
 
 # Formats the Rust code.
@@ -15,7 +14,7 @@ fmt:
 
 # One crate's tests, or some of them: `just test replica catch_up`.
 test crate *filter:
-    cargo test -p {{ if crate == "forkwood" { crate } else { "forkwood-" + crate } }} {{ filter }}
+    .ci/test -E 'package(={{ if crate == "forkwood" { crate } else { "forkwood-" + crate } }})' {{ filter }}
 
 # The API documentation, in target/doc.
 doc:

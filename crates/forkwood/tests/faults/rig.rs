@@ -26,7 +26,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_forkwood");
 pub const WINDOW: u64 = 6;
 
-/// A cluster under load keeps about two cores busy.
+/// A cluster under load keeps about two cores busy. This is for `cargo test`, whose tests share a
+/// process. `.config/nextest.toml` has nextest's limit.
 pub static CLUSTERS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, |n| n.get().div_ceil(2))));
 

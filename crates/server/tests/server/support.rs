@@ -49,7 +49,7 @@ impl Cluster {
         let [.., a, b] = std::process::id().to_be_bytes();
         static CLUSTERS: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
         let nth = 1 + CLUSTERS.fetch_add(1, std::sync::atomic::Ordering::Relaxed) % 254;
-        let host = format!("127.{nth}.{a}.{}", b.clamp(1, 254));
+        let host = format!("127.{nth}.{a}.{b}");
         let ports: Vec<_> = (0..servers).map(|_| TcpListener::bind((&*host, 0)).unwrap()).collect();
         let member = |(port, id): (TcpListener, u64)| Member {
             id: ServerId(id),
