@@ -8,13 +8,14 @@ import secrets
 import sys
 import tomllib
 from pathlib import Path
+from typing import Any
 
 import forkwood_pb2 as pb
 import grpc
 from forkwood_pb2_grpc import ForkwoodStub
 
 
-def connect(config: dict, directory: Path) -> grpc.Channel:
+def connect(config: dict[str, Any], directory: Path) -> grpc.Channel:
     ca, key, cert = (directory / config["tls"][name] for name in ("ca", "key", "cert"))
     credentials = grpc.ssl_channel_credentials(ca.read_bytes(), key.read_bytes(), cert.read_bytes())
     # The default limit of 4 MiB is below the largest answers.
