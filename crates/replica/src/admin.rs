@@ -20,11 +20,18 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 const APPLY_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-pub async fn run(node: &Host, attempt: AttemptId, command: AdminCommand) -> Result<()> {
+pub async fn run(
+    node: &Host,
+    attempt: AttemptId,
+    command: AdminCommand,
+    by: Option<&str>,
+) -> Result<()> {
     if command == AdminCommand::SkipCatchUp {
         return skip_catch_up(node, attempt);
     }
     let leader_before = node.within(LEADER_TIMEOUT, current_leader(node)).await?;
+    // This server has caught up just now.
+    by.map_or(Ok(()), |by| node.config.revocations.borrow().revoked.check(by))?;
     let order = Order { attempt, command, leader_before };
     let mut give_up = None;
     let count = loop {

@@ -1,10 +1,11 @@
 //! The handle through which a server uses its replica.
 
 use crate::{
-    AdminCommand, LoadReport, Member, ReplicaConfig, ReplicaStatus, Role, admin, lifecycle,
+    AdminCommand, LoadReport, Member, ReplicaConfig, ReplicaStatus, Revoked, Role, admin,
+    lifecycle,
     node::{Node, joined},
     raft::Host,
-    service, submit,
+    revoke, service, submit,
 };
 use forkwood_store::{Claim, Command, Store, Verdict};
 use forkwood_trees::{AttemptId, BlockNumber, ChainMarks, Code, Error, HeadHold, Result, ServerId};
@@ -24,6 +25,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Replica {
     node: Arc<Host>,
     owner: Arc<Owner>,
+    /// See [`Replica::on_behalf_of`].
+    client: Option<Arc<str>>,
 }
 
 /// Replication has threads of its own, so that busy forks cannot delay a heartbeat or a commit.
@@ -58,7 +61,18 @@ impl Replica {
         let node = Arc::new(Host::new(Node::new(config, runtime.handle().clone())?));
         let owner = Arc::new(Owner { node: node.clone(), runtime: Some(runtime), claim });
         joined(node.runtime.spawn(lifecycle::start(node.clone())).await)??;
-        Ok(Self { node, owner })
+        Ok(Self { node, owner, client: None })
+    }
+
+    /// A handle whose commands fail once `identity` is revoked, however far behind this server is.
+    pub fn on_behalf_of(&self, identity: &str) -> Self {
+        Self { client: Some(identity.into()), ..self.clone() }
+    }
+
+    /// Returns once a majority has the revocation, and this server enforces it.
+    pub async fn revoke(&self, name: Revoked, name_in: revoke::NameIn) -> Result<()> {
+        drop(self.current().await?);
+        Box::pin(revoke::revoke(&self.node, name, self.client.as_deref(), name_in)).await
     }
 
     /// For peers only: whoever reaches these can rewrite the log.
@@ -125,8 +139,9 @@ impl Replica {
         if !matches!(command, Command::GiveUp { .. }) {
             command.attempt().map_or(Ok(()), Command::check_is_free)?;
         }
-        let node = self.node.clone();
-        let submitted = async move { submit::submit_for_client(&node, command).await };
+        let (node, by) = (self.node.clone(), self.client.clone());
+        let submitted =
+            async move { submit::submit_for_client(&node, command, by.as_deref()).await };
         let task = AbortOnDropHandle::new(self.runtime().spawn(submitted));
         joined(task.await).map_err(|error| Code::OutcomeUnknown.because(error.message))?
     }
@@ -192,7 +207,8 @@ impl Replica {
     /// However often and wherever it is repeated with the same `attempt`, it takes effect once.
     pub async fn admin(&self, attempt: AttemptId, command: AdminCommand) -> Result<()> {
         Command::check_is_free(attempt)?;
-        let done = self.node.stop.run_until_cancelled(admin::run(&self.node, attempt, command));
+        let run = admin::run(&self.node, attempt, command, self.client.as_deref());
+        let done = self.node.stop.run_until_cancelled(run);
         done.await.ok_or_else(|| Code::OutcomeUnknown.because("the server has stopped"))?
     }
 

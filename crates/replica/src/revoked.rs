@@ -3,7 +3,7 @@
 //! No revocation is ever undone. So a server may take them from any source, in any order, and no
 //! old state or late message can let an identity in again.
 
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use tokio::sync::watch;
@@ -59,9 +59,14 @@ impl Revocations {
     /// Fails with `PermissionDenied` if `identity` is among them.
     pub fn check(&self, identity: &str) -> Result<()> {
         match self.0.iter().any(|entry| entry.names(identity)) {
-            true => Err(Code::PermissionDenied.because(format!("{identity:?} is revoked"))),
+            true => Err(Self::refusal(identity)),
             false => Ok(()),
         }
+    }
+
+    /// What a revoked identity is told.
+    pub fn refusal(identity: &str) -> Error {
+        Code::PermissionDenied.because(format!("{identity:?} is revoked"))
     }
 
     /// Says whether any of `more` was new.

@@ -15,7 +15,7 @@ use crate::{
     node::blocking,
     raft::{Host, tail, tenure, to_leader},
     roster::Roster,
-    voter,
+    submit, voter,
 };
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
@@ -173,12 +173,13 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::Submit { leader, .. } if leader.node_id != node.me.id => {
             encode(&to_leader::pass_on(node, leader.node_id, request).await?)
         }
-        Request::Submit { leader, submission, built_on, layer_bytes } => {
+        Request::Submit { leader, submission, built_on, layer_bytes, by } => {
             let run = node.run()?;
             tenure::check_origin(node, &submission)?;
             let sent_at = built_on.map_or(0, |digest| digest.applied);
             let is_ours = built_on.is_none_or(|digest| run.shares_history(node, digest));
-            encode(&(is_ours && run.propose(node, leader, submission, layer_bytes, sent_at).await?))
+            let is_due = is_ours && submit::is_cleared(node, &run, by.as_deref())?;
+            encode(&(is_due && run.propose(node, leader, submission, layer_bytes, sent_at).await?))
         }
         Request::Abridged(abridged) => match abridge::restore(node, abridged) {
             Some(whole) => encode(&Some(Box::pin(answer(node, from, whole)).await?)),

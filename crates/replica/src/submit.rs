@@ -1,10 +1,10 @@
 //! Gets an action into the log from any server, and waits until it is applied here.
 
 use crate::{
-    acknowledge,
+    Revocations, acknowledge,
     consensus::{Action, Leadership, Submission},
     peer::{Lane, Request},
-    raft::{FULL_DISK_PATIENCE, Host, tenure, to_leader},
+    raft::{FULL_DISK_PATIENCE, Host, Incarnation, tenure, to_leader},
 };
 use forkwood_store::{Command, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result};
@@ -19,11 +19,15 @@ const ASK_PEERS_EVERY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub async fn submit(node: &Host, action: Action) -> Verdict {
-    let settled = async { Ok(settle(node, action).await) };
+    submit_by(node, action, None).await
+}
+
+async fn submit_by(node: &Host, action: Action, by: Option<&str>) -> Verdict {
+    let settled = async { Ok(settle(node, action, by).await) };
     node.within(TIMEOUT, settled).await.map_err(|e| Code::OutcomeUnknown.because(e.message))?
 }
 
-async fn settle(node: &Host, action: Action) -> Verdict {
+async fn settle(node: &Host, action: Action, by: Option<&str>) -> Verdict {
     let attempt = action.attempt();
     // A verdict never changes, so a server that has it logs nothing.
     if let (Some(attempt), Ok(store)) = (attempt, node.applier.store())
@@ -47,7 +51,7 @@ async fn settle(node: &Host, action: Action) -> Verdict {
     tokio::select! {
         biased;
         Ok(verdict) = verdict => verdict,
-        why = keep_offering(node, &submission) => Err(refused(why)),
+        why = keep_offering(node, &submission, by) => Err(refused(why)),
     }
 }
 
@@ -61,8 +65,9 @@ async fn lasting_trouble(node: &Host) -> Option<String> {
     tokio::time::timeout(FULL_DISK_PATIENCE, passed).await.err().and_then(|_| node.trouble())
 }
 
-/// As [`submit`], but a server whose own disk hangs gets the verdict from a peer.
-pub async fn submit_for_client(node: &Host, command: Command) -> Verdict {
+/// As [`submit`], but a server whose own disk hangs gets the verdict from a peer. The leader
+/// refuses it if `by` is revoked.
+pub async fn submit_for_client(node: &Host, command: Command, by: Option<&str>) -> Verdict {
     let attempt = command.attempt();
     let from_a_peer = async {
         let Some(attempt) = attempt else { return pending().await };
@@ -75,7 +80,7 @@ pub async fn submit_for_client(node: &Host, command: Command) -> Verdict {
     };
     let from_here = async {
         let began = Instant::now();
-        let block = submit(node, Action::Chain(command)).await?;
+        let block = submit_by(node, Action::Chain(command), by).await?;
         let noted = node.within(TIMEOUT.saturating_sub(began.elapsed()), acknowledge::wait(node));
         noted.await.map(|()| block).map_err(|error| Code::OutcomeUnknown.because(error.message))
     };
@@ -117,7 +122,7 @@ enum Offered {
 }
 
 /// Returns only if the leader refuses it, and no earlier offer can have been logged.
-async fn keep_offering(node: &Host, submission: &Submission) -> Error {
+async fn keep_offering(node: &Host, submission: &Submission, by: Option<&str>) -> Error {
     let layer_bytes = match (&submission.action, node.applier.store()) {
         (Action::Chain(command), Ok(store)) => store.layer_bytes_of(command),
         _ => None,
@@ -131,7 +136,7 @@ async fn keep_offering(node: &Host, submission: &Submission) -> Error {
         tokio::select! {
             biased;
             () = superseded => (ended, may_be_logged) = (Some(leader), true),
-            offered = offer(node, leader, submission, layer_bytes) => match offered {
+            offered = offer(node, leader, submission, layer_bytes, by) => match offered {
                 Offered::Refused(why) if !may_be_logged => return why,
                 Offered::Doubtful => may_be_logged = true,
                 _ => {}
@@ -148,11 +153,13 @@ async fn offer(
     leader: Leadership,
     submission: &Submission,
     layer_bytes: Option<u64>,
+    by: Option<&str>,
 ) -> Offered {
-    let sent = send(node, leader, submission.clone(), layer_bytes).await;
+    let sent = send(node, leader, submission.clone(), layer_bytes, by).await;
     let offered = match sent {
         Ok(false) => Offered::NotLogged,
         Err(why) if matches!(why.code, Code::Storage | Code::Overloaded) => Offered::Refused(why),
+        Err(why) if by.is_some_and(|by| why == Revocations::refusal(by)) => Offered::Refused(why),
         Err(_) if is_harmless_twice(&submission.action) => Offered::Doubtful,
         _ => pending().await,
     };
@@ -165,20 +172,32 @@ fn is_harmless_twice(action: &Action) -> bool {
     !matches!(action, Action::Chain(command) if command.attempt().is_none())
 }
 
+/// Whether the leader may log what `by` asks for. It cannot tell while its log has a revocation that
+/// it has yet to apply, since another server may have acknowledged that one.
+pub fn is_cleared(node: &Host, run: &Incarnation, by: Option<&str>) -> Result<bool> {
+    let Some(by) = by else { return Ok(true) };
+    let is_settled = run.log.index().revocations_settled_at <= node.applier.applied();
+    node.config.revocations.borrow().revoked.check(by).map(|()| is_settled)
+}
+
 /// As the leader's `propose`.
 async fn send(
     node: &Host,
     leader: Leadership,
     submission: Submission,
     layer_bytes: Option<u64>,
+    by: Option<&str>,
 ) -> Result<bool> {
     let at = node.applier.position();
     tenure::vouch(node, &at, &submission)?;
     if leader.node_id == node.me.id {
-        return node.run()?.propose(node, leader, submission, layer_bytes, at.applied()).await;
+        let run = node.run()?;
+        return Ok(is_cleared(node, &run, by)?
+            && run.propose(node, leader, submission, layer_bytes, at.applied()).await?);
     }
     let built_on = submission.action.candidate().and(node.applier.digest_up_to(at.applied()));
     let may_repeat = is_harmless_twice(&submission.action);
-    let request = Request::Submit { leader, submission, built_on, layer_bytes };
+    let by = by.map(String::from);
+    let request = Request::Submit { leader, submission, built_on, layer_bytes, by };
     to_leader::send(node, leader.node_id, request, may_repeat).await
 }

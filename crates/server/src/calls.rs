@@ -63,6 +63,13 @@ fn role_for(path: &str) -> Access {
     }
 }
 
+/// Whether a call is served before the server has the cluster's revocations. These show no state to a
+/// client, and without them no operator could see why a cluster waits, or end that wait.
+fn serves_recovery(path: &str) -> bool {
+    let method = path.strip_prefix(SERVICE_PATH);
+    matches!(method, None | Some("Describe" | "Status" | "ListForks" | "Administer"))
+}
+
 /// Whether a call may run beside the forks. Whatever is not listed may not.
 fn has_a_fixed_cost(path: &str) -> bool {
     let method = path.strip_prefix("/forkwood.v1.Forkwood/");
@@ -104,7 +111,11 @@ impl Router {
         let path = request.uri().path();
         let role = role_for(path);
         let meant = intent::check_cluster(request.headers(), &self.node.config.cluster)
-            .and_then(|()| intent::check_server(request.headers(), self.node.config.id));
+            .and_then(|()| intent::check_server(request.headers(), self.node.config.id))
+            .and_then(|()| match serves_recovery(path) {
+                true => Ok(()),
+                false => self.node.check_has_revocations(),
+            });
         let admitted = meant.and_then(|()| match admit(caller, role) {
             // The stream may resume a fork, which has its place and would otherwise keep it idle.
             Err(full) if full.code == Code::Overloaded && path == wire::FORK_PATH => {

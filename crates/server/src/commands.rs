@@ -2,11 +2,13 @@
 //! its calls holds up nobody else's.
 
 use crate::{
+    credentials::{Identity, Revoked},
     lag::MaxLag,
     node::{Caller, Node},
 };
+use forkwood_replica::Replica;
 use forkwood_store::{Command, Verdict};
-use forkwood_trees::Code;
+use forkwood_trees::{Code, Result};
 use std::time::Duration;
 use tokio::{sync::oneshot, time::timeout};
 
@@ -14,6 +16,22 @@ use tokio::{sync::oneshot, time::timeout};
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Node {
+    /// The handle for whatever `caller` puts in the log. Without TLS nobody has a name to revoke.
+    pub fn replica_for(&self, caller: &Caller) -> Replica {
+        match self.gate {
+            Some(_) => self.replica.on_behalf_of(&caller.identity.name),
+            None => self.replica.clone(),
+        }
+    }
+
+    pub async fn revoke(&self, name: String, caller: &Caller) -> Result<()> {
+        if self.gate.is_none() {
+            return Err(Code::InvalidArgument.because("without TLS no caller has an identity"));
+        }
+        let name = Revoked::try_from(name).map_err(|slip| Code::InvalidArgument.because(slip))?;
+        self.replica_for(caller).revoke(name, |it| Identity::from_certificate(it).name).await
+    }
+
     /// Submits a command, unless this server lags. Once submitted, a command cannot be taken back,
     /// so a caller is sent on before that or never.
     pub async fn submit(&self, command: Command, caller: &Caller, max_lag: MaxLag) -> Verdict {
@@ -31,7 +49,7 @@ impl Node {
         caller: &Caller,
         room: impl Send + 'static,
     ) -> Verdict {
-        let (account, replica) = (caller.account.clone(), self.replica.clone());
+        let (account, replica) = (caller.account.clone(), self.replica_for(caller));
         let must_wait = account.turns.available_permits() == 0;
         let submitted = async {
             let turn = account.turns.clone().acquire_owned().await;

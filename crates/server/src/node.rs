@@ -129,6 +129,15 @@ impl Node {
         Decoder { replica: self.replica.clone(), writes: self.writes.clone() }
     }
 
+    /// A server that has just started cannot tell whether its caller was revoked meanwhile.
+    pub fn check_has_revocations(&self) -> Result<()> {
+        if self.gate.as_ref().is_none_or(|gate| gate.is_caught_up()) {
+            return Ok(());
+        }
+        let (id, reason) = (self.config.id, self.replica.status().reason);
+        Err(Code::Unavailable.because(format!("server {id} has yet to catch up: {reason}")))
+    }
+
     pub fn check_takes_forks(&self) -> Result<()> {
         if self.draining.load(Relaxed) {
             Err(Code::Unavailable.because(format!("server {} is draining", self.config.id)))

@@ -82,7 +82,9 @@ impl Service {
                 let command = Command::Administer { attempt, setting: Setting::History(blocks) };
                 return self.0.submit(command, caller, MaxLag::default()).await.map(drop);
             }
+            Some(Asked::Revoke(name)) => return self.0.revoke(name, caller).await,
             Some(Asked::Drain(draining)) => {
+                self.0.check_has_revocations()?;
                 let mut drains = self.0.drains.lock();
                 if drains.insert(attempt) {
                     self.0.draining.store(draining, Relaxed);
@@ -93,7 +95,7 @@ impl Service {
                 return Err(Code::InvalidArgument.because("the command is unknown or incomplete"));
             }
         };
-        self.0.replica.admin(attempt, command).await
+        self.0.replica_for(caller).admin(attempt, command).await
     }
 }
 

@@ -55,6 +55,13 @@ pub enum Command {
         #[command(flatten)]
         cluster: ClusterArg,
     },
+    /// Have every server refuse an identity, for good
+    Revoke {
+        /// The common name in its certificate, such as validator-17 or node-4
+        name: String,
+        #[command(flatten)]
+        cluster: ClusterArg,
+    },
     /// Set how many blocks stay readable. Blocks that fall outside become final and are pruned
     History {
         #[arg(value_parser = history_blocks())]
@@ -108,6 +115,10 @@ impl Command {
             Self::Undrain { id, cluster } => {
                 send(&cluster.connect().await?.on(id), AdminCommand::Drain(false)).await?;
                 format!("Server {id} takes forks again.")
+            }
+            Self::Revoke { name, cluster } => {
+                send(&cluster.connect().await?, AdminCommand::Revoke(name.clone())).await?;
+                format!("{name:?} is revoked.")
             }
             Self::History { blocks, cluster, confirmation } => {
                 let client = cluster.connect().await?;

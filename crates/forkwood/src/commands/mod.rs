@@ -73,7 +73,7 @@ pub enum Command {
     /// Issue credentials to a client or to a new server
     #[command(subcommand)]
     Issue(issue::Command),
-    /// Change a running cluster's servers, leader or history
+    /// Change a running cluster's servers, leader or history, or revoke an identity
     #[command(subcommand)]
     Admin(admin::Command),
     /// Check every hash, link and index entry of a stopped server against its roots

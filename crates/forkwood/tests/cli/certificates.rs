@@ -48,10 +48,7 @@ fn a_revoked_client_loses_its_connection_and_is_told_why_until_it_has_a_new_iden
     let tip = || runtime.block_on(client.tip());
     tip().unwrap();
 
-    let file = "c/node-1/server.toml";
-    shell.write(file, format!("revoked = [\"leaked\"]\n{}", shell.read(file)));
-    shell.ok("cluster down --dir c");
-    shell.ok("cluster up --dir c");
+    shell.ok(&format!("admin revoke leaked {CLUSTER}"));
     assert_eq!(tip(), Err(Code::PermissionDenied.because("\"leaked\" is revoked")));
     shell.ok(&format!("tip {CLUSTER}"));
 

@@ -41,6 +41,8 @@ pub struct Index {
     pub committed: Option<LogId>,
     /// No [`Action::ChangeMembers`] lies beyond this many entries.
     pub members_settled_at: u64,
+    /// Nor does any [`Action::Revoke`] beyond this many.
+    pub revocations_settled_at: u64,
     slots: VecDeque<Slot>,
     /// The entries that change the voters, oldest first.
     voters: Vec<Voters>,
@@ -58,6 +60,9 @@ impl Index {
                 let action = consensus::submission(&entry).map(|submission| &submission.action);
                 if matches!(action, Some(Action::ChangeMembers { .. })) {
                     self.members_settled_at = entry.log_id.index + 1;
+                }
+                if matches!(action, Some(Action::Revoke { .. })) {
+                    self.revocations_settled_at = entry.log_id.index + 1;
                 }
                 let bytes = consensus::weight_bytes(&entry);
                 self.bytes += bytes;
@@ -77,6 +82,7 @@ impl Index {
     fn truncate(&mut self, from: u64) {
         self.committed.take_if(|id| id.index >= from);
         self.members_settled_at = self.members_settled_at.min(from);
+        self.revocations_settled_at = self.revocations_settled_at.min(from);
         self.bytes -= self.slots.drain(self.place_of(from)..).map(|slot| slot.bytes).sum::<u64>();
         self.voters.retain(|voters| voters.log_id().next_index() <= from);
     }

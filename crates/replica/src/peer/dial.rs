@@ -50,6 +50,17 @@ impl Dialer {
         Ok(Box::new(Admitted { socket, expulsion }))
     }
 
+    /// Hangs up once the peer has shown its certificate.
+    pub async fn certificate(self) -> Option<Vec<u8>> {
+        let (show, shown) = std::sync::mpsc::channel();
+        let admit: AdmitPeer = Arc::new(move |certificate| {
+            show.send(certificate.to_vec()).map_err(io::Error::other)?;
+            Err(io::ErrorKind::ConnectionAborted.into())
+        });
+        drop(Self { admit: Some(admit), ..self }.connect().await);
+        shown.try_recv().ok()
+    }
+
     /// It connects when it is first used, and again after a break, on the current runtime.
     pub fn channel(self) -> Result<Channel, tonic::transport::Error> {
         let endpoint = Endpoint::from_shared(format!("http://{}", self.address))?

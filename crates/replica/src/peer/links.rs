@@ -140,6 +140,12 @@ impl Links {
         links.call(id, Lane::Control, &Request::Address, timeout).await
     }
 
+    /// What a server shows in a handshake now. `None` if it is silent, or without TLS.
+    pub async fn certificate_of(&self, id: ServerId, timeout: Duration) -> Option<Vec<u8>> {
+        let dialer = self.dialer(&*self.link(id).ok()?);
+        tokio::time::timeout(timeout, dialer.certificate()).await.ok()?
+    }
+
     /// A call at a fraction of the cost, for those that are small and many. It has no deadline.
     pub async fn ask(&self, to: ServerId, request: &Request) -> Result<Bytes> {
         let answer = self.rpc_connection(to)?.call(self.envelope(to, request)).await;

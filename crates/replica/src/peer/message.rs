@@ -54,6 +54,8 @@ pub enum Request {
         submission: Submission,
         built_on: Option<Digest>,
         layer_bytes: Option<u64>,
+        /// The client who asks, of whose revocation the sender may not know yet.
+        by: Option<String>,
     },
     /// A count of entries that covers all that was acknowledged before the request: `u64`.
     ReadIndex { leader_only: bool },

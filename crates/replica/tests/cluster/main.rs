@@ -1,5 +1,8 @@
 //! Replicas in one process, talking over loopback. One module for each behaviour.
 
+// The replica's futures nest deeper than the default allows.
+#![recursion_limit = "256"]
+
 mod catch_up;
 mod commits;
 mod copies;
@@ -13,6 +16,7 @@ mod harness;
 mod lag;
 mod membership;
 mod overrides;
+mod revocation;
 mod room;
 mod silent_peers;
 mod strangers;

@@ -90,7 +90,7 @@ impl Identity {
     /// TLS checks the certificate's dates only in the handshake, so each call checks them again.
     pub fn require(&self, needed: Access) -> Result<()> {
         if self.is_revoked {
-            return Err(Code::PermissionDenied.because(format!("{:?} is revoked", self.name)));
+            return Err(Revocations::refusal(&self.name));
         }
         if self.expires.is_some_and(|end| end < SystemTime::now()) {
             let why = format!("the certificate of {:?} has expired", self.name);

@@ -24,6 +24,7 @@ mod proxy;
 mod refused_changes;
 mod replay;
 mod resume;
+mod revocation;
 mod shared_connection;
 mod spare_copies;
 mod standard_grpc;

@@ -1,0 +1,50 @@
+//! A revoked identity changes nothing, whatever the server that it asks has heard.
+
+use crate::{disks::simulate, harness::Cluster};
+use forkwood_replica::{AdminCommand, Revocations};
+use forkwood_trees::{AttemptId, Result, ServerId};
+
+async fn revoke(cluster: &Cluster, via: ServerId, by: &str, name: &str) -> Result<()> {
+    let name = name.to_owned().try_into().unwrap();
+    cluster.replica(via).on_behalf_of(by).revoke(name, |_| unreachable!("there is no TLS")).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_refuses_a_revoked_commit_from_a_server_that_cannot_apply_the_revocation() {
+    let (cluster, follower) = (Cluster::founded(3, 1, |_| {}).await, ServerId(4));
+    std::fs::create_dir(cluster.data_dir(follower)).unwrap();
+    let disk = simulate(&cluster, follower);
+    cluster.start_all(1..=4).await;
+    let (leader, _) = cluster.leader().await;
+    let hang = disk.hang_under(&cluster.data_dir(follower));
+    let tip = cluster.commit(leader).await;
+    let (_fork, commit) = cluster.propose(leader, 5).await;
+    revoke(&cluster, leader, "admin", "thief").await.unwrap();
+
+    let thief = cluster.replica(follower).on_behalf_of("thief");
+    assert_eq!(thief.submit(commit).await, Err(Revocations::refusal("thief")));
+    assert_eq!(cluster.current(leader).await.tip(), tip);
+    let known = cluster.config(follower).revocations;
+    cluster.until("a peer has told it", || known.borrow().revoked.check("thief").is_err()).await;
+    assert!(cluster.status(follower).applied_entries < cluster.status(leader).applied_entries);
+
+    drop(hang);
+    let removal = thief.admin(AttemptId(1), AdminCommand::Remove { id: follower }).await;
+    assert_eq!(removal, Err(Revocations::refusal("thief")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_admins_that_revoke_each_other_one_is_left() {
+    let cluster = Cluster::of(3).await;
+    for round in 0..10 {
+        let [a, b] = ["a", "b"].map(|name| format!("{name}-{round}"));
+        let (by_a, by_b) = tokio::join!(
+            revoke(&cluster, ServerId(1), &a, &b),
+            revoke(&cluster, ServerId(2), &b, &a)
+        );
+        assert_ne!(by_a.is_ok(), by_b.is_ok());
+        cluster.current(ServerId(3)).await;
+        let revoked = cluster.config(ServerId(3)).revocations.borrow().revoked.clone();
+        assert_eq!((revoked.check(&a), revoked.check(&b)), (by_a, by_b));
+    }
+}

@@ -1,0 +1,124 @@
+//! A revocation holds on every server.
+
+use crate::support::{Cluster, notes, until};
+use forkwood_client::{AdminCommand, Client, ClientConfig};
+use forkwood_server::credentials::{Access, Revocations};
+use forkwood_trees::{BlockNumber, Code, Read, Result};
+
+async fn revoke(admin: &Client, name: &str) -> Result<()> {
+    admin.administer(AdminCommand::Revoke(name.into())).await
+}
+
+async fn impatient(cluster: &Cluster, name: &str, role: Access) -> Client {
+    let config = ClientConfig { retry_ms: 0, ..cluster.client_config(name, role) };
+    Client::connect(&config).await.unwrap()
+}
+
+/// A server needs no peer for this.
+async fn read_on(client: &Client, id: u64) -> Result<()> {
+    client.on(id).read(BlockNumber(0), vec![Read::Roots]).await.remove(0).map(drop)
+}
+
+/// Fails if the server answers even once before that.
+async fn until_refused(thief: &Client, id: u64) {
+    until(async || read_on(thief, id).await.unwrap_err() == Revocations::refusal("thief")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_was_down_serves_nobody_until_it_has_the_revocations() {
+    let mut cluster = Cluster::configured(1, 1, |_| {}).await;
+    let (admin, thief) = (cluster.admin().await, impatient(&cluster, "thief", Access::Admin).await);
+    read_on(&thief, 2).await.unwrap();
+    cluster.stop(2).await;
+    revoke(&admin, "thief").await.unwrap();
+    cluster.stop(1).await;
+
+    cluster.start(2);
+    until(async || admin.status_of(2).await.is_ok_and(|it| it.revoked.is_empty())).await;
+    until(async || read_on(&thief, 2).await.unwrap_err().message.contains("yet to catch up")).await;
+    assert!(thief.on(2).fork(Some(BlockNumber(0))).await.is_err());
+    assert!(thief.on(2).administer(AdminCommand::Drain(true)).await.is_err());
+
+    cluster.start(1);
+    until_refused(&thief, 2).await;
+    read_on(&admin, 2).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_the_state_has_the_revocations() {
+    let mut cluster = Cluster::configured(1, 1, |_| {}).await;
+    let thief = impatient(&cluster, "thief", Access::Reader).await;
+    cluster.stop(2).await;
+    revoke(&cluster.admin().await, "THIEF").await.unwrap();
+    std::fs::remove_dir_all(&cluster.configs[1].data_dir).unwrap();
+    cluster.start(2);
+    until_refused(&thief, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_open_fork_takes_nothing_after_the_revocation() {
+    let cluster = Cluster::of(1).await;
+    let thief = impatient(&cluster, "thief", Access::Committer).await;
+    let (fork, admin) = (thief.fork(None).await.unwrap(), cluster.admin().await);
+    fork.write(notes(1..4)).await.unwrap();
+    revoke(&admin, "thief").await.unwrap();
+    assert!(fork.sizes().await.unwrap_err().message.contains("is revoked"));
+    assert!(fork.commit(Vec::new()).await.is_err());
+    assert_eq!(admin.tip().await.unwrap().number, BlockNumber(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_voter_that_is_left_running_learns_of_a_revocation() {
+    let cluster = Cluster::of(3).await;
+    let (admin, address) = (cluster.admin().await, &cluster.configs[0].members[2].address);
+    admin.administer(AdminCommand::RemoveServer(3)).await.unwrap();
+    revoke(&admin.on(1), "thief").await.unwrap();
+    until(async || admin.status_at(address).await.is_ok_and(|it| it.revoked == ["thief"])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_one_config_of_an_earlier_release_revokes_holds_everywhere_and_outlasts_it() {
+    let mut cluster = Cluster::configured(1, 1, |_| {}).await;
+    let thief = impatient(&cluster, "thief", Access::Reader).await;
+    cluster.stop(2).await;
+    cluster.configs[1].revoked.insert("thief".to_owned().try_into().unwrap());
+    cluster.start(2);
+    let admin = cluster.admin().await;
+    until(async || admin.status_of(2).await.is_ok_and(|it| it.ready)).await;
+    cluster.configs[1].revoked.clear();
+    for id in [1, 2] {
+        cluster.stop(id).await;
+    }
+    for id in [1, 2] {
+        cluster.start(id);
+        until_refused(&thief, id).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slip_the_caller_itself_and_a_member_are_not_revoked() {
+    let mut cluster = Cluster::configured(1, 2, |_| {}).await;
+    cluster.stop(2).await;
+    cluster.stop(3).await;
+    cluster.configs[1].tls = cluster.configs[2].tls.clone();
+    cluster.start(2);
+    let admin = cluster.admin().await;
+    until(async || admin.status_of(2).await.is_ok_and(|it| it.ready)).await;
+    let assert_refused = async |name, words| {
+        let refusal = revoke(&admin, name).await.unwrap_err();
+        assert_eq!(refusal.code, Code::InvalidArgument);
+        assert!(refusal.message.contains(words), "{refusal}");
+    };
+    assert_refused("v-17 ", "space at one end").await;
+    assert_refused("v-17, v-18", "one whole name").await;
+    assert_refused("Admin", "last admin").await;
+    assert_refused("node-1", "admin remove 1").await;
+    // A server that answers has the name that it shows.
+    assert_refused("node-3", "admin remove 2").await;
+    revoke(&admin, "node-2").await.unwrap();
+    cluster.stop(2).await;
+    assert_refused("node-3", "admin remove 3").await;
+    admin.administer(AdminCommand::RemoveServer(3)).await.unwrap();
+    revoke(&admin, "node-3").await.unwrap();
+    assert_eq!(admin.status_of(1).await.unwrap().revoked, ["node-2", "node-3"]);
+}
