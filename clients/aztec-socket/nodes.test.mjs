@@ -6,7 +6,7 @@ import net from 'node:net';
 import { describe, test } from 'node:test';
 import { at, build, field, LATEST, on, random } from './drivers.mjs';
 import { Bed, FORKWOOD, forkwood, REAL, SHAPE } from './servers.mjs';
-import { frame, pack, unpack } from './wire.mjs';
+import { frame, pack, start, unpack } from './wire.mjs';
 
 const stateOf = async ({ call }) =>
   (await call('GetTreeInfo', { treeId: 4, revision: at(LATEST) })).root;
@@ -302,6 +302,28 @@ describe('nodes', { concurrency: 4 }, () => {
       assert.ok(outcomes.answered > 100 && outcomes.refused > 1000, JSON.stringify(outcomes));
     });
   }
+
+  test('a window that is too short is refused, and the default is long enough', async (context) => {
+    const bed = Bed.for(context);
+    const cluster = await bed.cluster('--voters', 1);
+    const args = ['--data-dir', bed.dir, ...SHAPE, '--cluster', cluster];
+    const node = await start(FORKWOOD, `${bed.dir}/s`, args);
+    await node.call('GetStatus').finally(node.stop);
+    await forkwood('admin', 'history', 512, '--yes', '--cluster', cluster);
+    const refused = forkwood('msgpack', 'run', '--input', `${bed.dir}/s`, ...args);
+    await assert.rejects(refused, /keeps 512 blocks.*admin history 2048/);
+  });
+
+  test('the oldest block in a status can be read', async (context) => {
+    const bed = Bed.for(context);
+    const cluster = await bed.cluster('--voters', 1, '--history-blocks', 2);
+    const { call } = await bed.start(FORKWOOD, 'ours', { cluster });
+    for (const block of await extend(await bed.start(REAL, 'real'), 1, 5, 1)) {
+      const oldest = (await call('SyncBlock', block)).status.summary.oldestHistoricalBlock;
+      assert.equal(oldest, Math.max(1, block.blockNumber - 1));
+      await call('GetSiblingPath', { treeId: 1, leafIndex: 0, revision: at(oldest) });
+    }
+  });
 
   test('a wrong start says why', async (context) => {
     const bed = Bed.for(context);

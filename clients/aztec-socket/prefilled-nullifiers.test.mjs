@@ -14,7 +14,7 @@ test('a genesis with prefilled nullifiers has the same roots', async (context) =
   const bed = Bed.for(context);
   const keys = [1000, 2000, 3000].map(field);
   const more = ['--prefilled-nullifiers', JSON.stringify(keys.map((key) => key.toString('hex')))];
-  const ours = await bed.start(FORKWOOD, 'ours', { more });
+  const ours = await bed.start(FORKWOOD, 'ours', { more: [...more, '--aztec-header', '5'] });
 
   const { WorldState } = createRequire(import.meta.url)(ADDON);
   const trees = [{ 0: 42, 1: 42, 2: 40, 3: 36, 4: 30 }, { 0: 128, 2: 128 }, [], keys];

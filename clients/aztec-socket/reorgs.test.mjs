@@ -5,11 +5,11 @@ import { describe, test } from 'node:test';
 import { LocalCluster } from '../typescript/dist/test/support/cluster.js';
 import {
   CASES,
-  OPEN_CASES,
   poll,
+  pollPastHolds,
   simulate,
 } from '../typescript/dist/test/support/lagging-nodes.js';
-import { LATE_CASES, OPEN_LATE_CASES } from '../typescript/dist/test/support/late-changes.js';
+import { LATE_CASES } from '../typescript/dist/test/support/late-changes.js';
 import { at, build, field, LATEST } from './drivers.mjs';
 import { Bed, FORKWOOD, forkwood, REAL, SHAPE } from './servers.mjs';
 
@@ -87,9 +87,6 @@ describe('reorgs', { concurrency: 4 }, () => {
   for (const [name, run] of Object.entries({ ...CASES, ...LATE_CASES }))
     test(name, async (context) => run(await rigFor(context)));
 
-  for (const [name, run] of Object.entries({ ...OPEN_CASES, ...OPEN_LATE_CASES }))
-    test(name, { todo: true }, async (context) => run(await rigFor(context)));
-
   for (const seed of [1, 2, 3, 4, 5, 6]) {
     const mayReturn = seed % 2 === 0;
     test(`random lags, restarts and reorgs${mayReturn ? ' that return' : ''}, seed ${seed}`, async (context) => {
@@ -124,13 +121,14 @@ describe('reorgs', { concurrency: 4 }, () => {
 
   for (const archives of [0, 1]) {
     test(`a node that missed a reorg and its return reads and forks its tip${archives ? ', while the archive is down' : ''}`, async (context) => {
-      const { cluster, start, build } = await rigFor(context, { archives });
+      const { cluster, client, start, build } = await rigFor(context, { archives });
       await cluster.operate('admin', 'history', '4');
       const [first, late, a] = [await start('first'), await start('late'), [await build([])]];
       const b = [...a];
       for (const chain of [a, a, a, b, b, b]) chain.push(await build(chain));
       for (const node of [first, late]) await poll(node, a);
-      for (const chain of [b, a]) await poll(first, chain);
+      await pollPastHolds(client, first, b);
+      await poll(first, a);
       if (archives) await cluster.signal(2, 'SIGKILL');
       const path = ({ call }) =>
         call('GetSiblingPath', { treeId: 1, leafIndex: 0, revision: at(LATEST) });
@@ -153,7 +151,9 @@ describe('reorgs', { concurrency: 4 }, () => {
     const [node, [a, b]] = [await start('node'), await rivals()];
     await poll(node, a.slice(0, 1));
     await node.stop();
-    await poll(await start('other'), a);
+    const other = await start('other');
+    await poll(other, a);
+    await other.stop();
     const committing = [`0x${a[1].hash}`];
     marks('node', (saved) => ({ ...saved, evidence: { ...saved.evidence, committing } }));
     await poll(await start('node'), b);
@@ -170,6 +170,7 @@ describe('reorgs', { concurrency: 4 }, () => {
     for (const chain of [a, [], b]) await poll(node, chain).catch(() => {});
     await node.stop();
     await poll(other, a);
+    await other.stop();
     await poll(await start('node'), b);
     assert.equal((await client.tip()).metadata.toString('hex'), b[1].hash);
   });
@@ -204,6 +205,16 @@ describe('reorgs', { concurrency: 4 }, () => {
       cluster.configPath,
     );
     await assert.rejects(restart, /forkwood-node.json.*delete it to sync anew/s);
+  });
+
+  test('a directory of 0.3.0 opens, and its node is still a witness', async (context) => {
+    const { client, start, rivals, marks } = await rigFor(context);
+    const [node, [a, b]] = [await start('node'), await rivals()];
+    for (const chain of [a, a.slice(0, 1)]) await poll(node, chain);
+    await node.stop();
+    marks('node', (saved) => ({ ...saved, evidence: { ...saved.evidence, in_doubt: 2 ** 65 } }));
+    await poll(await start('node'), b);
+    assert.equal((await client.tip()).metadata.toString('hex'), b[1].hash);
   });
 
   test("a directory of 0.2.0 makes its node a witness of that node's tip", async (context) => {

@@ -38,7 +38,11 @@ export class Bed {
     const args = ['--data-dir', `${this.dir}/${name}`, ...SHAPE, ...more];
     const server = await start(binary, `${this.dir}/${name}.sock`, args, {
       ids,
-      env: { FORKWOOD_CLUSTER: cluster, FORKWOOD_WITNESS_OF: witnessOf },
+      env: {
+        FORKWOOD_CLUSTER: cluster,
+        FORKWOOD_WITNESS_OF: witnessOf,
+        FORKWOOD_MIN_HISTORY_BLOCKS: 1,
+      },
     });
     this.#stops.push(server.stop);
     return server;

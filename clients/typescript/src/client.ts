@@ -231,13 +231,30 @@ export class Client implements AsyncDisposable {
    */
   async rewind(from: number, to: number): Promise<Header> {
     const call = [whole('from', from), whole('to', to)].join();
-    const send = (attempt: Buffer, wasSent: boolean) => this.rewindAs(attempt, from, to, wasSent);
+    const send = (attempt: Buffer, wasSent: boolean) =>
+      this.#sendRewind({ attempt, from, to }, wasSent);
     return this.genesis.header(await this.#rewindsInDoubt.settle(call, send));
   }
 
-  /** @internal */
-  rewindAs(attempt: Buffer, from: number, to: number, wasSent = false): Promise<proto.Header> {
-    return this.#askHeader('Rewind', [encode(proto.RewindRequest, { attempt, from, to })], {
+  /** @internal `stale_base` unless the chain has this version, and `not_committed` under a hold. */
+  async rewindIf(ifVersion: number, from: number, to: number): Promise<void> {
+    await this.#sendRewind({ attempt: randomBytes(16), from, to, ifVersion }, false);
+  }
+
+  /** @internal Gives the chain's version. */
+  async holdHead(hold: proto.HoldHeadRequest): Promise<number> {
+    const request = [encode(proto.HoldHeadRequest, hold)];
+    const send = (link: Link) => link.unary('HoldHead', request, proto.ChainMarks);
+    return (await this.#cluster.onFirst(send)).version;
+  }
+
+  /** @internal Bars every commit and rewind that names a version from before this call. */
+  raiseVersion(): Promise<void> {
+    return this.#change('RaiseVersion', encode(proto.Attempt, { id: randomBytes(16) }));
+  }
+
+  #sendRewind(request: proto.RewindRequest, wasSent: boolean): Promise<proto.Header> {
+    return this.#askHeader('Rewind', [encode(proto.RewindRequest, request)], {
       change: wasSent ? 'in_doubt' : 'new',
     });
   }
@@ -245,9 +262,12 @@ export class Client implements AsyncDisposable {
   /** Forbids rewinds to below this block. */
   async finalize(block: number): Promise<void> {
     const fields = { number: whole('block', block), attempt: randomBytes(16) };
-    const request = [encode(proto.FinalizeRequest, fields)];
+    await this.#change('Finalize', encode(proto.FinalizeRequest, fields));
+  }
+
+  async #change(method: string, request: Uint8Array): Promise<void> {
     const send = (link: Link, maxLagMs?: number) =>
-      link.unary('Finalize', request, proto.Empty, maxLagMs);
+      link.unary(method, [request], proto.Empty, maxLagMs);
     await this.#cluster.onFirst(send, { change: 'new' });
   }
 

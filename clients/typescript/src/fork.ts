@@ -72,11 +72,6 @@ export class Fork extends View implements AsyncDisposable {
   /** The id of the commit that is in doubt, or else of the next one, for `Client.outcome`. */
   get attempt(): string {
     this.#channel.keepAttempt?.();
-    return this.latestAttempt;
-  }
-
-  /** @internal As `attempt`, but a replayable fork stays free to commit under another. */
-  get latestAttempt(): string {
     return this.#channel.attempt.toString('hex');
   }
 
@@ -186,8 +181,17 @@ export class Fork extends View implements AsyncDisposable {
    * After `outcome_unknown` the fork is frozen, and calling this again gives the true outcome,
    * even if the fork's server has died. Once it has succeeded it keeps giving that block.
    */
-  async commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
-    const content = this.genesis.commitContent(metadata, roots);
+  commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
+    return this.commitIf(undefined, metadata, roots);
+  }
+
+  /** @internal With a version, it is `stale_base` unless the chain still has that one. */
+  async commitIf(
+    ifVersion?: number,
+    metadata?: Uint8Array,
+    roots?: ExpectedRoots,
+  ): Promise<Header> {
+    const content = { ...this.genesis.commitContent(metadata, roots), ifVersion };
     return this.genesis.header(await this.#channel.commit(content, this.#trusted()));
   }
 

@@ -95,9 +95,16 @@ pub fn read_genesis(file: &Path) -> Result<Genesis> {
     Ok(read_settings(file, Genesis::validate)?)
 }
 
+/// Aztec 6 keeps 64 checkpoints behind its finalized block.
+pub const SOCKET_HISTORY_BLOCKS: u64 = 2048;
+
 /// A block that leaves the window is final, and Aztec may unwind an unproven epoch of 384 blocks.
 pub fn default_history_blocks(genesis: &Genesis) -> u64 {
-    if genesis.name.starts_with("aztec") { 512 } else { DEFAULT_HISTORY_BLOCKS }
+    match genesis.name.as_str() {
+        "aztec-5" | "aztec-6" => SOCKET_HISTORY_BLOCKS,
+        name if name.starts_with("aztec") => 512,
+        _ => DEFAULT_HISTORY_BLOCKS,
+    }
 }
 
 pub fn history_blocks() -> clap::builder::RangedU64ValueParser {

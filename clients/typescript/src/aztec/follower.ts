@@ -9,6 +9,7 @@ import { ForkwoodError, hasCode } from '../errors.js';
 import { invalid } from '../input.js';
 import type { Header } from '../types.js';
 import type { Chain } from './chain.js';
+import type { Hold } from './hold.js';
 import type { SharedChain } from './shared-chain.js';
 
 export class Follower {
@@ -20,6 +21,7 @@ export class Follower {
   constructor(
     private readonly chain: Chain,
     private readonly shared: SharedChain,
+    readonly hold: Hold,
   ) {}
 
   /** The block that the node reads as its latest. */
@@ -57,17 +59,23 @@ export class Follower {
   }
 
   /** Gives the verdict on a commit of one of the node's forks, and takes note of it. */
-  async commit(verdict: Promise<Header>, attempt: () => string): Promise<Header> {
-    const block = await this.shared.track(verdict, attempt);
+  async commit(verdict: Promise<Header>): Promise<Header> {
+    const block = await this.hold.track(verdict);
     if (this.#head && this.#head.number < block.number) {
       this.#head = block;
       this.shared.forgetSource();
     }
+    await this.holdHead();
     return block;
   }
 
+  /** To be called whenever the head may have moved, before Aztec is answered. */
+  async holdHead(): Promise<void> {
+    if (this.#head) await this.hold.moveTo(this.#head);
+  }
+
   async sync(block: L2Block, messages: Fr[]): Promise<void> {
-    await this.shared.settle();
+    await this.hold.settle();
     const head = await this.head();
     // Until it has synced, a node reads the tip, which a rewind may have taken below its head.
     const reads = await this.latest();
@@ -96,7 +104,7 @@ export class Follower {
   }
 
   async unwind(number: number): Promise<void> {
-    await this.shared.settle();
+    await this.hold.settle();
     // A node that has yet to sync may be reading past the head that its status gave.
     const blocks = [await this.head(), await this.latest()];
     const top = Math.max(...blocks.map((block) => this.chain.numberOf(block)));

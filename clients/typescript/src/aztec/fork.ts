@@ -11,7 +11,7 @@ import type {
 import { MerkleTreeId } from '@aztec/stdlib/trees';
 import type { BlockHeader } from '@aztec/stdlib/tx';
 import { WorldStateRevisionWithHandle } from '@aztec/stdlib/world-state';
-import { ForkwoodError } from '../errors.js';
+import { ForkwoodError, hasCode } from '../errors.js';
 import type { ExecutorView } from '../executor/executor-view.js';
 import type { ViewTrees } from '../executor/trees.js';
 import type { Header, Roots } from '../types.js';
@@ -47,6 +47,8 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   readonly #order = new CallOrder();
   /** The fork as `updateArchive` left it at the end of its first block. */
   #block: { metadata: Buffer; roots: Roots } | undefined;
+  /** The chain's version that a commit has named, unless that was refused. A repeat names it too. */
+  #version: number | undefined;
 
   /** @internal */
   constructor(
@@ -155,9 +157,23 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
         const message = 'the fork holds 0 blocks, and a commit takes exactly one';
         throw new ForkwoodError('invalid_argument', message);
       }
-      const verdict = this.view.commit(this.#block.metadata, this.#block.roots);
-      return this.follower.commit(verdict, () => this.view.attempt);
+      return this.#commit(this.#block.metadata, this.#block.roots);
     });
+  }
+
+  async #commit(metadata: Buffer, roots: Roots): Promise<Header> {
+    const isRepeat = this.#version !== undefined;
+    this.#version ??= await this.follower.hold.version();
+    try {
+      return await this.follower.commit(this.view.commitIf(this.#version, metadata, roots));
+    } catch (error) {
+      if (hasCode(error, 'outcome_unknown')) throw error;
+      this.#version = undefined;
+      if (isRepeat || !hasCode(error, 'stale_base')) throw error;
+      // If the base is still the tip, another node has only raised the version.
+      if ((await this.chain.tip()).number !== this.view.base.number) throw error;
+      return this.#commit(metadata, roots);
+    }
   }
 
   /** Lets other nodes' forks share the work of this one as it now stands. */

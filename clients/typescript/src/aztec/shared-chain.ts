@@ -8,8 +8,10 @@
 // - A node with a block that the cluster never held, of a later slot than the tip.
 //
 // Any other node reads a dropped block without committing it, or waits.
+//
+// Both can still lag behind a chain that has returned. So neither drops a block that another
+// node holds.
 
-import { randomBytes } from 'node:crypto';
 import type { Fr } from '@aztec/foundation/curves/bn254';
 import type { L2Block } from '@aztec/stdlib/block';
 import { MerkleTreeId } from '@aztec/stdlib/trees';
@@ -18,6 +20,7 @@ import type { Header } from '../types.js';
 import { blockLeaves } from './block.js';
 import type { Chain } from './chain.js';
 import { checkState, stateOf } from './convert.js';
+import type { Hold } from './hold.js';
 import { hashOf, metadataOf, slotOf } from './metadata.js';
 
 /** How to get from the tip to a new block's parent. */
@@ -45,13 +48,14 @@ export class SharedChain {
    * several times counts as the first of those after this one, as the source may lag that far.
    */
   #seen: number | undefined;
-  /** The attempts of rewinds and commits that ended `outcome_unknown`, and so may still land. */
-  readonly #inDoubt = new Set<string>();
 
-  private constructor(private readonly chain: Chain) {}
+  private constructor(
+    private readonly chain: Chain,
+    private readonly hold: Hold,
+  ) {}
 
-  static async open(chain: Chain, witnessOf: number | undefined): Promise<SharedChain> {
-    const shared = new SharedChain(chain);
+  static async open(chain: Chain, hold: Hold, witnessOf: number | undefined): Promise<SharedChain> {
+    const shared = new SharedChain(chain, hold);
     if (witnessOf === (await chain.newestCommit(await chain.tip())).number)
       shared.#seen = witnessOf;
     return shared;
@@ -60,26 +64,6 @@ export class SharedChain {
   /** The node has moved to a block that its source did not give it. */
   forgetSource(): void {
     this.#seen = undefined;
-  }
-
-  /** Gives a change's verdict, and remembers its attempt if there is none. */
-  async track<T>(verdict: Promise<T>, attempt: () => string): Promise<T> {
-    try {
-      return await verdict;
-    } catch (error) {
-      if (hasCode(error, 'outcome_unknown')) this.#inDoubt.add(attempt());
-      throw error;
-    }
-  }
-
-  /** Bars the changes that are in doubt, or they could land after the source has moved on. */
-  async settle(): Promise<void> {
-    for (const attempt of this.#inDoubt) {
-      await this.chain.client.outcome(attempt).catch((error) => {
-        if (hasCode(error, 'outcome_unknown')) throw error;
-      });
-      this.#inDoubt.delete(attempt);
-    }
   }
 
   /** The source has given a block that the node already had. */
@@ -92,18 +76,21 @@ export class SharedChain {
     this.#seen = (commits.find((it) => hashOf(it).equals(hashOf(block))) ?? block).number;
   }
 
-  /** The source has withdrawn all after `to`. Without the role, or as no witness, it does nothing. */
+  /**
+   * The source has withdrawn all after `to`. It does nothing without the role, as no witness, or
+   * while another node holds one of those blocks.
+   */
   async withdraw(to: Header): Promise<void> {
-    // The tip is read first, so the rewind is refused if the chain moves in between.
-    const tip = await this.chain.tip();
+    // These are read first, so the rewind is refused if the chain moves in between.
+    const [tip, version] = await Promise.all([this.chain.tip(), this.#readVersion()]);
     const newest = await this.chain.newestCommit(tip);
     const twin = await this.chain.twinOf(to);
     if (this.#seen !== newest.number || !twin || twin.height >= tip.height) return;
     try {
-      await this.#rewind(tip, twin);
+      await this.#rewind(version(), tip, twin);
     } catch (error) {
       if (hasCode(error, 'stale_base')) return this.withdraw(to);
-      if (!hasCode(error, 'permission_denied')) throw error;
+      if (!hasCode(error, 'permission_denied', 'not_committed')) throw error;
     }
   }
 
@@ -113,7 +100,7 @@ export class SharedChain {
     const tip = await chain.tip();
     const next = tip.height > base.height ? await chain.canonicalAt(base.height + 1) : undefined;
     const found = next && (await chain.holds(next, block.header)) ? next : undefined;
-    const after = await this.#searchFrom(base);
+    const [after, version] = await Promise.all([this.#searchFrom(base), this.#readVersion()]);
     const commits = await chain.commits(after, (found ?? tip).number);
     if (!found) commits.push(...(await chain.commits(tip.number)));
     const hash = (await block.hash()).toBuffer();
@@ -141,9 +128,10 @@ export class SharedChain {
       return { head: shared, refusal: new ForkwoodError('stale_base', why) };
     }
     try {
-      const committed = await this.#commit(route, block, messages);
+      const committed = await this.#commit(version(), route, block, messages);
       return this.#take(committed, [committed]);
     } catch (error) {
+      if (hasCode(error, 'not_committed') && shared.number !== tip.number) throw held(block, error);
       // Another node has moved the tip meanwhile, most likely to this very block.
       if (!hasCode(error, 'stale_base')) throw error;
     }
@@ -161,21 +149,34 @@ export class SharedChain {
   }
 
   /** The block is checked against its header before anything is dropped for it. */
-  async #commit({ tip, shared }: Route, block: L2Block, messages: Fr[]): Promise<Header> {
+  async #commit(
+    version: number,
+    { tip, shared }: Route,
+    block: L2Block,
+    messages: Fr[],
+  ): Promise<Header> {
     const { client } = this.chain;
     const metadata = await metadataOf(block.header);
     await using fork = await client.fork({ block: shared.number, replayable: true });
     const written = fork.write(blockLeaves(block, messages, hashOf({ metadata })));
     const [, roots] = await Promise.all([written, fork.roots()]);
     checkState(roots, block.header.state, 'synch block');
-    if (shared.number !== tip.number) await this.#rewind(tip, shared);
-    return await this.track(fork.commit(metadata), () => fork.latestAttempt);
+    if (shared.number !== tip.number) await this.#rewind(version, tip, shared);
+    return await this.hold.track(fork.commitIf(version, metadata));
   }
 
-  #rewind(from: Header, to: Header): Promise<unknown> {
-    const attempt = randomBytes(16);
-    const rewound = this.chain.client.rewindAs(attempt, from.number, to.number);
-    return this.track(rewound, () => attempt.toString('hex'));
+  async #rewind(version: number, from: Header, to: Header): Promise<void> {
+    await this.hold.moveTo(to);
+    await this.hold.track(this.chain.client.rewindIf(version, from.number, to.number));
+  }
+
+  /** Only a node that goes on to make a change needs the version, so only that one is refused. */
+  async #readVersion(): Promise<() => number> {
+    const [read] = await Promise.allSettled([this.hold.version()]);
+    return () => {
+      if (read.status === 'rejected') throw read.reason;
+      return read.value;
+    };
   }
 }
 
@@ -201,7 +202,9 @@ function operatorsStep(route: Route, block: L2Block, wasDropped: boolean): strin
     block.header.globalVariables.slotNumber > (slotOf(it) ?? Infinity);
   const outranksTip = shared.number === tip.number || isLaterThan(tip);
   if (!wasDropped && dropped.length === 0) {
-    return outranksTip ? undefined : `run \`forkwood rewind --to ${shared.number}\``;
+    return outranksTip
+      ? undefined
+      : `run \`forkwood rewind --from ${tip.number} --to ${shared.number}\``;
   }
   // A rival that is no later than the dropped blocks did not replace them, and is from a late node.
   const replacedThem = (rival: Header) =>
@@ -215,6 +218,14 @@ function doubt({ number }: L2Block, step: string): ForkwoodError {
   const why =
     `block ${number} is not of the cluster's chain, and this node's source may lag. ` +
     `If it does not, and no other node follows the reorg, ${step}`;
+  return new ForkwoodError('stale_base', why);
+}
+
+function held({ number }: L2Block, { code, message }: ForkwoodError): ForkwoodError {
+  const hold = message.replace(`${code}: `, '');
+  const why =
+    `block ${number} is not of the cluster's chain: ${hold}, and this node's source may lag. ` +
+    'If it does not, that other node must catch up or be stopped';
   return new ForkwoodError('stale_base', why);
 }
 

@@ -13,6 +13,7 @@ import { invalid, options, wholeOrUnset } from '../input.js';
 import { Chain } from './chain.js';
 import { Follower } from './follower.js';
 import { AztecFork } from './fork.js';
+import { Hold } from './hold.js';
 import { SharedChain } from './shared-chain.js';
 import { BlockReader } from './snapshot.js';
 import { type FullStatus, fullStatus, type StatusSummary } from './status.js';
@@ -29,8 +30,9 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
   private constructor(
     private readonly chain: Chain,
     shared: SharedChain,
+    hold: Hold,
   ) {
-    this.#follower = new Follower(chain, shared);
+    this.#follower = new Follower(chain, shared, hold);
   }
 
   /**
@@ -45,7 +47,9 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
     const { initialHeader, witnessOf } = options('`open`', given, 'initialHeader', 'witnessOf');
     wholeOrUnset('witnessOf', witnessOf);
     const chain = await Chain.open(client, initialHeader);
-    return new ForkwoodWorldState(chain, await SharedChain.open(chain, witnessOf));
+    const hold = new Hold(client);
+    await hold.settle();
+    return new ForkwoodWorldState(chain, await SharedChain.open(chain, hold, witnessOf), hold);
   }
 
   getInitialHeader(): BlockHeader {
@@ -119,13 +123,15 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
 
   async close(): Promise<void> {
     await this.#lastChange;
+    await this.#follower.hold.release();
     await this.chain.client.close();
   }
 
   #change(change: () => Promise<void>): Promise<FullStatus> {
     const status = this.#lastChange
       .then(change)
-      .then(async () => fullStatus(this.chain, await this.#follower.head()));
+      .then(async () => fullStatus(this.chain, await this.#follower.head()))
+      .finally(() => this.#follower.holdHead());
     this.#lastChange = status.catch(() => {});
     return status;
   }

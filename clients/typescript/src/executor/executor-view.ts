@@ -79,11 +79,6 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     return new ExecutorView(client, fork, cachedKeys, itemsPerWrite);
   }
 
-  /** @internal */
-  get attempt(): string {
-    return this.fork.latestAttempt;
-  }
-
   get base(): Header {
     return this.fork.base;
   }
@@ -144,6 +139,11 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   /** Like `Fork.commit`. From this call on the view takes no changes, unless it is refused. */
   commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
     return this.#writer.commit(metadata, roots);
+  }
+
+  /** @internal */
+  commitIf(version: number, metadata: Uint8Array, roots: ExpectedRoots): Promise<Header> {
+    return this.#writer.commit(metadata, roots, version);
   }
 
   /**

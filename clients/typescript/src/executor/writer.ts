@@ -179,14 +179,14 @@ export class Writer {
     }
   }
 
-  async commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
+  async commit(metadata?: Uint8Array, roots?: ExpectedRoots, ifVersion?: number): Promise<Header> {
     // Once a commit may have won, only the fork can tell what became of it.
     if (!this.#mayHaveWon) this.checkSound();
     this.#commits += 1;
     try {
       this.#sendStandingReads();
       this.flush();
-      const block = await this.fork.commit(metadata, roots);
+      const block = await this.fork.commitIf(ifVersion, metadata, roots);
       clearTimeout(this.#nextRenewal);
       return block;
     } catch (error) {

@@ -13,11 +13,11 @@ import {
   type Block,
   CASES,
   type Node,
-  OPEN_CASES,
   poll,
+  pollPastHolds,
   simulate,
 } from '../support/lagging-nodes.js';
-import { LATE_CASES, OPEN_LATE_CASES } from '../support/late-changes.js';
+import { LATE_CASES } from '../support/late-changes.js';
 import { Network } from '../support/proxy.js';
 
 after(stopHasher);
@@ -58,11 +58,11 @@ async function rigFor(context: TestContext, ...more: string[]) {
         return change(...args).finally(() => changes--);
       };
     };
-    client.rewindAs = counted(client.rewindAs.bind(client));
+    client.rewindIf = counted(client.rewindIf.bind(client));
     const open = client.fork.bind(client);
     client.fork = async (options) => {
       const fork = await open(options);
-      return Object.assign(fork, { commit: counted(fork.commit.bind(fork)) });
+      return Object.assign(fork, { commitIf: counted(fork.commitIf.bind(fork)) });
     };
     return { ...nodeOf(await ForkwoodWorldState.open(client)), isChanging: () => changes > 0 };
   };
@@ -89,10 +89,6 @@ describe('reorgs', { concurrency: 4 }, () => {
     test(name, async (context) => run(await rigFor(context)));
   }
 
-  for (const [name, run] of Object.entries({ ...OPEN_CASES, ...OPEN_LATE_CASES })) {
-    test(name, { todo: true }, async (context) => run(await rigFor(context)));
-  }
-
   for (const seed of [1, 2, 3, 4, 5, 6]) {
     const mayReturn = seed % 2 === 0;
     test(`random lags, restarts and reorgs${mayReturn ? ' that return' : ''}, seed ${seed}`, async (context) => {
@@ -106,7 +102,9 @@ describe('reorgs', { concurrency: 4 }, () => {
     const b = await extend(a.slice(0, 2), 1);
     const longer = await extend(a, 1);
     for (const chain of [a, b, longer]) {
-      await poll(await start(), chain);
+      const node = await start();
+      await poll(node, chain);
+      await node.stop();
       assert.equal((await client.tip()).metadata.toString('hex', 0, 32), chain.at(-1)?.hash);
     }
   });
@@ -138,7 +136,8 @@ describe('reorgs', { concurrency: 4 }, () => {
       for (const node of [first, late]) await poll(node, a);
       const snapshot = late.state.getSnapshot(4);
       await snapshot.getStateReference();
-      for (const chain of [b, a]) await poll(first, chain);
+      await pollPastHolds(client, first, b);
+      await poll(first, a);
       if (archives) await cluster.signal(2, 'SIGKILL');
       assert.equal(await late.hashAt(4), a[3]?.hash);
       assert.ok((await snapshot.getStateReference()).equals(last(a).block.header.state));
@@ -154,7 +153,7 @@ describe('reorgs', { concurrency: 4 }, () => {
     const [early, pruned] = [await extend([], 1), await extend([], 2)];
     const [first, late, later] = [await start(), await start(), await start()];
     for (const node of [first, late]) await poll(node, pruned.slice(0, 1));
-    await poll(first, []);
+    await pollPastHolds(client, first, []);
     await poll(later, early);
     const tip = await client.tip();
     await assert.rejects(poll(late, pruned), { code: 'stale_base' });
@@ -171,7 +170,7 @@ describe('reorgs', { concurrency: 4 }, () => {
     await fork.write(blockLeaves(block, messages, hash));
     await fork.commit(hash);
     const node = await start();
-    await assert.rejects(poll(node, b), { code: 'stale_base', message: /rewind --to 0/ });
+    await assert.rejects(poll(node, b), { code: 'stale_base', message: /rewind --from 1 --to 0/ });
     for (const chain of [a, c, b]) await poll(node, chain);
     assert.equal((await client.tip()).height, 1);
   });
@@ -203,6 +202,19 @@ describe('reorgs', { concurrency: 4 }, () => {
     await client.rewind(1, 0);
     await (await held)();
     assert.equal((await client.tip()).height, 0);
+  });
+
+  test("a builder's commit wins though another node starts while it is on its way", async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const builder = await start();
+    await using fork = await builder.state.fork();
+    await execute(fork, last(await extend([], 1)));
+    const holdHead = builder.client.holdHead.bind(builder.client);
+    builder.client.holdHead = (hold) => {
+      builder.client.holdHead = holdHead;
+      return holdHead(hold).finally(() => start());
+    };
+    assert.deepEqual(await fork.commit(), await client.tip());
   });
 
   test('a node that never syncs follows the tip, though its head has had to move', async (context) => {
@@ -237,7 +249,10 @@ describe('reorgs', { concurrency: 4 }, () => {
     const [node, other] = [await start(), await start()];
     for (const each of [node, other]) await poll(each, a);
     const canonicalAt = node.client.canonicalAt.bind(node.client);
-    node.client.canonicalAt = (height) => canonicalAt(height).finally(() => poll(other, b));
+    node.client.canonicalAt = (height) => {
+      node.client.canonicalAt = canonicalAt;
+      return canonicalAt(height).finally(() => pollPastHolds(other.client, other, b));
+    };
     await using fork = await node.state.fork(BlockNumber(2));
     const hash = await fork.getLeafValue(MerkleTreeId.ARCHIVE, 2n);
     assert.equal(hash?.toBuffer().toString('hex'), a[1]?.hash);
@@ -249,7 +264,7 @@ describe('reorgs', { concurrency: 4 }, () => {
     const chain = await extend(orphan.slice(0, 2), 4);
     const [first, behind, stale] = [await start(), await start(), await start()];
     for (const node of [stale, first]) await poll(node, orphan);
-    await poll(first, chain);
+    await pollPastHolds(client, first, chain);
     await poll(behind, chain.slice(0, 3));
     await first.state.setFinalized(BlockNumber(4));
 

@@ -90,12 +90,13 @@ test('a reorg unwinds the cluster once, whichever node sees it first', async () 
   const before = await client.tip();
   const [restarted, stale] = [await open(), await open()];
   await Promise.all([restarted.unwindBlocks(parent), stale.unwindBlocks(parent)]);
+  await assert.rejects(sync(restarted, replacement), { code: 'stale_base', message: /holds/ });
+  await node.unwindBlocks(parent);
   await sync(restarted, replacement);
   // This node's source has yet to see the reorg.
   const replaced = await client.tip();
   await assert.rejects(sync(stale, dropped), { code: 'stale_base' });
   assert.deepEqual(await client.tip(), replaced);
-  await node.unwindBlocks(parent);
   await sync(node, replacement);
   const tip = await client.tip();
   assert.deepEqual([tip.number, tip.parent], [before.number + 1, before.parent]);

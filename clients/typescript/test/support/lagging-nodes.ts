@@ -3,7 +3,7 @@
 
 import assert from 'node:assert/strict';
 import type { Client } from '../../src/index.js';
-import type { LocalCluster } from './cluster.js';
+import { type LocalCluster, until } from './cluster.js';
 import type { Network } from './proxy.js';
 import { Random } from './random.js';
 
@@ -54,6 +54,8 @@ export async function poll<T>(node: Node<T>, chain: Block<T>[]): Promise<void> {
 
 const WAITS = /this node's source may lag/;
 
+const held = (block: number) => new RegExp(`a client holds block ${block},`);
+
 const vouchFor = (commit: number) =>
   new RegExp(`restart this node with (FORKWOOD_WITNESS_OF=|.witnessOf: )${commit}\\b`);
 
@@ -70,6 +72,17 @@ async function canonical(client: Client): Promise<string[]> {
   const { height } = await client.tip();
   const chain = Array.from({ length: height }, (_, at) => client.canonicalAt(at + 1));
   return (await Promise.all(chain)).map(({ metadata }) => metadata.toString('hex', 0, 32));
+}
+
+/**
+ * Like `poll`, but an operator makes the rewind. That leaves the other nodes on dropped blocks, as
+ * if they had been cut off for a lease.
+ */
+export async function pollPastHolds<T>(client: Client, node: Node<T>, chain: Block<T>[]) {
+  const kept = (await canonical(client)).findIndex((hash, at) => hash !== chain[at]?.hash);
+  assert.notEqual(kept, -1, 'the chain drops no block');
+  await client.rewind((await client.tip()).number, (await client.canonicalAt(kept)).number);
+  await poll(node, chain);
 }
 
 /** How often the cluster has been rewound, and how many blocks it has committed. */
@@ -100,6 +113,9 @@ export function lettered<T>(rig: Rig<T>) {
     async follows(node: Node<T>, ...sources: string[]) {
       for (const source of sources) await poll(node, await chain(source));
     },
+    async overrules(node: Node<T>, source: string) {
+      await pollPastHolds(rig.client, node, await chain(source));
+    },
     async waits(node: Node<T>, source: string, advice: RegExp) {
       for (const _ of [1, 2])
         assert.match(`${await pollOrWait(node, await chain(source))}`, advice);
@@ -119,7 +135,7 @@ export const CASES: Record<string, Case> = {
     await chain('cca');
     await follows(lagging, 'cc');
     await follows(first, 'ccbb');
-    await waits(lagging, 'cca', /run `forkwood rewind --to 2`$/);
+    await waits(lagging, 'cca', /run `forkwood rewind --from 4 --to 2`$/);
     await lagging.stop();
     const restarted = await rig.start('lagging');
     await waits(restarted, 'cca', WAITS);
@@ -173,11 +189,12 @@ export const CASES: Record<string, Case> = {
   },
 
   "an operator who does as the error says brings a node's dropped blocks back": async (rig) => {
-    const { chain, follows, waits, clusterIs } = lettered(rig);
+    const { chain, follows, overrules, waits, clusterIs } = lettered(rig);
     const [gone, left] = [await rig.start('gone'), await rig.start('left')];
     await follows(left, 'ccaa');
     await chain('ccaaa');
-    await follows(gone, 'ccaa', 'ccb');
+    await follows(gone, 'ccaa');
+    await overrules(gone, 'ccb');
     await gone.stop();
     await waits(left, 'ccaaa', vouchFor(5));
     await left.stop();
@@ -216,11 +233,13 @@ export const CASES: Record<string, Case> = {
   'a node that lags commits no dropped block after a return to a part of its branch': async (
     rig,
   ) => {
-    const { chain, follows, waits, clusterIs } = lettered(rig);
+    const { chain, follows, overrules, waits, clusterIs } = lettered(rig);
     const [first, lagging] = [await rig.start('first'), await rig.start('lagging')];
     await chain('caaa');
     await follows(lagging, 'caa');
-    await follows(first, 'caa', 'cb', 'ca');
+    await follows(first, 'caa');
+    await overrules(first, 'cb');
+    await follows(first, 'ca');
     await waits(lagging, 'caaa', vouchFor(5));
     await clusterIs('ca');
     for (const node of [lagging, first]) await follows(node, 'cad');
@@ -228,10 +247,12 @@ export const CASES: Record<string, Case> = {
   },
 
   'a node that restarts halfway through a return goes on': async (rig) => {
-    const { follows, clusterIs } = lettered(rig);
+    const { follows, overrules, clusterIs } = lettered(rig);
     const [first, other] = [await rig.start('first'), await rig.start('other')];
     await follows(other, 'caaa');
-    await follows(first, 'caaa', 'cbb', 'ca');
+    await follows(first, 'caaa');
+    await overrules(first, 'cbb');
+    await follows(first, 'ca');
     await first.stop();
     for (const node of [await rig.start('first'), other]) await follows(node, 'caaaaa');
     await clusterIs('caaaaa');
@@ -249,10 +270,12 @@ export const CASES: Record<string, Case> = {
   'a node that lags on a return which the cluster has made and undone commits nothing': async (
     rig,
   ) => {
-    const { follows, waits, clusterIs } = lettered(rig);
+    const { follows, overrules, waits, clusterIs } = lettered(rig);
     const [first, lagging] = [await rig.start('first'), await rig.start('lagging')];
     await follows(lagging, 'caa');
-    await follows(first, 'caa', 'cb', 'ca');
+    await follows(first, 'caa');
+    await overrules(first, 'cb');
+    await follows(first, 'ca');
     await rig.client.rewind(5, 1);
     await waits(lagging, 'caaa', vouchFor(5));
     await clusterIs('c');
@@ -283,6 +306,7 @@ export const CASES: Record<string, Case> = {
     await follows(lagging, 'cc');
     await clusterIs('cca');
     await waits(lagging, 'ccaaa', vouchFor(number));
+    await follows(lagging, 'cc');
     await follows(await rig.start('first', number), 'ccb');
     for (const node of [lagging, await rig.start('new')]) await follows(node, 'ccbb');
     await clusterIs('ccbb');
@@ -298,32 +322,59 @@ export const CASES: Record<string, Case> = {
     await stopped.stop();
     await rig.cluster.override(oldDisk);
     await clusterIs('cc');
-    for (const node of [first, second, await rig.start('stopped')]) await follows(node, 'ccaaa');
+    const restarted = await rig.start('stopped');
+    for (const node of [first, second, restarted]) await follows(node, 'ccaaa');
     await clusterIs('ccaaa');
+    for (const node of [first, restarted]) await node.stop();
     await follows(second, 'ccb');
     await clusterIs('ccb');
   },
-};
 
-/**
- * Each runs, and is expected to fail. The cluster and its nodes get the same calls here as when the
- * chain does not return, and then `ccb` must be committed.
- */
-export const OPEN_CASES: Record<string, Case> = {
   'a node that lags behind a return which no node has seen drops nothing': async (rig) => {
-    const { follows, clusterIs } = lettered(rig);
+    const { follows, waits, clusterIs } = lettered(rig);
     const [current, lagging] = [await rig.start('current'), await rig.start('lagging')];
     for (const node of [current, lagging]) await follows(node, 'ccaa');
     // The chain has gone to `ccb` and come back, between two polls of the current node.
     await follows(current, 'ccaa');
-    await follows(lagging, 'ccb');
+    await waits(lagging, 'ccb', held(4));
     await clusterIs('ccaa');
+    for (const node of [current, lagging]) await follows(node, 'ccaaa');
+    assert.deepEqual(await history(rig.client), { rewinds: 0, commits: 5 });
+  },
+
+  'a reorg waits until each other node has left the branch or stopped': async (rig) => {
+    const { follows, waits, clusterIs } = lettered(rig);
+    const [first, slow] = [await rig.start('first'), await rig.start('slow')];
+    const frozen = await rig.start('frozen');
+    await follows(frozen, 'cca');
+    for (const node of [first, slow]) await follows(node, 'ccaa');
+    await waits(first, 'ccb', WAITS);
+    await follows(slow, 'cc');
+    await waits(first, 'ccb', held(3));
+    await clusterIs('ccaa');
+    await frozen.stop();
+    for (const node of [first, slow]) await follows(node, 'ccb');
+    assert.deepEqual(await history(rig.client), { rewinds: 1, commits: 5 });
+  },
+
+  "an idle node holds its head through its own restart and the leader's": async (rig) => {
+    const { chain, follows, clusterIs } = lettered(rig);
+    const [current, lagging] = [await rig.start('current'), await rig.start('lagging')];
+    for (const node of [current, lagging]) await follows(node, 'ca');
+    await current.stop();
+    await follows(await rig.start('current'), 'ca');
+    await rig.cluster.signal(1, 'SIGKILL');
+    await rig.cluster.up();
+    const rival = await chain('cb');
+    const isHeld = ({ message }: Error) => held(2).test(message);
+    await until(() => poll(lagging, rival).then(() => true, isHeld));
+    await clusterIs('ca');
   },
 };
 
 /**
  * Three nodes poll, lag and restart at random. A block is dropped only once the chain has withdrawn
- * it, and all nodes reach the tip. Gives how many reorgs the cluster followed.
+ * it and no node has it, and all nodes reach the tip. Gives how many reorgs the cluster followed.
  */
 export async function simulate<T>(rig: Rig<T>, seed: string, mayReturn: boolean): Promise<number> {
   const random = new Random(seed);
@@ -336,14 +387,26 @@ export async function simulate<T>(rig: Rig<T>, seed: string, mayReturn: boolean)
     return had.includes(true) && had.includes(false, had.indexOf(true));
   };
   const nodes = await Promise.all(
-    ['x', 'y', 'z'].map(async (name) => ({ name, node: await rig.start(name), sees: 0 })),
+    ['x', 'y', 'z'].map(async (name) => ({
+      name,
+      node: await rig.start(name),
+      sees: 0,
+      hasPolled: false,
+    })),
   );
-  const checkedPoll = async ({ name, node, sees }: (typeof nodes)[number]) => {
+  const checkedPoll = async (one: (typeof nodes)[number]) => {
+    const { name, node, sees } = one;
+    one.hasPolled = true;
     const before = await canonical(rig.client);
     const waiting = await pollOrWait(node, truth(sees));
     const after = await canonical(rig.client);
     for (const hash of before.filter((hash) => !after.includes(hash))) {
       assert.ok(wasWithdrawn(hash, sees), `node ${name} dropped a block of the true chain`);
+      const height = before.indexOf(hash) + 1;
+      for (const other of nodes.filter((it) => it.node !== node && it.hasPolled)) {
+        const has = (await other.node.height()) >= height && (await other.node.hashAt(height));
+        assert.notEqual(has, hash, `node ${name} dropped a block that node ${other.name} has`);
+      }
     }
     return waiting;
   };
@@ -359,7 +422,7 @@ export async function simulate<T>(rig: Rig<T>, seed: string, mayReturn: boolean)
       reorgs++;
     } else if (dice < 42) {
       await one.node.stop();
-      one.node = await rig.start(one.name);
+      [one.node, one.hasPolled] = [await rig.start(one.name), false];
     } else {
       one.sees += random.below(truths.length - one.sees);
       await checkedPoll(one);
@@ -368,8 +431,8 @@ export async function simulate<T>(rig: Rig<T>, seed: string, mayReturn: boolean)
 
   await grow();
   for (const one of nodes) one.sees = truths.length - 1;
-  // A node that waits in the first round does so for a witness that comes after it.
-  for (const one of nodes) await checkedPoll(one);
+  // In the first round each node leaves its orphans, and in the second a witness drops them.
+  for (const one of [...nodes, ...nodes]) await checkedPoll(one);
   for (const one of nodes) assert.equal(await checkedPoll(one), undefined);
   assert.deepEqual(await canonical(rig.client), hashes(truth()));
   for (const { node } of nodes) {

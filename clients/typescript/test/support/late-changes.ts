@@ -26,6 +26,24 @@ async function inDoubt<T>(rig: Rig<T>, before: string, next: string) {
   };
 }
 
+/** Likewise, but the node is stopped while its link is down. */
+async function stopped<T>(rig: Rig<T>, before: string, next: string) {
+  const { follows, clusterIs } = lettered(rig);
+  const network = await Network.before(rig.cluster, HASTY);
+  const node = await rig.startBehind(network);
+  await follows(node, before);
+  const held = network.holdRequest(node.isChanging);
+  follows(node, next).catch(() => {});
+  const deliver = await held;
+  await node.stop();
+  return {
+    follows,
+    clusterIs,
+    deliver,
+    [Symbol.asyncDispose]: () => network[Symbol.asyncDispose](),
+  };
+}
+
 export const LATE_CASES: Record<string, Case> = {
   'a node that never heard of its rewind follows a return': async (rig) => {
     await using late = await inDoubt(rig, 'caa', 'cb');
@@ -49,24 +67,50 @@ export const LATE_CASES: Record<string, Case> = {
     await late.deliver();
     await late.clusterIs('c');
   },
-};
 
-/** Each runs, and is expected to fail. */
-export const OPEN_LATE_CASES: Record<string, Case> = {
   'the commit of a node that was stopped does not land after a rewind back to its base': async (
     rig,
   ) => {
-    const { follows, clusterIs } = lettered(rig);
-    await using network = await Network.before(rig.cluster, HASTY);
-    const node = await rig.startBehind(network);
-    await follows(node, 'c');
-    const held = network.holdRequest(node.isChanging);
-    follows(node, 'ca').catch(() => {});
-    const deliver = await held;
-    await node.stop();
-    await follows(await rig.start('behind'), 'cb');
+    await using late = await stopped(rig, 'c', 'ca');
+    await late.follows(await rig.start('behind'), 'cb');
     await rig.client.rewind(2, 1);
-    await deliver();
-    await clusterIs('c');
+    await late.deliver();
+    await late.clusterIs('c');
+  },
+
+  'nor does it if no node starts after that one has stopped': async (rig) => {
+    const other = await rig.start('other');
+    await using late = await stopped(rig, 'c', 'ca');
+    await late.follows(other, 'cb');
+    await rig.client.rewind(2, 1);
+    await late.deliver();
+    await late.clusterIs('c');
+  },
+
+  'a node that starts again bars the commit that it had sent': async (rig) => {
+    await using late = await stopped(rig, 'c', 'ca');
+    await (await rig.start('behind')).height();
+    await late.deliver();
+    await late.clusterIs('c');
+  },
+
+  'a node that starts again bars the rewind that it had sent': async (rig) => {
+    await using late = await stopped(rig, 'caa', 'cb');
+    await (await rig.start('behind')).height();
+    await late.deliver();
+    await late.clusterIs('caa');
+  },
+
+  'a node that is cut off holds up a reorg only until its hold has run out': async (rig) => {
+    const other = await rig.start('other');
+    await using late = await stopped(rig, 'ca', 'caa');
+    await late.follows(other, 'ca');
+    await until(() =>
+      late.follows(other, 'cb').then(
+        () => true,
+        () => false,
+      ),
+    );
+    await late.clusterIs('cb');
   },
 };

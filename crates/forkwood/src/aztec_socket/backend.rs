@@ -1,8 +1,15 @@
 //! Where the state is, under Aztec's ids, and how long a failure that may pass is retried.
 
-use super::{fork::Fork, genesis::TREES, requests::Tree};
-use crate::{arguments::connect, target::Target};
-use anyhow::bail;
+use super::{
+    fork::Fork,
+    genesis::{Geneses, TREES, is_same},
+    requests::Tree,
+};
+use crate::{
+    arguments::{SOCKET_HISTORY_BLOCKS, connect},
+    target::Target,
+};
+use anyhow::{bail, ensure};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{
     Answer, BlockNumber, Code, Error, Genesis, Header, Height, Read, Result, TreeId, TreeSpec,
@@ -16,8 +23,6 @@ use std::{
 };
 use tokio::{sync::OnceCell, time::sleep};
 
-/// Aztec keeps 64 checkpoints behind its finalized block.
-const HISTORY_BLOCKS: u64 = 2048;
 /// Outlasts a pause, an election and a restart.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -37,17 +42,31 @@ impl Backend {
         cluster: Option<&Path>,
         dir: &Path,
         scratch: &Path,
-        genesis: &Genesis,
+        geneses: &Geneses,
     ) -> anyhow::Result<Self> {
-        let target = match cluster {
+        let (genesis, store_dir) = (&geneses.wanted, dir.join("store"));
+        let mut target = match cluster {
             Some(config) => Target::Cluster(connect(config).await?),
-            None => embedded(&dir.join("store"), genesis)?,
+            None => embedded(&store_dir, genesis)?,
         };
-        let has = target.genesis();
-        if has.seed.is_some()
-            || has.trees.len() != TREES.len()
-            || !genesis.trees.iter().all(|tree| has.trees.contains(tree))
-        {
+        // 0.3.0 made Aztec 5's header for every node. A state that has taken blocks has the right one.
+        let has_other_header = is_same(target.genesis(), &geneses.other);
+        let fits = match &target {
+            Target::Embedded { store, replicated: false, .. }
+                if has_other_header && store.chain().next_number.0 == 1 =>
+            {
+                drop(target);
+                std::fs::rename(&store_dir, scratch.join("unused"))?;
+                target = embedded(&store_dir, genesis)?;
+                true
+            }
+            Target::Embedded { .. } if has_other_header => true,
+            Target::Cluster(client) if has_other_header => {
+                retrying(|| client.tip()).await?.height.0 > 0
+            }
+            _ => is_same(target.genesis(), genesis),
+        };
+        if !fits {
             let file = dir.join("genesis.toml");
             std::fs::write(&file, genesis.to_toml())?;
             bail!(
@@ -55,18 +74,26 @@ impl Backend {
                 file.display()
             );
         }
-        if let Target::Cluster(client) = &target {
-            let kept = client.status().await.into_iter().find_map(|(_, status)| status.ok());
-            if let Some(blocks) =
-                kept.map(|status| status.history_blocks).filter(|n| *n < HISTORY_BLOCKS)
-            {
-                tracing::warn!(
-                    "the cluster keeps {blocks} blocks: run `forkwood admin history {HISTORY_BLOCKS}`"
-                );
-            }
-        }
+        let has = target.genesis();
         let ids = TREES.map(|name| has.tree_named(name).expect("the trees were compared"));
         Ok(Self { target, ids, block_0: OnceCell::new(), block_0_dir: scratch.join("store") })
+    }
+
+    /// A block that leaves the window is final and unreadable, whatever Aztec holds of it.
+    pub async fn check_history(&self, least: u64) -> anyhow::Result<()> {
+        let Target::Cluster(client) = &self.target else { return Ok(()) };
+        let kept = retrying(|| async {
+            let ready = client.status().await.into_iter().filter_map(|(_, status)| status.ok());
+            let kept = ready.filter(|it| it.ready).map(|it| it.history_blocks).max();
+            kept.ok_or_else(|| Code::Unavailable.because("no server is ready"))
+        });
+        let kept = kept.await?;
+        ensure!(
+            kept >= least,
+            "the cluster keeps {kept} blocks, and Aztec reads older ones: run `forkwood admin \
+             history {least}`. If this node needs no more, set FORKWOOD_MIN_HISTORY_BLOCKS={kept}"
+        );
+        Ok(())
     }
 
     pub fn id(&self, tree: Tree) -> TreeId {
@@ -211,7 +238,7 @@ pub async fn retrying<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) ->
 
 fn embedded(dir: &Path, genesis: &Genesis) -> Result<Target> {
     if !Store::exists(dir) {
-        Store::create(dir, genesis, HISTORY_BLOCKS, &Options::default(), &|_| ())?;
+        Store::create(dir, genesis, SOCKET_HISTORY_BLOCKS, &Options::default(), &|_| ())?;
     }
     Target::embedded(dir)
 }

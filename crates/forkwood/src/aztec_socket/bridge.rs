@@ -50,6 +50,11 @@ impl Bridge {
         Ok(bridge)
     }
 
+    /// Tells the cluster that this node has stopped.
+    pub async fn leave(&self) {
+        self.0.chain.leave().await;
+    }
+
     /// The request has its place when this returns. A read of committed state has none.
     pub fn submit(&self, request: Result<Request>) -> BoxFuture<'static, Result<Value>> {
         let fork_id = match request {
@@ -138,6 +143,7 @@ impl Bridge {
             ChainRequest::RemoveHistory(to) => chain.remove_history(to),
         };
         self.end_unkept_forks();
+        chain.hold_tip().await;
         changed.map(|()| map! { "status": chain.full_status() })
     }
 

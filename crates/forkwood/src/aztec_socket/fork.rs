@@ -7,7 +7,7 @@ use crate::target::Target;
 use forkwood_client::{ExecutorView, ReplayableFork, ViewOptions};
 use forkwood_store::{Share, Store};
 use forkwood_trees::{
-    Answer, AttemptId, BlockNumber, Code, Error, Header, Op, Read, Result, TreeId, TreeState,
+    Answer, BlockNumber, ChainVersion, Code, Error, Header, Op, Read, Result, TreeId, TreeState,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -59,19 +59,19 @@ impl Fork {
         }
     }
 
-    pub async fn commit(&mut self, metadata: Vec<u8>) -> Result<Header> {
-        match self {
-            Self::Embedded(store, fork) => {
+    pub async fn commit(
+        &mut self,
+        metadata: Vec<u8>,
+        if_version: Option<ChainVersion>,
+    ) -> Result<Header> {
+        match (self, if_version) {
+            (Self::Embedded(store, fork), _) => {
                 store.commit(fork, metadata).await.map(Arc::unwrap_or_clone)
             }
-            Self::Cluster(view) => view.commit(metadata).await,
-        }
-    }
-
-    pub fn attempt_in_doubt(&self) -> Option<AttemptId> {
-        match self {
-            Self::Embedded(..) => None,
-            Self::Cluster(view) => view.attempt_in_doubt(),
+            (Self::Cluster(view), Some(version)) => view.commit_if(metadata, version).await,
+            (Self::Cluster(_), None) => {
+                unreachable!("each change of a shared chain names a version")
+            }
         }
     }
 

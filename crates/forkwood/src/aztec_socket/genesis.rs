@@ -7,10 +7,33 @@ use std::collections::BTreeMap;
 /// The trees' names, in the order of Aztec's ids.
 pub const TREES: [&str; 5] = ["nullifiers", "notes", "public_data", "messages", "archive"];
 
-/// The fields of a block header, and where its hash has the trees and the timestamp.
-const HEADER_FIELDS: usize = 23;
+/// Where the inputs of a block header's hash have the trees. The timestamp is counted from the end.
 const HEADER_TREES_AT: usize = 3;
-const HEADER_TIMESTAMP_AT: usize = 16;
+const HEADER_TIMESTAMP_FROM_END: usize = 7;
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum HeaderLayout {
+    /// That of Aztec 5, and of the builds of Aztec 6 before September 2026
+    #[value(name = "5")]
+    Aztec5,
+    /// That of Aztec 6.0.0, which adds the root of the transactions' effects
+    #[value(name = "6")]
+    Aztec6,
+}
+
+pub struct Geneses {
+    /// What a new state is made with.
+    pub wanted: Genesis,
+    /// The same with the other layout of the header.
+    pub other: Genesis,
+}
+
+/// Whether a state with the genesis `has` serves a node that implies `wanted`.
+pub fn is_same(has: &Genesis, wanted: &Genesis) -> bool {
+    has.seed.is_none()
+        && has.trees.len() == wanted.trees.len()
+        && wanted.trees.iter().all(|tree| has.trees.contains(tree))
+}
 
 type ByTree = BTreeMap<usize, u64>;
 
@@ -34,10 +57,26 @@ pub struct Args {
     /// JSON: keys in hex
     #[arg(long, default_value = "[]")]
     prefilled_nullifiers: String,
+    /// Which Aztec's block header the genesis has [default: 6 with prefilled nullifiers, else 5]
+    #[arg(long, env = "FORKWOOD_AZTEC_HEADER", value_name = "VERSION")]
+    aztec_header: Option<HeaderLayout>,
 }
 
 impl Args {
-    pub fn derive(&self) -> Result<Genesis> {
+    /// No option of Aztec's names its version. But a node of 6.0.0 passes the nullifiers of its
+    /// protocol contracts, and the older server has no such option.
+    pub fn derive(&self) -> Result<Geneses> {
+        let has_nullifiers = !self.nullifiers().context("--prefilled-nullifiers")?.is_empty();
+        let implied = if has_nullifiers { HeaderLayout::Aztec6 } else { HeaderLayout::Aztec5 };
+        let (five, six) = (self.with_header::<23>()?, self.with_header::<24>()?);
+        Ok(match self.aztec_header.unwrap_or(implied) {
+            HeaderLayout::Aztec5 => Geneses { wanted: five, other: six },
+            HeaderLayout::Aztec6 => Geneses { wanted: six, other: five },
+        })
+    }
+
+    /// The hash of a header has this many inputs, its separator included.
+    fn with_header<const INPUTS: usize>(&self) -> Result<Genesis> {
         let mut genesis = Genesis::profile("aztec-5")?;
         genesis.name = "aztec-6".into();
         for (id, name) in TREES.into_iter().enumerate() {
@@ -52,12 +91,12 @@ impl Args {
                     *prefill.with_context(|| format!("--tree-prefill lacks tree {id}"))?;
             }
         }
-        genesis.trees[TreeId::NULLIFIERS.at()].leaves =
-            self.nullifiers().context("--prefilled-nullifiers")?;
+        genesis.trees[TreeId::NULLIFIERS.at()].leaves = self.nullifiers()?;
         genesis.trees[TreeId::PUBLIC_DATA.at()].leaves =
             self.slots().context("--prefilled-public-data")?;
         genesis.validate()?;
-        genesis.trees[TreeId::ARCHIVE.at()].leaves = vec![self.header_hash(&genesis.trees).into()];
+        genesis.trees[TreeId::ARCHIVE.at()].leaves =
+            vec![self.header_hash::<INPUTS>(&genesis.trees).into()];
         Ok(genesis)
     }
 
@@ -74,10 +113,10 @@ impl Args {
             .collect()
     }
 
-    fn header_hash(&self, trees: &[TreeSpec]) -> Field {
-        let mut header = [Field::ZERO; HEADER_FIELDS];
+    fn header_hash<const INPUTS: usize>(&self, trees: &[TreeSpec]) -> Field {
+        let mut header = [Field::ZERO; INPUTS];
         header[0] = self.initial_header_generator_point.into();
-        header[HEADER_TIMESTAMP_AT] = self.genesis_timestamp.into();
+        header[INPUTS - HEADER_TIMESTAMP_FROM_END] = self.genesis_timestamp.into();
         let in_header = [TreeId::MESSAGES, TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
         for (tree, fields) in in_header.into_iter().zip(header[HEADER_TREES_AT..].chunks_mut(2)) {
             let spec = &trees[tree.at()];

@@ -16,6 +16,7 @@ mod reads;
 mod replies;
 mod requests;
 
+use crate::arguments::SOCKET_HISTORY_BLOCKS;
 use anyhow::{Context, Result, ensure};
 use backend::Backend;
 use bridge::Bridge;
@@ -26,6 +27,7 @@ use rustix::{fs::Mode, process};
 use std::{
     os::unix::{fs::FileTypeExt, net::UnixStream},
     path::{Path, PathBuf},
+    sync::OnceLock,
     time::Duration,
 };
 use tokio::net::UnixListener;
@@ -52,6 +54,9 @@ pub struct Args {
     /// An operator's word that this node's source is ahead of that commit, the cluster's newest
     #[arg(long, env = "FORKWOOD_WITNESS_OF", value_name = "BLOCK")]
     witness_of: Option<u64>,
+    /// A cluster with a shorter window is refused, since Aztec would ask for blocks that it lacks
+    #[arg(long, env = "FORKWOOD_MIN_HISTORY_BLOCKS", value_name = "BLOCKS", default_value_t = SOCKET_HISTORY_BLOCKS)]
+    min_history_blocks: u64,
     #[command(flatten)]
     genesis: genesis::Args,
     #[command(flatten)]
@@ -76,17 +81,20 @@ impl Command {
         let Self::Run(args) = self;
         let parent = process::getppid();
         let stop = crate::signals::stop_request()?;
-        let genesis = args.genesis.derive()?;
+        let geneses = args.genesis.derive()?;
         // Its lock keeps a second process out of the data directory, and away from the socket.
         let scratch = Scratch::new(&args.data_dir, "block-0")?;
         // Early, since Aztec waits only briefly for the socket. Its connections queue meanwhile.
         let listener = listen(&args.input)?;
+        let started = OnceLock::new();
         let serve = async {
             let backend =
-                Backend::open(args.cluster.as_deref(), &args.data_dir, scratch.path(), &genesis)
+                Backend::open(args.cluster.as_deref(), &args.data_dir, scratch.path(), &geneses)
                     .await?;
+            backend.check_history(args.min_history_blocks).await?;
             let bridge =
                 Bridge::start(backend, &args.data_dir, args.witness_of.map(BlockNumber)).await?;
+            let bridge = started.get_or_init(|| bridge);
             let busy_poll = BusyPoll::start();
             loop {
                 let (socket, _) = listener.accept().await?;
@@ -105,6 +113,9 @@ impl Command {
         };
         // Aztec may have deleted the directory already.
         let _ = std::fs::remove_file(&args.input);
+        if let Some(bridge) = started.get() {
+            bridge.leave().await;
+        }
         result
     }
 }

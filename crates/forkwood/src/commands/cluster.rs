@@ -72,7 +72,7 @@ pub struct Up {
     /// Seed block 0 with this many generated leaves
     #[arg(long, value_name = "N")]
     leaves: Option<u64>,
-    /// How many blocks stay readable [default: 256; Aztec: 512]
+    /// How many blocks stay readable [default: 256; Aztec 4: 512; later ones: 2048]
     #[arg(long, value_name = "N", value_parser = history_blocks())]
     history_blocks: Option<u64>,
 }

@@ -38,7 +38,7 @@ pub struct ImportArgs {
     data: PathBuf,
     #[command(flatten)]
     genesis: GenesisArgs,
-    /// How many blocks stay readable [default: 256; Aztec: 512]
+    /// How many blocks stay readable [default: 256; Aztec 4: 512; later ones: 2048]
     #[arg(long, value_name = "N", value_parser = history_blocks())]
     history_blocks: Option<u64>,
 }

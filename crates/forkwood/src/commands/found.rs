@@ -19,7 +19,7 @@ pub struct Args {
     /// The same on every founding server [default: genesis.toml beside the config]
     #[arg(long, value_name = "GENESIS.TOML")]
     genesis: Option<PathBuf>,
-    /// How many blocks stay readable; the same on every founding server [default: 256; Aztec: 512]
+    /// How many blocks stay readable; the same on every founding server [default: 256; Aztec 4: 512; later ones: 2048]
     #[arg(long, value_name = "N", value_parser = history_blocks())]
     history_blocks: Option<u64>,
 }

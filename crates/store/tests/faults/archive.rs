@@ -2,7 +2,7 @@
 
 use crate::history::{History, files, flip, quick_options};
 use crate::net::eventually;
-use forkwood_store::{Command, NoPeers, Options, Store, Verdict};
+use forkwood_store::{Command, NoPeers, Options, Setting, Store, Verdict};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Field, Result};
 use tempfile::{TempDir, tempdir};
 
@@ -34,6 +34,23 @@ async fn an_old_attempt_keeps_its_verdict_and_never_applies_again() {
     }
     assert_eq!(store.chain(), before);
     history.check(&store, 1).await;
+}
+
+#[tokio::test]
+async fn the_version_is_the_same_from_the_checkpoint_as_from_the_records() {
+    let (_, store, dir) = archived(0).await;
+    for attempt in (0..500).map(AttemptId) {
+        let raise = Command::Administer { attempt, setting: Setting::Version };
+        store.apply(vec![1], &raise, &NoPeers).await.unwrap().unwrap();
+    }
+    let index = dir.path().join("chain-index");
+    eventually("it has a checkpoint", async || index.join("checkpoint").exists()).await;
+    drop(store);
+    for is_rebuilt in [false, true] {
+        let chain = Store::open(dir.path(), quick_options(dir.path())).unwrap().chain();
+        assert_eq!(chain.version.0, chain.next_number.0 + 500, "{is_rebuilt}");
+        std::fs::remove_dir_all(&index).unwrap();
+    }
 }
 
 #[tokio::test]

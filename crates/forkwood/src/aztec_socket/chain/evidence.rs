@@ -4,24 +4,25 @@
 //! cluster lacks, and no request says when a block was made. So blocks are dropped, and dropped
 //! ones committed again, only for a witness: a node whose source gave it the cluster's newest
 //! commit, and has withdrawn that since. Any other node reads a dropped block without committing it, or waits.
+//!
+//! A witness can lag too, behind a chain that has returned. So it drops no block that another
+//! node [holds](super::hold).
 
 use crate::aztec_socket::requests::invalid;
-use forkwood_trees::{AttemptId, BlockNumber, Field, Header, Result};
+use forkwood_trees::{BlockNumber, Field, Header, Result};
 use serde::{Deserialize, Serialize};
 
-/// What the node's source has given it. It outlasts a restart.
+/// What the node's source has given it. It outlasts a restart. The files of 0.3.0 have one more
+/// field, which is ignored.
 #[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Evidence {
     /// How far the source has come through the cluster's commits.
     pub seen: BlockNumber,
     /// Tells that commit from one with its number on a restored cluster.
     pub seen_hash: Field,
     /// The blocks whose commits the node has begun since then. One that it has not heard the outcome
-    /// of may land behind the next.
+    /// of may have landed.
     pub committing: Vec<Field>,
-    /// A rewind or commit that the node has not heard the outcome of.
-    pub in_doubt: Option<AttemptId>,
 }
 
 impl Evidence {
@@ -79,7 +80,7 @@ impl Route {
         let step = if self.is_parent_dropped {
             format!("restart this node with FORKWOOD_WITNESS_OF={}", self.newest)
         } else if self.shared != self.tip {
-            format!("run `forkwood rewind --to {}`", self.shared)
+            format!("run `forkwood rewind --from {} --to {}`", self.tip, self.shared)
         } else {
             return Ok(());
         };

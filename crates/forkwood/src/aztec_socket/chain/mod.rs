@@ -4,7 +4,7 @@
 //! come from headers, so it can start and catch up when its tip has left the window.
 
 mod evidence;
-mod in_doubt;
+mod hold;
 mod status;
 mod sync;
 
@@ -17,6 +17,7 @@ use anyhow::{Context, ensure};
 use evidence::Evidence;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Field, Header, LeafIndex, Result, TreeState};
+use hold::Hold;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -43,6 +44,8 @@ pub struct Chain {
     backend: Arc<Backend>,
     marks_file: PathBuf,
     own: RwLock<Own>,
+    /// `None` with an embedded store, which no other node shares.
+    hold: Option<Arc<Hold>>,
     /// By the number of a block that could not be read, the copy that could.
     copies: Mutex<HashMap<BlockNumber, BlockNumber>>,
 }
@@ -104,7 +107,11 @@ impl Chain {
         witness_of: Option<BlockNumber>,
     ) -> anyhow::Result<Self> {
         let (own, copies) = Default::default();
-        let mut chain = Self { backend, marks_file: dir.join(MARKS_FILE), own, copies };
+        let hold = match &backend.target {
+            Target::Cluster(client) => Some(Hold::start(client.clone())),
+            Target::Embedded { .. } => None,
+        };
+        let mut chain = Self { backend, marks_file: dir.join(MARKS_FILE), own, hold, copies };
         let file = chain.marks_file.display().to_string();
         chain.own = RwLock::new(chain.load().await.context(file)?);
         retrying(|| chain.settle()).await?;
@@ -120,11 +127,31 @@ impl Chain {
             let seen_hash = chain.synced(&newest)?.hash;
             chain.own.write().evidence = Evidence::up_to(newest.number, seen_hash);
         }
+        chain.hold_tip().await;
         Ok(chain)
     }
 
     fn is_shared(&self) -> bool {
-        matches!(self.backend.target, Target::Cluster(_))
+        self.hold.is_some()
+    }
+
+    async fn settle(&self) -> Result<()> {
+        let Some(hold) = &self.hold else { return Ok(()) };
+        hold.settle().await
+    }
+
+    /// To be called whenever the node's tip may have moved, before Aztec is answered.
+    pub async fn hold_tip(&self) {
+        let tip = self.own.read().tip();
+        if let Some(hold) = &self.hold {
+            hold.move_to(tip.number).await;
+        }
+    }
+
+    pub async fn leave(&self) {
+        if let Some(hold) = &self.hold {
+            hold.release().await;
+        }
     }
 
     async fn load(&self) -> anyhow::Result<Own> {

@@ -1,10 +1,11 @@
 //! The node's chain in the shapes that Aztec's synchronizer expects.
 
-use super::Chain;
+use super::{Chain, Own};
 use crate::aztec_socket::{
     replies::{Value, map},
     requests::Tree,
 };
+use crate::target::Target;
 
 /// Each tree with its name, and its keys in the two tables of a status.
 const TREES: [(Tree, &str, &str, &str); 5] = [
@@ -16,12 +17,22 @@ const TREES: [(Tree, &str, &str, &str); 5] = [
 ];
 
 impl Chain {
+    /// The oldest block that can be read, which the window may have taken past the node's own mark.
+    /// Aztec expects none above the tip, even from a node that is catching up.
+    fn oldest_readable(&self, own: &Own) -> u64 {
+        let of_window = match &self.backend.target {
+            Target::Embedded { store, .. } => store.chain().oldest.height.0,
+            Target::Cluster(_) => self.hold.as_ref().map_or(0, |hold| hold.oldest().0),
+        };
+        own.oldest.max(of_window.min(own.tip().height))
+    }
+
     pub fn summary(&self) -> Value {
         let own = self.own.read();
         map! {
             "unfinalizedBlockNumber": own.tip().height,
             "finalizedBlockNumber": own.finalized,
-            "oldestHistoricalBlock": own.oldest,
+            "oldestHistoricalBlock": self.oldest_readable(&own),
             "treesAreSynched": true,
         }
     }
@@ -40,7 +51,7 @@ impl Chain {
                 "root": now.root,
                 "initialSize": first.size,
                 "initialRoot": first.root,
-                "oldestHistoricBlock": own.oldest,
+                "oldestHistoricBlock": self.oldest_readable(&own),
                 "unfinalizedBlockHeight": own.tip().height,
                 "finalizedBlockHeight": own.finalized,
             };

@@ -1,14 +1,16 @@
 //! Syncing a block: finding it in the cluster, or else committing it there.
 
-use super::{Chain, Synced, evidence::Route};
+use super::{Chain, Synced, evidence::Route, hold::Hold};
 use crate::aztec_socket::{
     backend::retrying,
     fork::{Fork, misfit},
     requests::{Block, Tree, invalid},
 };
+use crate::target::Target;
 use forkwood_trees::{
     Answer, BlockNumber, Code, Error, Header, Op, Read, Result, TreeState, Write,
 };
+use futures::future::OptionFuture;
 
 const DIVERGED: &str = "world state has diverged from the canonical chain";
 
@@ -72,6 +74,8 @@ impl Chain {
             commits.push(next.clone());
             return Ok((next, commits));
         }
+        // Likewise, before the newest commit is looked for. Only a node that makes a change needs it.
+        let version = OptionFuture::from(self.hold.as_deref().map(Hold::version)).await;
         let mut commits = self.backend.commits(after, Some(tip.number)).await?;
         commits.extend(self.backend.commits(tip.number, None).await?);
         evidence.note_attempt(block.hash, &commits);
@@ -93,17 +97,30 @@ impl Chain {
         }
 
         // The block is checked before anything is dropped for it.
-        let (fork, trees) = self.execute(route.shared, write).await?;
+        let (mut fork, trees) = self.execute(route.shared, write).await?;
         self.check(&trees, block)?;
         if self.is_shared() {
             self.own.write().evidence = evidence;
             self.save()?;
         }
+        let version = version.transpose()?;
         if route.shared != route.tip {
-            self.rewind(route.tip, route.shared).await?;
+            let rewound = match (&self.backend.target, version) {
+                (Target::Cluster(client), Some(version)) => {
+                    client.rewind_if(route.tip, route.shared, version).await
+                }
+                (target, _) => target.rewind(route.tip, route.shared).await,
+            };
+            self.noted(rewound).map_err(|error| held(error, block))?;
         }
-        let header = self.commit(fork, block.hash).await.map_err(lost)?;
+        let header =
+            self.noted(fork.commit(block.hash.to_bytes().into(), version).await).map_err(lost)?;
         Ok((header.clone(), vec![header]))
+    }
+
+    fn noted(&self, verdict: Result<Header>) -> Result<Header> {
+        self.hold.iter().for_each(|hold| hold.note_verdict(&verdict));
+        verdict
     }
 
     async fn execute(&self, parent: BlockNumber, write: &Op) -> Result<(Fork, Vec<TreeState>)> {
@@ -151,6 +168,18 @@ impl Chain {
             )));
         }
         Ok(())
+    }
+}
+
+/// Aztec asks again by itself, so a rewind that a hold refuses is not repeated here.
+fn held(error: Error, block: &Block) -> Error {
+    match error.code {
+        Code::NotCommitted => invalid(format!(
+            "Can't sync block {}: {}, and this node's source may lag. If it does not, that other \
+             node must catch up or be stopped",
+            block.number, error.message
+        )),
+        _ => error,
     }
 }
 
