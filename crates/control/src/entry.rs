@@ -1,0 +1,116 @@
+//! The log entries that change the map. The order of variants and fields is a stored format.
+
+use crate::map::{CopyId, Floor, Holder, Holding, Map, Site, Stage, Version};
+use crate::settings::Setting;
+use forkwood_trees::{BlockNumber, ExtentId, ServerId};
+use serde::{Deserialize, Serialize};
+
+/// One step from a [`Map`] to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    /// The planner's decisions. At any other version they do nothing, or else a release and a rise
+    /// of the floor could each count on the copy that the other gives up.
+    Plan {
+        /// Of the map that they were made from.
+        version: Version,
+        /// Applied in order.
+        changes: Vec<Change>,
+    },
+    /// The operator changes settings.
+    Set(Vec<Setting>),
+    /// The operator asks that a holder's extents move to others.
+    Retire(ServerId),
+}
+
+/// One decision of the planner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// A holder is new, or has moved.
+    Join(ServerId, Site),
+    /// A retired holder has stopped.
+    Remove(ServerId),
+    /// This holder is to keep the extent for that copy. Whoever did so before has a surplus.
+    Assign(ExtentId, ServerId, CopyId),
+    /// A holder has reported an extent that the map did not give it.
+    Note(ExtentId, ServerId),
+    /// A holding enters another stage.
+    Stage(ExtentId, ServerId, Stage),
+    /// A holding leaves the map. That deletes nothing.
+    Forget(ExtentId, ServerId),
+    /// The floor rises.
+    Floor(Floor),
+}
+
+impl Map {
+    /// Applies a committed entry, and returns whether it took effect. `oldest` is the oldest block
+    /// of the window at that place in the log.
+    pub fn apply(&mut self, entry: &Entry, oldest: BlockNumber) -> bool {
+        if matches!(entry, Entry::Plan { version, .. } if *version != self.version) {
+            return false;
+        }
+        self.begin_entry(oldest);
+        match entry {
+            Entry::Plan { changes, .. } => changes.iter().for_each(|change| self.change(change)),
+            Entry::Set(settings) => self.set(settings),
+            Entry::Retire(id) => {
+                self.holders.entry(*id).and_modify(|holder| holder.is_retiring = true);
+            }
+        }
+        true
+    }
+
+    pub(crate) fn begin_entry(&mut self, oldest: BlockNumber) {
+        self.version.0 += 1;
+        if self.holders.is_empty() && !self.is_spread() {
+            // With no holders each server folds by itself, but none has passed this block.
+            self.floor = Floor { fold_to: oldest, drop_to: oldest, quorum: 0 };
+        }
+    }
+
+    fn set(&mut self, settings: &[Setting]) {
+        settings.iter().for_each(|&setting| self.settings.set(setting));
+        for holding in self.extents.values_mut().flatten() {
+            holding.copy.take_if(|copy| copy.0 >= self.settings.copies);
+        }
+    }
+
+    pub(crate) fn change(&mut self, change: &Change) {
+        match *change {
+            Change::Join(id, ref site) => {
+                let is_retiring = self.holders.get(&id).is_some_and(|it| it.is_retiring);
+                let holder = Holder { site: site.clone(), is_retiring, version: self.version };
+                self.holders.insert(id, holder);
+            }
+            Change::Remove(id) => _ = self.holders.remove(&id),
+            Change::Assign(extent, holder, copy) => {
+                for holding in self.holdings_to_change(extent, holder) {
+                    holding.copy.take_if(|it| *it == copy);
+                }
+                self.holding(extent, holder).copy = Some(copy);
+            }
+            Change::Note(extent, holder) => _ = self.holding(extent, holder),
+            Change::Stage(extent, holder, stage) => self.holding(extent, holder).stage = stage,
+            Change::Forget(extent, holder) => {
+                self.holdings_to_change(extent, holder).retain(|it| it.holder != holder);
+            }
+            Change::Floor(floor) => self.floor = floor,
+        }
+    }
+
+    fn holdings_to_change(&mut self, extent: ExtentId, holder: ServerId) -> &mut Vec<Holding> {
+        self.holders.get_mut(&holder).expect("a plan names its map's holders").version =
+            self.version;
+        self.extents.entry(extent).or_default()
+    }
+
+    /// Enters the holding if it is new.
+    fn holding(&mut self, extent: ExtentId, holder: ServerId) -> &mut Holding {
+        let since = self.version;
+        let all = self.holdings_to_change(extent, holder);
+        let at = all.iter().position(|it| it.holder == holder).unwrap_or_else(|| {
+            all.push(Holding { holder, copy: None, stage: Stage::Filling, since });
+            all.len() - 1
+        });
+        &mut all[at]
+    }
+}

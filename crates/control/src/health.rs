@@ -1,0 +1,188 @@
+//! What the operator is told of a spread base.
+
+use crate::heartbeat::Capacity;
+use crate::map::Stage;
+use crate::situation::Situation;
+use forkwood_trees::{Code, Result, ServerId};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+/// Past this width, a slot of dependent requests takes over 6 s, since each asks a whole copy.
+const WIDEST: usize = 30;
+
+/// A summary whose size does not grow with the holders or the extents.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// Of the extents that have leaves at the floor.
+    pub extents: ExtentCounts,
+    /// By name.
+    pub zones: BTreeMap<String, ZoneHealth>,
+    /// The most holders that share one copy.
+    pub width: usize,
+    /// How many extents each retiring holder still has. At 0 it can be stopped.
+    pub retiring: BTreeMap<ServerId, usize>,
+    /// What needs an operator.
+    pub warnings: Vec<Warning>,
+}
+
+/// How many extents are in each state. One can be in several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExtentCounts {
+    /// All of them.
+    pub total: usize,
+    /// Those with fewer copies that answer than the setting asks for.
+    pub short: usize,
+    /// Those with no copy that answers.
+    pub unreadable: usize,
+    /// Those that a holder is to fetch or release.
+    pub moving: usize,
+}
+
+/// The holders of one zone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ZoneHealth {
+    /// All of them.
+    pub holders: usize,
+    /// Those that do not answer, or get nothing done.
+    pub down: usize,
+    /// Those that could take extents and have none.
+    pub spares: usize,
+    /// What their extents take when full.
+    pub used_bytes: u64,
+    /// What more they can be given, in whole extents of the largest kind.
+    pub room_bytes: u64,
+}
+
+/// Something that the planner cannot put right with the machines that it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Warning {
+    /// The holders cannot keep every copy of a state that is a tenth larger.
+    LowOnRoom {
+        /// The room that they lack for it.
+        lacking_bytes: u64,
+    },
+    /// A copy has so many holders that requests are slow.
+    Wide,
+}
+
+impl fmt::Display for Warning {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::LowOnRoom { lacking_bytes } => write!(
+                f,
+                "the holders are running out of room, and commits are refused once they are full: \
+                 start holders with at least {} GB of disk in all",
+                (lacking_bytes / Capacity::PACKED_PERCENT * 100).div_ceil(1_000_000_000)
+            ),
+            Self::Wide => write!(
+                f,
+                "a copy is spread over more than {WIDEST} holders, which slows every request: \
+                 use holders with larger disks, and a `width` of {WIDEST} or less"
+            ),
+        }
+    }
+}
+
+impl Situation<'_> {
+    /// Sums the holders up. With none, there is nothing to tell.
+    pub fn health(self) -> Health {
+        if self.map.holders.is_empty() {
+            return Health::default();
+        }
+        let mut health =
+            Health { extents: self.extent_counts(), width: self.width(), ..Health::default() };
+        let wanted = self.wanted_extents();
+        let sizes = || wanted.iter().map(|extent| self.extent_bytes(extent.tree));
+        let largest_bytes = sizes().max().unwrap_or(1);
+        let copy_bytes: u64 = sizes().sum();
+        let grown_bytes = copy_bytes + largest_bytes.max(copy_bytes / 10);
+        // However large a holder is, it keeps at most one copy.
+        let holders = self.sum_up_holders(&mut health, largest_bytes).into_iter();
+        let usable_bytes: u64 = holders.map(|bytes| bytes.min(grown_bytes)).sum();
+        let needed_bytes = grown_bytes * u64::from(self.map.settings.copies);
+        if needed_bytes > usable_bytes {
+            health.warnings.push(Warning::LowOnRoom { lacking_bytes: needed_bytes - usable_bytes });
+        }
+        health.warnings.extend((health.width > WIDEST).then_some(Warning::Wide));
+        health
+    }
+
+    /// Refuses if the chain would halt without this holder.
+    pub fn check_may_stop(self, holder: ServerId) -> Result<()> {
+        if !self.heartbeats.is_complete() {
+            return Err(Code::Unavailable.because("the leader has yet to hear from the holders"));
+        }
+        let quorum = usize::from(self.map.floor.quorum);
+        for extent in self.extents_at(self.map.floor.fold_to) {
+            let mut holdings = self.map.holdings(extent).iter();
+            let others = self.ready(extent).filter(|it| it.holder != holder).count();
+            if others < quorum && holdings.any(|it| it.holder == holder) {
+                return Err(Code::InvalidArgument.because(format!(
+                    "without server {holder}, {extent} has {others} of the {quorum} copies that the \
+                     chain needs; wait until no extent is short, or move its data off with \
+                     `admin remove {holder}`"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn extent_counts(self) -> ExtentCounts {
+        let mut counts = ExtentCounts::default();
+        for extent in self.extents_at(self.map.floor.fold_to) {
+            let ready = self.ready(extent).count();
+            let mut changing = self.map.holdings(extent).iter().filter(|it| match it.stage {
+                Stage::Filling => it.copy.is_some(),
+                stage => stage == Stage::Leaving,
+            });
+            counts.total += 1;
+            counts.short += usize::from(ready < self.map.settings.copies.into());
+            counts.unreadable += usize::from(ready == 0 && self.map.is_spread());
+            counts.moving += usize::from(changing.any(|it| self.report(it.holder).is_some()));
+        }
+        counts
+    }
+
+    fn width(self) -> usize {
+        let mut copies: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        for (_, holding) in self.map.all_holdings().filter(|(_, it)| it.copy.is_some()) {
+            copies.entry(holding.copy).or_default().insert(holding.holder);
+        }
+        copies.values().map(BTreeSet::len).max().unwrap_or(0)
+    }
+
+    /// Returns what each holder that stays has, and has room for.
+    fn sum_up_holders(self, health: &mut Health, largest_bytes: u64) -> Vec<u64> {
+        let mut loads: BTreeMap<ServerId, (usize, u64)> = BTreeMap::new();
+        for (extent, holding) in self.map.all_holdings() {
+            let (count, bytes) = loads.entry(holding.holder).or_default();
+            *count += 1;
+            *bytes += self.extent_bytes(extent.tree);
+        }
+        let mut usable_bytes = Vec::new();
+        for (&id, holder) in &self.map.holders {
+            let (count, used_bytes) = loads.get(&id).copied().unwrap_or_default();
+            let is_down = self.report(id).is_none() || self.has_failed(id);
+            let zone = health.zones.entry(holder.site.zone.clone()).or_default();
+            zone.holders += 1;
+            zone.down += usize::from(is_down);
+            zone.used_bytes += used_bytes;
+            if holder.is_retiring {
+                health.retiring.insert(id, count);
+            } else if !self.has_failed(id) {
+                // A holder that only restarts must not raise the warning.
+                let report = self.heartbeats.last(id).and_then(|it| it.holder.as_ref());
+                let capacity = report.map(|it| it.capacity).unwrap_or_default();
+                let free_bytes =
+                    capacity.percent(Capacity::PACKED_PERCENT).saturating_sub(used_bytes);
+                let indexes = u64::from(capacity.extents).saturating_sub(count as u64);
+                let room_bytes = indexes.min(free_bytes / largest_bytes) * largest_bytes;
+                zone.spares += usize::from(count == 0 && !is_down);
+                zone.room_bytes += room_bytes;
+                usable_bytes.push(used_bytes + room_bytes);
+            }
+        }
+        usable_bytes
+    }
+}

@@ -1,0 +1,152 @@
+//! What each server tells the leader once a second, and the leader's table of it.
+
+use crate::map::{Site, Version};
+use forkwood_trees::{BlockNumber, ExtentId, ServerId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// One server's report on each role that it has.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// If it keeps the window.
+    pub fork_server: Option<ForkServerReport>,
+    /// If it keeps extents.
+    pub holder: Option<HolderReport>,
+}
+
+/// What a fork server needs of the floor. Both blocks are final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkServerReport {
+    /// The newest block from which its window and all its pins descend.
+    pub pinned: BlockNumber,
+    /// The newest final block that it has on disk. It may need others' layers after that.
+    pub synced: BlockNumber,
+    /// Whether it still has a base of its own, from which holders can fetch.
+    pub has_base: bool,
+}
+
+/// What a holder has, and has room for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HolderReport {
+    /// Where it is.
+    pub site: Site,
+    /// Of the newest orders that it has taken. This is on its disk, and it obeys no older ones.
+    pub version: Version,
+    /// The most that it could keep.
+    pub capacity: Capacity,
+    /// The longest time for which its folding or its present fetch has made no progress.
+    pub stalled_ms: u64,
+    /// Each extent that takes room on its disk.
+    pub extents: BTreeMap<ExtentId, Have>,
+}
+
+/// The size of a holder's machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    /// What is free, plus what its extents take, unless they are [`Have::Foreign`].
+    pub disk_bytes: u64,
+    /// How many extents' key indexes fit in its memory.
+    pub extents: u32,
+}
+
+impl Capacity {
+    /// How full a disk is packed. The rest is for slices, for fetching a damaged extent again
+    /// beside itself, and for the time that an operator needs to add machines.
+    pub(crate) const PACKED_PERCENT: u64 = 75;
+
+    pub(crate) fn percent(self, percent: u64) -> u64 {
+        self.disk_bytes / 100 * percent
+    }
+}
+
+/// The state of an extent on a holder's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Have {
+    /// It is proved against the chain, synced and indexed.
+    Whole {
+        /// The block whose state it has.
+        folded: BlockNumber,
+    },
+    /// It is being fetched. The holder keeps its slices meanwhile, so a fetch may take any time.
+    Partial {
+        /// The newest block whose slice it has.
+        pulled: BlockNumber,
+    },
+    /// It is damaged or half deleted.
+    Unusable,
+    /// It is not known to be of this chain, as after a restore. It may be the only trace of later
+    /// blocks, so it is neither deleted nor replaced.
+    Foreign,
+}
+
+impl Have {
+    /// Whether a fork server with the layers after `drop_to` can read through it.
+    pub fn is_usable(self, drop_to: BlockNumber) -> bool {
+        matches!(self, Self::Whole { folded } if folded >= drop_to)
+    }
+
+    /// The block after which it needs every slice.
+    pub fn reached(self) -> Option<BlockNumber> {
+        match self {
+            Self::Whole { folded: block } | Self::Partial { pulled: block } => Some(block),
+            Self::Unusable | Self::Foreign => None,
+        }
+    }
+}
+
+/// Each server's last heartbeat.
+///
+/// Its time passes only while a leader listens, so that neither a pause of the leader nor an
+/// election counts as the others' silence. Voters keep a copy of the leader's, and the next leader
+/// goes on from that. So a holder is found dead however often the leader changes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Heartbeats {
+    now_ms: u64,
+    led_since_ms: u64,
+    last: BTreeMap<ServerId, (u64, Heartbeat)>,
+}
+
+impl Heartbeats {
+    /// A server that has been silent for this long no longer *answers*.
+    const ANSWER_MS: u64 = 5_000;
+
+    /// Call it when this server begins to lead.
+    pub fn take_over(&mut self) {
+        self.led_since_ms = self.now_ms;
+    }
+
+    /// Call it once a period with the period's length, however late the call is.
+    pub fn tick(&mut self, period_ms: u64) {
+        self.now_ms += period_ms;
+    }
+
+    /// Takes a heartbeat that has just come.
+    pub fn hear(&mut self, server: ServerId, heartbeat: Heartbeat) {
+        self.last.insert(server, (self.now_ms, heartbeat));
+    }
+
+    /// How long leaders have listened in vain for this server.
+    pub fn silent_ms(&self, server: ServerId) -> u64 {
+        self.now_ms - self.last.get(&server).map_or(0, |(at_ms, _)| *at_ms)
+    }
+
+    /// The last heartbeat of a server, if it answers.
+    pub fn fresh(&self, server: ServerId) -> Option<&Heartbeat> {
+        let (at_ms, heartbeat) = self.last.get(&server)?;
+        (self.now_ms - at_ms < Self::ANSWER_MS).then_some(heartbeat)
+    }
+
+    /// Whether the live servers have had time to find this leader. By then, nothing that an earlier
+    /// one heard is fresh.
+    pub fn is_complete(&self) -> bool {
+        self.now_ms - self.led_since_ms >= Self::ANSWER_MS
+    }
+
+    pub(crate) fn last(&self, server: ServerId) -> Option<&Heartbeat> {
+        self.last.get(&server).map(|(_, heartbeat)| heartbeat)
+    }
+
+    pub(crate) fn fresh_holders(&self) -> impl Iterator<Item = (ServerId, &HolderReport)> {
+        self.last.keys().filter_map(|&id| Some((id, self.fresh(id)?.holder.as_ref()?)))
+    }
+}

@@ -1,0 +1,37 @@
+//! Decides which holder keeps each extent of a spread base, and how far all may fold. It has no
+//! I/O and reads no clock, so a simulator can drive it through hours of faults.
+//!
+//! ```text
+//! servers ── Heartbeat ──► Heartbeats ─┐               ┌─ plan ───► Entry ── the log ──► Map
+//!                                 Map ─┼─► Situation ──┼─ orders ─► what each holder is to do
+//!                               Chain ─┘               └─ health ─► what the operator is told
+//! ```
+//!
+//! Data is only ever moved in one way. A copy of an extent is *assigned* to a holder, which fetches
+//! and proves it. Once every assigned holder has the extent, all the others *release* it.
+
+#![warn(missing_docs)]
+
+// Lowest first.
+mod chain;
+mod settings;
+
+mod map;
+
+mod entry;
+mod heartbeat;
+mod situation;
+
+mod health;
+mod orders;
+mod plan;
+
+pub use chain::Chain;
+pub use entry::{Change, Entry};
+pub use health::{ExtentCounts, Health, Warning, ZoneHealth};
+pub use heartbeat::{Capacity, ForkServerReport, Have, Heartbeat, Heartbeats, HolderReport};
+pub use map::{CopyId, Floor, Holder, Holding, Map, Site, Stage, Version};
+pub use orders::{Fetch, Orders};
+pub use plan::deal;
+pub use settings::{Setting, Settings};
+pub use situation::Situation;

@@ -1,0 +1,71 @@
+//! What a holder is told in reply to its heartbeat, and what it does first.
+
+use crate::heartbeat::Have;
+use crate::map::{Floor, Holder, Stage, Version};
+use crate::situation::Situation;
+use forkwood_trees::{ExtentId, ServerId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// One holder's share of the map. Its size does not grow with the cluster.
+///
+/// A holder ignores orders that are older than the version on its disk. It takes others by ceasing
+/// to serve what they release, and then saving their version. Only then does it report that version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orders {
+    /// Changes with this holder's holdings, and not with the floor.
+    pub version: Version,
+    /// It pulls the slices of all that it has, whole or in part, up to `fold_to`.
+    pub floor: Floor,
+    /// What it is to delete.
+    pub release: Vec<ExtentId>,
+    /// What it lacks and can get.
+    pub fetch: Vec<Fetch>,
+}
+
+/// An extent to get, as of the floor's `drop_to` or later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    /// Any old files of it stay until the new ones are proved.
+    pub extent: ExtentId,
+    /// The servers that have it. With none, it has no leaves at `drop_to`, and starts empty.
+    pub donors: Vec<ServerId>,
+}
+
+impl Orders {
+    /// What a holder with these extents should be fetching: the one with the fewest donors, and
+    /// among equals one that it has begun.
+    pub fn next_fetch(&self, extents: &BTreeMap<ExtentId, Have>) -> Option<&Fetch> {
+        let have = |fetch: &Fetch| extents.get(&fetch.extent).copied();
+        let stays = |have: Have| have == Have::Foreign || have.is_usable(self.floor.drop_to);
+        let lacked = self.fetch.iter().filter(|fetch| !have(fetch).is_some_and(stays));
+        lacked.min_by_key(|it| (it.donors.len(), !matches!(have(it), Some(Have::Partial { .. }))))
+    }
+}
+
+impl Situation<'_> {
+    /// The orders of every holder in the map.
+    pub fn orders(self) -> BTreeMap<ServerId, Orders> {
+        let floor = self.map.floor;
+        let blank =
+            |it: &Holder| Orders { version: it.version, floor, release: vec![], fetch: vec![] };
+        let mut all: BTreeMap<_, _> =
+            self.map.holders.iter().map(|(&id, it)| (id, blank(it))).collect();
+        let (filled, whole_bases) = (self.extents_at(floor.drop_to), self.whole_bases());
+        for (extent, holding) in self.map.all_holdings() {
+            let orders = all.get_mut(&holding.holder).expect("a holding's holder is in the map");
+            if holding.stage == Stage::Leaving {
+                orders.release.push(extent);
+            } else if holding.stage == Stage::Filling && holding.copy.is_some() {
+                let holders = self.ready(extent).map(|it| it.holder);
+                let donors: Vec<_> = holders.chain(whole_bases.iter().copied()).collect();
+                if !filled.contains(&extent) {
+                    orders.fetch.push(Fetch { extent, donors: Vec::new() });
+                } else if !donors.is_empty() {
+                    orders.fetch.push(Fetch { extent, donors });
+                }
+            }
+        }
+        all
+    }
+}

@@ -1,0 +1,112 @@
+//! Raises the floor.
+//!
+//! Majorities bound it for as long as it takes, which keeps every saved block. A single server
+//! bounds it only up to [`Chain::overdue`](crate::Chain::overdue), so none can stall pruning.
+
+use crate::entry::Change;
+use crate::heartbeat::ForkServerReport;
+use crate::map::{Floor, Stage};
+use crate::situation::Situation;
+use forkwood_trees::{BlockNumber, ServerId};
+
+/// Holders pull, sync and fold this many blocks at once.
+const BATCH_BLOCKS: u64 = 8;
+
+pub(super) fn majority(count: usize) -> usize {
+    count / 2 + 1
+}
+
+pub(super) fn raise(now: Situation) -> Vec<Change> {
+    if now.map.holders.is_empty() {
+        return Vec::new();
+    }
+    let quorum = quorum(now);
+    let fold_to = fold_to(now, quorum);
+    let drop_to = drop_to(now, quorum, fold_to);
+    assert!(drop_to <= fold_to, "layers would go before they are folded");
+    let floor = Floor { fold_to, drop_to, quorum: quorum as u8 };
+    Vec::from_iter((floor != now.map.floor).then_some(Change::Floor(floor)))
+}
+
+/// It rises only with the copies that exist, or else asking for more would halt the chain.
+fn quorum(now: Situation) -> usize {
+    let copies = usize::from(now.map.settings.copies);
+    let fewest = fewest_ready(now, now.map.floor.fold_to).unwrap_or(0);
+    if !now.map.is_spread() && fewest < copies {
+        return 0;
+    }
+    majority(fewest).max(now.map.floor.quorum.into()).min(majority(copies))
+}
+
+fn fewest_ready(now: Situation, block: BlockNumber) -> Option<usize> {
+    now.extents_at(block).into_iter().map(|extent| now.ready(extent).count()).min()
+}
+
+fn fold_to(now: Situation, quorum: usize) -> BlockNumber {
+    // Holders are past the floor only after a restore from a survivor that lagged.
+    let folds = now.map.all_holdings().filter_map(|(extent, it)| now.folded(extent, it));
+    let from = folds.fold(now.map.floor.fold_to, Ord::max);
+    let unpinned = wait_for(now, from, fork_servers_need(now, from, |it| it.pinned));
+    let saved = now.chain.voter_sets().into_iter().map(|voters| {
+        let synced = voters.iter().filter_map(|&id| Some(fork_server(now, id)?.synced));
+        reached_by(majority(voters.len()), synced).unwrap_or(from)
+    });
+    let to = saved.fold(unpinned, Ord::min);
+    let is_due = to.0 >= from.0 + BATCH_BLOCKS || now.chain.overdue() > from;
+    // A read searches every extent that has leaves at this block.
+    let is_held = || fewest_ready(now, to).is_none_or(|fewest| fewest >= quorum);
+    if to > from && is_due && is_held() { to } else { from }
+}
+
+fn drop_to(now: Situation, quorum: usize, fold_to: BlockNumber) -> BlockNumber {
+    let from = now.map.floor.drop_to;
+    let holders_need = now.map.all_holdings().filter_map(|(extent, holding)| {
+        let is_wanted = holding.stage == Stage::Serving || holding.copy.is_some();
+        if !is_wanted || now.is_dead(holding.holder) {
+            return None;
+        }
+        now.last_word(holding).map_or(Some(from), |it| it.extents.get(&extent)?.reached())
+    });
+    let needs = fork_servers_need(now, from, |it| it.synced).chain(holders_need);
+    let to = wait_for(now, from, needs).min(fold_to);
+    if quorum == 0 {
+        return to;
+    }
+    let saved = now.extents_at(fold_to).into_iter().map(|extent| {
+        let folds = now.map.holdings(extent).iter().filter_map(|it| now.folded(extent, it));
+        reached_by(quorum, folds).unwrap_or(from)
+    });
+    saved.fold(to, Ord::min)
+}
+
+/// How far a number that stands at `from` may rise, if servers need it to stay at these blocks.
+/// One that has been passed already gains nothing by more waiting.
+fn wait_for(
+    now: Situation,
+    from: BlockNumber,
+    needs: impl Iterator<Item = BlockNumber>,
+) -> BlockNumber {
+    let least = needs.filter(|&block| block >= from).fold(now.chain.oldest(), Ord::min);
+    least.max(now.chain.overdue()).max(from)
+}
+
+/// A fork server that has yet to be heard may need everything after `from`.
+fn fork_servers_need(
+    now: Situation,
+    from: BlockNumber,
+    need: fn(ForkServerReport) -> BlockNumber,
+) -> impl Iterator<Item = BlockNumber> {
+    let living = now.chain.fork_servers().into_iter().filter(move |&id| !now.is_dead(id));
+    living.map(move |id| fork_server(now, id).map_or(from, need))
+}
+
+fn fork_server(now: Situation, id: ServerId) -> Option<ForkServerReport> {
+    now.heartbeats.last(id)?.fork_server
+}
+
+/// The newest block that at least `count` of these have reached.
+fn reached_by(count: usize, blocks: impl Iterator<Item = BlockNumber>) -> Option<BlockNumber> {
+    let mut blocks = Vec::from_iter(blocks);
+    blocks.sort_unstable();
+    Some(blocks[blocks.len().checked_sub(count)?])
+}

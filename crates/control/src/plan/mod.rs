@@ -1,0 +1,69 @@
+//! The planner: from what the leader knows to the next entry of the log.
+
+mod floor;
+mod moves;
+mod placement;
+mod stages;
+
+use crate::chain::Chain;
+use crate::entry::{Change, Entry};
+use crate::heartbeat::{Capacity, Heartbeat, Heartbeats, HolderReport};
+use crate::map::{Map, Site, Stage, Version};
+use crate::situation::Situation;
+use forkwood_trees::{Code, Result, ServerId};
+use std::borrow::Cow;
+
+/// Each decides on the map as the ones before it left it. So the floor never counts on a holding
+/// that the same entry releases.
+const RULES: [fn(Situation) -> Vec<Change>; 5] =
+    [stages::holders, stages::strays, stages::holdings, floor::raise, moves::assign];
+
+impl Situation<'_> {
+    /// What the leader should log now, if anything. It is meant to be called once a second.
+    pub fn plan(self) -> Option<Entry> {
+        if !self.heartbeats.is_complete() {
+            return None;
+        }
+        let (mut map, mut changes) = (Cow::Borrowed(self.map), Vec::new());
+        for rule in RULES {
+            for change in rule(Situation { map: &map, ..self }) {
+                if changes.is_empty() {
+                    map.to_mut().begin_entry(self.chain.oldest());
+                }
+                map.to_mut().change(&change);
+                changes.push(change);
+            }
+        }
+        (!changes.is_empty()).then_some(Entry::Plan { version: self.map.version, changes })
+    }
+}
+
+/// Fills a [`Map::new`] for a cluster that is founded spread, so that each of these holders can be
+/// seeded with its extents. The same arguments give the same map on every host.
+pub fn deal(
+    mut map: Map,
+    holders: impl IntoIterator<Item = (ServerId, Site, Capacity)>,
+    chain: &dyn Chain,
+) -> Result<Map> {
+    let mut heartbeats = Heartbeats::default();
+    map.begin_entry(chain.oldest());
+    for (id, site, capacity) in holders {
+        map.change(&Change::Join(id, site.clone()));
+        let (version, extents) = (Version::default(), Default::default());
+        let report = HolderReport { site, version, capacity, stalled_ms: 0, extents };
+        heartbeats.hear(id, Heartbeat { fork_server: None, holder: Some(report) });
+    }
+    let situation = Situation { map: &map, heartbeats: &heartbeats, chain };
+    let (wanted, changes) = (situation.wanted_extents().len(), moves::seed(situation));
+    let copies = map.settings.copies;
+    if changes.len() < wanted * usize::from(copies) {
+        return Err(Code::InvalidArgument.because(format!(
+            "{} holders have no room for {copies} copies of {wanted} extents",
+            map.holders.len()
+        )));
+    }
+    changes.iter().for_each(|change| map.change(change));
+    map.extents.values_mut().flatten().for_each(|holding| holding.stage = Stage::Serving);
+    map.floor.quorum = floor::majority(copies.into()) as u8;
+    Ok(map)
+}

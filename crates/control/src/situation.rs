@@ -1,0 +1,101 @@
+//! All that a decision may rest on, and the terms in which the rules are written.
+
+use crate::chain::Chain;
+use crate::heartbeat::{Have, Heartbeat, Heartbeats, HolderReport};
+use crate::map::{Holding, Map, Stage};
+use forkwood_trees::{BlockNumber, ExtentId, ServerId, TreeId};
+use std::collections::BTreeSet;
+
+/// What the leader knows at one moment.
+#[derive(Clone, Copy)]
+pub struct Situation<'a> {
+    /// As of the same place in the log as `chain`.
+    pub map: &'a Map,
+    /// What the servers have said.
+    pub heartbeats: &'a Heartbeats,
+    /// The blocks and the fork servers.
+    pub chain: &'a dyn Chain,
+}
+
+impl<'a> Situation<'a> {
+    /// The report of a holder that answers.
+    pub(crate) fn report(self, holder: ServerId) -> Option<&'a HolderReport> {
+        self.heartbeats.fresh(holder)?.holder.as_ref()
+    }
+
+    /// Whether a server has been silent for so long that nothing waits for it.
+    pub(crate) fn is_dead(self, server: ServerId) -> bool {
+        self.heartbeats.silent_ms(server) >= self.map.settings.dead_after_ms
+            && self.heartbeats.fresh(server).is_none()
+    }
+
+    /// Whether a holder is dead, or answers but has got nothing done for as long.
+    pub(crate) fn has_failed(self, holder: ServerId) -> bool {
+        match self.report(holder) {
+            Some(report) => report.stalled_ms >= self.map.settings.dead_after_ms,
+            None => self.is_dead(holder),
+        }
+    }
+
+    /// The last report that counts for this holding, however old.
+    pub(crate) fn last_word(self, holding: &Holding) -> Option<&'a HolderReport> {
+        word_on(holding, self.heartbeats.last(holding.holder)?)
+    }
+
+    /// How far a holding is folded, if it is *ready*: it serves, and its holder says so now.
+    pub(crate) fn folded(self, extent: ExtentId, holding: &Holding) -> Option<BlockNumber> {
+        let have =
+            word_on(holding, self.heartbeats.fresh(holding.holder)?)?.extents.get(&extent)?;
+        let is_ready = holding.stage == Stage::Serving && have.is_usable(self.map.floor.drop_to);
+        have.reached().filter(|_| is_ready)
+    }
+
+    pub(crate) fn ready(self, extent: ExtentId) -> impl Iterator<Item = &'a Holding> {
+        self.map.holdings(extent).iter().filter(move |it| self.folded(extent, it).is_some())
+    }
+
+    /// Whether the extent is ready on the assigned holder of every copy.
+    pub(crate) fn is_settled(self, extent: ExtentId) -> bool {
+        let assigned = self.ready(extent).filter(|holding| holding.copy.is_some());
+        assigned.count() == usize::from(self.map.settings.copies)
+    }
+
+    pub(crate) fn is_foreign(self, extent: ExtentId, holder: ServerId) -> bool {
+        self.report(holder).is_some_and(|it| it.extents.get(&extent) == Some(&Have::Foreign))
+    }
+
+    /// The fork servers that can lend any extent.
+    pub(crate) fn whole_bases(self) -> Vec<ServerId> {
+        let report = |id| self.heartbeats.fresh(id)?.fork_server;
+        let mut servers = self.chain.fork_servers();
+        servers.retain(|&id| !self.map.is_spread() && report(id).is_some_and(|it| it.has_base));
+        servers
+    }
+
+    /// The extents that have leaves at a block.
+    pub(crate) fn extents_at(self, block: BlockNumber) -> BTreeSet<ExtentId> {
+        self.extents_with(block, 0)
+    }
+
+    /// The extents that need holders. A tree's next one does when its last is half full, so that
+    /// the floor need not wait for it.
+    pub(crate) fn wanted_extents(self) -> BTreeSet<ExtentId> {
+        let mut wanted = self.extents_with(self.chain.tip(), self.map.level.leaves() / 2);
+        wanted.extend(self.map.extents.keys());
+        wanted
+    }
+
+    fn extents_with(self, block: BlockNumber, more_leaves: u64) -> BTreeSet<ExtentId> {
+        let trees = self.chain.sizes(block).into_iter().zip((0..=u8::MAX).map(TreeId));
+        trees.flat_map(|(size, tree)| self.map.level.extents(tree, size + more_leaves)).collect()
+    }
+
+    /// The room that an extent is given: what it takes when full, so that growth moves nothing.
+    pub(crate) fn extent_bytes(self, tree: TreeId) -> u64 {
+        self.chain.leaf_bytes(tree) * self.map.level.leaves()
+    }
+}
+
+fn word_on<'a>(holding: &Holding, heartbeat: &'a Heartbeat) -> Option<&'a HolderReport> {
+    heartbeat.holder.as_ref().filter(|report| report.version >= holding.since)
+}

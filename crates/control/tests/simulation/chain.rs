@@ -1,0 +1,108 @@
+//! A chain at the peak load, and its fork servers.
+
+use crate::world::{MINUTE, STEP};
+use forkwood_control::{Chain, Floor, ForkServerReport};
+use forkwood_trees::{BlockNumber, ServerId, TreeId};
+use std::collections::VecDeque;
+
+pub const VOTERS: usize = 5;
+pub const WINDOW: u64 = 256;
+/// How many layers the budget for pins has room for. Commits are refused at twice that.
+pub const BUDGET: u64 = 100;
+pub const SLOT: u64 = 6_000;
+pub const LEAF_BYTES: [u64; 3] = [47, 143, 165];
+const LEAVES_PER_BLOCK: [u64; 3] = [16_000, 16_000, 8_000];
+const PIN_DEADLINE: u64 = 10 * MINUTE;
+
+#[derive(Clone)]
+pub struct SimChain {
+    first_leaves: u64,
+    pub tip: u64,
+    pub oldest: u64,
+    /// `oldest` at each step of the last `PIN_DEADLINE`.
+    history: VecDeque<u64>,
+    /// From server 1, the voters first.
+    pub servers: Vec<ForkServer>,
+}
+
+#[derive(Clone)]
+pub struct ForkServer {
+    pub report: ForkServerReport,
+    pub down_until: u64,
+    /// It sends heartbeats meanwhile, but applies nothing.
+    pub hung_until: u64,
+    pub pinned_until: u64,
+}
+
+impl SimChain {
+    pub fn new(first_leaves: u64, fork_servers: usize) -> Self {
+        let genesis = BlockNumber(0);
+        let report = ForkServerReport { pinned: genesis, synced: genesis, has_base: true };
+        let server = ForkServer { report, down_until: 0, hung_until: 0, pinned_until: 0 };
+        let servers = vec![server; fork_servers];
+        Self { first_leaves, tip: WINDOW, oldest: 0, history: [0].into(), servers }
+    }
+
+    pub fn voters(&self) -> &[ForkServer] {
+        &self.servers[..VOTERS.min(self.servers.len())]
+    }
+
+    pub fn has_majority(&self, now: u64) -> bool {
+        let working = self.voters().iter().filter(|it| it.down_until.max(it.hung_until) <= now);
+        working.count() > self.voters().len() / 2
+    }
+
+    /// Returns whether the block was taken.
+    pub fn commit(&mut self, floor: Option<Floor>) -> bool {
+        let has_room = floor.is_none_or(|it| self.oldest - it.drop_to.0 < 2 * BUDGET);
+        self.tip += u64::from(has_room);
+        self.oldest = self.oldest.max(self.tip - WINDOW);
+        has_room
+    }
+
+    pub fn step(&mut self, now: u64, floor: Floor) {
+        self.oldest = self.oldest.max(floor.fold_to.0);
+        self.history.push_back(self.oldest);
+        if self.history.len() as u64 > PIN_DEADLINE / STEP {
+            self.history.pop_front();
+        }
+        for server in self.servers.iter_mut().filter(|it| it.down_until.max(it.hung_until) <= now) {
+            let (report, oldest) = (&mut server.report, BlockNumber(self.oldest));
+            let keeps_pin = now < server.pinned_until && report.pinned >= floor.fold_to;
+            report.pinned = if keeps_pin { report.pinned } else { oldest };
+            report.synced = oldest;
+            report.has_base &= floor.quorum == 0;
+        }
+    }
+}
+
+impl Chain for SimChain {
+    fn tip(&self) -> BlockNumber {
+        BlockNumber(self.tip)
+    }
+
+    fn oldest(&self) -> BlockNumber {
+        BlockNumber(self.oldest)
+    }
+
+    fn overdue(&self) -> BlockNumber {
+        BlockNumber(self.history[0].max(self.oldest.saturating_sub(BUDGET)))
+    }
+
+    fn sizes(&self, block: BlockNumber) -> Vec<u64> {
+        let blocks = self.first_leaves / LEAVES_PER_BLOCK.iter().sum::<u64>() + block.0;
+        LEAVES_PER_BLOCK.iter().map(|leaves| leaves * blocks).collect()
+    }
+
+    fn leaf_bytes(&self, tree: TreeId) -> u64 {
+        LEAF_BYTES[tree.at()]
+    }
+
+    fn fork_servers(&self) -> Vec<ServerId> {
+        (1..=self.servers.len() as u64).map(ServerId).collect()
+    }
+
+    fn voter_sets(&self) -> Vec<Vec<ServerId>> {
+        vec![self.fork_servers()[..self.voters().len()].to_vec()]
+    }
+}
