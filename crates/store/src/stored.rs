@@ -50,7 +50,7 @@ impl<'a> StoredState<'a> {
     /// `block` must be one that it [can read](StoredState::can_read).
     pub fn stored(self, layout: &'a Layout, block: BlockNumber) -> Result<Stored<'a>> {
         let tree = layout.tree;
-        let layer = self.layer_set.holder(NodePointer { block, ordinal: 0 })?;
+        let layer = self.layer_set.holder(NodePointer { serial: block.serial(), ordinal: 0 })?;
         let root = layer.map_or(Ok(NodePointer::BASE), |layer| layer.root(tree));
         Ok(Stored {
             base: self.base,

@@ -39,6 +39,18 @@ impl BlockNumber {
     /// How many numbers an operator's override skips. It is more blocks than one can drop: two
     /// years' at one every 6 s.
     pub const LEAP: u64 = 10_000_000;
+
+    /// The number's low half, which counts a chain's blocks. A restore changes only the high half,
+    /// so within one chain this tells blocks apart and orders them as their numbers do.
+    #[inline]
+    pub const fn serial(self) -> u32 {
+        self.0 as u32
+    }
+
+    /// The number's high half. It is 0 until the chain is restored into a new cluster.
+    pub const fn series(self) -> u32 {
+        (self.0 >> u32::BITS) as u32
+    }
 }
 
 /// A server's number in its cluster, from 1.

@@ -168,7 +168,7 @@ impl Span {
 
     /// Whether the layer with that number is that block's. `None` if its head cannot be read.
     fn has_layer_of(&self, header: &Header) -> Result<Option<bool>> {
-        match block_on(self.read_heads(&[header.number])) {
+        match block_on(self.read_heads(&[header.number.serial()])) {
             Ok(layers) => Ok(Some(layers[0].outline.head().check_belongs_to(header).is_ok())),
             Err(error) if error.code == Code::Corrupt => Ok(None),
             Err(error) => Err(error),

@@ -52,7 +52,7 @@ impl Span {
 
     /// A block's layer with its links, as the disk has it now and with every checksum checked.
     pub async fn read_checked(&self, block: BlockNumber) -> Result<Layer> {
-        let located = self.read_heads(&[block]).await?.remove(0);
+        let located = self.read_heads(&[block.serial()]).await?.remove(0);
         let bytes = self.layers.read_one(located.address..located.end()).await?;
         let layer = Layer::parse_checked(bytes.into());
         let layer = layer.and_then(|layer| layer.check_all_links().map(|()| layer));
@@ -65,7 +65,7 @@ impl Span {
         places: &[NodePointer],
         range: impl Fn(&Outline, u32) -> Range<u64>,
     ) -> Result<(Vec<Arc<Located>>, Vec<u8>)> {
-        let layers = self.layers_of(&Vec::from_iter(places.iter().map(|it| it.block))).await?;
+        let layers = self.layers_of(&Vec::from_iter(places.iter().map(|it| it.serial))).await?;
         let ranges = layers.iter().zip(places);
         let ranges: Vec<_> =
             ranges.map(|(it, at)| it.on_tape(range(&it.outline, at.ordinal))).collect();
@@ -82,7 +82,7 @@ impl Span {
         let (layers, bytes) = self.records(places, range).await?;
         let decode = |((layer, place), bytes): ((&Arc<Located>, &NodePointer), &[u8])| {
             let children = layer.outline.children(tree, place.ordinal, bytes);
-            children.map_err(|error| self.damaged_block(place.block, error))
+            children.map_err(|error| self.damaged_block(layer.number(), error))
         };
         layers.iter().zip(places).zip(bytes.chunks(links::RECORD_BYTES)).map(decode).collect()
     }
@@ -172,8 +172,8 @@ impl TreeAt<'_> {
             return Ok(NodePointer::BASE);
         }
         let ordinal = self.own_layer().await?.outline.above_root(self.tree);
-        Ok(self.span.children(self.tree, &[NodePointer { block: self.block, ordinal }]).await?[0]
-            [0])
+        let above = NodePointer { serial: self.block.serial(), ordinal };
+        Ok(self.span.children(self.tree, &[above]).await?[0][0])
     }
 
     /// Follows links a level at a time for all the wants together, so that their cold reads

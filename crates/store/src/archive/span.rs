@@ -49,12 +49,12 @@ pub(crate) struct Span {
     pub(super) lows: Vec<Option<Lows>>,
     /// Locked by whoever writes to the tapes.
     is_retired: Mutex<bool>,
-    /// Blocks with a record that failed its checksum.
-    pub(super) damaged: Mutex<BTreeSet<BlockNumber>>,
+    /// The serials of the blocks with a record that failed its checksum.
+    pub(super) damaged: Mutex<BTreeSet<u32>>,
     base_damage: Mutex<Option<Error>>,
     last: AtomicU64,
     rest: Mutex<Rest>,
-    /// Direct-mapped by number.
+    /// Direct-mapped by serial.
     cached: Vec<Mutex<Option<Arc<Located>>>>,
 }
 
@@ -233,90 +233,99 @@ impl Span {
 
     /// The newest block whose address and head are on the tapes. It blocks.
     pub(super) fn last_on_tapes(&self) -> Result<BlockNumber> {
-        let newest = self.origin().0 + self.addresses.end()? / ADDRESS_BYTES as u64;
-        let mut blocks = (self.origin().0 + 1..=newest).rev().map(BlockNumber);
-        let last = blocks.find(|block| block_on(self.layer(*block)).is_ok());
+        let count = self.addresses.end()? as usize / ADDRESS_BYTES;
+        let mut serials = (self.origin().serial() + 1..u32::MAX).take(count).rev();
+        let last = serials.find_map(|it| Some(block_on(self.layers_of(&[it])).ok()?[0].number()));
         self.damaged.lock().clear();
         Ok(last.unwrap_or(self.origin()))
     }
 
     pub(super) async fn layer(&self, block: BlockNumber) -> Result<Arc<Located>> {
-        Ok(self.layers_of(&[block]).await?.remove(0))
+        Ok(self.layers_of(&[block.serial()]).await?.remove(0))
     }
 
     /// The layers of canonical blocks after the origin.
-    pub(super) async fn layers_of(&self, blocks: &[BlockNumber]) -> Result<Vec<Arc<Located>>> {
-        let slot = |block: BlockNumber| &self.cached[block.0 as usize % CACHED_LAYERS];
-        let cached = |&block| slot(block).lock().clone().filter(|it| it.number() == block);
-        let found: Vec<_> = blocks.iter().map(cached).collect();
+    pub(super) async fn layers_of(&self, serials: &[u32]) -> Result<Vec<Arc<Located>>> {
+        let slot = |serial: u32| &self.cached[serial as usize % CACHED_LAYERS];
+        let cached =
+            |&serial| slot(serial).lock().clone().filter(|it| it.number().serial() == serial);
+        let found: Vec<_> = serials.iter().map(cached).collect();
         let mut missing: Vec<_> =
-            blocks.iter().zip(&found).filter(|(_, it)| it.is_none()).map(|(it, _)| *it).collect();
+            serials.iter().zip(&found).filter(|(_, it)| it.is_none()).map(|(it, _)| *it).collect();
         missing.sort_unstable();
         missing.dedup();
         let read = if missing.is_empty() { Vec::new() } else { self.read_heads(&missing).await? };
-        read.iter().for_each(|layer| *slot(layer.number()).lock() = Some(layer.clone()));
-        let or_read = |(block, found): (&BlockNumber, Option<_>)| {
-            found.unwrap_or_else(|| read[missing.partition_point(|it| it < block)].clone())
+        read.iter().for_each(|layer| *slot(layer.number().serial()).lock() = Some(layer.clone()));
+        let or_read = |(serial, found): (&u32, Option<_>)| {
+            found.unwrap_or_else(|| read[missing.partition_point(|it| it < serial)].clone())
         };
-        Ok(blocks.iter().zip(found).map(or_read).collect())
+        Ok(serials.iter().zip(found).map(or_read).collect())
     }
 
     /// Reads the blocks' heads from the disk, even those that are cached.
-    pub(super) async fn read_heads(&self, blocks: &[BlockNumber]) -> Result<Vec<Arc<Located>>> {
-        let entries: Vec<_> = blocks.iter().map(|block| self.address_range(*block)).collect();
+    pub(super) async fn read_heads(&self, serials: &[u32]) -> Result<Vec<Arc<Located>>> {
+        let entries: Vec<_> = serials.iter().map(|serial| self.address_range(*serial)).collect();
         let entries = self.addresses.read(entries).await?;
-        let head_range = |(block, entry): (&BlockNumber, &[u8])| {
-            let body = record::open(entry, self.address_salt(*block));
+        let head_range = |(serial, entry): (&u32, &[u8])| {
+            let body = record::open(entry, self.address_salt(*serial));
             let range = body.and_then(|body| {
                 let (address, length) = body.split_first_chunk()?;
                 let address = u64::from_le_bytes(*address);
                 Some(address..address + u64::from(u32::from_le_bytes(*length.first_chunk()?)))
             });
-            range.ok_or_else(|| self.damaged_block(*block, record::damaged("an address".into())))
+            range.ok_or_else(|| self.damaged_serial(*serial, record::damaged("an address".into())))
         };
-        let ranges = blocks.iter().zip(entries.chunks(ADDRESS_BYTES)).map(head_range);
+        let ranges = serials.iter().zip(entries.chunks(ADDRESS_BYTES)).map(head_range);
         let ranges = ranges.collect::<Result<Vec<_>>>()?;
         let heads = self.layers.read(ranges.clone()).await?;
         let mut heads = &heads[..];
-        let parse = |(block, range): (&BlockNumber, Range<u64>)| {
+        let parse = |(serial, range): (&u32, Range<u64>)| {
             let head = heads.split_off(..(range.end - range.start) as usize).unwrap_or_default();
-            match Outline::parse(head.to_vec()).ok().filter(|it| it.head().number() == *block) {
+            match Outline::parse(head.to_vec())
+                .ok()
+                .filter(|it| it.head().number().serial() == *serial)
+            {
                 Some(outline) => Ok(Arc::new(Located { address: range.start, outline })),
-                None => Err(self.damaged_block(*block, record::damaged("a layer's head".into()))),
+                None => Err(self.damaged_serial(*serial, record::damaged("a layer's head".into()))),
             }
         };
-        blocks.iter().zip(ranges).map(parse).collect()
+        serials.iter().zip(ranges).map(parse).collect()
     }
 
-    pub(super) fn write_address(&self, block: BlockNumber, head: Range<u64>) -> Result<()> {
+    pub(super) fn write_address(&self, serial: u32, head: Range<u64>) -> Result<()> {
         let mut entry = [0; ADDRESS_BYTES];
         entry[..8].copy_from_slice(&head.start.to_le_bytes());
         entry[8..12].copy_from_slice(&((head.end - head.start) as u32).to_le_bytes());
-        record::seal(&mut entry, self.address_salt(block));
-        self.addresses.write(self.address_range(block).start, &entry)
+        record::seal(&mut entry, self.address_salt(serial));
+        self.addresses.write(self.address_range(serial).start, &entry)
     }
 
-    /// A number that no canonical block has leaves a hole.
-    fn address_range(&self, block: BlockNumber) -> Range<u64> {
-        assert!(block > self.origin(), "block {block} has no layer in this span");
-        let end = (block.0 - self.origin().0) * ADDRESS_BYTES as u64;
+    /// A serial that no canonical block has leaves a hole.
+    fn address_range(&self, serial: u32) -> Range<u64> {
+        assert!(serial > self.origin().serial(), "block {serial} has no layer in this span");
+        let end = u64::from(serial - self.origin().serial()) * ADDRESS_BYTES as u64;
         end - ADDRESS_BYTES as u64..end
     }
 
-    fn address_salt(&self, block: BlockNumber) -> u64 {
-        self.origin().0.rotate_left(32) ^ block.0
+    fn address_salt(&self, serial: u32) -> u64 {
+        self.origin().0.rotate_left(32) ^ u64::from(serial)
     }
 
     /// Notes that the block must be written again.
     #[cold]
     pub(super) fn damaged_block(&self, block: BlockNumber, error: Error) -> Error {
+        self.damaged_serial(block.serial(), error)
+    }
+
+    #[cold]
+    fn damaged_serial(&self, serial: u32, error: Error) -> Error {
         let mut damaged = self.damaged.lock();
-        damaged.insert(block);
+        damaged.insert(serial);
         // A repair needs the blocks before it, so the oldest stay.
         if damaged.len() > MAX_DAMAGED_BLOCKS {
             damaged.pop_last();
         }
-        error.code.because(format!("block {block} of the archive: {}", error.message))
+        error.code.because(format!("block {serial} of the archive: {}", error.message))
     }
 
     #[cold]

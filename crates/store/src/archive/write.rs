@@ -38,22 +38,22 @@ impl Span {
         Ok(())
     }
 
-    /// The oldest block that is known to be damaged, except for `skipped`. `filled_by` names the
-    /// block that added a leaf.
+    /// The serial of the oldest block that is known to be damaged, except for `skipped`.
+    /// `filled_by` names the block that added a leaf.
     pub fn next_to_mend(
         &self,
-        skipped: &[BlockNumber],
+        skipped: &[u32],
         filled_by: impl Fn(TreeId, u64) -> Option<BlockNumber>,
-    ) -> Option<BlockNumber> {
+    ) -> Option<u32> {
         for lows in self.lows.iter().flatten() {
             let index = lows.damaged.lock().take();
             let block = index.and_then(|index| filled_by(lows.tree, index));
-            self.damaged.lock().extend(block);
+            self.damaged.lock().extend(block.map(BlockNumber::serial));
         }
         let mut damaged = self.damaged.lock();
         // A block that failed before it counted is written again by the next append.
-        damaged.retain(|block| self.has_layer(*block));
-        damaged.iter().copied().find(|block| !skipped.contains(block))
+        damaged.retain(|&serial| self.origin().serial() < serial && serial <= self.last().serial());
+        damaged.iter().copied().find(|serial| !skipped.contains(serial))
     }
 
     /// Writes a damaged block again, from its own body if that is sound, and otherwise from the one
@@ -66,7 +66,7 @@ impl Span {
         let _writer = self.writer()?;
         block_on(self.write(&layer))?;
         self.commit(self.last())?;
-        self.damaged.lock().remove(&header.number);
+        self.damaged.lock().remove(&header.number.serial());
         Ok(())
     }
 
@@ -93,7 +93,7 @@ impl Span {
         for lows in self.lows.iter().flatten() {
             lows.write(layer).await?;
         }
-        self.write_address(layer.number(), address..address + Outline::head_bytes(&body))
+        self.write_address(layer.number().serial(), address..address + Outline::head_bytes(&body))
     }
 
     async fn link(&self, layer: &Layer, tree: TreeId) -> Result<Vec<u8>> {
@@ -107,11 +107,11 @@ impl Span {
             positions.iter().map(|&position| NodeAt { level: group_level(kind), position });
         let wants: Vec<_> = groups.filter(|at| at.first_leaf() >> top_level(size) == 0).collect();
         let mut known = FxHashMap::default();
-        let note = |at: NodePointer, children| _ = known.insert((at.block, at.ordinal), children);
+        let note = |at: NodePointer, children| _ = known.insert((at.serial, at.ordinal), children);
         parent.locate(&wants, note).await?;
         let children = |place: NodePointer| match place {
             NodePointer::BASE | NodePointer::EMPTY => Ok([place; 2]),
-            _ => Ok(known[&(place.block, place.ordinal)]),
+            _ => Ok(known[&(place.serial, place.ordinal)]),
         };
         let parent = ParentTree { root: parent.root_place().await?, size, children };
         links::link(layer.number(), tree, kind, layer.size(tree), positions, parent)

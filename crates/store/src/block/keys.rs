@@ -4,7 +4,7 @@ use super::{Block, Few, is_among};
 use crate::base::fetched::Retained;
 use crate::keys::{Candidates, Search};
 use crate::sched::{self, Phase};
-use forkwood_trees::{Code, Field, Item, Leaf, LeafIndex, LowLeaf, Result, TreeId};
+use forkwood_trees::{BlockNumber, Code, Field, Item, Leaf, LeafIndex, LowLeaf, Result, TreeId};
 
 /// Where candidates for a low leaf come from.
 #[derive(Clone, Copy)]
@@ -108,7 +108,7 @@ impl Block {
         }
         let (storage, lineage, key) = (self.storage.clone(), self.lineage.clone(), *key);
         let _waiting = sched::enter(Phase::Disk);
-        let visible = move |block| is_among(&lineage, block);
+        let visible = move |block: BlockNumber| is_among(&lineage, block.serial());
         sched::off_thread(move || {
             storage.window_keys(tree).candidates((search, &key), visible, newest)
         })

@@ -58,7 +58,7 @@ impl Block {
         wants: &[NodeAt],
         want_record: impl Fn(&Layer, &mut Prefetch, TreeId, u32),
     ) -> Result<Located<'a>> {
-        if self.root(tree).block <= layer_set.folded {
+        if self.root(tree).serial <= layer_set.folded.serial() {
             return Ok(Located { in_base: (0..wants.len()).collect(), ..Located::default() });
         }
         let (walking, steps, located) = Default::default();
@@ -94,9 +94,9 @@ impl Block {
         // A tree that is lower than the table, after a rewind, has entered nothing in it.
         if latest_writers.lowest() > top {
             Start::Root
-        } else if place.block <= layer_set.folded {
+        } else if place.serial <= layer_set.folded.serial() {
             if at.first_leaf() < latest_writers.folded_size { Start::Base } else { Start::Root }
-        } else if self.includes(place.block) {
+        } else if self.includes_serial(place.serial) {
             Start::LatestWriter(place)
         } else {
             Start::Root
@@ -121,8 +121,12 @@ impl Search<'_, '_> {
                 Start::LatestWriter(place) if at.level < lowest => {
                     from_latest_writers.push((want, place))
                 }
-                Start::LatestWriter(NodePointer { block, ordinal }) => {
-                    self.located.in_layers.push((want, self.layer_set.layer(block)?, ordinal));
+                Start::LatestWriter(place) => {
+                    self.located.in_layers.push((
+                        want,
+                        self.layer_set.layer_at(place)?,
+                        place.ordinal,
+                    ));
                 }
             }
         }

@@ -118,7 +118,12 @@ impl Block {
     /// Whether the unfolded `block` is this one or an ancestor.
     #[inline]
     pub fn includes(&self, block: BlockNumber) -> bool {
-        is_among(&self.lineage, block)
+        self.includes_serial(block.serial())
+    }
+
+    #[inline]
+    fn includes_serial(&self, serial: u32) -> bool {
+        is_among(&self.lineage, serial)
     }
 
     /// Fails every read of this block from now on. Call it before anything that this block reads is
@@ -169,7 +174,7 @@ impl Block {
 }
 
 #[inline]
-fn is_among(lineage: &[RangeInclusive<BlockNumber>], block: BlockNumber) -> bool {
-    let run = lineage.partition_point(|run| *run.start() > block);
-    lineage.get(run).is_some_and(|run| run.contains(&block))
+fn is_among(lineage: &[RangeInclusive<BlockNumber>], serial: u32) -> bool {
+    let run = lineage.partition_point(|run| run.start().serial() > serial);
+    lineage.get(run).is_some_and(|run| serial <= run.end().serial())
 }

@@ -111,7 +111,7 @@ impl Block {
     ) -> Result<SmallVec<[Progress<'a>; 32]>> {
         let runs = || wants.chunk_by(|a, b| a.tree == b.tree);
         let reader = |tree| -> Option<Reader> {
-            (self.root(tree).block > layer_set.folded)
+            (self.root(tree).serial > layer_set.folded.serial())
                 .then(|| self.storage.latest_writers(tree).reader())
         };
         for run in runs() {

@@ -1,5 +1,6 @@
-//! Which numbers blocks have had: all below the next, but for those that an override skipped.
+//! Which numbers blocks have had: all below the next, but for those that were skipped.
 
+use super::Chain;
 use crate::chain::refusal::Refusal;
 use forkwood_trees::BlockNumber;
 use serde::{Deserialize, Serialize};
@@ -38,5 +39,14 @@ impl Numbering {
     pub fn blocks_after(&self, block: BlockNumber) -> u64 {
         let later = self.skipped.iter().filter(|numbers| numbers.start > block.0);
         self.next - block.0 - 1 - later.map(|numbers| numbers.end - numbers.start).sum::<u64>()
+    }
+}
+
+impl Chain {
+    /// The number of this chain's block with that [serial](BlockNumber::serial).
+    pub fn number_of(&self, serial: u32) -> BlockNumber {
+        let mut resumed = self.numbering.skipped.iter().map(|numbers| BlockNumber(numbers.end));
+        let first = resumed.rfind(|first| first.serial() <= serial).unwrap_or_default();
+        BlockNumber(first.0 + u64::from(serial - first.serial()))
     }
 }

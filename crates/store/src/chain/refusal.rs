@@ -17,6 +17,7 @@ pub(crate) enum Refusal {
     GivenUp,
     StaleVersion { tip: BlockNumber },
     Held(BlockNumber),
+    OutOfSerials,
 }
 
 // `docs/limits.md` counts on this.
@@ -37,7 +38,7 @@ impl From<Refusal> for Error {
             Refusal::BelowFinalized { to, finalized } => Code::Finalized
                 .because(format!("block {to} is below the finalized block {finalized}")),
             Refusal::Skipped(block) => Code::BlockPruned.because(format!(
-                "if there was a block {block}, it was lost when an operator skipped a catch-up"
+                "if there was a block {block}, it was lost when the cluster was restored"
             )),
             Refusal::ParentUncommitted { tip } => Code::StaleBase
                 .because(format!("the tip is block {tip}, and the parent is not committed")),
@@ -50,6 +51,8 @@ impl From<Refusal> for Error {
                 .because(format!("the chain has another version now, and its tip is block {tip}")),
             Refusal::Held(head) => Code::NotCommitted
                 .because(format!("a client holds block {head}, which the rewind would drop")),
+            Refusal::OutOfSerials => Code::InvalidArgument
+                .because("the chain has used all its block numbers; export and import its state"),
             Refusal::Fenced => Code::NotCommitted.because("the attempt did not happen"),
             Refusal::BadHistory { blocks } => {
                 let most = crate::chain::MAX_HISTORY_BLOCKS;

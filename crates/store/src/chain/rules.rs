@@ -104,6 +104,9 @@ impl Chain {
         proposal: Option<ProposalId>,
     ) -> Decision {
         self.check_is_tip(base)?;
+        if self.numbering.next().serial() == u32::MAX {
+            return Err(Refusal::OutOfSerials);
+        }
         let block = Arc::new(Header {
             number: self.numbering.next(),
             parent: base,

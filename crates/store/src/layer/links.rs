@@ -21,15 +21,16 @@ const INDEX_RESERVE_BYTES: u64 = 256 << 20;
 /// Where a node is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct NodePointer {
-    pub block: BlockNumber,
+    /// The [serial](BlockNumber::serial) of the layer's block.
+    pub serial: u32,
     pub ordinal: u32,
 }
 
 impl NodePointer {
     /// Genesis has no layer: it is folded from the start.
-    pub const BASE: Self = Self { block: BlockNumber(0), ordinal: 0 };
+    pub const BASE: Self = Self { serial: 0, ordinal: 0 };
     /// Nowhere: the subtree is all padding, or past the size.
-    pub const EMPTY: Self = Self { block: BlockNumber(0), ordinal: 1 };
+    pub const EMPTY: Self = Self { serial: 0, ordinal: 1 };
 }
 
 impl Layer {
@@ -64,7 +65,7 @@ impl Layer {
         Ok([0, 8].map(|at| match word(&body[at..]) {
             u32::MAX => NodePointer { ordinal: word(&body[at + 4..]), ..NodePointer::BASE },
             back => NodePointer {
-                block: BlockNumber(self.number.0.wrapping_sub(back.into())),
+                serial: self.number.serial().wrapping_sub(back),
                 ordinal: word(&body[at + 4..]),
             },
         }))
@@ -78,7 +79,7 @@ impl Layer {
     /// Works one tree's links out from its positions and the earlier layers' links.
     pub(crate) fn derive_links(&self, tree: TreeId, layer_set: &LayerSet) -> Result<Vec<u8>> {
         let counts = self.sections[tree.at()].counts;
-        let parent = layer_set.holder(NodePointer { block: self.parent, ordinal: 0 })?;
+        let parent = layer_set.holder(NodePointer { serial: self.parent.serial(), ordinal: 0 })?;
         let root = parent.map_or(Ok(NodePointer::BASE), |layer| layer.root(tree))?;
         let children = |place| layer_set.children(tree, place);
         let parent = ParentTree { root, size: counts.parent_size, children };
@@ -131,10 +132,10 @@ pub(crate) fn link(
     positions: Vec<u64>,
     parent: ParentTree<impl Fn(NodePointer) -> Result<[NodePointer; 2]>>,
 ) -> Result<Vec<u8>> {
-    let rows = levels(kind, positions, size);
+    let (rows, serial) = (levels(kind, positions, size), block.serial());
     let mut first_ordinal: u32 = rows.iter().map(|row| row.len() as u32).sum();
     let root =
-        first_ordinal.checked_sub(1).map_or(parent.root, |ordinal| NodePointer { block, ordinal });
+        first_ordinal.checked_sub(1).map_or(parent.root, |ordinal| NodePointer { serial, ordinal });
     let mut encoded = vec![encode(block, tree, first_ordinal, &[[root; 2]])];
 
     // Going down, `replaced` is what the parent has at each position of the row.
@@ -163,7 +164,7 @@ pub(crate) fn link(
         {
             for position in changed {
                 let child = &mut children[(position & 1) as usize];
-                replaced.push(std::mem::replace(child, NodePointer { block, ordinal }));
+                replaced.push(std::mem::replace(child, NodePointer { serial, ordinal }));
                 ordinal += 1;
             }
         }
@@ -189,10 +190,10 @@ fn encode(
     for (children, ordinal) in row.iter().zip(first_ordinal..) {
         let start = bytes.len();
         for child in children {
-            let back = if child.block == NodePointer::BASE.block {
+            let back = if child.serial == NodePointer::BASE.serial {
                 u32::MAX
             } else {
-                u32::try_from(block.0 - child.block.0).expect("a window spans under 2^32 numbers")
+                block.serial().checked_sub(child.serial).expect("a link leads to an ancestor")
             };
             bytes.extend_from_slice(&back.to_le_bytes());
             bytes.extend_from_slice(&child.ordinal.to_le_bytes());

@@ -16,7 +16,14 @@ impl LayerSet {
     /// descends from the folded block, so the smaller numbers that it meets are folded too.
     #[inline]
     pub fn holder(&self, place: NodePointer) -> Result<Option<&Layer>> {
-        (place.block > self.folded).then(|| self.layer(place.block)).transpose()
+        (place.serial > self.folded.serial()).then(|| self.layer_at(place)).transpose()
+    }
+
+    /// The layer of a place that is not folded.
+    #[inline]
+    pub fn layer_at(&self, place: NodePointer) -> Result<&Layer> {
+        let gone = || Code::BlockPruned.because(format!("layer {} is pruned", place.serial));
+        Ok(self.layers.by_serial(place.serial).ok_or_else(gone)?)
     }
 
     #[inline]

@@ -14,7 +14,7 @@ type Page = [Option<Arc<Layer>>; PAGE_LAYERS];
 #[derive(Clone, Default)]
 pub(crate) struct LayerTable {
     /// None is empty.
-    pages: FxHashMap<u64, Arc<Page>>,
+    pages: FxHashMap<u32, Arc<Page>>,
     len: usize,
     disk_bytes: u64,
     keys: u64,
@@ -26,7 +26,12 @@ pub(crate) struct LayerTable {
 impl LayerTable {
     #[inline]
     pub fn get(&self, block: &BlockNumber) -> Option<&Arc<Layer>> {
-        let (page, slot) = place_of(block);
+        self.by_serial(block.serial()).filter(|layer| layer.number() == *block)
+    }
+
+    #[inline]
+    pub fn by_serial(&self, serial: u32) -> Option<&Arc<Layer>> {
+        let (page, slot) = place_of(serial);
         self.pages.get(&page)?[slot].as_ref()
     }
 
@@ -39,13 +44,13 @@ impl LayerTable {
         self.len += 1;
         self.disk_bytes += layer.disk_bytes();
         self.keys += layer.all_keys();
-        let (page, slot) = place_of(&block);
+        let (page, slot) = place_of(block.serial());
         let page = self.pages.entry(page).or_insert_with(|| [const { None }; PAGE_LAYERS].into());
         Arc::make_mut(page)[slot] = Some(layer);
     }
 
     pub fn remove(&mut self, block: &BlockNumber) {
-        let (number, slot) = place_of(block);
+        let (number, slot) = place_of(block.serial());
         let Some(page) = self.pages.get_mut(&number) else { return };
         let Some(layer) = Arc::make_mut(page)[slot].take() else { return };
         self.len -= 1;
@@ -85,6 +90,6 @@ impl FromIterator<(BlockNumber, Arc<Layer>)> for LayerTable {
 }
 
 #[inline]
-fn place_of(block: &BlockNumber) -> (u64, usize) {
-    (block.0 / PAGE_LAYERS as u64, block.0 as usize % PAGE_LAYERS)
+fn place_of(serial: u32) -> (u32, usize) {
+    (serial / PAGE_LAYERS as u32, serial as usize % PAGE_LAYERS)
 }

@@ -16,8 +16,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 /// The levels that an append-only tree's table has. Only the right edge of an append-only tree is
 /// ever in a layer.
 const APPEND_ONLY_LEVELS: u8 = 16;
-/// Stands for a block whose number does not fit an entry.
-const UNKNOWN_BLOCK: u64 = u32::MAX as u64;
 
 pub(crate) struct LatestWriters {
     kind: TreeKind,
@@ -31,7 +29,7 @@ pub(crate) struct LatestWriters {
 struct Table {
     lowest: u8,
     top: u8,
-    /// A block number and an ordinal for each node, level by level from the top.
+    /// A block's serial and an ordinal for each node, level by level from the top.
     entries: Box<[AtomicU64]>,
 }
 
@@ -58,7 +56,7 @@ impl LatestWriters {
                 Arc::new(Table::new(self.kind, self.levels, top_level(size)).with_all_of(&table));
             self.table.store(table.clone());
         }
-        let mut entry = block.0.min(UNKNOWN_BLOCK) << 32;
+        let mut entry = u64::from(block.serial()) << 32;
         let rows = layer::levels(self.kind, positions, size).into_iter();
         for (row, level) in rows.zip(group_level(self.kind)..) {
             if level >= table.lowest {
@@ -97,8 +95,7 @@ impl Reader {
     #[inline]
     pub fn newest(&self, at: NodeAt) -> NodePointer {
         let entry = self.entry(at).load(Relaxed);
-        let block = if entry >> 32 == UNKNOWN_BLOCK { u64::MAX } else { entry >> 32 };
-        NodePointer { block: BlockNumber(block), ordinal: entry as u32 }
+        NodePointer { serial: (entry >> 32) as u32, ordinal: entry as u32 }
     }
 
     #[inline]

@@ -154,15 +154,16 @@ impl Inner {
         let mut outcome = Ok(());
         for span in archived.archive.spans() {
             let mut failed = Vec::new();
-            while let Some(block) = span.next_to_mend(&failed, filled_by)
+            while let Some(serial) = span.next_to_mend(&failed, filled_by)
                 && failed.len() < MAX_UNMENDED_BLOCKS
                 && go_on()
             {
+                let block = self.chain.read().number_of(serial);
                 let mended = self.mend_block(&span, block);
                 // It may have met damage in an older block, which then comes first.
-                if mended.is_err() && span.next_to_mend(&failed, filled_by) >= Some(block) {
+                if mended.is_err() && span.next_to_mend(&failed, filled_by) >= Some(serial) {
                     outcome = outcome.and(mended);
-                    failed.push(block);
+                    failed.push(serial);
                 }
             }
         }

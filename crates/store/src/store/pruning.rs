@@ -131,7 +131,7 @@ impl Inner {
 
     /// Takes one step of folding. A batch gives way to forks while it is ahead of its schedule.
     fn fold(&self, layers: &[Arc<Layer>], go_on: &dyn Fn() -> bool) -> Result<()> {
-        let tip = || self.chain.read().tip().number.0;
+        let tip = || u64::from(self.chain.read().tip().number.serial());
         let (began, first_tip) = (Instant::now(), tip());
         // An archive's own work is done between folds.
         let may_wait = layers.len() > 1 && self.batch_bytes() > 0 && self.archived.is_none();

@@ -157,6 +157,19 @@ impl History {
         store.prune().await.unwrap();
     }
 
+    /// The numbers of all its blocks, in order.
+    fn numbers(&self) -> impl Iterator<Item = BlockNumber> {
+        let mut last = 0;
+        let commits = self.commands.iter().filter_map(move |command| {
+            if let Command::SkipNumbers { count } = command {
+                last += count;
+            }
+            last += u64::from(command.candidate().is_some());
+            command.candidate().map(|_| last)
+        });
+        [0].into_iter().chain(commits).map(BlockNumber)
+    }
+
     /// Compares every readable block with the reference, at one leaf in `stride`.
     pub async fn check(&self, store: &Store, stride: usize) {
         assert_eq!(self.refusals(store, stride).await, []);
@@ -165,7 +178,7 @@ impl History {
     /// The same, but returns the reads that failed. A wrong answer panics.
     pub async fn refusals(&self, store: &Store, stride: usize) -> Vec<forkwood_trees::Error> {
         let mut refusals = Vec::new();
-        for block in (0..store.chain().next_number.0).map(BlockNumber) {
+        for block in self.numbers().take_while(|block| *block < store.chain().next_number) {
             assert_eq!(store.header(block), self.reference.header(block));
             if let Ok(snapshot) = store.snapshot(block) {
                 let (reads, expected) = self.expected(block, stride).await;

@@ -4,6 +4,7 @@
 //! met no fault and never folded. That one is checked against a naive model in `tests/model`.
 
 mod history;
+mod leaps;
 #[path = "../net/mod.rs"]
 mod net;
 
