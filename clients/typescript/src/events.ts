@@ -1,6 +1,6 @@
 // Follows the chain's events, and asks what a block changed.
 
-import { ForkwoodError } from './errors.js';
+import { ForkwoodError, hasCode } from './errors.js';
 import { FIELD_BYTES, type Field } from './field.js';
 import * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
@@ -15,7 +15,7 @@ export interface ChainEvent {
   /** The block is the new tip, the tip has moved back to it, or no rewind can go below it. */
   kind: NonNullable<(typeof KINDS)[number]>;
   block: Header;
-  /** Where to resume once this event has been handled. It is the same on every server. */
+  /** Where to resume once this event has been handled. Only this cluster's servers take it. */
   cursor: number;
   /** With a commit, if they were asked for. */
   changes?: Changes;
@@ -27,8 +27,12 @@ export type Changes = Record<string, { index: number; leaf: Leaf }[]>;
 /** With neither `cursor` nor `afterBlock`, the events begin when the iteration does. */
 export interface EventsOptions {
   cursor?: number;
-  /** Begins right after this block's commit. 0 gives the whole chain. */
+  /**
+   * Begins right after this block's commit. 0 gives the whole chain. If that is no longer kept, it
+   * gives the fewest events that lead from this block to the tip.
+   */
   afterBlock?: number;
+  /** A dropped block whose changes are pruned is then passed over. */
   changes?: boolean;
   /** Ends the iteration, within two seconds. */
   signal?: AbortSignal;
@@ -50,20 +54,41 @@ export async function* events(
   while (!signal?.aborted) {
     cluster.refreshIfDue(FOLLOWING_LIST_LIFE_MS);
     const request = [encode(proto.EventsRequest, { from })];
-    const page = await cluster.onFirst((link, maxLagMs) =>
-      link.unary('Events', request, proto.EventsPage, maxLagMs),
+    const page = await cluster.onFirst(
+      (link, maxLagMs) => link.unary('Events', request, proto.EventsPage, maxLagMs),
+      { follows: true },
     );
+    from = { $case: 'cursor', value: page.next };
     for (const { kind: code, block, cursor } of page.events) {
       if (signal?.aborted) return;
       const kind = KINDS[code];
       if (!kind || !block) throw new ForkwoodError('unavailable', 'an event is of an unknown kind');
       const event: ChainEvent = { kind, block: genesis.header(block), cursor };
       if (withChanges && kind === 'committed') {
-        event.changes = await changes(cluster, genesis, block.number);
+        try {
+          event.changes = await changes(cluster, genesis, block.number);
+        } catch (error) {
+          if (!hasCode(error, 'block_pruned') || !(await isDropped(cluster, block))) throw error;
+          from = { $case: 'afterBlock', value: block.parent };
+          break;
+        }
       }
       yield event;
     }
-    from = { $case: 'cursor', value: page.next };
+  }
+}
+
+async function isDropped(cluster: Cluster, { number, height }: proto.Header): Promise<boolean> {
+  const request = [encode(proto.AtHeight, { height })];
+  try {
+    const canonical = await cluster.onFirst(
+      (link, maxLagMs) => link.unary('CanonicalAt', request, proto.Header, maxLagMs),
+      { follows: true },
+    );
+    return canonical.number !== number;
+  } catch (error) {
+    if (hasCode(error, 'block_not_found')) return true;
+    throw error;
   }
 }
 
@@ -72,7 +97,7 @@ export async function changes(cluster: Cluster, genesis: Genesis, block: number)
     const request = [encode(proto.ChangesRequest, { block, tree, from })];
     return cluster.onFirst(
       (link, maxLagMs) => link.unary('Changes', request, proto.ChangesPage, maxLagMs),
-      { block },
+      { block, follows: true },
     );
   };
   const ofTree = async (_: unknown, tree: number): Promise<Changes[string]> => {

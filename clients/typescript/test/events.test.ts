@@ -2,8 +2,10 @@
 
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { type ChainEvent, type EventsOptions, field } from '../src/index.js';
 import { LocalCluster } from './support/cluster.js';
+import { Network } from './support/proxy.js';
 
 test('events skip nothing, resume, and carry the changes if asked', async () => {
   await using cluster = await LocalCluster.start();
@@ -38,4 +40,35 @@ test('events skip nothing, resume, and carry the changes if asked', async () => 
   assert.deepEqual(all[1]?.changes?.public_data, [{ index: 128, leaf }]);
   assert.deepEqual(all[1]?.changes, await client.changes(2));
   await assert.rejects(take(1, { cursor: 99 }), { code: 'invalid_argument' });
+});
+
+test('a block or a cursor leads past dropped blocks whose changes are pruned', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1', '--history-blocks', '4');
+  await using client = await cluster.connect();
+  const commit = async () => (await client.fork()).commit();
+  const first = async (from: EventsOptions) => (await client.events(from).next()).value;
+  await commit();
+  const { cursor } = (await first({ afterBlock: 0 })) ?? assert.fail();
+  for (let reorg = 0; reorg < 6; reorg++) await client.rewind((await commit()).number, 1);
+  const tip = await commit();
+  for (const from of [{ cursor }, { afterBlock: 1 }]) {
+    assert.deepEqual((await first({ ...from, changes: true }))?.block, tip);
+  }
+});
+
+test('events outlast an outage that begins late in a poll', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1');
+  await using direct = await cluster.connect();
+  await using network = await Network.before(cluster, { retryMs: 3000 });
+  const outage = async () => {
+    await sleep(1600);
+    network.down = true;
+    network.cut();
+    await sleep(2200);
+    network.down = false;
+    return (await direct.fork()).commit();
+  };
+  const next = network.client.events({ afterBlock: 0 }).next();
+  const [event, block] = await Promise.all([next, outage()]);
+  assert.deepEqual(event.value?.block, block);
 });

@@ -26,12 +26,12 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut undo: BTreeMap<BlockNumber, Vec<(Field, Option<Field>)>> = BTreeMap::new();
     let mut events = client.events(EventsFrom::AfterBlock(first)).await?;
     for _ in 0..count {
-        let event = events.next().await?;
+        let (event, changes) = events.next_with_changes().await?;
         let block = event.block.number;
         let after_block = BlockNumber(block.0 + 1);
         match event.kind {
             EventKind::Committed => {
-                let changes = client.changes(block).await?;
+                let changes = changes.ok_or("a commit comes with its changes")?;
                 let leaves = changes[TreeId::PUBLIC_DATA.at()].iter();
                 let old = leaves.map(|(_, leaf)| (leaf.key, slots.insert(leaf.key, leaf.value)));
                 undo.insert(block, old.collect());

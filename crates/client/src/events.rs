@@ -7,18 +7,18 @@ use crate::{
     servers::Purpose,
 };
 use forkwood_trees::{
-    BlockNumber, ChainEvent, ChangesPage, EventCursor, EventsFrom, EventsPage, LeafIndex, Result,
-    TreeChanges, TreeId,
+    BlockNumber, ChainEvent, ChangesPage, Code, EventKind, EventsFrom, EventsPage, Header,
+    LeafIndex, Result, TreeChanges, TreeId,
 };
 use futures::future::try_join_all;
 use std::collections::VecDeque;
 
 impl Client {
-    /// Every commit, rewind and finalization from `from` on, in order. `block_pruned` if those
-    /// are no longer kept.
+    /// Every commit, rewind and finalization from `from` on, in order. A cursor gives
+    /// `block_pruned` if those are no longer kept, and `invalid_argument` if it is another cluster's.
     pub async fn events(&self, from: EventsFrom) -> Result<Events> {
         let EventsPage { events, next } = self.events_page(from).await?;
-        Ok(Events { client: self.clone(), received: events.into(), next })
+        Ok(Events { client: self.clone(), received: events.into(), next: EventsFrom::Cursor(next) })
     }
 
     /// For each tree in genesis order, the leaves that `block` added or altered. `block_pruned`
@@ -38,11 +38,20 @@ impl Client {
         let request =
             proto::ChangesRequest { block: Some(block.0), tree: tree.0.into(), from: from.0 };
         let ask = |turn| unary::<proto::ChangesPage>(turn, "Changes", &request);
-        self.on_first_with(Some(block.into()), Purpose::Call, ask).await?.try_into()
+        self.on_first_with(Some(block.into()), Purpose::Follow, ask).await?.try_into()
     }
 
     async fn events_page(&self, from: EventsFrom) -> Result<EventsPage> {
-        self.ask::<proto::EventsPage>("Events", &proto::EventsRequest::from(from)).await?.try_into()
+        let request = proto::EventsRequest::from(from);
+        let ask = |turn| unary::<proto::EventsPage>(turn, "Events", &request);
+        self.on_first(Purpose::Follow, ask).await.map_err(|failed| failed.error)?.try_into()
+    }
+
+    async fn is_dropped(&self, block: &Header) -> Result<bool> {
+        match self.canonical_at(block.height).await {
+            Err(error) if error.code == Code::BlockNotFound => Ok(true),
+            canonical => Ok(canonical?.number != block.number),
+        }
     }
 }
 
@@ -50,8 +59,8 @@ impl Client {
 pub struct Events {
     client: Client,
     received: VecDeque<ChainEvent>,
-    /// The cursor after those.
-    next: EventCursor,
+    /// Where the events after those begin.
+    next: EventsFrom,
 }
 
 impl Events {
@@ -62,9 +71,37 @@ impl Events {
                 return Ok(event);
             }
             self.client.refresh_servers_if_due(FOLLOWING_LIST_LIFE);
-            let page = self.client.events_page(EventsFrom::Cursor(self.next)).await?;
+            let page = self.client.events_page(self.next).await?;
             self.received = page.events.into();
-            self.next = page.next;
+            self.next = EventsFrom::Cursor(page.next);
+        }
+    }
+
+    /// [`Events::next`], with the block's [changes](Client::changes) if the event is a commit. It
+    /// passes over a dropped block whose changes are pruned.
+    pub async fn next_with_changes(&mut self) -> Result<(ChainEvent, Option<Vec<TreeChanges>>)> {
+        loop {
+            let event = self.next().await?;
+            if event.kind != EventKind::Committed {
+                return Ok((event, None));
+            }
+            // It stays the next event if this call fails or is cancelled.
+            self.received.push_front(event.clone());
+            match self.client.changes(event.block.number).await {
+                Ok(changes) => {
+                    self.received.pop_front();
+                    return Ok((event, Some(changes)));
+                }
+                Err(error) => {
+                    if error.code != Code::BlockPruned
+                        || !self.client.is_dropped(&event.block).await?
+                    {
+                        return Err(error);
+                    }
+                    self.received.clear();
+                    self.next = EventsFrom::AfterBlock(event.block.parent);
+                }
+            }
         }
     }
 }

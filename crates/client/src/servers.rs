@@ -152,6 +152,8 @@ pub(crate) enum Purpose {
     Call,
     /// Goes where a call does, and waits there however far it lags.
     Admin,
+    /// Goes where a call does, and outlasts any outage that is shorter than its time.
+    Follow,
 }
 
 /// Sorts the servers into the order in which to try them.
@@ -164,7 +166,7 @@ pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
         let is_amiss = match purpose {
             Purpose::Fork => !is_for_validators,
             Purpose::Build => is_for_validators,
-            Purpose::Call | Purpose::Admin => false,
+            Purpose::Call | Purpose::Admin | Purpose::Follow => false,
         };
         (link.tier(), is_amiss)
     };
@@ -180,7 +182,7 @@ pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
         let forks = match purpose {
             Purpose::Fork => link.forks.load(Relaxed) / FORKS_KEPT_TOGETHER,
             Purpose::Build => link.forks.load(Relaxed),
-            Purpose::Call | Purpose::Admin => 0,
+            Purpose::Call | Purpose::Admin | Purpose::Follow => 0,
         };
         let draw = link.draw.load(Relaxed) / u64::from(link.cores.load(Relaxed).max(1));
         let load = (forks, Reverse(link.favoured.load(Relaxed)), link.is_crowded());

@@ -2,6 +2,7 @@
 
 use crate::{
     connection::{Connection, Failure},
+    proto,
     rules::{FailureKind, Retry},
     servers::{self, Link, Purpose},
     wire::verdict_or_unknown,
@@ -121,7 +122,7 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
     let (mut pause_ms, mut detours, mut dial_timeout_factor) = (20, 0, 1);
     let mut round = Round::First;
     loop {
-        let mut links = links(round);
+        let (mut links, round_began) = (links(round), started.elapsed());
         round = Round::Again;
         servers::rank(&mut links, purpose);
         let may_move_on = links.len() > 1 && purpose != Purpose::Admin;
@@ -174,7 +175,13 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
                 Retry::Later => worth_repeating = true,
             }
         }
-        let is_over = has_waited || (started.elapsed() >= timeout && detours == detours_before);
+        let spent = match purpose {
+            // The outage may have begun as the server's wait for an event ended, and be over since
+            // this round began.
+            Purpose::Follow => round_began.saturating_sub(proto::EventsRequest::WAIT),
+            _ => started.elapsed(),
+        };
+        let is_over = spent >= timeout && (has_waited || detours == detours_before);
         if !worth_repeating || is_over {
             return Err(failed);
         }

@@ -3,6 +3,7 @@
 use crate::{
     admission::Reservation,
     answers::Room,
+    cursors::ClusterTag,
     lag::MaxLag,
     node::{Caller, Node},
 };
@@ -11,13 +12,9 @@ use forkwood_store::{CHANGES_PAGE_LEAVES, EVENTS_PER_PAGE};
 use forkwood_trees::{
     BlockNumber, Code, EventsFrom, LeafIndex, MAX_METADATA_BYTES, Result, TreeId,
 };
-use std::time::Duration;
 use tokio::time::timeout;
 use tonic::Response;
 
-/// After this long without an event the reply is empty, so that a server which is cut off cannot
-/// pass for a quiet chain.
-const EVENT_TIMEOUT: Duration = Duration::from_secs(2);
 const EVENT_BYTES: u64 = MAX_METADATA_BYTES as u64 + 1024;
 const LEAF_BYTES: u64 = 120;
 
@@ -25,21 +22,28 @@ pub(crate) async fn events(
     node: &Node,
     caller: &Caller,
     max_lag: MaxLag,
-    from: EventsFrom,
+    mut from: EventsFrom,
 ) -> Result<Response<proto::EventsPage>> {
-    if let EventsFrom::Cursor(cursor) = from {
-        let news = node.replica.until(|store| store.event_cursor() != cursor);
-        let _quiet = timeout(EVENT_TIMEOUT, news).await;
+    let tag = ClusterTag::of(&node.config.cluster);
+    let mut known = None;
+    if let EventsFrom::Cursor(cursor) = &mut from {
+        *cursor = match node.replica.store() {
+            Ok(store) => tag.take_off(*cursor, &store)?,
+            Err(_) => tag.take_off(*cursor, &node.current(max_lag).await?)?,
+        };
+        let news = node.replica.until(|store| store.event_cursor() != *cursor);
+        let _quiet = timeout(proto::EventsRequest::WAIT, news).await;
+        known = node.replica.store().ok().filter(|store| store.events_after(*cursor) > Some(0));
     }
-    let store = match (from, node.replica.store()) {
+    let store = match known {
         // An event that this server has is final, so it needs no other server's consent.
-        (EventsFrom::Cursor(cursor), Ok(store)) if store.event_cursor() > cursor => store,
-        _ => node.current(max_lag).await?,
+        Some(store) => store,
+        None => node.current(max_lag).await?,
     };
     // Every subscriber wakes at each block, so those that keep up must ask for little.
     let count = match from {
         EventsFrom::Now => 0,
-        EventsFrom::Cursor(cursor) => store.event_cursor().0.saturating_sub(cursor.0),
+        EventsFrom::Cursor(cursor) => store.events_after(cursor).unwrap_or(u64::MAX),
         EventsFrom::AfterBlock(_) => u64::MAX,
     };
     let count = count.clamp(1, EVENTS_PER_PAGE as u64);
@@ -51,6 +55,7 @@ pub(crate) async fn events(
         let mut page = store.events(from)?;
         page.events.truncate(count as usize);
         page.next = page.events.last().map_or(page.next, |event| event.cursor);
+        tag.put_on(&mut page);
         Ok(room.with(page.into()))
     };
     off_thread_if_large(usize::MAX, make).await

@@ -51,6 +51,7 @@ mod status;
 mod blocks;
 mod calls;
 mod commands;
+mod cursors;
 mod events;
 mod proposals;
 mod reads;

@@ -3,7 +3,8 @@
 use crate::{Header, Leaf, LeafIndex};
 use serde::{Deserialize, Serialize};
 
-/// A place between two events. It means the same on every server of a cluster.
+/// A place between two events. It means the same on every server of its cluster, and any other
+/// cluster refuses it. A later cursor need not be a greater number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EventCursor(pub u64);
 
@@ -37,7 +38,9 @@ pub enum EventsFrom {
     Now,
     /// With the event that follows the one that gave this cursor.
     Cursor(EventCursor),
-    /// Right after that block's commit. Block 0 gives the whole chain.
+    /// Right after that block's commit. Block 0 gives the whole chain. If those events, or the
+    /// changes of a block that they drop, are no longer kept, it gives the fewest events that lead
+    /// from that block to the tip.
     AfterBlock(crate::BlockNumber),
 }
 

@@ -23,6 +23,8 @@ const SHORT_LIST_LIFE_MS = 1000;
 const MOST_DETOURS = 5;
 /** A server gives up waiting by itself after this. */
 const SERVER_TIMEOUT_MS = 5000;
+/** A server waits this long for an event before it gives an empty page. */
+const EVENTS_WAIT_MS = 2000;
 const MEASURED_SERVERS = 8;
 
 export type { CallOn };
@@ -40,6 +42,8 @@ export interface Routing {
   change?: 'new' | 'in_doubt';
   /** The caller asks for a verdict itself, and is told if it may not. */
   isQuestion?: boolean;
+  /** The call follows the chain, and outlasts any outage that is shorter than its time. */
+  follows?: boolean;
 }
 
 export class Cluster {
@@ -178,10 +182,9 @@ export class Cluster {
     rankedLinks: (round: number) => Link[],
     call: CallOn<T>,
     timeoutMs: number,
-    { change, isQuestion }: Routing = {},
+    { change, isQuestion, follows }: Routing = {},
   ): Promise<T> {
     const startedMs = performance.now();
-    const deadlineMs = startedMs + timeoutMs;
     let mayHaveHappened = change === 'in_doubt';
     const why = this.#closed ? 'the client is closed' : 'the cluster has no such server';
     let last = new ForkwoodError('unavailable', why);
@@ -192,7 +195,7 @@ export class Cluster {
     let [detours, hasWaited] = [0, false];
     for (let round = 0; !this.#closed; round++) {
       let worthRepeating = false;
-      const detoursBefore = detours;
+      const [detoursBefore, roundBeganMs] = [detours, performance.now()];
       const links = rankedLinks(round);
       const [untried, tries] = [[...links], new Tries<T>()];
       while (untried.length + tries.size > 0) {
@@ -226,7 +229,10 @@ export class Cluster {
         }
         worthRepeating ||= rule.retry === 'later';
       }
-      const isOver = hasWaited || (performance.now() >= deadlineMs && detours === detoursBefore);
+      // A follower's outage may have begun as the server's wait for an event ended, and be over
+      // since this round began.
+      const spentMs = (follows ? roundBeganMs - EVENTS_WAIT_MS : performance.now()) - startedMs;
+      const isOver = Math.max(spentMs, 0) >= timeoutMs && (hasWaited || detours === detoursBefore);
       if (!worthRepeating || isOver) break;
       await sleep((Math.min(20 << Math.min(round, 5), 400) * (1 + Math.random())) / 2);
     }

@@ -52,12 +52,11 @@ impl Args {
         };
         let mut events = client.events(from).await?;
         for _ in 0..self.count.unwrap_or(u64::MAX) {
-            let event = events.next().await?;
-            let mut trees = None;
-            if self.changes && event.kind == EventKind::Committed {
-                let changes = client.changes(event.block.number).await?;
-                trees = Some(Changes::new(changes, client.genesis()));
-            }
+            let (event, changes) = match self.changes {
+                true => events.next_with_changes().await?,
+                false => (events.next().await?, None),
+            };
+            let trees = changes.map(|changes| Changes::new(changes, client.genesis()));
             output::json(&EventJson {
                 cursor: event.cursor,
                 event: event.kind,

@@ -13,6 +13,12 @@ const KINDS: [(EventKind, Kind); 3] = [
     (EventKind::Finalized, Kind::Finalized),
 ];
 
+impl proto::EventsRequest {
+    /// After this long without an event the reply is empty, so that a server which is cut off
+    /// cannot pass for a quiet chain.
+    pub const WAIT: std::time::Duration = std::time::Duration::from_secs(2);
+}
+
 impl From<EventsFrom> for proto::EventsRequest {
     fn from(from: EventsFrom) -> Self {
         let from = match from {

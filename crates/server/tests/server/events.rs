@@ -1,8 +1,11 @@
 //! The stream of the chain's events, and what each block changed.
 
 use crate::support::*;
-use forkwood_client::{AdminCommand, Client};
+use forkwood_client::{AdminCommand, Client, ClientConfig};
+use forkwood_server::credentials::Access;
 use forkwood_trees::*;
+use std::time::Duration;
+use tokio::time::sleep;
 
 async fn commit(client: &Client, write: Write) -> Header {
     let fork = client.fork(None).await.unwrap();
@@ -85,4 +88,102 @@ async fn events_skip_nothing_resume_on_any_server_and_say_when_they_are_pruned()
     assert_eq!(live.next().await.unwrap().block.number, BlockNumber(4));
     let refusal = client.events(EventsFrom::Cursor(all[0].cursor)).await.err().unwrap();
     assert_eq!(refusal.code, Code::BlockPruned);
+}
+
+/// Commits a block and drops it again, so many times.
+async fn reorg(client: &Client, times: u64) {
+    for _ in 0..times {
+        let block = commit(client, notes(90..92)).await;
+        client.rewind(block.number, block.parent).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_gets_from_any_block_to_the_tip_after_any_number_of_reorgs() {
+    use EventKind::*;
+    // The first prunes the dropped blocks' changes, and the second the events too.
+    for reorgs in [6, 140] {
+        let cluster = Cluster::of(1).await;
+        let client = cluster.admin().await;
+        client.administer(AdminCommand::SetHistoryBlocks(4)).await.unwrap();
+        commit(&client, notes(1..3)).await;
+        client.finalize(BlockNumber(1)).await.unwrap();
+        reorg(&client, reorgs).await;
+        let tip = commit(&client, notes(3..5)).await.number.0;
+        let mut streams = Vec::new();
+        for (block, first) in [(0, Some((Committed, 1))), (1, None), (2, Some((Rewound, 1)))] {
+            let mut from = EventsFrom::AfterBlock(BlockNumber(block));
+            for expected in first.into_iter().chain([(Committed, tip), (Finalized, 1)]) {
+                let mut resumed = client.events(from).await.unwrap();
+                let event = resumed.next().await.unwrap();
+                assert_eq!((event.kind, event.block.number.0), expected);
+                from = EventsFrom::Cursor(event.cursor);
+            }
+            streams.push(from);
+        }
+        let next = commit(&client, notes(5..7)).await;
+        for from in streams {
+            assert_eq!(client.events(from).await.unwrap().next().await.unwrap().block, next);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_whole_chain_can_be_followed_when_its_first_events_are_gone() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    client.administer(AdminCommand::SetHistoryBlocks(1)).await.unwrap();
+    for _ in 0..140 {
+        commit(&client, Write::default()).await;
+    }
+    let mut events = client.events(EventsFrom::AfterBlock(BlockNumber(0))).await.unwrap();
+    assert_eq!(events.next_with_changes().await.unwrap_err().code, Code::BlockPruned);
+    let commits = (1..=140).map(|block| (EventKind::Committed, block));
+    for expected in commits.chain([(EventKind::Finalized, 140)]) {
+        let event = events.next().await.unwrap();
+        assert_eq!((event.kind, event.block.number.0), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_leads_past_dropped_blocks_whose_changes_are_pruned() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    client.administer(AdminCommand::SetHistoryBlocks(4)).await.unwrap();
+    let mut events = client.events(EventsFrom::Now).await.unwrap();
+    reorg(&client, 6).await;
+    let tip = commit(&client, notes(3..5)).await;
+    let (event, changes) = events.next_with_changes().await.unwrap();
+    assert_eq!(changes, Some(client.changes(tip.number).await.unwrap()));
+    assert_eq!((event.kind, event.block), (EventKind::Committed, tip));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_of_another_cluster_is_refused() {
+    let other = Cluster::configured(1, 0, |config| config.cluster = "other".into());
+    let (ours, other) = tokio::join!(Cluster::of(1), other);
+    let (ours, other) = (ours.admin().await, other.admin().await);
+    for client in [&ours, &other, &other] {
+        commit(client, Write::default()).await;
+    }
+    let mut events = ours.events(EventsFrom::AfterBlock(BlockNumber(0))).await.unwrap();
+    let cursor = EventsFrom::Cursor(events.next().await.unwrap().cursor);
+    assert_eq!(other.events(cursor).await.err().map(|it| it.code), Some(Code::InvalidArgument));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn events_outlast_an_outage_that_begins_late_in_a_poll() {
+    let cluster = Cluster::of(1).await;
+    let config = cluster.client_config("indexer", Access::Reader);
+    let client = Client::connect(&ClientConfig { retry_ms: 3000, ..config }).await.unwrap();
+    let mut events = client.events(EventsFrom::Now).await.unwrap();
+    let outage = async {
+        sleep(Duration::from_millis(1600)).await;
+        cluster.proxy(1).keep_cutting();
+        sleep(Duration::from_millis(2200)).await;
+        cluster.proxy(1).cut();
+        commit(&cluster.direct_client().await, Write::default()).await
+    };
+    let (event, block) = tokio::join!(events.next(), outage);
+    assert_eq!(event.unwrap().block, block);
 }

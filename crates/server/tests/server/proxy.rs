@@ -70,6 +70,12 @@ impl Proxy {
         self.state.send_modify(|state| (state.cut_below, state.is_closed) = (u64::MAX, true));
     }
 
+    /// Breaks the open connections, and each new one until [`Proxy::cut`] is called.
+    #[allow(dead_code, reason = "`call_rules` does not use it")]
+    pub fn keep_cutting(&self) {
+        self.state.send_modify(|state| state.cut_below = u64::MAX);
+    }
+
     /// Makes the open connections lose the server's replies. New ones work.
     pub fn hold_replies(&self) {
         self.state.send_modify(|state| state.replies_held_below = state.accepted);

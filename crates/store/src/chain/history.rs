@@ -1,6 +1,6 @@
 //! The newest commits, rewinds and finalizations, numbered alike on every replica.
 
-use forkwood_trees::{BlockNumber, Code, EventCursor, EventKind, EventsFrom, Result};
+use forkwood_trees::{BlockNumber, Code, EventCursor, EventKind, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -10,7 +10,7 @@ const SPARE_EVENTS: u64 = 256;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct History {
-    /// The cursor before the oldest event that is kept.
+    /// Counts the events before the oldest that is kept. A cursor is the low half of such a count.
     first: u64,
     events: VecDeque<(EventKind, BlockNumber)>,
 }
@@ -24,50 +24,54 @@ impl History {
         }
     }
 
-    /// Events that an override dropped may have had the next cursors, so none of those resumes.
+    /// Events that were lost may have had the next cursors, so none of those resumes. A restore
+    /// leaves the cursors as they are, and its servers refuse the old cluster's by their tag.
     pub fn skip(&mut self, blocks: u64) {
-        self.first = self.end().0 + EVENTS_PER_BLOCK * blocks;
+        self.first += self.events.len() as u64 + EVENTS_PER_BLOCK * blocks;
         self.events.clear();
     }
 
     pub fn end(&self) -> EventCursor {
-        EventCursor(self.first + self.events.len() as u64)
+        self.cursor_at(self.events.len())
     }
 
-    /// The cursor at which events start. If `from` is a block, the caller has checked that it
-    /// exists.
-    pub fn locate(&self, from: EventsFrom) -> Result<EventCursor> {
-        let pruned = |what: String| {
-            Code::BlockPruned.because(format!(
-                "the events after {what} are no longer kept; read the state at a block, and \
-                 follow from that block"
-            ))
-        };
-        match from {
-            EventsFrom::Now => Ok(self.end()),
-            EventsFrom::Cursor(cursor) if cursor > self.end() => {
-                Err(Code::InvalidArgument.because(format!("no event has had cursor {}", cursor.0)))
-            }
-            EventsFrom::Cursor(cursor) if cursor.0 < self.first => {
-                Err(pruned(format!("cursor {}", cursor.0)))
-            }
-            EventsFrom::Cursor(cursor) => Ok(cursor),
-            EventsFrom::AfterBlock(BlockNumber(0)) if self.first == 0 => Ok(EventCursor(0)),
-            EventsFrom::AfterBlock(block) => {
-                let place = self.events.iter().position(|e| *e == (EventKind::Committed, block));
-                let place = place.ok_or_else(|| pruned(format!("block {block}")))?;
-                Ok(EventCursor(self.first + place as u64 + 1))
-            }
+    fn cursor_at(&self, place: usize) -> EventCursor {
+        EventCursor(((self.first + place as u64) as u32).into())
+    }
+
+    /// Refuses a cursor unless the events after it are kept.
+    pub fn check(&self, cursor: EventCursor) -> Result<()> {
+        self.place_of(cursor).map(drop)
+    }
+
+    fn place_of(&self, EventCursor(cursor): EventCursor) -> Result<usize> {
+        let unknown = || Code::InvalidArgument.because("no event has had this cursor");
+        let count = u32::try_from(cursor).map_err(|_| unknown())?;
+        match usize::try_from(count.wrapping_sub(self.first as u32).cast_signed()) {
+            Ok(place) if place <= self.events.len() => Ok(place),
+            Err(_) if self.first > 0 => Err(Code::BlockPruned.because(
+                "the events after this cursor are no longer kept; follow from the last block that \
+                 you have",
+            )),
+            _ => Err(unknown()),
         }
     }
 
-    /// The events after `cursor`, each with the cursor that follows it. `cursor` comes from
-    /// [`History::locate`].
+    /// The cursor of the block's commit, if the events after it are kept.
+    pub fn after_commit_of(&self, block: BlockNumber) -> Option<EventCursor> {
+        if block == BlockNumber(0) {
+            return (self.first == 0).then_some(EventCursor(0));
+        }
+        let place = self.events.iter().position(|event| *event == (EventKind::Committed, block))?;
+        Some(self.cursor_at(place + 1))
+    }
+
+    /// The events after a [checked](History::check) cursor, each with the cursor that follows it.
     pub fn after(
         &self,
         cursor: EventCursor,
     ) -> impl Iterator<Item = (EventCursor, (EventKind, BlockNumber))> {
-        let events = self.events.range((cursor.0 - self.first) as usize..).copied();
-        (cursor.0 + 1..).map(EventCursor).zip(events)
+        let place = self.place_of(cursor).expect("it was checked");
+        (place + 1..).map(|place| self.cursor_at(place)).zip(self.events.range(place..).copied())
     }
 }

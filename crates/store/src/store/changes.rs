@@ -1,43 +1,20 @@
-//! The chain's events, and the leaves that each block changed, a page at a time.
+//! The leaves that each block changed, a page at a time.
 
 use super::{Inner, Store};
 use crate::archive::Span;
 use crate::block::Block;
 use crate::sched::{Share, TimeSlice};
-use forkwood_trees::{BlockNumber, ChainEvent, ChangesPage, Code, Error, EventCursor, EventsFrom};
-use forkwood_trees::{EventsPage, Header, Leaf, LeafIndex, Result, TreeChanges, TreeId, TreeKind};
+use forkwood_trees::{BlockNumber, ChangesPage, Code, Error};
+use forkwood_trees::{Leaf, LeafIndex, Result, TreeChanges, TreeId, TreeKind};
 use std::sync::Arc;
 
 /// The most leaves on one page.
 pub const CHANGES_PAGE_LEAVES: usize = 16_384;
-/// The most events on one page.
-pub const EVENTS_PER_PAGE: usize = 64;
 const LEAVES_PER_STEP: usize = 512;
 /// Bounds the work of a page whose groups have few changes each.
 const STEPS_PER_PAGE: usize = 128;
 
 impl Store {
-    /// The cursor after the newest event.
-    pub fn event_cursor(&self) -> EventCursor {
-        self.inner.chain.read().history().end()
-    }
-
-    /// The next events, without waiting for any. For a pruned block's header this reads the disk.
-    pub fn events(&self, from: EventsFrom) -> Result<EventsPage> {
-        if let EventsFrom::AfterBlock(block) = from {
-            self.check_has_had(block)?;
-        }
-        let chain = self.inner.chain.read();
-        let start = chain.history().locate(from)?;
-        let found = Vec::from_iter(chain.history().after(start).take(EVENTS_PER_PAGE));
-        drop(chain);
-        let event = |&(cursor, (kind, block))| {
-            Ok(ChainEvent { kind, block: Header::clone(&*self.header(block)?), cursor })
-        };
-        let next = found.last().map_or(start, |(cursor, _)| *cursor);
-        Ok(EventsPage { events: found.iter().map(event).collect::<Result<_>>()?, next })
-    }
-
     /// The leaves from index `from` on that `block` added or altered. They are found by comparing
     /// it with its parent, so both must be readable.
     pub async fn changes(

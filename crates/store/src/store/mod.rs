@@ -5,6 +5,7 @@ mod archiving;
 mod chain_file;
 mod changes;
 mod embedded;
+mod events;
 #[cfg(test)]
 mod golden;
 mod healing;
@@ -27,7 +28,8 @@ mod upkeep;
 mod verifying;
 
 pub use chain_file::ChainCheck;
-pub use changes::{CHANGES_PAGE_LEAVES, EVENTS_PER_PAGE};
+pub use changes::CHANGES_PAGE_LEAVES;
+pub use events::EVENTS_PER_PAGE;
 pub use open::OpenError;
 pub use proposals::{ProposalHandle, ProposalUse};
 pub use restoring::restore_state;

@@ -1,0 +1,39 @@
+//! Cursors as clients see them: a store's own, with a tag above it that names the cluster.
+
+use forkwood_store::Store;
+use forkwood_trees::{Code, EventCursor, EventsPage, Result};
+
+/// With the store's bits, this keeps a cursor below 2^53, which JSON and JavaScript hold exactly.
+const TAG_BITS: u32 = f64::MANTISSA_DIGITS - Store::CURSOR_BITS;
+
+/// A hash of a cluster's name, and never 0.
+#[derive(Clone, Copy)]
+pub(crate) struct ClusterTag(u64);
+
+impl ClusterTag {
+    pub fn of(cluster: &str) -> Self {
+        let hash = blake3::hash(cluster.as_bytes());
+        let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+        Self(1 + hash % ((1 << TAG_BITS) - 1))
+    }
+
+    pub fn put_on(self, page: &mut EventsPage) {
+        for cursor in page.events.iter_mut().map(|event| &mut event.cursor).chain([&mut page.next])
+        {
+            cursor.0 |= self.0 << Store::CURSOR_BITS;
+        }
+    }
+
+    /// Releases before 0.4.0 gave cursors no tag. Such a one is not a restored cluster's own.
+    pub fn take_off(self, cursor: EventCursor, store: &Store) -> Result<EventCursor> {
+        let tag = cursor.0 >> Store::CURSOR_BITS;
+        if tag == self.0 || (tag == 0 && store.chain().next_number.series() == 0) {
+            return Ok(EventCursor(cursor.0 ^ tag << Store::CURSOR_BITS));
+        }
+        Err(Code::InvalidArgument.because(format!(
+            "cursor {} is another cluster's; if this one was restored from that, follow from the \
+             last block that you have",
+            cursor.0
+        )))
+    }
+}
