@@ -42,10 +42,15 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = new_key().map_err(in_file(dir))?;
         let certificate_pem = params.self_signed(&key).map_err(in_file(dir))?.pem();
-        disk.create_dir(dir)?;
-        write_private(&disk, &dir.join("ca.key"), &key.serialize_pem())?;
-        write_public(&disk, &dir.join("ca.pem"), &certificate_pem)?;
-        Ok(Self { certificate_pem, issuer: Issuer::new(params, key), disk })
+        Self { certificate_pem, issuer: Issuer::new(params, key), disk }.copy_to(dir)
+    }
+
+    /// Keeps this authority in `dir` too. Refuses to replace one that is there.
+    pub fn copy_to(self, dir: &Path) -> Result<Self> {
+        self.disk.create_dir(dir)?;
+        write_private(&self.disk, &dir.join("ca.key"), &self.issuer.key().serialize_pem())?;
+        write_public(&self.disk, &dir.join("ca.pem"), &self.certificate_pem)?;
+        Ok(self)
     }
 
     pub fn open(dir: &Path) -> Result<Self> {

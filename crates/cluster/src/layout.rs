@@ -61,11 +61,29 @@ impl Spreading {
 
 pub struct Layout {
     dir: PathBuf,
+    /// The directory of the cluster whose authority a new one keeps.
+    predecessor: Option<Box<Layout>>,
 }
 
 impl Layout {
     pub fn new(dir: &Path) -> Result<Self> {
-        Ok(Self { dir: std::path::absolute(dir)? })
+        Ok(Self { dir: std::path::absolute(dir)?, predecessor: None })
+    }
+
+    /// For a new cluster that keeps the authority of `old`, so that its clients keep their
+    /// certificates. It revokes the old servers, and all that their configs revoke.
+    pub fn succeeding(self, old: Self) -> Self {
+        Self { predecessor: Some(old.into()), ..self }
+    }
+
+    /// The id of a new cluster's first server. An authority never gives a server's name twice.
+    pub fn first_id(&self) -> Result<ServerId> {
+        self.predecessor.as_ref().map_or(Ok(ServerId(1)), |old| old.next_id())
+    }
+
+    fn next_id(&self) -> Result<ServerId> {
+        let newest = self.server_ids()?.pop().expect("the list is never empty");
+        Ok(ServerId(newest.0.max(self.last_id()?) + 1))
     }
 
     pub fn dir(&self) -> &Path {
@@ -124,12 +142,16 @@ impl Layout {
         let voters = members.iter().filter(|member| member.role == Role::Voter).count() as u64;
         spreading.check(voters, members.len() as u64 - voters)?;
         let cluster = format!("{}-{:016x}", genesis.name, rand::random::<u64>());
-        let authority = Authority::create(&self.dir.join("authority"), &cluster)?;
-        for own in members {
+        let (revoked, authority) = match &self.predecessor {
+            Some(old) => (old.retired()?, old.authority()?.copy_to(&self.dir.join("authority"))?),
+            None => (<_>::default(), Authority::create(&self.dir.join("authority"), &cluster)?),
+        };
+        for (own, place) in members.iter().zip((1..).map(ServerId)) {
             let known = members.iter().filter(|m| m.role == Role::Voter || m.id == own.id);
             let mut config =
                 ServerConfig::new(cluster.clone(), own.id, "data".into(), known.cloned().collect());
-            config.spread = spreading.place(own.id, voters)?;
+            config.spread = spreading.place(place, voters)?;
+            config.revoked = revoked.clone();
             adjust(&mut config)?;
             self.write_server(&self.dir, &authority, config)?;
             write(&self.server_dir(own.id).join(GENESIS_FILE), &genesis.to_toml())?;
@@ -156,6 +178,12 @@ impl Layout {
         Ok(lists.into_iter().flatten().collect())
     }
 
+    /// Those that are [revoked](Self::revoked), and every server that this cluster has ever had.
+    fn retired(&self) -> Result<BTreeSet<Revoked>> {
+        let server = |id| Revoked::try_from(format!("node-{id}")).expect("it is one whole name");
+        Ok((1..self.next_id()?.0).map(server).chain(self.revoked()?).collect())
+    }
+
     /// Writes the directory of one more server, with the settings of the newest ordinary one and
     /// all that is [revoked](Self::revoked). It gets no genesis, because it must copy the cluster's
     /// state and not found its own.
@@ -178,9 +206,7 @@ impl Layout {
         holding: &Holding,
         adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
     ) -> Result<Member> {
-        let newest = self.server_ids()?.pop().expect("the list is never empty");
-        let mut config = self.template(holding)?;
-        let id = ServerId(newest.0.max(self.last_id()?) + 1);
+        let (id, mut config) = (self.next_id()?, self.template(holding)?);
         let member = Member { id, address, role };
         config.members.retain(|other| other.role == Role::Voter && other.address != member.address);
         config.members.push(member.clone());

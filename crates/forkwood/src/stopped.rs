@@ -7,22 +7,27 @@ use forkwood_cluster::local::copy_tree;
 use forkwood_store::{Options, Store};
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Opens the store in `dir`, which `reading` has claimed for reading. One of an earlier release is
 /// upgraded in a copy in `scratch`, which must outlive the store.
 pub fn open_unchanged(dir: &Path, reading: Options, scratch: &Path) -> Result<Store> {
+    Store::open(&upgraded(dir, &scratch.join("upgraded"))?, reading)
+}
+
+/// Where the store in `dir` can be read: there, or in `copy` if it is of an earlier release.
+pub fn upgraded(dir: &Path, copy: &Path) -> Result<PathBuf> {
     if !Store::needs_upgrade(dir) {
-        return Store::open(dir, reading);
+        return Ok(dir.into());
     }
-    let (copy, copying) = (scratch.join("upgraded"), progress::spinner("Copying"));
-    let copied = copy_tree(dir, &copy).map_err(|error| Code::Storage.because(format!("{error:#}")));
+    let copying = progress::spinner("Copying");
+    let copied = copy_tree(dir, copy).map_err(|error| Code::Storage.because(format!("{error:#}")));
     drop(copying);
-    copied.and_then(|()| upgrade(&copy)).map_err(|Error { code, message }| {
+    copied.and_then(|()| upgrade(copy)).map_err(|Error { code, message }| {
         let dir = dir.display();
         code.because(format!("{dir} is of an earlier release, and is read from a copy: {message}"))
     })?;
-    Store::open(&copy, reading)
+    Ok(copy.into())
 }
 
 /// Fails unless a copy has every block of its source's history, and can serve them all.
@@ -71,7 +76,7 @@ pub fn first_lacking<'a>(
 
 /// An embedded store at block 8 whose history has only block 0, and the options to open it with.
 #[cfg(test)]
-async fn archive_with_a_gap(dir: &Path) -> (std::path::PathBuf, Options) {
+async fn archive_with_a_gap(dir: &Path) -> (PathBuf, Options) {
     let options = Options { archive: true, ..Options::default() };
     let [data, early] = ["data", "early"].map(|name| dir.join(name));
     for dir in [&data, &early] {

@@ -5,8 +5,9 @@ use crate::{
     directory::mark_as_own,
     position::Position,
     raft::{Files, voters_file},
+    succession,
 };
-use forkwood_store::{Command, Contents, NoPeers, Options, Store, Work};
+use forkwood_store::{Contents, NoPeers, Options, Store, Work};
 use forkwood_trees::{Code, Error, Genesis, Result};
 
 /// Creates a founding server's data. It blocks. A store that is there already is kept, and must be
@@ -73,8 +74,8 @@ pub fn found_with(
     check(&store)?;
     claim.begin(Work::Found, "")?;
     let stamp = async {
-        let stamp = Position::founding(config, &store).stamp();
-        store.apply(stamp, &Command::Nothing, &NoPeers).await??;
+        let (position, command) = succession::first_step(config, &store)?;
+        store.apply(position.stamp(), &command, &NoPeers).await??;
         store.sync().await
     };
     // On a thread of its own, as the caller's may be inside a runtime already.

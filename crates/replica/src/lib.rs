@@ -8,6 +8,7 @@
 //! admin, enlist, revoke, voter, submit, confirm, feed   what needs Raft
 //! raft                                      one run of Raft, and the survey before it
 //! abridge, copy, scrub, agreement, reserve, gossip, holders, spreading, store_peers, layers, relay
+//! survivors, succession                     a new cluster from an old one's data
 //! directory                                 whose the data directory is
 //! node                                      the state that all tasks share
 //! peer, applier, log, read_index, roster, position, consensus, and the plain types
@@ -60,6 +61,8 @@ mod spreading;
 mod status;
 mod store_peers;
 mod submit;
+mod succession;
+mod survivors;
 mod unsettled;
 mod voter;
 mod voter_sets;
@@ -74,3 +77,4 @@ pub use replica::Replica;
 pub use revoked::{KnownRevocations, Revocations, Revoked};
 pub use service::RpcConnections;
 pub use status::{AdminCommand, Phase, ReplicaStatus};
+pub use survivors::{Renumbered, Survivors};

@@ -36,6 +36,10 @@ pub struct Args {
     /// Where each server keeps its state; a relative path starts at its config
     #[arg(long, value_name = "DIR", default_value = "data")]
     data_dir: PathBuf,
+    /// For a restore: keep the authority in the old cluster's directory, so that its clients keep
+    /// their certificates. The old servers are revoked
+    #[arg(long, value_name = "OLD_DIR")]
+    keep_authority: Option<PathBuf>,
 }
 
 /// `host:port`, checked.
@@ -44,15 +48,18 @@ pub struct Address(pub String);
 
 impl Args {
     pub fn run(self) -> Result<()> {
+        let mut layout = Layout::new(&self.dir)?;
+        if let Some(old) = &self.keep_authority {
+            layout = layout.succeeding(Layout::new(old)?);
+        }
         let voters = self.voters.into_iter().map(|address| (address, Role::Voter));
         let all = voters.chain(self.followers.into_iter().map(|address| (address, Role::Follower)));
         let member = |(id, (Address(address), role))| Member { id, address, role };
-        let members: Vec<_> = (1..).map(ServerId).zip(all).map(member).collect();
+        let members: Vec<_> = (layout.first_id()?.0..).map(ServerId).zip(all).map(member).collect();
         let mut seen = HashSet::new();
         for Member { address, .. } in &members {
             ensure!(seen.insert(address), "{address} is given twice");
         }
-        let layout = Layout::new(&self.dir)?;
         let genesis = self.genesis.seeded(self.leaves)?;
         layout.write_servers(&members, Spreading { parts: self.parts }, &genesis, |config| {
             config.data_dir = self.data_dir.clone();
@@ -73,7 +80,13 @@ impl Args {
              forkwood serve --config server.toml\n\
              Then, here:\n  forkwood status --cluster {}",
             client.display()
-        ))
+        ))?;
+        if self.keep_authority.is_some() {
+            output::line(
+                "In each client's config, set `cluster` and `servers` as they are in that file.",
+            )?;
+        }
+        Ok(())
     }
 }
 

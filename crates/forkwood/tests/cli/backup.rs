@@ -68,7 +68,7 @@ fn a_damaged_backup_is_not_restored() {
     shell.fails("verify --data b", &["corrupt"]);
     shell.fails("restore --from b --data d", &["corrupt"]);
     assert!(!shell.path("d").exists());
-    shell.fails("restore --from c/node-1/data --data d", &["not a backup"]);
+    shell.fails("restore --from c/node-1/data --data d", &["in use"]);
     shell.fails("verify --data c/node-1/data", &["in use"]);
 }
 

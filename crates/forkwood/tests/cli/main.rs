@@ -26,5 +26,6 @@ mod server_ids;
 mod sparing;
 mod spread;
 mod support;
+mod survivors;
 mod timings_run;
 mod upgrade;

@@ -4,6 +4,7 @@ mod index;
 mod segments;
 #[cfg(test)]
 pub mod tests;
+mod unapplied;
 mod writer;
 
 use crate::{
@@ -35,6 +36,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::sync::{mpsc, oneshot, watch};
+pub use unapplied::Unapplied;
 use writer::Job;
 
 #[derive(Clone)]

@@ -155,7 +155,12 @@ pub fn read(disk: &Disk, dir: &Path, number: u64) -> io::Result<Vec<Entry>> {
 
 /// Replays the files without changing them.
 pub fn verify(disk: &Disk, dir: &Path) -> io::Result<()> {
-    Replay::of(disk, dir, numbers(disk, dir)?)?.finish(dir).map(drop)
+    index_of(disk, dir).map(drop)
+}
+
+/// What the files amount to, with no entry in memory.
+pub fn index_of(disk: &Disk, dir: &Path) -> io::Result<Index> {
+    Ok(Replay::of(disk, dir, numbers(disk, dir)?)?.finish(dir)?.0)
 }
 
 /// The numbers of the segments in `dir`, in order.

@@ -1,37 +1,59 @@
-//! Restoring from a backup, which is a copy whose only donor is a store in this process.
+//! Restoring, which is a copy whose donors are stores in this process.
 
 use super::Store;
+use crate::base::Spread;
 use crate::chain::ChainSummary;
 use crate::copy;
 use crate::options::Options;
 use crate::peers::{Lane, Peers};
+use crate::stopped::Stopped;
 use bytes::Bytes;
-use forkwood_trees::{Result, ServerId};
+use forkwood_trees::{Code, Result, ServerId};
 use futures::future::BoxFuture;
 use std::path::Path;
 use std::sync::Arc;
 
-/// [`crate::copy_state`] from an open store, such as a backup. With [`Options::spread`] it makes
-/// only that server's share, and with [`Options::archive`] it copies any archive too. After an
-/// error in the state it leaves nothing of the copy behind.
+impl Store {
+    /// Opens a whole store, or a holder's share, to [restore](restore_state) from.
+    pub fn open_as_donor(dir: &Path, options: Options) -> Result<Self> {
+        match Self::open(dir, options.clone()) {
+            Err(refusal) if refusal.code == Code::InvalidArgument => {
+                let Ok(share) = Stopped::open(&options.disk, dir) else { return Err(refusal) };
+                let (parts, holds) = (share.base.layouts[0].parts, Default::default());
+                let spread = Some(Spread { parts, holds, ..Spread::dealt(1, 1, 1) });
+                Self::open(dir, Options { spread, ..options })
+            }
+            opened => opened,
+        }
+    }
+}
+
+/// [`crate::copy_state`] from the first of some open stores, such as a backup. The others give the
+/// parts that it lacks. With [`Options::spread`] it makes only that server's share, and with
+/// [`Options::archive`] it copies any archive too. After an error in the state it leaves nothing of
+/// the copy behind.
 pub async fn restore_state(
     dir: &Path,
     options: &Options,
-    from: Store,
+    from: Vec<Store>,
     fetched: impl Fn(u64) + Send + Sync + 'static,
 ) -> Result<ChainSummary> {
-    copy::restore(dir, options, Arc::new(OnlyPeer(from)), fetched).await
+    if from.is_empty() {
+        return Err(Code::InvalidArgument.because("there is no store to restore from"));
+    }
+    copy::restore(dir, options, Arc::new(OpenStores(from)), fetched).await
 }
 
-struct OnlyPeer(Store);
+/// Each one's id is its place.
+struct OpenStores(Vec<Store>);
 
-impl Peers for OnlyPeer {
+impl Peers for OpenStores {
     fn ids(&self) -> Vec<ServerId> {
-        vec![ServerId(0)]
+        (0..self.0.len() as u64).map(ServerId).collect()
     }
 
-    fn ask(&self, _: ServerId, _: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
-        let store = self.0.clone();
+    fn ask(&self, id: ServerId, _: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        let store = self.0[id.0 as usize].clone();
         Box::pin(async move { store.answer_backup(request).await })
     }
 }

@@ -259,7 +259,7 @@ async fn a_whole_state_is_restored_as_shares_that_each_take_only_their_part() {
         let simulator = Simulator::new(dir.path()).unwrap();
         let options =
             Options { spread: Some(Spread::dealt(id, 1, 3)), ..options(simulator.disk()) };
-        restore_state(dir.path(), &options, donors.stores[0].clone(), |_| ()).await.unwrap();
+        restore_state(dir.path(), &options, donors.stores[..1].to_vec(), |_| ()).await.unwrap();
         assert!(simulator.used_bytes() < whole.base_bytes / 2);
         leaves += Store::verify(dir.path(), &|_, _| ()).unwrap().base_leaves;
     }

@@ -1,0 +1,115 @@
+//! The survivors of a cluster found a new one, while the majority that seemed lost goes on.
+
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
+use forkwood_disk::Moment;
+use serde_json::Value;
+use std::process::Child;
+
+const NEW: &str = "--cluster new/client.toml";
+
+/// Follows the manual, and gives the servers and what `restore` said.
+fn refound(shell: &Shell, dir: &str, init: &str, from: &str) -> (Vec<Child>, String) {
+    shell.ok(&format!("init --dir {dir} {init}"));
+    let (mut servers, mut said) = (Vec::new(), String::new());
+    for id in forkwood_cluster::layout::Layout::new(&shell.path(dir)).unwrap().server_ids().unwrap()
+    {
+        said = shell.ok(&format!("restore --from {from} --config {dir}/node-{id}/server.toml"));
+        shell.ok(&format!("found --config {dir}/node-{id}/server.toml"));
+        servers.push(shell.serve(&format!("{dir}/node-{id}")));
+    }
+    eventually("all serve", || {
+        let status = shell.output(&format!("status --cluster {dir}/client.toml --json"), b"");
+        String::from_utf8_lossy(&status.stdout).matches("\"ready\":true").count() == servers.len()
+    });
+    (servers, said)
+}
+
+fn voters<const N: usize>() -> String {
+    format!("--voters {}", free_addresses::<N>().join(","))
+}
+
+/// Kills a server once it has applied that block, and an entry after it.
+fn kill_after(shell: &Shell, id: usize, block: u64) {
+    let status = || shell.json(&format!("status {CLUSTER} --json"))["servers"][id - 1].take();
+    eventually("it has the block", || status()["tip"] == block);
+    let longer = status()["history_blocks"].as_u64().unwrap() + 1;
+    shell.ok(&format!("admin history {longer} {CLUSTER}"));
+    eventually("it has the entry", || status()["history_blocks"] == longer);
+    shell.kill(&format!("c/node-{id}/pid"));
+}
+
+fn tip(shell: &Shell, cluster: &str) -> Value {
+    shell.json(&format!("tip {cluster} --json"))
+}
+
+#[test]
+fn no_number_and_no_cursor_is_shared_with_the_old_majority_or_with_another_restore() {
+    let shell = Shell::with_cluster("--history-blocks 4");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    kill_after(&shell, 3, 6);
+    let before = Moment::capture(&shell.path("c/node-3/data")).unwrap();
+    let (_servers, said) = refound(&shell, "new", &voters::<3>(), "c/node-3/data");
+    assert!(said.contains("up to block 6 ") && said.contains("from 7 on may be missing"), "{said}");
+    let _twin = refound(&shell, "twin", &voters::<1>(), "c/node-3/data");
+    assert!(Moment::capture(&shell.path("c/node-3/data")).unwrap() == before);
+
+    let (clusters, shared) = ([CLUSTER, NEW, "--cluster twin/client.toml"], tip(&shell, CLUSTER));
+    for (cluster, first) in clusters.into_iter().zip([10, 20, 30]) {
+        assert_eq!(tip(&shell, cluster), shared);
+        shell.commit_blocks(cluster, first..=first + 8);
+    }
+    for own in clusters {
+        let event = shell.json(&format!("events {own} --after-block 6 --count 1"));
+        let block = &tip(&shell, own)["block"];
+        for other in clusters.into_iter().filter(|other| *other != own) {
+            shell.fails(&format!("block {other} {block}"), &["block_"]);
+            shell.fails(&format!("events {other} --after-block {block} --count 1"), &["block_"]);
+            let resume = format!("events {other} --cursor {} --count 1", event["cursor"]);
+            shell.fails(&resume, &["another cluster's"]);
+        }
+    }
+    // As release 0.3.0 gave it.
+    shell.ok(&format!("events {CLUSTER} --cursor 12 --count 1"));
+    shell.fails(&format!("events {NEW} --cursor 12 --count 1"), &["another cluster's"]);
+    let next = shell.json(&format!("events {NEW} --after-block 6 --count 1"));
+    assert!(next["event"] == "committed" && next["parent"] == 6, "{next}");
+}
+
+#[test]
+fn blocks_that_are_only_in_a_survivors_log_are_kept() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    shell.ok(&format!("backup {CLUSTER} --to behind"));
+    shell.commit_blocks(CLUSTER, 3..=5);
+    let acknowledged = tip(&shell, CLUSTER);
+    kill_after(&shell, 1, 5);
+    std::fs::rename(shell.path("c/node-1/data/raft"), shell.path("behind/raft")).unwrap();
+
+    let follower = &free_addresses::<1>()[0];
+    let spread = format!("{} --parts 2 --followers {follower}", voters::<1>());
+    for (dir, init) in [("whole", voters::<1>()), ("spread", spread)] {
+        let _servers = refound(&shell, dir, &init, "behind");
+        assert_eq!(tip(&shell, &format!("--cluster {dir}/client.toml")), acknowledged);
+    }
+}
+
+#[test]
+fn holders_that_stopped_at_different_blocks_give_a_whole_state() {
+    let shell = Shell::with_cluster("--parts 2 --leaves 60000 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    kill_after(&shell, 5, 8);
+    shell.commit_blocks(CLUSTER, 9..=9);
+    kill_after(&shell, 3, 9);
+    shell.fails("restore --from c/node-3/data --data half", &["cannot be had"]);
+    assert!(!shell.path("half").exists());
+
+    let init =
+        format!("{} --parts 3 --followers {}", voters::<1>(), free_addresses::<2>().join(","));
+    let _servers = refound(&shell, "new", &init, "c/node-5/data c/node-3/data");
+    assert_eq!(tip(&shell, NEW), tip(&shell, CLUSTER));
+    for cluster in [CLUSTER, NEW] {
+        shell.commit_blocks(cluster, 10..=20);
+    }
+    assert_eq!(tip(&shell, NEW)["trees"], tip(&shell, CLUSTER)["trees"]);
+    shell.ok(&format!("backup {NEW} --to checked"));
+}
