@@ -37,7 +37,7 @@ impl Authority {
     }
 
     fn create_on(disk: Disk, dir: &Path, cluster: &str) -> Result<Self> {
-        let mut params = params(&format!("Forkwood {cluster}"), &[], DEFAULT_DAYS)?;
+        let mut params = params(&forkwood_server::authority_name(cluster), &[], DEFAULT_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = new_key().map_err(in_file(dir))?;

@@ -68,6 +68,9 @@ pub struct ReplicaConfig {
     pub admit_peer: Option<AdmitPeer>,
     /// The replica adds each revocation that it learns of, and logs those that are here at its start.
     pub revocations: watch::Sender<KnownRevocations>,
+    /// Whether no cluster before this one had its certificate authority. If one may have, a founder
+    /// keeps the revocations of the cluster that its data was restored from.
+    pub has_new_authority: bool,
     /// Sets the options of each connection that this server dials.
     pub tune_socket: TuneSocket,
     pub store: forkwood_store::Options,
@@ -99,6 +102,7 @@ impl ReplicaConfig {
             tls: None,
             admit_peer: None,
             revocations: watch::Sender::default(),
+            has_new_authority: false,
             tune_socket: |tcp| tcp.set_nodelay(true),
             store: Default::default(),
             leader_lease: Duration::from_millis(500),

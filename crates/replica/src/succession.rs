@@ -24,8 +24,16 @@ pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Co
         // A founding was cut short after this step, and a leap is not taken twice.
         return Ok((if next.series() > 0 { before } else { position }, Command::Nothing));
     }
+    if !config.has_new_authority {
+        position.registry.revoked = before.registry.revoked;
+    }
     // Two states with the same blocks may differ in their verdicts.
-    let origin = codec::encode(&(&position.founding, &before.cluster, before.last));
+    let origin = codec::encode(&(
+        &position.founding,
+        &position.registry.revoked,
+        &before.cluster,
+        before.last,
+    ));
     position.founding = blake3::hash(&origin).as_bytes()[..position.founding.len()].to_vec();
     Ok((position, Command::SkipNumbers { count: leap(next, config.cluster.as_bytes())? }))
 }

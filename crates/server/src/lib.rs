@@ -6,6 +6,7 @@
 // The modules are in groups, lowest first. None imports from a later group.
 
 // Settings and identities.
+mod authority;
 mod config;
 mod config_upgrade;
 pub mod credentials;
@@ -64,6 +65,7 @@ mod listener;
 mod serve;
 mod upkeep;
 
+pub use authority::authority_name;
 pub use config::{Limits, ServerConfig};
 pub use config_upgrade::upgrade_config;
 pub use forkwood_replica::{Member, Role};

@@ -3,6 +3,7 @@
 use crate::{
     ServerConfig,
     admission::Admission,
+    authority,
     calls::Router,
     forks::LiveFork,
     gate::Gate,
@@ -12,6 +13,7 @@ use crate::{
     tasks::{ControlThreads, Tasks},
     upkeep,
 };
+use forkwood_proto::TlsFiles;
 use forkwood_replica::{Replica, ReplicaConfig};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{Code, Genesis, HashKernel, Result};
@@ -32,7 +34,7 @@ pub fn found(
     history_blocks: u64,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
-    forkwood_replica::found(&checked(config)?, genesis, history_blocks, progress)
+    forkwood_replica::found(&of_founder(config)?, genesis, history_blocks, progress)
 }
 
 /// [`found`] with a store of the caller's making, as in [`forkwood_replica::found_with`].
@@ -41,7 +43,15 @@ pub fn found_with(
     create: impl FnOnce(&Options) -> Result<()>,
     check: impl FnOnce(&Store) -> Result<()>,
 ) -> Result<()> {
-    forkwood_replica::found_with(&checked(config)?, create, check)
+    forkwood_replica::found_with(&of_founder(config)?, create, check)
+}
+
+fn of_founder(config: &ServerConfig) -> Result<ReplicaConfig> {
+    let is_own = |tls: &TlsFiles| authority::was_made_for(&config.cluster, &tls.ca);
+    Ok(ReplicaConfig {
+        has_new_authority: config.tls.as_ref().is_some_and(is_own),
+        ..checked(config)?
+    })
 }
 
 fn checked(config: &ServerConfig) -> Result<ReplicaConfig> {

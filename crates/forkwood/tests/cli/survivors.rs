@@ -1,6 +1,7 @@
 //! The survivors of a cluster found a new one, while the majority that seemed lost goes on.
 
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
+use forkwood_client::{ClientConfig, TlsFiles};
 use forkwood_disk::Moment;
 use serde_json::Value;
 use std::process::Child;
@@ -33,7 +34,7 @@ fn kill_after(shell: &Shell, id: usize, block: u64) {
     let status = || shell.json(&format!("status {CLUSTER} --json"))["servers"][id - 1].take();
     eventually("it has the block", || status()["tip"] == block);
     let longer = status()["history_blocks"].as_u64().unwrap() + 1;
-    shell.ok(&format!("admin history {longer} {CLUSTER}"));
+    shell.ok(&format!("admin history {longer} --yes {CLUSTER}"));
     eventually("it has the entry", || status()["history_blocks"] == longer);
     shell.kill(&format!("c/node-{id}/pid"));
 }
@@ -112,4 +113,35 @@ fn holders_that_stopped_at_different_blocks_give_a_whole_state() {
     }
     assert_eq!(tip(&shell, NEW)["trees"], tip(&shell, CLUSTER)["trees"]);
     shell.ok(&format!("backup {NEW} --to checked"));
+}
+
+#[test]
+fn a_kept_authority_admits_the_old_clients_but_no_revoked_one_and_no_old_server() {
+    let shell = Shell::with_cluster("");
+    for name in ["alice", "leaked"] {
+        shell.ok(&format!("issue client {name} --role committer --dir c --out {name}"));
+    }
+    shell.ok(&format!("admin revoke leaked {CLUSTER}"));
+    kill_after(&shell, 3, 0);
+    let init = format!("{} --keep-authority c", voters::<3>());
+    let _servers = refound(&shell, "new", &init, "c/node-3/data");
+
+    let [old, new] =
+        ["c", "new"].map(|dir| ClientConfig::load(shell.path(dir).join("client.toml")).unwrap());
+    let ask = |identity: &str, servers: &[String]| {
+        let [cert, key] = ["pem", "key"].map(|ending| format!("{identity}.{ending}").into());
+        let tls = Some(TlsFiles { ca: "alice/ca.pem".into(), cert, key });
+        let config = ClientConfig { tls, servers: servers.into(), ..new.clone() };
+        shell.write("moved.toml", config.to_toml().unwrap());
+        "tip --cluster moved.toml"
+    };
+    shell.ok(ask("alice/alice", &new.servers));
+    shell.fails(ask("alice/alice", &old.servers), &["meant for another"]);
+    shell.fails(ask("leaked/leaked", &new.servers), &["revoked"]);
+    shell.fails(ask("c/node-1/node-1", &new.servers), &["revoked"]);
+
+    // Under a new authority the names are free again.
+    let _fresh = refound(&shell, "fresh", &voters::<1>(), "c/node-3/data");
+    shell.ok("issue client leaked --role reader --dir fresh");
+    shell.ok("tip --cluster fresh/clients/leaked/client.toml");
 }
