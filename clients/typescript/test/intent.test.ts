@@ -1,8 +1,9 @@
 // A call does what its caller meant, or is refused.
 
 import assert from 'node:assert/strict';
+import { readFile, writeFile } from 'node:fs/promises';
 import { after, test } from 'node:test';
-import { type Field, type Fork, field } from '../src/index.js';
+import { Client, type Field, type Fork, field, loadConfig } from '../src/index.js';
 import { LocalCluster } from './support/cluster.js';
 
 const cluster = await LocalCluster.start('--voters', '1');
@@ -66,11 +67,15 @@ test('a commit is refused if padding has changed a size that it names', async ()
 test('a client does not move to another cluster at the same address', async () => {
   await using changing = await LocalCluster.start('--voters', '1');
   await using before = await changing.connect({ retryMs: 0 });
+  const config = await loadConfig(changing.configPath);
   await changing.down();
+  // Earlier releases wrote no name.
+  const text = await readFile(changing.configPath, 'utf8');
+  await writeFile(changing.configPath, text.replace(/^cluster = .*\n/m, ''));
   await changing.refound('another');
   const refusal = { code: 'unavailable', message: /of cluster another/ };
   await assert.rejects(before.tip(), refusal);
-  await assert.rejects(changing.connect({ retryMs: 0 }), refusal);
+  await assert.rejects(Client.connect({ ...config, retryMs: 0 }), refusal);
   for (const cluster of ['another', undefined]) {
     await using after = await changing.connect({ cluster });
     assert.equal((await after.tip()).number, 0);
