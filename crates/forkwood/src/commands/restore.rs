@@ -2,11 +2,12 @@
 
 use crate::stopped::{check_has_history, upgraded};
 use crate::{output, progress};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use forkwood_disk::Disk;
 use forkwood_replica::{Renumbered, Survivors};
 use forkwood_server::ServerConfig;
 use forkwood_store::{ChainSummary, Claim, Options, Store, Work, restore_state};
+use forkwood_trees::Code;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -133,7 +134,8 @@ async fn restore(
     if !survivors.has_entries_to_apply() {
         return Ok((chain, None));
     }
-    let store = Store::open(data, options)?;
+    // A history that was copied goes on, and none is begun.
+    let store = Store::open(data, Options { archive: false, ..options })?;
     let renumbered = survivors.apply_to(&store).await?;
     Ok((store.chain(), renumbered))
 }
@@ -155,7 +157,13 @@ async fn copy(stores: Vec<Store>, data: &Path, options: &Options) -> Result<Chai
         + stats.layer_bytes
         + stats.base_bytes * held as u64 / u64::from(parts);
     let bar = progress::bytes("Restoring", bytes);
-    let restored = restore_state(data, options, stores, move |bytes| bar.inc(bytes)).await?;
+    let restored = restore_state(data, options, stores, move |bytes| bar.inc(bytes)).await;
+    let restored = restored.map_err(|error| match error.code {
+        Code::Unavailable => {
+            anyhow!("{error}; --from needs a holder of each part, or a whole base")
+        }
+        _ => error.into(),
+    })?;
     if let Some(history) = history {
         check_has_history(Store::open(data, options.clone())?, &history.blocks)?;
     }

@@ -86,6 +86,9 @@ fn blocks_that_are_only_in_a_survivors_log_are_kept() {
     kill_after(&shell, 1, 5);
     std::fs::rename(shell.path("c/node-1/data/raft"), shell.path("behind/raft")).unwrap();
 
+    assert!(shell.ok("restore --from behind --data gathered").contains("up to block 5 "));
+    assert!(!shell.ok("verify --data gathered").contains("archive"));
+
     let follower = &free_addresses::<1>()[0];
     let spread = format!("{} --parts 2 --followers {follower}", voters::<1>());
     for (dir, init) in [("whole", voters::<1>()), ("spread", spread)] {
@@ -101,7 +104,7 @@ fn holders_that_stopped_at_different_blocks_give_a_whole_state() {
     kill_after(&shell, 5, 8);
     shell.commit_blocks(CLUSTER, 9..=9);
     kill_after(&shell, 3, 9);
-    shell.fails("restore --from c/node-3/data --data half", &["cannot be had"]);
+    shell.fails("restore --from c/node-3/data --data half", &["a holder of each part"]);
     assert!(!shell.path("half").exists());
 
     let init =
