@@ -49,3 +49,4 @@ authority's `admin` or `node-4` would be born revoked.
 - `cli::backup::a_damaged_backup_is_not_restored` expects a running voter's directory to be refused as in use, and no longer as "not a backup".
 - The store's `History::refusals` lists its blocks from its commands, since it cannot count through a leap.
 - `a client does not move to another cluster at the same address` starts the second cluster with a nameless config, and also checks a new client.
+- `cli::growing` finds a restored cluster's tip by its serial, and compares the same answers.

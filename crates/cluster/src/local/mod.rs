@@ -219,8 +219,7 @@ impl LocalCluster {
 
     fn direct_config(&self, id: ServerId) -> Result<ClientConfig> {
         let servers = vec![self.config(id)?.member()?.address.clone()];
-        let cluster = Some(self.config(id)?.cluster);
-        Ok(ClientConfig { cluster, servers, retry_ms: 0, ..self.client_config()? })
+        Ok(ClientConfig { servers, retry_ms: 0, ..self.client_config()? })
     }
 
     fn process(&self, id: ServerId) -> Arc<Process> {

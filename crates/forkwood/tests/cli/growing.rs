@@ -61,7 +61,10 @@ fn answers(shell: &Shell, target: &str, block: u64) -> Vec<Value> {
 fn assert_true_to_a_whole_base(shell: &Shell, target: &str, tip: u64) {
     let reference = Shell::with_cluster("--voters 1 --leaves 60000");
     reference.script(CLUSTER, &(1..=tip).flat_map(block_lines).collect::<Vec<_>>());
-    assert_eq!(answers(shell, target, tip), answers(&reference, CLUSTER, tip));
+    // After a restore its number is not its height.
+    let number = shell.json(&format!("tip {target} --json"))["block"].as_u64().unwrap();
+    assert_eq!(u64::from(forkwood_trees::BlockNumber(number).serial()), tip);
+    assert_eq!(answers(shell, target, number), answers(&reference, CLUSTER, tip));
 }
 
 fn parts_held(shell: &Shell, target: &str) -> Vec<usize> {
@@ -258,6 +261,7 @@ fn a_whole_base_that_was_restored_from_a_spread_one_grows() {
     shell.ok("cluster up --dir new --voters 1");
     shell.ok("cluster down --dir new");
     std::fs::remove_dir_all(shell.path("new/node-1/data")).unwrap();
+    std::fs::remove_file(shell.voters_file("new/node-1")).unwrap();
     shell.ok("restore --from b --config new/node-1/server.toml");
     shell.ok("found --config new/node-1/server.toml");
     shell.ok("cluster up --dir new");
