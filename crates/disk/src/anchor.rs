@@ -1,90 +1,158 @@
-//! Noticing that a volume has been mounted over a directory, or has yet to be.
+//! Keeps a store in the directories that it has opened, whatever is mounted over them later.
+//!
+//! Two rules do that. Each call is made relative to an open directory, so it cannot reach another
+//! volume. And each opening or change of a name first checks that the path still leads there, so
+//! none rests on what a look by path, such as [`Path::exists`], has seen of another volume.
 
+use crate::place::Place;
+use parking_lot::Mutex;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::{fs, io, sync::OnceLock};
+use std::{fs, io, io::ErrorKind, sync::OnceLock};
+
+/// The root of a new volume has it.
+pub const LOST_AND_FOUND: &str = "lost+found";
 
 /// An open directory. See [`crate::Disk::anchored`].
+#[derive(Debug)]
 pub struct Anchor {
-    path: PathBuf,
-    pub file: fs::File,
+    root: OpenDir,
     /// The directories in it that may be volumes of their own.
-    inner: Vec<(PathBuf, OnceLock<Anchor>)>,
+    inner: Vec<Inner>,
+}
+
+#[derive(Debug)]
+struct OpenDir {
+    path: PathBuf,
+    file: fs::File,
+    identity: (u64, u64),
+}
+
+#[derive(Debug)]
+struct Inner {
+    name: &'static Path,
+    opened: OnceLock<OpenDir>,
+    /// Held while `opened` is set, so that nobody takes our own first files for a stranger's.
+    opening: Mutex<()>,
+}
+
+impl OpenDir {
+    fn new(path: PathBuf, place: Place) -> io::Result<Self> {
+        let file = place.open_dir()?;
+        Ok(Self { path, identity: identity(&file.metadata()?), file })
+    }
+
+    fn check(&self) -> io::Result<()> {
+        let has_moved = match self.path.metadata() {
+            Ok(found) => identity(&found) != self.identity,
+            Err(error) => error.kind() == ErrorKind::NotFound,
+        };
+        if has_moved { Err(mounted_over(&self.path)) } else { Ok(()) }
+    }
 }
 
 impl Anchor {
-    /// Of the directories `inner` in it, one that is not there yet counts from the first check that
-    /// finds it, and so from before anything is written to it.
-    pub fn open(path: &Path, inner: &[&str]) -> io::Result<Self> {
-        let inner = inner.iter().map(|name| (path.join(name), OnceLock::new())).collect();
-        let anchor = Self { path: path.into(), file: fs::File::open(path)?, inner };
-        anchor.check(&|_| true).map(|()| anchor)
+    /// Of the directories `inner` in it, one that is not there yet is opened when it comes.
+    pub fn open(path: &Path, inner: &[&'static str]) -> io::Result<Self> {
+        let mut anchor =
+            Self { root: OpenDir::new(path.into(), Place::anywhere(path))?, inner: Vec::new() };
+        for name in inner.iter().copied().map(Path::new) {
+            // Whoever uses one that cannot be opened gets the error.
+            let opened = anchor.open_inner(name).map(OnceLock::from).unwrap_or_default();
+            anchor.inner.push(Inner { name, opened, opening: Mutex::default() });
+        }
+        Ok(anchor)
     }
 
-    /// Fails once its path leads elsewhere or nowhere, as when a volume is mounted over it or above
-    /// it. Of the inner ones it looks only at those that `matter`, since another's disk may hang.
-    pub(crate) fn check(&self, matter: &dyn Fn(&Path) -> bool) -> io::Result<()> {
-        let id = |found: fs::Metadata| (found.dev(), found.ino());
-        let has_moved = match self.path.metadata() {
-            Ok(found) => self.file.metadata().is_ok_and(|opened| id(opened) != id(found)),
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
-        };
-        if has_moved {
-            return Err(io::Error::other(format!(
-                "{} was mounted over or moved while in use, and what was written there is not on \
-                 the new volume; start again",
-                self.path.display()
-            )));
+    pub fn file(&self) -> &fs::File {
+        &self.root.file
+    }
+
+    /// Fails once a directory's path leads elsewhere or nowhere, as when a volume is mounted over it
+    /// or above it.
+    pub(crate) fn check(&self) -> io::Result<()> {
+        self.check_way_to(&self.root.path)
+    }
+
+    /// It looks only at the directories above and below `path`, since another's disk may hang.
+    pub(crate) fn check_way_to(&self, path: &Path) -> io::Result<()> {
+        let Ok(rest) = path.strip_prefix(&self.root.path) else { return Ok(()) };
+        self.root.check()?;
+        let matters = |it: &&Inner| rest.starts_with(it.name) || it.name.starts_with(rest);
+        self.inner.iter().filter(matters).try_for_each(|inner| match self.opened(inner) {
+            Err(error) if error.kind() != ErrorKind::Other => Ok(()),
+            opened => opened?.check(),
+        })
+    }
+
+    /// Where `path` leads, from the deepest open directory on its way.
+    pub(crate) fn place<'a>(&'a self, path: &'a Path) -> io::Result<Place<'a>> {
+        let Ok(rest) = path.strip_prefix(&self.root.path) else { return Ok(Place::anywhere(path)) };
+        Ok(match self.inner.iter().find_map(|it| Some((it, rest.strip_prefix(it.name).ok()?))) {
+            Some((inner, rest)) => Place::under(&self.opened(inner)?.file, rest),
+            None => Place::under(&self.root.file, rest),
+        })
+    }
+
+    /// Where the name `path` is. Unlike its content, an open directory's name is in its parent.
+    pub(crate) fn name<'a>(&'a self, path: &'a Path) -> io::Result<Place<'a>> {
+        match self.inner_at(path) {
+            Some(inner) => Ok(Place::under(&self.root.file, inner.name)),
+            None if path == self.root.path => Ok(Place::anywhere(path)),
+            None => self.place(path),
         }
-        for (path, inner) in self.inner.iter().filter(|(path, _)| matter(path)) {
-            if let Some(inner) = inner.get() {
-                inner.check(matter)?;
-            } else if let Ok(opened) = Self::open(path, &[]) {
-                inner.get_or_init(|| opened);
-            }
-        }
+    }
+
+    pub(crate) fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let (old, new) = (self.name(from)?, self.name(to)?);
+        let Some(inner) = self.inner_at(to) else { return old.rename(new) };
+        let (_opening, own) = (inner.opening.lock(), OpenDir::new(to.into(), old)?);
+        old.rename(new)?;
+        inner.opened.get_or_init(|| own);
         Ok(())
     }
-}
 
-/// Whether `dir` is an empty directory, and neither a link nor the root of a mount.
-pub fn is_bare_mount_point(dir: &Path) -> bool {
-    // A bind mount can have its parent's device. This renaming always fails, and its error tells.
-    let is_mounted = || {
-        let refusal = fs::rename(dir.join("."), crate::parent(dir).join("."));
-        refusal.is_err_and(|error| error.kind() == io::ErrorKind::CrossesDevices)
-    };
-    !dir.is_symlink() && fs::read_dir(dir).is_ok_and(|mut it| it.next().is_none()) && !is_mounted()
-}
+    fn inner_at(&self, path: &Path) -> Option<&Inner> {
+        let rest = path.strip_prefix(&self.root.path).ok()?;
+        self.inner.iter().find(|inner| inner.name == rest)
+    }
 
-/// The simulator holds the call up after its check, and a link's new target stands for the mount.
-#[test]
-#[should_panic = "it reached the volume"]
-fn a_removal_that_is_under_way_does_not_reach_a_volume_that_is_mounted_meanwhile() {
-    // A call that starts late is refused, and so shows nothing.
-    for pause in (4..16).map(|doublings| std::time::Duration::from_millis(1 << doublings)) {
-        let root = tempfile::tempdir().unwrap();
-        let [below, volume, data, link] =
-            ["below", "volume", "data", "link"].map(|name| root.path().join(name));
-        let simulator = crate::Simulator::new(root.path()).unwrap();
-        for (dir, link) in [(&below, &data), (&volume, &link)] {
-            fs::create_dir(dir).unwrap();
-            fs::write(dir.join("file"), "").unwrap();
-            std::os::unix::fs::symlink(dir, link).unwrap();
+    fn open_inner(&self, name: &Path) -> io::Result<OpenDir> {
+        OpenDir::new(self.root.path.join(name), Place::under(&self.root.file, name))
+    }
+
+    /// One that has come since the start must be empty: we open it before we write to it, so any
+    /// files are another's.
+    fn opened<'a>(&self, inner: &'a Inner) -> io::Result<&'a OpenDir> {
+        let _opening = inner.opened.get().is_none().then(|| inner.opening.lock());
+        if let Some(opened) = inner.opened.get() {
+            return Ok(opened);
         }
-        let anchor = std::sync::Arc::new(Anchor::open(&data, &[]).unwrap());
-        let disk = simulator.disk().anchored(&anchor);
-        let removed = std::thread::scope(|scope| {
-            let hang = simulator.hang_under(&data);
-            let removal = scope.spawn(|| disk.remove(&data.join("file")));
-            std::thread::sleep(pause);
-            fs::rename(&link, &data).unwrap();
-            drop(hang);
-            removal.join().unwrap()
-        });
-        assert!(volume.join("file").exists(), "it reached the volume");
-        if removed.is_ok() {
-            break;
+        let found = self.open_inner(inner.name)?;
+        let names = Place::under(&found.file, Path::new("")).list()?;
+        match names.iter().all(|name| name == LOST_AND_FOUND) {
+            true => Ok(inner.opened.get_or_init(|| found)),
+            false => Err(mounted_over(&found.path)),
         }
     }
+}
+
+fn identity(found: &fs::Metadata) -> (u64, u64) {
+    (found.dev(), found.ino())
+}
+
+/// No error of the system has its kind.
+fn mounted_over(path: &Path) -> io::Error {
+    io::Error::other(format!(
+        "{} was mounted over or moved while in use, and what was written there is not on the new \
+         volume; start again",
+        path.display()
+    ))
+}
+
+/// Whether `dir` is a link or the root of a mount, and so not simply a part of its parent.
+pub fn is_attached(dir: &Path) -> bool {
+    // A bind mount can have its parent's device. This renaming always fails, and its error tells.
+    let refusal = || fs::rename(dir.join("."), crate::parent(dir).join("."));
+    dir.is_symlink() || refusal().is_err_and(|error| error.kind() == ErrorKind::CrossesDevices)
 }

@@ -2,14 +2,15 @@
 
 use crate::{
     Anchor, PAGE_BYTES, parent,
+    place::Place,
     reserve::{Reserve, Reserves, Volume},
 };
 use crate::{Simulator, at, direct::RecentPages, resident::ResidentBudget, sim::Change};
+use rustix::fs::{AtFlags, FileType, OFlags, StatVfs};
 use std::{
-    fs, io,
-    os::unix::fs::MetadataExt,
+    io::{self, Read},
     path::Path,
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, OnceLock},
 };
 
 /// How often one change gets room from a reserve. Every second piece is twice as large, so the last
@@ -28,7 +29,7 @@ pub struct Disk {
     pub(crate) resident: ResidentBudget,
     pub(crate) recent_pages: Arc<RecentPages>,
     reserves: Reserves,
-    anchor: Weak<Anchor>,
+    anchor: Option<Arc<Anchor>>,
 }
 
 impl Disk {
@@ -47,19 +48,38 @@ impl Disk {
         Self { resident_bytes: bytes, resident: ResidentBudget::new(bytes), ..self }
     }
 
-    /// The same disk, which opens no file and changes no name once `anchor` fails its check. Paths
-    /// would then lead into another directory than the files that are open.
+    /// The same disk, on which paths into `anchor`'s directory lead to the one that is open. Once
+    /// another has taken its place, it opens no file there and changes no name.
     pub fn anchored(&self, anchor: &Arc<Anchor>) -> Self {
-        Self { anchor: Arc::downgrade(anchor), ..self.clone() }
+        Self { anchor: Some(anchor.clone()), ..self.clone() }
+    }
+
+    /// [`Disk::read_only`], with this disk's anchor.
+    pub fn reader(&self) -> Self {
+        Self { anchor: self.anchor.clone(), ..Self::read_only() }
     }
 
     /// It blocks.
     pub fn check_anchor(&self) -> io::Result<()> {
-        self.anchor.upgrade().map_or(Ok(()), |anchor| anchor.check(&|_| true))
+        self.anchor.as_deref().map_or(Ok(()), Anchor::check)
     }
 
     pub(crate) fn check_way_to(&self, path: &Path) -> io::Result<()> {
-        self.anchor.upgrade().map_or(Ok(()), |anchor| anchor.check(&|dir| path.starts_with(dir)))
+        self.anchor.as_ref().map_or(Ok(()), |anchor| anchor.check_way_to(path))
+    }
+
+    pub(crate) fn place<'a>(&'a self, path: &'a Path) -> io::Result<Place<'a>> {
+        self.anchor.as_ref().map_or(Ok(Place::anywhere(path)), |anchor| anchor.place(path))
+    }
+
+    /// [`Disk::place`] for a call that makes or removes the name itself.
+    fn name<'a>(&'a self, path: &'a Path) -> io::Result<Place<'a>> {
+        self.anchor.as_ref().map_or(Ok(Place::anywhere(path)), |anchor| anchor.name(path))
+    }
+
+    fn file_system(&self, dir: &Path) -> io::Result<StatVfs> {
+        let ask = || Ok(rustix::fs::fstatvfs(self.place(dir)?.open(OFlags::RDONLY)?)?);
+        at(dir, ask())
     }
 
     pub fn resident_bytes_left(&self) -> u64 {
@@ -85,7 +105,7 @@ impl Disk {
         if let Some(free) = self.simulator.as_ref().and_then(|it| it.free_bytes(dir)) {
             return Ok(free);
         }
-        let found = at(dir, rustix::fs::statvfs(dir).map_err(Into::into))?;
+        let found = self.file_system(dir)?;
         Ok(found.f_bavail.saturating_mul(found.f_frsize))
     }
 
@@ -94,19 +114,30 @@ impl Disk {
         if let Some(free) = self.simulator.as_ref().and_then(Simulator::free_files) {
             return Ok(Some(free));
         }
-        let found = at(dir, rustix::fs::statvfs(dir).map_err(Into::into))?;
+        let found = self.file_system(dir)?;
         Ok((found.f_files > 0).then_some(found.f_favail))
     }
 
     /// The file system that `path` is on.
     pub fn volume(&self, path: &Path) -> io::Result<Volume> {
-        let device = at(path, path.metadata())?.dev();
+        let device = at(path, self.place(path).and_then(Place::device))?;
         Ok(Volume(device, self.simulator.as_ref().and_then(|it| it.volume(path))))
     }
 
     /// An empty reserve on the file system of `dir`, for the writes through this disk.
     pub fn reserve(&self, dir: &Path) -> io::Result<Arc<Reserve>> {
-        at(dir, self.reserves.add(dir, self.volume(dir)?))
+        Ok(self.reserves.add(at(dir, self.nameless_file(dir))?, self.volume(dir)?))
+    }
+
+    fn nameless_file(&self, dir: &Path) -> io::Result<std::fs::File> {
+        #[cfg(target_os = "linux")]
+        if let Ok(file) = self.place(dir)?.open(OFlags::TMPFILE | OFlags::RDWR) {
+            return Ok(file);
+        }
+        let path = dir.join(format!("reserve-{:x}.tmp", rand::random::<u64>()));
+        let place = self.place(&path)?;
+        let file = place.open(OFlags::CREATE | OFlags::EXCL | OFlags::RDWR)?;
+        place.remove_file().map(|()| file)
     }
 
     /// The same disk, for writes that can be done without. They get no room from a reserve.
@@ -121,53 +152,77 @@ impl Disk {
 
     /// Creates a directory and its missing parents, durably.
     pub fn create_dir(&self, path: &Path) -> io::Result<()> {
-        if !path.is_dir() {
-            if parent(path) != path && !parent(path).is_dir() {
+        let is_dir = |path| self.name(path).is_ok_and(Place::is_dir);
+        let is_forbidden = |error: io::Error| error.kind() == io::ErrorKind::PermissionDenied;
+        if !is_dir(path) {
+            if parent(path) != path && !is_dir(parent(path)) {
                 self.create_dir(parent(path))?;
             }
-            self.change(path, Change::CreateDir, || fs::create_dir_all(path))?;
+            self.change(path, Change::CreateDir, || self.name(path)?.create_dir())?;
+        } else if self.place(parent(path)).and_then(Place::open_dir).is_err_and(is_forbidden) {
+            // Somebody else has made it for us, so no crash of ours has left its name unsynced.
+            return Ok(());
         }
         self.sync_dir(parent(path))
+    }
+
+    pub fn exists(&self, path: &Path) -> io::Result<bool> {
+        Ok(self.kind(path, AtFlags::empty())?.is_some())
+    }
+
+    pub(crate) fn kind(&self, path: &Path, flags: AtFlags) -> io::Result<Option<FileType>> {
+        match self.name(path).and_then(|name| name.kind(flags)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            kind => at(path, kind).map(Some),
+        }
     }
 
     pub fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
         let mut simulators = self.simulator.iter();
         let readable = simulators.try_for_each(|it| it.check_readable(it.inode(path), 0..u64::MAX));
-        at(path, readable.and_then(|()| fs::read(path)).map_err(crate::unreadable_is_damage))
+        let read = |()| {
+            let mut bytes = Vec::new();
+            self.place(path)?.open(OFlags::RDONLY)?.read_to_end(&mut bytes).map(|_| bytes)
+        };
+        at(path, readable.and_then(read).map_err(crate::unreadable_is_damage))
     }
 
     /// The names in a directory, sorted.
     pub fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
-        let names = fs::read_dir(dir).and_then(|dir| dir.map(|entry| entry.map(name)).collect());
-        let mut names: Vec<String> = at(dir, names)?;
+        let names = at(dir, self.place(dir).and_then(Place::list))?;
+        let mut names =
+            Vec::from_iter(names.iter().map(|name| name.to_string_lossy().into_owned()));
         names.sort();
         Ok(names)
     }
 
     /// Renames a file or a directory. Durable after [`Disk::sync_dir`] of the new parent.
     pub fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        self.change(from, Change::Rename { to }, || fs::rename(from, to))
+        self.change(from, Change::Rename { to }, || match &self.anchor {
+            Some(anchor) => anchor.rename(from, to),
+            None => Place::anywhere(from).rename(Place::anywhere(to)),
+        })
     }
 
     /// Removes a file. Its open handles and mappings stay readable.
     pub fn remove(&self, path: &Path) -> io::Result<()> {
-        self.change(path, Change::Remove, || fs::remove_file(path))
+        self.change(path, Change::Remove, || self.name(path)?.remove_file())
     }
 
     /// Removes a file, or a directory with all that it holds. A missing path is no error.
     pub fn remove_all(&self, path: &Path) -> io::Result<()> {
-        match fs::symlink_metadata(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            Ok(found) if found.is_dir() => {
-                self.change(path, Change::Remove, || fs::remove_dir_all(path))
-            }
-            _ => self.remove(path),
+        match self.kind(path, AtFlags::SYMLINK_NOFOLLOW)? {
+            None => Ok(()),
+            Some(FileType::Directory) => self.change(path, Change::Remove, || {
+                self.place(path)?.empty()?;
+                self.name(path)?.remove_dir()
+            }),
+            Some(_) => self.remove(path),
         }
     }
 
     pub fn sync_dir(&self, path: &Path) -> io::Result<()> {
-        let dir = at(path, fs::File::open(path))?;
+        let dir = at(path, self.place(path).and_then(Place::open_dir))?;
         self.sync(path, Change::SyncDir, || dir.sync_all())
     }
 
@@ -181,6 +236,11 @@ impl Disk {
         if let Change::CreateDir | Change::Create | Change::Rename { .. } | Change::Remove = change
         {
             self.check_way_to(path)?;
+        }
+        if let Change::Rename { to } = change
+            && parent(to) != parent(path)
+        {
+            self.check_way_to(to)?;
         }
         let result = match (self.failure(), &self.simulator) {
             _ if self.is_read_only => Err(io::Error::new(

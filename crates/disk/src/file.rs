@@ -2,13 +2,14 @@
 
 use crate::{Disk, Map, at, direct::DirectFile, pressure::Pressure, sim::Change, unreadable};
 use crate::{Simulator, parent};
+use rustix::fs::{AtFlags, FileType, OFlags};
 use std::{
     fs, io,
+    ops::Range,
     os::unix::fs::{FileExt, MetadataExt, chown},
     path::{Path, PathBuf},
     sync::Arc,
 };
-use std::{ops::Range, os::unix::fs::OpenOptionsExt};
 
 const SPARE_BYTES: usize = 16 << 20;
 
@@ -151,19 +152,38 @@ impl Disk {
     /// durable after [`Disk::sync_dir`].
     pub fn create(&self, path: &Path) -> io::Result<File> {
         // To truncate the old one would end the process at the next touch of a mapping of it.
-        if path.is_file() {
+        if self.kind(path, AtFlags::empty())? == Some(FileType::RegularFile) {
             self.remove(path)?;
         }
-        let create = || read_write().create_new(true).mode(0o600).open(path);
+        let create = || self.place(path)?.open(OFlags::CREATE | OFlags::EXCL | OFlags::RDWR);
         let file = self.change(path, Change::Create, create)?;
         Ok(File::new(self, path, file))
     }
 
     /// Opens an existing file for reading and, unless the disk is read-only, writing.
     pub fn open(&self, path: &Path) -> io::Result<File> {
-        let file = read_write().write(!self.is_read_only).open(path);
         self.check_way_to(path)?;
+        let access = if self.is_read_only { OFlags::RDONLY } else { OFlags::RDWR };
+        let file = self.place(path).and_then(|place| place.open(access));
         Ok(File::new(self, path, at(path, file)?))
+    }
+
+    /// Creates a file for a stream of bytes that nothing needs after a crash, so that no simulator
+    /// has to see them.
+    pub fn create_temporary(&self, path: &Path) -> io::Result<fs::File> {
+        let flags = OFlags::CREATE | OFlags::TRUNC | OFlags::WRONLY;
+        at(path, self.place(path).and_then(|place| place.open(flags)))
+    }
+
+    /// [`Disk::create_temporary`] with the content of `from`, which has just been opened.
+    pub fn copy_temporary(&self, from: File, to: &Path) -> io::Result<fs::File> {
+        let mut copy = self.create_temporary(to)?;
+        at(to, io::copy(&mut &*from.file, &mut copy)).map(|_| copy)
+    }
+
+    /// Makes a symbolic link that nothing needs after a crash.
+    pub fn link_temporary(&self, target: &Path, path: &Path) -> io::Result<()> {
+        at(path, self.place(path).and_then(|place| place.link_to(target)))
     }
 
     /// Replaces a small file durably. A crash leaves the old content or the new.
@@ -206,10 +226,4 @@ impl Disk {
     pub fn keep_ranges_resident(&self, map: &Map, ranges: &[Range<usize>], spare_bytes: u64) {
         map.keep_ranges_resident(ranges, &self.resident, spare_bytes);
     }
-}
-
-fn read_write() -> fs::OpenOptions {
-    let mut options = fs::OpenOptions::new();
-    options.read(true).write(true);
-    options
 }

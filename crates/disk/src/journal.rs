@@ -72,7 +72,7 @@ impl Journal {
         offset: u64,
         visit: impl FnMut(&[u8]),
     ) -> io::Result<Self> {
-        if !at(path, path.try_exists())? {
+        if !disk.exists(path)? {
             let version = u16::try_from(version).expect("versions are small");
             let header = Header { magic, version, tag: tag(path), synced_len: HEADER_BYTES as u64 };
             disk.write_atomic(path, &header.encode())?;

@@ -21,6 +21,7 @@ mod gather;
 mod journal;
 mod map;
 mod page_read;
+mod place;
 mod prefetch;
 mod pressure;
 mod reserve;
@@ -30,7 +31,7 @@ mod sim;
 mod stalls;
 mod unreadable;
 
-pub use anchor::{Anchor, is_bare_mount_point};
+pub use anchor::{Anchor, LOST_AND_FOUND, is_attached};
 pub use disk::Disk;
 pub use file::File;
 pub use gather::Gather;

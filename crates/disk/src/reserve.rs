@@ -6,13 +6,12 @@
 use parking_lot::Mutex;
 use std::{
     fs, io,
-    path::Path,
     sync::{Arc, Weak},
 };
 
 /// Tells file systems apart: a device, and which of a simulator's volumes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Volume(pub(crate) u64, pub(crate) Option<usize>);
+pub struct Volume(pub(crate) rustix::fs::Dev, pub(crate) Option<usize>);
 
 /// Holds room on one file system until it is dropped, in a file without a name.
 #[derive(Debug)]
@@ -59,13 +58,12 @@ impl Reserve {
 }
 
 impl Reserves {
-    pub fn add(&self, dir: &Path, volume: Volume) -> io::Result<Arc<Reserve>> {
-        let reserve =
-            Arc::new(Reserve { volume, file: Mutex::new((tempfile::tempfile_in(dir)?, 0)) });
+    pub fn add(&self, file: fs::File, volume: Volume) -> Arc<Reserve> {
+        let reserve = Arc::new(Reserve { volume, file: Mutex::new((file, 0)) });
         let mut reserves = self.0.lock();
         reserves.retain(|it| it.strong_count() > 0);
         reserves.push(Arc::downgrade(&reserve));
-        Ok(reserve)
+        reserve
     }
 
     /// Frees up to `bytes` on a volume. False if there was nothing to give.

@@ -1,6 +1,6 @@
 //! A directory for a command's unfinished work, which does not outlive the command's next run.
 
-use crate::at;
+use crate::{Disk, at, place::Place};
 use std::{
     fs, io,
     path::{Path, PathBuf},
@@ -9,6 +9,7 @@ use std::{
 /// A temporary directory, which is deleted when this is dropped. What a killed process left is
 /// deleted by the next one.
 pub struct Scratch {
+    disk: Disk,
     path: PathBuf,
     _lock: fs::File,
 }
@@ -16,14 +17,18 @@ pub struct Scratch {
 impl Scratch {
     /// Makes `unfinished-NAME` in `parent`, which is made if need be. Fails while another has it.
     pub fn new(parent: &Path, name: &str) -> io::Result<Self> {
+        Self::on(Disk::default(), parent, name)
+    }
+
+    /// [`Scratch::new`] in a directory that `disk` is anchored to.
+    pub fn on(disk: Disk, parent: &Path, name: &str) -> io::Result<Self> {
         let path = parent.join(format!("unfinished-{name}"));
-        at(&path, fs::create_dir_all(&path))?;
-        let lock = at(&path, fs::File::open(&path))?;
+        disk.create_dir(&path)?;
+        let lock = at(&path, disk.place(&path).and_then(Place::open_dir))?;
         let in_use = |_| io::Error::other("another command is at work there");
         at(&path, lock.try_lock().map_err(in_use))?;
-        let disk = crate::Disk::default();
         disk.list(&path)?.iter().try_for_each(|left| disk.remove_all(&path.join(left)))?;
-        Ok(Self { path, _lock: lock })
+        Ok(Self { disk, path, _lock: lock })
     }
 
     pub fn path(&self) -> &Path {
@@ -34,7 +39,7 @@ impl Scratch {
 impl Drop for Scratch {
     fn drop(&mut self) {
         // It is gone already if it was renamed. Otherwise the next run tries again.
-        let _ = fs::remove_dir_all(&self.path);
+        let _ = self.disk.remove_all(&self.path);
     }
 }
 

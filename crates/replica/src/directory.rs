@@ -18,7 +18,10 @@ pub fn check_is_own(config: &ReplicaConfig) -> Result<()> {
     }
     match Store::stamp_in(&config.data_dir, &config.store) {
         Err(error) if error.code == Code::Corrupt => found.check_is_replaceable(&config.cluster)?,
-        stamp => drop(Position::of_stamp(&stamp?, config)?),
+        stamp => {
+            Position::of_stamp(&stamp?, config)?;
+            Store::check_volumes(&config.data_dir, &config.store)?;
+        }
     }
     mark_as_own(config)
 }

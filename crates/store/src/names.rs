@@ -1,11 +1,13 @@
 //! The names in a store's volumes that an archive must know too, since `layers/` may be moved there.
 
+use forkwood_disk::LOST_AND_FOUND;
+
 /// The name under which a copy is made: in the data directory, in `base/` and in `layers/`.
 pub(crate) const INCOMING: &str = "incoming";
 /// Begins the name of an empty file that ties a volume to its data directory.
 pub(crate) const TIE: &str = "store-id-";
-/// The root of a new volume has it.
-pub(crate) const LOST_AND_FOUND: &str = "lost+found";
+/// In `layers/`: the layers that a store found there at its upgrade, of blocks that it does not know.
+pub(crate) const SET_ASIDE: &str = "set-aside";
 
 pub(crate) fn is_tie(name: &str) -> bool {
     name.starts_with(TIE)
@@ -14,5 +16,7 @@ pub(crate) fn is_tie(name: &str) -> bool {
 /// Whether a store's `layers/` may have this name: a layer, a draft of one, or one of the above.
 pub(crate) fn is_among_layers(name: &str) -> bool {
     let stem = name.split('.').next().unwrap_or_default();
-    stem.parse::<u64>().is_ok() || is_tie(name) || [INCOMING, LOST_AND_FOUND].contains(&name)
+    stem.parse::<u64>().is_ok()
+        || is_tie(name)
+        || [INCOMING, SET_ASIDE, LOST_AND_FOUND].contains(&name)
 }

@@ -2,6 +2,7 @@
 
 use crate::base::Spread;
 use crate::directory::{Claim, DirectoryLock, Inspected};
+use crate::stopped::untied::check_volumes_fit;
 use forkwood_disk::{Disk, is_churning};
 use forkwood_trees::{Result, Write};
 use futures::future::BoxFuture;
@@ -173,7 +174,9 @@ impl Options {
     }
 
     pub(crate) fn lock_store(&self, dir: &Path) -> Result<(DirectoryLock, Inspected)> {
-        DirectoryLock::of_store(dir, &self.disk, &self.claim)
+        let (lock, found) = DirectoryLock::of_store(dir, &self.disk, &self.claim)?;
+        check_volumes_fit(&lock.anchored(&self.disk), dir, self.spread.as_ref())?;
+        Ok((lock, found))
     }
 
     /// Reads past the page cache while that is turning over, and is far too small for the base.

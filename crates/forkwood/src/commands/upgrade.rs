@@ -49,7 +49,10 @@ impl Args {
         let has_only_copy = |spread: &Spread| spread.copies == 1 && !spread.holds.is_empty();
         let advice = match config.spread.as_ref().is_some_and(has_only_copy) {
             true => "no other server has this one's parts: go back to the release that wrote them",
-            false => "start this server as it is: it will copy the state from a peer",
+            false => {
+                "start this server as it is, and take any step that it names: it will copy the \
+                      state from a peer"
+            }
         };
         report(&config.data_dir).map_err(|error| {
             match is_incomplete(&error) && config.members.len() > 1 {

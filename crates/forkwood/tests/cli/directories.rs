@@ -4,15 +4,15 @@ use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_disk::{Disk, Moment, Simulator};
 use forkwood_store::{Options, Spread, Store};
 use serde_json::json;
-use std::{fs, process::Command};
+use std::fs;
 
-fn files(shell: &Shell, dir: &str) -> Moment {
+pub fn files(shell: &Shell, dir: &str) -> Moment {
     Moment::capture(&shell.path(dir)).unwrap()
 }
 
 /// Asserts that the server stops by itself with these words, and leaves its data as it was.
 #[track_caller]
-fn assert_does_not_start(shell: &Shell, dir: &str, words: &str) {
+pub fn assert_does_not_start(shell: &Shell, dir: &str, words: &str) {
     let (data, log) = (format!("{dir}/data"), format!("{dir}/log"));
     let before = files(shell, &data);
     let mut server = shell.serve(dir);
@@ -23,7 +23,7 @@ fn assert_does_not_start(shell: &Shell, dir: &str, words: &str) {
     assert!(files(shell, &data) == before);
 }
 
-fn untie(shell: &Shell, dir: &str) {
+pub fn untie(shell: &Shell, dir: &str) {
     for entry in fs::read_dir(shell.path(dir)).unwrap().map(Result::unwrap) {
         if entry.file_name().to_string_lossy().starts_with("store-id-") {
             fs::remove_file(entry.path()).unwrap();
@@ -246,8 +246,7 @@ fn a_server_does_not_start_before_its_layers_are_mounted() {
     assert_does_not_start(&shell, "c/node-2", "Mount");
 
     // The volume is lost, and the operator does as the message says.
-    assert!(shell.read("c/node-2/log").contains("delete the files `store-id-*`"));
-    untie(&shell, "c/node-2/data");
+    shell.vouch_for_volumes("c/node-2/data", &shell.read("c/node-2/log"));
     shell.ok("cluster up --dir c");
     stop(&shell);
     assert!(shell.ok("verify --data c/node-2/data").contains("up to block 3"));
@@ -329,9 +328,7 @@ fn a_server_does_not_replace_the_base_of_a_store_of_an_earlier_release() {
     assert_keeps_the_base_of_an_earlier_release(true);
 }
 
-/// Neither has a tie, so nothing tells it from the server's own, damaged.
 #[test]
-#[should_panic = "listening"]
 fn a_server_does_not_replace_anothers_base_at_its_first_start_after_the_upgrade() {
     assert_keeps_the_base_of_an_earlier_release(false);
 }
@@ -409,8 +406,7 @@ fn an_archive_that_is_emptied_as_its_refusal_says_keeps_its_window_also_the_seco
         let log = shell.read("c/node-2/log");
         let first = log.split("first run `").nth(1).and_then(|it| it.split('`').next());
         let steps = format!("{} && ls | grep -vx archive | xargs rm -r", first.unwrap_or("true"));
-        let done = Command::new("sh").args(["-c", &steps]).current_dir(&data).status();
-        assert!(done.unwrap().success());
+        shell.sh("c/node-2/data", &steps);
         shell.ok("cluster up --dir c");
         let answers = || shell.script(CLUSTER, &roots);
         eventually("every block is read", || answers().iter().all(|it| it.get("error").is_none()));
@@ -478,11 +474,6 @@ fn a_server_that_started_on_an_empty_mount_point_stops_at_the_mount_and_loses_no
         let ready = || String::from_utf8(status()).unwrap().matches("\"ready\":true").count();
         eventually("it has joined", || ready() == 4);
         shell.commit_blocks(CLUSTER, blocks);
-        // A change of a name that is under way at the very moment may reach the volume.
-        let folded = || {
-            shell.json(&format!("status {CLUSTER} --json"))["servers"][id - 1]["folded"] == last - 1
-        };
-        eventually("it is at rest", folded);
 
         mount(&volume);
         eventually("it stops", || server.try_wait().unwrap().is_some());
@@ -499,10 +490,9 @@ async fn an_open_store_changes_nothing_on_a_volume_that_is_mounted_over_it() {
     let shell = Shell::new();
     shell.commit_blocks("--data volume --history-blocks 2", 1..=3);
     shell.commit_blocks("--data below --history-blocks 2", 1..=3);
-    let (data, mut options) = (shell.path("data"), Options::default());
+    let data = shell.path("data");
     std::os::unix::fs::symlink("below", &data).unwrap();
-    let _claim = options.claim(&data).unwrap();
-    let store = Store::open(&data, options).unwrap();
+    let store = Store::open(&data, Options::default()).unwrap();
     store.prune().await.unwrap();
 
     let before = files(&shell, "volume");

@@ -29,3 +29,4 @@ mod support;
 mod survivors;
 mod timings_run;
 mod upgrade;
+mod volumes;

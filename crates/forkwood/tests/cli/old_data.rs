@@ -1,6 +1,6 @@
 //! The data directories that released versions wrote still verify, read and serve.
 
-use crate::support::{Shell, eventually, free_addresses};
+use crate::support::{Shell, eventually, free_addresses, give_up_roots_access};
 use forkwood_disk::Moment;
 use serde_json::{Value, json};
 use std::fs::Permissions;
@@ -119,14 +119,7 @@ fn a_released_holder_verifies_by_its_config_unless_it_has_lost_a_part() {
 
 #[test]
 fn a_write_protected_backup_is_verified_restored_and_read() {
-    // Nothing is write-protected from root, unless it gives this up. That lasts for this thread's
-    // children only.
-    #[cfg(target_os = "linux")]
-    if rustix::process::geteuid().is_root() {
-        use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
-        remove_capability_from_bounding_set(CapabilitySet::DAC_OVERRIDE).unwrap();
-        remove_capability_from_bounding_set(CapabilitySet::DAC_READ_SEARCH).unwrap();
-    }
+    give_up_roots_access();
     for release in RELEASES {
         let shell = unpack(release, "backup");
         let chmod = |mode| {
@@ -216,6 +209,7 @@ fn holder_that_cannot_be_upgraded(copies: i64) -> (Shell, Vec<String>) {
 fn the_only_copy_of_parts_that_cannot_be_upgraded_is_left_for_the_old_release() {
     let (shell, dirs) = holder_that_cannot_be_upgraded(1);
     shell.fails("upgrade --config spread/node-4/server.toml", &["go back"]);
+    vouch_after_a_refused_start(&shell, "spread/node-4");
     let base = || Moment::capture(&shell.path("spread/node-4/data/base")).unwrap();
     let before = base();
     let mut servers = Vec::from_iter(dirs.iter().map(|dir| shell.serve(dir)));
@@ -235,6 +229,7 @@ fn parts_that_cannot_be_upgraded_go_only_with_a_copy_that_has_them() {
     shell.fails("upgrade --config spread/node-4/server.toml", &["copy the state"]);
     let base = || Moment::capture(&shell.path("spread/node-4/data/base/top")).unwrap();
     let before = base();
+    vouch_after_a_refused_start(&shell, "spread/node-4");
     let mut servers = Vec::from_iter(dirs[..4].iter().map(|dir| shell.serve(dir)));
     let log = || shell.read("spread/node-4/log");
     let incoming = shell.path("spread/node-4/data/incoming/progress");
@@ -259,6 +254,13 @@ fn every_server_of_the_present_format_verifies_as_it_is() {
             }
         }
     }
+}
+
+/// A store of 0.1.0 that does not open has nothing to show that its volumes are its own.
+fn vouch_after_a_refused_start(shell: &Shell, dir: &str) {
+    let mut server = shell.serve(dir);
+    eventually("it stops", || server.try_wait().unwrap().is_some());
+    shell.vouch_for_volumes(&format!("{dir}/data"), &shell.read(&format!("{dir}/log")));
 }
 
 fn fixture(Release(version): Release, file: &str) -> PathBuf {
@@ -313,6 +315,9 @@ fn serves_the_released_answers(release: Release, layout: &str) {
             let output = shell.output(&format!("upgrade --config {dir}/server.toml"), b"");
             let must_copy = String::from_utf8(output.stderr).unwrap().contains("copy the state");
             assert!(output.status.success() || (layout == "hollow" && must_copy), "{dir}");
+            if must_copy {
+                vouch_after_a_refused_start(&shell, dir);
+            }
         }
     }
     let mut servers: Vec<_> = dirs.iter().map(|dir| shell.serve(dir)).collect();

@@ -21,6 +21,16 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
+/// No permission binds root, unless it gives this up. That lasts for this thread's children only.
+pub fn give_up_roots_access() {
+    #[cfg(target_os = "linux")]
+    if rustix::process::geteuid().is_root() {
+        use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+        remove_capability_from_bounding_set(CapabilitySet::DAC_OVERRIDE).unwrap();
+        remove_capability_from_bounding_set(CapabilitySet::DAC_READ_SEARCH).unwrap();
+    }
+}
+
 pub fn free_addresses<const N: usize>() -> [String; N] {
     [(); N].map(|()| forkwood_cluster::local::free_address().unwrap().to_string())
 }
@@ -102,6 +112,18 @@ impl Shell {
         let error = String::from_utf8_lossy(&stderr);
         assert!(matches!(status.code(), Some(1 | 2)), "`{line}`: {status}: {error}");
         assert!(words.iter().all(|word| error.contains(word)), "`{line}` lacks {words:?}: {error}");
+    }
+
+    #[track_caller]
+    pub fn sh(&self, dir: &str, steps: &str) {
+        let done = Command::new("sh").args(["-c", steps]).current_dir(self.path(dir)).status();
+        assert!(done.unwrap().success(), "{steps}");
+    }
+
+    /// Takes the step that `refusal` gives an operator who knows the volumes to be those of `data`.
+    #[track_caller]
+    pub fn vouch_for_volumes(&self, data: &str, refusal: &str) {
+        self.sh(data, refusal.split('`').find(|it| it.contains("touch ")).expect(refusal));
     }
 
     /// Starts the server of this directory by hand. It stops when the child is dropped.

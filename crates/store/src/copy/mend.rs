@@ -9,7 +9,7 @@ use crate::peers::{Peers, with_link};
 use crate::piece::Donors;
 use crate::repair::fetch_missing_layer;
 use crate::stopped::Stopped;
-use forkwood_trees::{Header, Result};
+use forkwood_trees::{Code, Header, Result};
 use std::cell::RefCell;
 use std::path::Path;
 use std::sync::Arc;
@@ -22,7 +22,8 @@ pub async fn mend_store(dir: &Path, options: &Options, peers: Arc<dyn Peers>) ->
         let _lock = options.lock_store(&dir)?;
         let (disk, paths) = (options.disk, Paths::of(&dir));
         let files = LayerFiles::at(&disk, &paths.layers);
-        if !paths.layers.try_exists()? {
+        Volumes::of(&dir)?.check_are_tied(&Code::Corrupt.because("it has not been opened"))?;
+        if !disk.exists(&paths.layers)? {
             Volumes::of(&dir)?.tie(&disk)?;
         }
         let fetched = RefCell::new(Vec::new());

@@ -2,7 +2,7 @@
 
 use super::volumes::{Volumes, not_written_here};
 use super::{
-    CHAIN, CHAIN_DRAFT, CHAIN_INDEX, HAS_HISTORY, INCOMING, Inspected, VOLUMES, Work, entries,
+    CHAIN, CHAIN_DRAFT, CHAIN_INDEX, HAS_HISTORY, INCOMING, Inspected, RAFT, VOLUMES, Work, entries,
 };
 use crate::archive::ARCHIVE;
 use forkwood_disk::{Anchor, Disk, Scratch};
@@ -31,7 +31,7 @@ pub struct Claim {
 impl Drop for Claim {
     /// Closing is not enough: a child process that is just starting has a copy of the descriptor.
     fn drop(&mut self) {
-        let _freed_by_closing_anyway = self.anchor.file.unlock();
+        let _freed_by_closing_anyway = self.anchor.file().unlock();
     }
 }
 
@@ -39,12 +39,18 @@ impl Claim {
     /// Locks a directory that exists.
     pub(crate) fn new(dir: &Path, disk: &Disk) -> Result<Arc<Self>> {
         let unreadable = |error| Code::Storage.because(format!("{}: {error}", dir.display()));
-        let anchor = Arc::new(Anchor::open(dir, &VOLUMES).map_err(unreadable)?);
-        let (disk, file) = (disk.anchored(&anchor), &anchor.file);
+        let inner = [&VOLUMES[..], &[RAFT]].concat();
+        let anchor = Arc::new(Anchor::open(dir, &inner).map_err(unreadable)?);
+        let (disk, file) = (disk.anchored(&anchor), anchor.file());
         let locked = if disk.is_read_only() { file.try_lock_shared() } else { file.try_lock() };
         locked.map_err(|error| in_use(dir, &error))?;
         let (is_lent, work) = Default::default();
         Ok(Arc::new(Self { disk, dir: dir.into(), anchor, is_lent, work }))
+    }
+
+    /// The same disk, kept in the directory that is locked.
+    pub(crate) fn anchored(&self, disk: &Disk) -> Disk {
+        disk.anchored(&self.anchor)
     }
 
     /// The directory as it is now. It refuses unfinished work that is not this claim's own.
@@ -113,7 +119,7 @@ impl Claim {
 
     /// A temporary directory for the work.
     pub fn scratch(&self) -> Result<Scratch> {
-        Ok(Scratch::new(&self.dir, SCRATCH)?)
+        Ok(Scratch::on(self.disk.clone(), &self.dir, SCRATCH)?)
     }
 
     /// Deletes all of a store. It is only for unfinished work that began in a vacant directory, and

@@ -6,8 +6,10 @@ use super::{
     RAFT, RAFT_LOG, SERVER_MARKER, VOLUMES, entries,
 };
 use crate::archive::{ARCHIVE, Archive};
+use crate::base::{PartId, manifest};
+use crate::layer::files::LAYERS;
 use crate::names::is_tie;
-use forkwood_disk::{Disk, is_bare_mount_point};
+use forkwood_disk::{Disk, is_attached};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -149,9 +151,15 @@ impl Inspected {
     /// Whether a server was stopped here while it copied the state.
     pub fn has_a_cut_copy(&self) -> bool {
         let in_copy = |name| self.dir.join(INCOMING).join(name).is_file();
-        let is_of_format_1 = matches!(self.contents, Contents::Remains(_) | Contents::CutCreation)
-            && self.dir.join(FORMAT_1_PROGRESS).is_file();
-        in_copy(PROGRESS) || in_copy(CHECKED) || is_of_format_1 || self.has_only_a_copys_places()
+        in_copy(PROGRESS)
+            || in_copy(CHECKED)
+            || self.has_a_cut_copy_of_format_1()
+            || self.has_only_a_copys_places()
+    }
+
+    fn has_a_cut_copy_of_format_1(&self) -> bool {
+        matches!(self.contents, Contents::Remains(_) | Contents::CutCreation)
+            && self.dir.join(FORMAT_1_PROGRESS).is_file()
     }
 
     /// A copy makes its directories before it saves any progress, also each time that it starts anew.
@@ -242,6 +250,20 @@ impl Inspected {
     /// For a server that finds no chain file that it can read: refuses a directory with anything
     /// that a copy of the state would replace, unless that is known to be of this cluster.
     pub fn check_is_replaceable(&self, cluster: &str) -> Result<()> {
+        self.check_is_a_servers_of(cluster)?;
+        // Such a copy was made in place. A base without a top is of no use to any store.
+        let top = self.dir.join(BASE).join(PartId::TOP.to_string()).join(manifest::FILE_NAME);
+        if self.has_a_cut_copy_of_format_1()
+            && !top.try_exists()?
+            && entries(&self.dir.join(LAYERS))?.is_empty()
+        {
+            return Ok(());
+        }
+        let why = Code::InvalidArgument.because(format!("there is no sound file `{CHAIN}`"));
+        Volumes::of(&self.dir)?.check_are_tied(&why)
+    }
+
+    fn check_is_a_servers_of(&self, cluster: &str) -> Result<()> {
         if self.server_marker().is_some() {
             return match self.names.iter().any(|it| it.starts_with(&server_marker(cluster))) {
                 true => Ok(()),
@@ -268,7 +290,8 @@ impl Inspected {
     pub fn check_history_is_mounted(&self) -> Result<()> {
         let history = self.dir.join(ARCHIVE);
         let is_new = matches!(self.contents, Contents::Empty | Contents::OtherFiles);
-        if is_new && !self.is_a_servers() && is_bare_mount_point(&history) {
+        let is_empty = Disk::read_only().list(&history).is_ok_and(|names| names.is_empty());
+        if is_new && !self.is_a_servers() && is_empty && !is_attached(&history) {
             return Err(self.refusal(&format!(
                 "has an empty {ARCHIVE}/ on which nothing is mounted. Mount that volume; if there \
                  is none, delete the empty directory"
@@ -281,12 +304,15 @@ impl Inspected {
     pub fn mark_as_server_of(&self, disk: &Disk, cluster: &str, id: ServerId) -> Result<()> {
         let own = format!("{}-{id}", server_marker(cluster));
         if !self.has(&own) {
+            Volumes::of(&self.dir)?.check_may_pass_to(&own)?;
             disk.create(&self.dir.join(&own))?;
             disk.sync_dir(&self.dir)?;
         }
-        let mut others =
-            self.names.iter().filter(|it| it.starts_with(SERVER_MARKER) && **it != own);
-        Ok(others.try_for_each(|other| disk.remove(&self.dir.join(other)))?)
+        for other in self.names.iter().filter(|it| it.starts_with(SERVER_MARKER) && **it != own) {
+            disk.remove(&self.dir.join(other))?;
+            disk.sync_dir(&self.dir)?;
+        }
+        Ok(())
     }
 
     /// Records whether the store has a history, for [`Inspected::check_is_mounted`].

@@ -14,8 +14,7 @@ pub(crate) use volumes::Volumes;
 
 use crate::layer::files::LAYERS;
 pub(crate) use crate::names::INCOMING;
-use crate::names::LOST_AND_FOUND;
-use forkwood_disk::Disk;
+use forkwood_disk::{Disk, LOST_AND_FOUND};
 use forkwood_trees::{Code, Result};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};

@@ -1,6 +1,7 @@
 //! The directory of layer files, each named by its block's number.
 
 use super::{Layer, links, table::LayerTable};
+use crate::names::SET_ASIDE;
 use bytes::Bytes;
 use forkwood_disk::{Disk, File, Map, PAGE_BYTES};
 use forkwood_trees::{BlockNumber, Code, Header, Result, TreeId};
@@ -181,6 +182,23 @@ impl LayerFiles {
 
     pub fn remove(&self, block: BlockNumber) -> Result<()> {
         Ok(self.disk.remove_all(&self.path(block))?)
+    }
+
+    /// Moves the layers of `first` and later blocks to where nothing reads or deletes them.
+    pub fn set_aside_from(&self, first: BlockNumber) -> Result<()> {
+        let aside = self.dir.join(SET_ASIDE);
+        for name in self.disk.list(&self.dir)? {
+            if name.parse().is_ok_and(|block| BlockNumber(block) >= first) {
+                tracing::warn!(
+                    "the chain has no block {name}; its layer goes to {}",
+                    aside.display()
+                );
+                self.disk.create_dir(&aside)?;
+                self.disk.rename(&self.dir.join(&name), &aside.join(&name))?;
+                self.disk.sync_dir(&aside)?;
+            }
+        }
+        Ok(())
     }
 
     /// Removes what a crash left behind.

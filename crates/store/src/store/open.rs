@@ -11,7 +11,7 @@ use crate::copy::CopySessions;
 use crate::directory::{
     BASE, CHAIN, CHAIN_DRAFT, Contents, DirectoryLock, Inspected, Paths, Volumes,
 };
-use crate::layer::files::LayerFiles;
+use crate::layer::files::{LAYERS, LayerFiles};
 use crate::layer::links::NodePointer;
 use crate::load::{Seeded, load_spread};
 use crate::options::Options;
@@ -53,9 +53,14 @@ impl Store {
 
     /// [`Store::stamp`] of the stopped store in `dir`, of any format. It reads only the chain.
     pub fn stamp_in(dir: &Path, options: &Options) -> Result<Vec<u8>> {
-        let disk = Disk::read_only();
-        let _lock = DirectoryLock::of_store(dir, &disk, &options.claim)?;
+        let (lock, _) = DirectoryLock::of_store(dir, &Disk::read_only(), &options.claim)?;
+        let disk = lock.disk.reader();
         Ok(ChainLog::open(&disk, &dir.join(CHAIN), LayerFiles::new(&disk, dir))?.0.stamp())
+    }
+
+    /// Refuses the stopped store in `dir` if one of its volumes may be another's. It changes nothing.
+    pub fn check_volumes(dir: &Path, options: &Options) -> Result<()> {
+        options.lock_store(dir).map(drop)
     }
 
     /// Makes a store at block 0, and replaces nothing but a creation that was cut short. `progress`
@@ -67,11 +72,11 @@ impl Store {
         options: &Options,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<()> {
-        let load = |base: &Path| {
+        let load = |disk: &Disk, base: &Path| {
             let (source, spread) = (Seeded::new(genesis)?, options.spread.as_ref());
-            load_spread(&options.disk, base, genesis, &source, spread, progress)
+            load_spread(disk, base, genesis, &source, spread, progress)
         };
-        Self::create_with(dir, genesis, history_blocks, options, load)
+        Self::create_on_disk(dir, genesis, history_blocks, options, load)
     }
 
     /// [`Store::create`] with a base of the caller's making. `load` makes the base in the directory
@@ -83,11 +88,21 @@ impl Store {
         options: &Options,
         load: impl FnOnce(&Path) -> Result<Vec<TreeState>>,
     ) -> Result<()> {
+        Self::create_on_disk(dir, genesis, history_blocks, options, |_, base| load(base))
+    }
+
+    fn create_on_disk(
+        dir: &Path,
+        genesis: &Genesis,
+        history_blocks: u64,
+        options: &Options,
+        load: impl FnOnce(&Disk, &Path) -> Result<Vec<TreeState>>,
+    ) -> Result<()> {
         genesis.validate()?;
         check_history(history_blocks)?;
-        let disk = &options.disk;
-        disk.create_dir(dir)?;
+        options.disk.create_dir(dir)?;
         let lock = options.lock(dir)?;
+        let disk = &lock.anchored(&options.disk);
         let found = lock.inspect()?;
         found.check_is_vacant()?;
         if found.contents == Contents::CutCreation {
@@ -97,7 +112,7 @@ impl Store {
         let (draft, layers) = (dir.join(CHAIN_DRAFT), LayerFiles::new(disk, dir));
         let (chain_log, _) = ChainLog::open(disk, &draft, layers)?;
         Volumes::of(dir)?.tie(disk)?;
-        let trees = load(&dir.join(BASE))?;
+        let trees = load(disk, &dir.join(BASE))?;
         let genesis = Box::new(genesis.clone());
         chain_log.add(Event::Founded { genesis, trees, history_blocks }, Vec::new(), None);
         chain_log.sync()?;
@@ -112,11 +127,15 @@ impl Store {
     }
 
     /// [`Store::open`] for a caller that can replace a damaged store.
-    pub fn open_if_sound(dir: &Path, options: Options) -> Result<Self, OpenError> {
+    pub fn open_if_sound(dir: &Path, mut options: Options) -> Result<Self, OpenError> {
         let (lock, found) = options.lock_store(dir).map_err(OpenError::Refused)?;
-        // Only this directory's files are read, so `Corrupt` can mean nothing but damage to them.
+        options.disk = lock.anchored(&options.disk);
+        // Only this directory's files are read, so with its own volumes `Corrupt` means damage.
         Self::open_locked(dir, options, lock, &found).map_err(|error| match error.code {
-            Code::Corrupt => OpenError::Damaged(error),
+            Code::Corrupt => match Volumes::of(dir).and_then(|it| it.check_are_tied(&error)) {
+                Ok(()) => OpenError::Damaged(error),
+                Err(refusal) => OpenError::Refused(refusal),
+            },
             _ => OpenError::Refused(error),
         })
     }
@@ -154,7 +173,12 @@ impl Store {
         }
         let genesis = chain.genesis()?.clone();
         if !options.disk.is_read_only() {
-            Volumes::of(dir)?.tie(&options.disk)?;
+            let volumes = Volumes::of(dir)?;
+            if volumes.is_in_doubt(LAYERS) {
+                // A crash leaves such layers, but so does a copy of this store that has gone on.
+                layer_files.set_aside_from(chain.summary().next_number)?;
+            }
+            volumes.adopt(&options.disk)?;
             base.record_holdings();
             layer_files.create_dir()?;
             layer_files.retain(|block| layers.contains_key(&block))?;

@@ -27,13 +27,14 @@ impl Store {
         holds: Option<&BTreeSet<PartId>>,
         progress: &(dyn Fn(u64, u64) + Sync),
     ) -> Result<Verified> {
-        let (_lock, found) = DirectoryLock::of_store(dir, &Disk::read_only(), &Weak::new())?;
+        let (lock, found) = DirectoryLock::of_store(dir, &Disk::read_only(), &Weak::new())?;
         found.check_keeps_history()?;
         Self::check_old_share(dir, holds)?;
         if let Some(verified) = verify_format_1(dir, progress)? {
             return Ok(verified);
         }
-        let store = Stopped::open(&Disk::read_only(), dir)?;
+        let disk = lock.disk.reader();
+        let store = Stopped::open(&disk, dir)?;
         let verified = store.verify(&|done, total| {
             progress(done, total);
             Ok(())
@@ -41,7 +42,7 @@ impl Store {
         holdings::check(store.base.dir(), holds, store.base.parts_ever_indexed())?;
         // A server joins its history to its state by itself, and may have stopped before it could.
         let is_final = !found.is_a_servers();
-        let archived = outside_runtime(|| store.verify_archive(dir, is_final, progress))?;
+        let archived = outside_runtime(|| store.verify_archive(&disk, dir, is_final, progress))?;
         Ok(Verified { archived, ..verified })
     }
 }

@@ -15,6 +15,7 @@ impl Stopped {
     /// key index may be half built.
     pub(crate) fn verify_archive(
         &self,
+        disk: &Disk,
         dir: &Path,
         is_final: bool,
         progress: &(dyn Fn(u64, u64) + Sync),
@@ -22,7 +23,7 @@ impl Stopped {
         if !Archive::exists(dir) {
             return Ok(Vec::new());
         }
-        let archive = Archive::open(&Disk::read_only(), dir, self.state())?;
+        let archive = Archive::open(disk, dir, self.state())?;
         archive.lasting_damage().map_or(Ok(()), Err)?;
         let folded = self.base.folded();
         if archive.span_reaching(folded).is_none() && is_final {

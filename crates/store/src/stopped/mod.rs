@@ -1,5 +1,7 @@
 //! A store's files, opened without starting it: for checks, copies and upgrades, and to start it.
 
+pub(crate) mod untied;
+
 use crate::base::{Base, manifest::StateDigest};
 use crate::chain::Chain;
 use crate::chain_log::ChainLog;

@@ -1,0 +1,206 @@
+//! Whose volumes a store takes for its own after an upgrade or a copy, and the rights that it needs.
+
+use crate::directories::{assert_does_not_start, files, untie};
+use crate::support::{CLUSTER, Shell, eventually, give_up_roots_access};
+use forkwood_cluster::local::copy_tree;
+use forkwood_disk::Simulator;
+use forkwood_store::{Options, Store};
+use std::{fs, os::unix::fs::symlink};
+
+/// As release 0.2.0 left it.
+fn make_old(shell: &Shell, data: &str) {
+    ["", "base", "layers"].iter().for_each(|place| untie(shell, &format!("{data}/{place}")));
+    shell.sh(data, "rm -f server-of-*");
+}
+
+/// Runs `check` while `data` has the volume of `other` in place of its own.
+fn with_volume_of(shell: &Shell, [data, other, volume]: [&str; 3], check: impl FnOnce()) {
+    shell.sh("", &format!("mv {data}/{volume} aside && mv {other}/{volume} {data}/"));
+    check();
+    shell.sh("", &format!("mv {data}/{volume} {other}/ && mv aside {data}/{volume}"));
+}
+
+#[test]
+fn at_its_first_start_after_the_upgrade_a_server_takes_no_volume_that_does_not_fit() {
+    let (shell, data) = (Shell::with_cluster("--voters 1 --archives 1"), "c/node-2/data");
+    shell.ok("cluster down --dir c");
+    // The base of the second is at block 0, like the server's, so only its tie tells them apart.
+    shell.commit_blocks("--data old --history-blocks 2", 1..=6);
+    shell.commit_blocks("--data new", 1..=3);
+    let old = Store::open(&shell.path("old"), Options::default()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(old.prune()).unwrap();
+    drop(old);
+    [data, "old"].iter().for_each(|data| make_old(&shell, data));
+    let is_refused = || assert_does_not_start(&shell, "c/node-2", "is another store's");
+    for (other, volume) in [("old", "base"), ("old", "layers"), ("new", "base"), ("new", "layers")]
+    {
+        with_volume_of(&shell, [data, other, volume], is_refused);
+    }
+    shell.ok("cluster up --dir c");
+}
+
+#[test]
+fn nor_does_a_holder_take_the_base_of_another_holder() {
+    let shell = Shell::with_cluster("--voters 1 --parts 2");
+    shell.ok("cluster down --dir c");
+    let [data, other] = ["c/node-2/data", "c/node-1/data"];
+    [data, other].iter().for_each(|data| make_old(&shell, data));
+    let is_refused = || assert_does_not_start(&shell, "c/node-2", "other parts");
+    with_volume_of(&shell, [data, other, "base"], is_refused);
+    shell.ok("cluster up --dir c");
+}
+
+#[test]
+fn a_voter_that_is_damaged_at_the_upgrade_heals_once_its_operator_vouches_for_its_volumes() {
+    let (shell, data) = (Shell::with_cluster(""), "c/node-3/data");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    for lost in ["chain", "base/top"] {
+        shell.ok("cluster down --dir c");
+        make_old(&shell, data);
+        shell.sh(data, &format!("rm -r {lost}"));
+        assert_does_not_start(&shell, "c/node-3", "is another store's");
+        shell.vouch_for_volumes(data, &shell.read("c/node-3/log"));
+        shell.ok("cluster up --dir c");
+    }
+    shell.ok("cluster down --dir c");
+    assert!(shell.ok(&format!("verify --data {data}")).contains("up to block 3"));
+}
+
+#[test]
+fn the_layers_of_a_copy_that_has_gone_on_are_set_aside_at_the_upgrade() {
+    let shell = Shell::new();
+    shell.commit_blocks("--data data", 1..=2);
+    make_old(&shell, "data");
+    copy_tree(&shell.path("data"), &shell.path("copy")).unwrap();
+    shell.commit_blocks("--data copy", 3..=3);
+    make_old(&shell, "copy");
+    let layer = fs::read(shell.path("copy/layers/3")).unwrap();
+    with_volume_of(&shell, ["data", "copy", "layers"], || {
+        shell.commit_blocks("--data data", 4..=4)
+    });
+    assert!(fs::read(shell.path("copy/layers/set-aside/3")).unwrap() == layer);
+}
+
+#[test]
+fn an_old_store_opens_wherever_the_power_was_cut_while_it_tied_its_volumes() {
+    let shell = Shell::new();
+    shell.commit_blocks("--data old", 1..=2);
+    make_old(&shell, "old");
+    for calls in 0.. {
+        let data = shell.path(format!("data-{calls}"));
+        shell.sh("", &format!("cp -R old data-{calls}"));
+        let simulator = Simulator::new(&data).unwrap();
+        simulator.cut_power_after(calls);
+        let open = |dir: &_, disk| Store::open(dir, Options { disk, ..Options::default() });
+        let has_opened = open(&data, simulator.disk()).is_ok();
+        let image = shell.path(format!("image-{calls}"));
+        simulator.crash_image(&image, calls).unwrap();
+        for left in [data, image] {
+            let opened = open(&left, Simulator::new(&left).unwrap().disk());
+            opened.unwrap_or_else(|error| panic!("{calls} calls: {error}"));
+            fs::remove_dir_all(left).unwrap();
+        }
+        if has_opened {
+            break;
+        }
+    }
+}
+
+/// Stopped, with server 2's directory copied from server 3's after `prepare` has run there.
+fn copied_directory(prepare: &str) -> Shell {
+    let shell = Shell::with_cluster("--voters 1 --followers 2");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    shell.ok("cluster down --dir c");
+    shell.sh("c/node-3/data", prepare);
+    shell.sh("c", "rm -r node-2/data && cp -RP node-3/data node-2/");
+    shell
+}
+
+#[test]
+fn a_copied_directory_and_its_original_do_not_take_each_others_volumes() {
+    let shell = copied_directory("true");
+    shell.ok("cluster up --dir c");
+    shell.ok("cluster down --dir c");
+    // The second is how release 0.3.0 left a copy.
+    let both_ties = "for tie in store-id-* */store-id-*; do touch ../../node-2/data/$tie; done";
+    for left in ["true", both_ties] {
+        shell.sh("c/node-3/data", left);
+        for (id, other, volume) in
+            [(2, 3, "base"), (2, 3, "layers"), (3, 2, "base"), (3, 2, "layers")]
+        {
+            let [data, other] = [id, other].map(|id| format!("c/node-{id}/data"));
+            with_volume_of(&shell, [&data, &other, volume], || {
+                assert_does_not_start(&shell, &format!("c/node-{id}"), "is another store's");
+            });
+        }
+    }
+    shell.ok("cluster up --dir c");
+}
+
+#[test]
+fn a_copied_directory_does_not_take_the_volume_that_its_link_still_leads_to() {
+    let shell = copied_directory("mv base ../../volume && ln -s ../../volume base");
+    let before = files(&shell, "c/volume");
+    assert_does_not_start(&shell, "c/node-2", "was another server's");
+    assert!(files(&shell, "c/volume") == before);
+
+    copy_tree(&shell.path("c/volume"), &shell.path("second")).unwrap();
+    fs::remove_file(shell.path("c/node-2/data/base")).unwrap();
+    symlink(shell.path("second"), shell.path("c/node-2/data/base")).unwrap();
+    shell.vouch_for_volumes("c/node-2/data", &shell.read("c/node-2/log"));
+    shell.ok("cluster up --dir c");
+}
+
+#[test]
+fn a_server_that_waits_for_a_state_stops_when_anothers_base_appears() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.ok("cluster down --dir c");
+    shell.commit_blocks("--data other", 1..=1);
+    fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
+    let (mut server, log) = (shell.serve("c/node-2"), || shell.read("c/node-2/log"));
+    eventually("it waits", || log().contains("will be tried again"));
+    let before = files(&shell, "other");
+    symlink(shell.path("other/base"), shell.path("c/node-2/data/base")).unwrap();
+    let mut voter = shell.serve("c/node-1");
+    eventually("it stops or copies", || {
+        server.try_wait().unwrap().is_some() || log().contains("copied")
+    });
+    assert!(files(&shell, "other") == before);
+    assert!(log().contains("base was mounted over"), "{}", log());
+    voter.wait().unwrap();
+}
+
+#[test]
+fn a_server_needs_no_right_to_list_or_write_the_directories_above_its_own() {
+    give_up_roots_access();
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.ok("cluster down --dir c");
+    // The voter is founded anew, and the archive copies the state onto volumes behind links.
+    shell.sh("", "rm -r c/node-*/data c/node-1/*.voters && mkdir -p srv/1 srv/2");
+    shell.sh("srv", "for it in base layers archive; do mkdir $it && ln -s ../$it 2/; done");
+    for id in [1, 2] {
+        let config = format!("c/node-{id}/server.toml");
+        let data = format!("{:?}", shell.path(format!("srv/{id}")));
+        shell.write(&config, shell.read(&config).replace("\"data\"", &data));
+    }
+    shell.sh("", "chmod 111 srv c .");
+    let served = std::panic::catch_unwind(|| {
+        shell.ok("found --config c/node-1/server.toml --history-blocks 2");
+        for blocks in [1..=6, 7..=12] {
+            let mut servers = ["c/node-1", "c/node-2"].map(|dir| shell.serve(dir));
+            let mut both_have = |words: &str| {
+                assert!(servers.iter_mut().all(|server| server.try_wait().unwrap().is_none()));
+                let status = shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
+                String::from_utf8(status).unwrap().matches(words).count() == 2
+            };
+            eventually("both serve", || both_have("\"ready\":true"));
+            let folded = format!("\"folded\":{}", blocks.end() - 1);
+            shell.commit_blocks(CLUSTER, blocks);
+            eventually("both have folded", || both_have(&folded));
+            assert!(servers.iter_mut().all(|server| server.wait().unwrap().success()));
+        }
+        assert!(shell.ok("verify --data srv/2").contains("up to block 12"));
+    });
+    shell.sh("", "chmod 755 srv c .");
+    served.unwrap();
+}
