@@ -47,9 +47,11 @@ async fn the_version_is_the_same_from_the_checkpoint_as_from_the_records() {
     eventually("it has a checkpoint", async || index.join("checkpoint").exists()).await;
     drop(store);
     for is_rebuilt in [false, true] {
+        if is_rebuilt {
+            std::fs::remove_dir_all(&index).unwrap();
+        }
         let chain = Store::open(dir.path(), quick_options(dir.path())).unwrap().chain();
         assert_eq!(chain.version.0, chain.next_number.0 + 500, "{is_rebuilt}");
-        std::fs::remove_dir_all(&index).unwrap();
     }
 }
 
