@@ -8,7 +8,7 @@ use crate::{
     turns::{Failed, first_answer},
 };
 use bytes::Bytes;
-use forkwood_trees::Result;
+use forkwood_trees::{Code, Result};
 use futures::future::join_all;
 use prost::Message;
 use std::{cmp::Reverse, sync::Arc, time::Duration};
@@ -74,17 +74,28 @@ impl Client {
         Ok(reply.body.into())
     }
 
-    /// `Drain` and `SkipCatchUp` act on the server that is asked, so send them with [`Client::on`].
+    /// The command that has the other members stop waiting for these voters, and the client to
+    /// [`administer`](Client::administer) it. It holds only until one of those members restarts.
+    pub async fn prepare_lost(&self, voters: &[u64]) -> Result<(Client, AdminCommand)> {
+        let statuses = Vec::from_iter(self.status().await.into_iter().flat_map(|(_, it)| it));
+        if let Some(ServerStatus { id, .. }) = statuses.iter().find(|it| voters.contains(&it.id)) {
+            let why = format!("server {id} answers, so it is not lost");
+            return Err(Code::InvalidArgument.because(why));
+        }
+        // A voter that waits has looked furthest for the members.
+        let running = statuses.iter().filter(|it| !it.runs.is_empty());
+        let taker = running.max_by_key(|it| (it.runs.len(), it.joining));
+        let taker = taker.ok_or_else(|| Code::Unavailable.because("no voter answers"))?;
+        let runs = statuses.iter().flat_map(|it| it.runs.clone()).collect();
+        Ok((self.on(taker.id), AdminCommand::Lost(proto::Lost { voters: voters.into(), runs })))
+    }
+
+    /// `Drain` acts on the server that is asked, so send it with [`Client::on`].
     pub async fn administer(&self, command: AdminCommand) -> Result<()> {
-        let required = match command {
-            AdminCommand::Drain(_) => self.require_one_server().map(|_| Vec::new())?,
-            AdminCommand::SkipCatchUp(_) => {
-                self.status_of(self.require_one_server()?).await?.skip_attempt
-            }
-            _ => Vec::new(),
-        };
-        let attempt =
-            if required.is_empty() { rand::random::<[u8; 16]>().into() } else { required };
+        if let AdminCommand::Drain(_) = command {
+            self.require_one_server()?;
+        }
+        let attempt = rand::random::<[u8; 16]>().into();
         let request = proto::AdminRequest { command: Some(command), attempt };
         let sent = self.on_first(Purpose::Admin, |turn| unary(turn, "Administer", &request)).await;
         sent.map(|proto::Empty {}| ()).map_err(Failed::for_a_change)

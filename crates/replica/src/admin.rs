@@ -3,15 +3,12 @@
 use crate::{
     AdminCommand,
     peer::{Lane, Request},
-    raft::Host,
+    raft::{Host, lost},
     status::Order,
     voter,
 };
 use forkwood_trees::{AttemptId, Code, Result, ServerId};
-use std::{
-    sync::atomic::Ordering,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 /// A new voter may have the whole state to copy.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -26,8 +23,8 @@ pub async fn run(
     command: AdminCommand,
     by: Option<&str>,
 ) -> Result<()> {
-    if command == AdminCommand::SkipCatchUp {
-        return skip_catch_up(node, attempt);
+    if let AdminCommand::Lost { voters, runs } = &command {
+        return lost::declare(node, &*node.run()?, voters, runs).await;
     }
     let leader_before = node.within(LEADER_TIMEOUT, current_leader(node)).await?;
     // This server has caught up just now.
@@ -66,24 +63,4 @@ async fn send(node: &Host, order: Order) -> Result<u64> {
 async fn current_leader(node: &Host) -> Result<ServerId> {
     node.applier.reach(node.read_index.count().await).await;
     Ok(node.leader_other_than(None).await.node_id)
-}
-
-fn skip_catch_up(node: &Host, attempt: AttemptId) -> Result<()> {
-    let run = node.run()?;
-    let mut progress = node.progress.lock();
-    if progress.skipped_by == Some(attempt) {
-        return Ok(());
-    }
-    if run.is_caught_up() {
-        return Err(Code::InvalidArgument.because("this voter has caught up already"));
-    }
-    if progress.skip_attempt != Some(attempt) {
-        let why = "that override may be for an earlier wait; its attempt must be the \
-                   `skip_attempt` in this voter's present status";
-        return Err(Code::InvalidArgument.because(why));
-    }
-    (progress.skipped_by, progress.skip_attempt) = (Some(attempt), Some(AttemptId(rand::random())));
-    tracing::warn!("an operator lets this voter go on with only the peers that it hears");
-    node.skip_catch_up.store(true, Ordering::SeqCst);
-    Ok(())
 }

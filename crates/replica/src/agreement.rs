@@ -1,12 +1,10 @@
-//! Compares this server's chain with the voters', and stops a server whose chain differs or was
-//! dropped by an operator's override.
+//! Compares this server's chain with the voters', and stops a server whose chain differs.
 //!
 //! Replicas cannot diverge unless an assumption has failed or the code is wrong. If they do, a
 //! server that goes on would give other answers for the same block, and no client could tell.
 
 use crate::{
     applier::Digest,
-    era::overruled,
     node::{Node, blocking},
     peer::{Lane, Request},
     relay,
@@ -22,7 +20,7 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 const MOST_TIED_ROUNDS: u32 = 5;
 /// An empty file in the data directory of a server that a majority of the voters contradicts.
 const DIVERGED: &str = "diverged";
-/// An empty file in the data directory of a server that has learned that it was overruled.
+/// The same, as versions up to 0.3.0 named it for a server with entries that the voters dropped.
 const OVERRULED: &str = "overruled";
 
 #[derive(Debug, PartialEq)]
@@ -56,7 +54,8 @@ pub async fn stop_when_diverged(node: Arc<Node>) {
 }
 
 pub fn check_not_diverged(node: &Node) -> Result<(), Error> {
-    if !node.config.data_dir.join(DIVERGED).try_exists()? {
+    let has = |marker| node.config.data_dir.join(marker).try_exists();
+    if !has(DIVERGED)? && !has(OVERRULED)? {
         return Ok(());
     }
     Err(Code::PermissionDenied.because(format!(
@@ -94,9 +93,14 @@ async fn agrees_with(node: &Node, peer: ServerId) -> Option<bool> {
     if peer == node.me.id {
         return Some(true);
     }
-    let request = Request::Digest { applied: node.applier.applied() };
+    let position = node.applier.position();
+    let request = Request::Digest { applied: position.applied() };
     let reply = node.links.call::<Option<Digest>>(peer, Lane::Control, &request, PEER_TIMEOUT);
     let theirs = reply.await.ok()??;
+    // In one history, no entry follows that of a later leader.
+    if theirs.last?.leader_id > position.last?.leader_id {
+        return Some(false);
+    }
     let own =
         node.applier.digest_up_to(theirs.applied).filter(|it| it.applied == theirs.applied)?;
     Some(own == theirs)
@@ -112,28 +116,6 @@ fn judge(voters: &[(ServerId, Option<bool>)]) -> Finding {
     } else {
         Finding::Tied(others)
     }
-}
-
-/// Stops a server for good once it is overruled, as its forks and verdicts rest on what the cluster
-/// dropped. Its files stay, as they may be the last copy of acknowledged blocks.
-pub async fn stop_when_overruled(node: Arc<Node>) {
-    if node.stop.run_until_cancelled(node.links.overruled.cancelled()).await.is_none() {
-        return;
-    }
-    node.halt(overruled(node.me.id));
-    let (store, config) = (node.applier.discard(), node.config.clone());
-    let noted = blocking(move || {
-        drop(store);
-        config.store.disk.write_atomic(&config.data_dir.join(OVERRULED), &[])
-    });
-    if let Ok(Err(error)) = noted.await {
-        tracing::error!(%error, "after a restart, this server must hear again that it is overruled");
-    }
-}
-
-pub fn check_not_overruled(node: &Node) -> Result<()> {
-    let is_overruled = node.config.data_dir.join(OVERRULED).try_exists()?;
-    if is_overruled { Err(overruled(node.me.id)) } else { Ok(()) }
 }
 
 #[cfg(test)]

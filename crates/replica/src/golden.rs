@@ -84,7 +84,7 @@ fn a_stamp() {
     let last = "01030209";
     let cluster = "0163";
     let founding = "02f1f2";
-    // One era, which began at index 8 in term 1,000,000,000.
+    // One leap of the numbers, at index 8 in term 1,000,000,000.
     let eras = "018094ebdc030208";
     let (voters, followers) = ("0103020701010101010161", "01040164");
     let stamp = hex::decode([last, cluster, founding, eras, voters, followers].concat()).unwrap();
@@ -92,8 +92,6 @@ fn a_stamp() {
     assert_eq!(position.last, Some(log_id(9)));
     assert_eq!(position.cluster, "c");
     assert_eq!(position.founding, [0xf1, 0xf2]);
-    let in_that_era = LogId::new(Leadership { term: 1_000_000_001, node_id: ServerId(2) }, 10);
-    assert_eq!(position.eras.numbers_skipped_by(in_that_era), 0);
     assert_eq!(*position.voters.log_id(), Some(log_id(7)));
     let members: Vec<_> = position.members().map(|member| (member.id, member.address)).collect();
     assert_eq!(members, [(ServerId(1), "a".to_owned()), (ServerId(4), "d".to_owned())]);

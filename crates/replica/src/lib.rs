@@ -15,7 +15,6 @@
 //! ```
 
 mod abridge;
-mod acknowledge;
 mod admin;
 mod agreement;
 mod applier;
@@ -26,7 +25,6 @@ mod consensus;
 mod copy;
 mod directory;
 mod enlist;
-mod era;
 mod feed;
 mod founding;
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Starts a replica's tasks, and stops them.
 
 use crate::{
-    Role, acknowledge, agreement, confirm, copy, directory,
+    Role, agreement, confirm, copy, directory,
     enlist::{declare_archive, enlist},
     feed, gossip, holders,
     node::{Node, blocking},
@@ -21,7 +21,6 @@ const DISK_CHECK_EVERY: Duration = Duration::from_millis(100);
 const LAST_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn start(node: Arc<Host>) -> Result<()> {
-    agreement::check_not_overruled(&node)?;
     agreement::check_not_diverged(&node)?;
     let config = node.config.clone();
     blocking(move || {
@@ -52,13 +51,11 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
             node.spawn(sync_store(node.shared.clone()));
         }
     }
-    node.tasks.spawn(agreement::stop_when_overruled(node.shared.clone()));
     node.tasks.spawn(agreement::stop_when_diverged(node.shared.clone()));
     node.spawn(scrub::scrub_chain(node.shared.clone()));
     node.spawn(copy::run(node.shared.clone(), shut));
     node.spawn(feed::run(node.clone()));
     node.spawn(confirm::run(node.clone()));
-    node.spawn(acknowledge::run(node.clone()));
     node.spawn(gossip::run(node.shared.clone()));
     node.spawn(gossip::hail_lost_followers(node.shared.clone()));
     node.spawn(holders::watch(node.shared.clone()));

@@ -15,14 +15,11 @@ use crate::{
     unsettled::Unsettled,
     watched,
 };
-use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, OnceLock, atomic::Ordering},
     time::{Duration, Instant},
 };
 use tokio::{runtime::Handle, sync::watch};
@@ -46,12 +43,6 @@ pub struct Node {
     pub log: Mutex<Option<Log>>,
     pub progress: Mutex<Progress>,
     pub unsettled: Unsettled,
-    /// How many entries a majority of the voters has noted as committed, at this server's request.
-    pub acknowledged: watch::Sender<u64>,
-    /// The most that anyone has waited for that count to reach.
-    pub to_acknowledge: watch::Sender<u64>,
-    /// An operator's override, until a survey has used it.
-    pub skip_catch_up: AtomicBool,
     /// As last measured.
     pub room: Mutex<Option<Room>>,
     /// The most that the leader has asked to have reserved since then.
@@ -75,11 +66,6 @@ pub struct Progress {
     pub too_far_behind: bool,
     /// A voter's log has reached its floor.
     pub may_vote: bool,
-    /// The attempt that an override must have. It is new for each run of Raft and after each
-    /// override, so that no late copy of one can end a later wait.
-    pub skip_attempt: Option<AttemptId>,
-    /// That of the last override.
-    pub skipped_by: Option<AttemptId>,
     /// The store has been current once.
     pub current: bool,
     /// Whether any store has caught up since this process started.
@@ -110,9 +96,6 @@ impl Node {
             log: Mutex::default(),
             progress: Mutex::default(),
             unsettled: Unsettled::default(),
-            acknowledged: watch::Sender::default(),
-            to_acknowledge: watch::Sender::default(),
-            skip_catch_up: AtomicBool::new(false),
             room: Mutex::default(),
             to_reserve: watch::Sender::default(),
             runtime,
@@ -291,10 +274,9 @@ impl Node {
         let leader = *self.leader.borrow();
         let log = self.log.lock().clone();
         let (phase, reason) = self.phase();
-        let (relay, copied_bytes, has_joined, skip_attempt) = {
+        let (relay, copied_bytes, has_joined) = {
             let progress = self.progress.lock();
-            let skip_attempt = progress.skip_attempt.filter(|_| !progress.may_vote);
-            (progress.relay, progress.copied_bytes, progress.has_joined, skip_attempt)
+            (progress.relay, progress.copied_bytes, progress.has_joined)
         };
         ReplicaStatus {
             id: self.me.id,
@@ -311,7 +293,7 @@ impl Node {
             relay: relay.filter(|_| self.me.role == Role::Follower),
             peer_bytes_sent: self.links.sent_bytes.load(Ordering::Relaxed),
             copied_bytes,
-            skip_attempt,
+            skip_attempt: None,
         }
     }
 

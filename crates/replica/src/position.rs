@@ -3,13 +3,12 @@
 use crate::{
     Member, ReplicaConfig, Role, codec,
     consensus::{self, Action, Entry, Leadership, LogId, Voters},
-    era::Eras,
     goal::Goal,
     registry::Registry,
     voter_sets::VoterSets,
 };
 use forkwood_store::{Command, Setting, Store};
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -26,7 +25,8 @@ pub struct Position {
     pub cluster: String,
     /// A digest of the state that the cluster was founded on. Empty without a state.
     pub founding: Vec<u8>,
-    pub eras: Eras,
+    /// Only keeps its place in a stamp. Versions up to 0.3.0 listed where the numbers leapt.
+    leaps: Vec<LogId>,
     pub voters: Voters,
     pub followers: BTreeMap<ServerId, String>,
     /// Follows the rest in a stamp, and is left out while empty, as it is in those of format 1.
@@ -65,7 +65,7 @@ impl Position {
             last,
             cluster: config.cluster.clone(),
             founding: blake3::hash(&codec::encode(&agreed)).as_bytes()[..16].to_vec(),
-            eras: Eras::default(),
+            leaps: Vec::new(),
             voters: Voters::new(last, voters.into()),
             followers: BTreeMap::new(),
             changes: Changes::default(),
@@ -151,7 +151,6 @@ impl Position {
     /// changes the members under an attempt that has a verdict already.
     pub fn after<'a>(&self, entry: &'a Entry, is_repeat: bool) -> (Self, Cow<'a, Command>) {
         let mut next = Self { last: Some(entry.log_id), ..self.clone() };
-        next.eras.note(entry.log_id);
         if let Some(voters) = consensus::voters(entry) {
             next.set_voters(voters);
         }
@@ -186,7 +185,7 @@ impl Position {
                     None => Command::Fence { attempt },
                 })
             }
-            None => Cow::Owned(match self.eras.numbers_skipped_by(entry.log_id) {
+            None => Cow::Owned(match self.numbers_skipped_by(entry.log_id) {
                 0 => Command::Nothing,
                 count => Command::SkipNumbers { count },
             }),
@@ -200,6 +199,13 @@ impl Position {
         next.archives
             .retain(|id| next.followers.contains_key(id) || next.voters.get_node(id).is_some());
         (next, command)
+    }
+
+    /// A log of version 0.3.0 or earlier may leap by billions of terms, where an operator let the
+    /// voters drop blocks. The block numbers leap with it, and no election gets that far.
+    pub fn numbers_skipped_by(&self, next: LogId) -> u64 {
+        let billions = |entry: LogId| entry.leader_id.term / 1_000_000_000;
+        billions(next).saturating_sub(self.last.map_or(0, billions)) * BlockNumber::LEAP
     }
 
     fn set_voters(&mut self, voters: Voters) {

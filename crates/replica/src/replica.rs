@@ -4,7 +4,7 @@ use crate::{
     AdminCommand, LoadReport, Member, ReplicaConfig, ReplicaStatus, Revoked, Role, admin,
     lifecycle,
     node::{Node, joined},
-    raft::Host,
+    raft::{Host, lost},
     revoke, service, submit,
 };
 use forkwood_store::{Claim, Command, Store, Verdict};
@@ -197,6 +197,11 @@ impl Replica {
 
     pub fn status(&self) -> ReplicaStatus {
         self.node.status()
+    }
+
+    /// The present runs of this voter and of the peers that it hears, for [`AdminCommand::Lost`].
+    pub fn runs(&self) -> Vec<u64> {
+        self.node.run().map(|run| lost::runs_heard(&run)).unwrap_or_default()
     }
 
     /// Whether a job on this server's disk is long overdue.

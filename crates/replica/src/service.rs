@@ -9,11 +9,9 @@ use crate::peer::{
     serve_rpc,
 };
 use crate::{
-    abridge, acknowledge, codec, confirm,
-    era::{self, Eras},
-    feed, gossip,
+    abridge, codec, confirm, feed, gossip,
     node::blocking,
-    raft::{Host, tail, tenure, to_leader},
+    raft::{Floor, Host, lost, tail, tenure, to_leader},
     roster::Roster,
     submit, voter,
 };
@@ -101,26 +99,9 @@ fn admit(node: &Host, envelope: &Envelope) -> Result<()> {
     } else if *to != config.id.0 {
         format!("was dialled as server {to}")
     } else {
-        return check_eras(node, envelope);
+        return Ok(());
     };
     Err(Code::PermissionDenied.because(format!("server {} {mismatch}", config.id)))
-}
-
-fn check_eras(node: &Host, envelope: &Envelope) -> Result<()> {
-    let (own, theirs): (_, Eras) =
-        (node.applier.position(), codec::decode("eras", &envelope.eras)?);
-    let sender_is = theirs.is_overruled_by(envelope.applied, &own.eras);
-    match (sender_is, own.eras.is_overruled_by(own.applied(), &theirs)) {
-        (false, false) => Ok(()),
-        (true, false) => Err(era::overruled(ServerId(envelope.from))),
-        (false, true) => node.links.heed(Err(era::overruled(node.me.id))),
-        // Neither may stop the other, or a stale server could stop a whole cluster.
-        (true, true) => Err(Code::PermissionDenied.because(format!(
-            "servers {} and {} follow different overrides of the catch-up; empty the data \
-             directory of the one that is wrong",
-            envelope.from, node.me.id
-        ))),
-    }
 }
 
 async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<Bytes> {
@@ -143,14 +124,11 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             let store = node.applier.store()?;
             encode(&blocking(move || store.chain_records(from)).await??)
         }
-        Request::Verdict(attempt) => {
-            let verdict = node.applier.store()?.verdict(attempt).await?;
-            if verdict.as_ref().is_some_and(Result::is_ok) {
-                acknowledge::wait(node).await?;
-            }
-            encode(&verdict)
+        Request::Verdict(attempt) => encode(&node.applier.store()?.verdict(attempt).await?),
+        Request::Fence { run, vote } => encode(&lost::fence(node, &*node.run()?, run, vote).await?),
+        Request::Resume { run, vote, last } => {
+            encode(&lost::resume(&*node.run()?, run, Floor { vote, last })?)
         }
-        Request::Committed(id) => encode(&acknowledge::note(node, id).await?),
         Request::VerdictAfter { attempt, count } => {
             encode(&node.applier.verdict_after(attempt, count).await?)
         }
@@ -213,7 +191,6 @@ mod tests {
             cluster: "test".into(),
             to: 1,
             body,
-            eras: codec::encode(&Eras::default()).into(),
             ..Default::default()
         };
         assert!(service.reply(good.clone()).await.is_ok());

@@ -3,7 +3,7 @@
 use crate::{Member, Role};
 use forkwood_trees::{AttemptId, ServerId};
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -55,11 +55,11 @@ pub struct ReplicaStatus {
     pub peer_bytes_sent: u64,
     /// Payload received for state copies since the start.
     pub copied_bytes: u64,
-    /// On a voter that has not caught up: the attempt that [`AdminCommand::SkipCatchUp`] must have.
+    /// Always `None`.
     pub skip_attempt: Option<AttemptId>,
 }
 
-/// Any server takes these. All but `SkipCatchUp` get one verdict in the log.
+/// Any server takes all but `Lost`, and they get one verdict in the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminCommand {
     /// Makes a running server a voter, once it has caught up.
@@ -70,10 +70,9 @@ pub enum AdminCommand {
     ReplaceVoter { old: ServerId, new: Member },
     /// Moves the leadership, by default to any voter that is caught up and healthy.
     HandOver { to: Option<ServerId> },
-    /// Lets the server that takes this command vote with only the peers that it hears now.
-    /// **Can lose acknowledged blocks**, if that server's disk is old or empty. Its attempt is the
-    /// server's [`ReplicaStatus::skip_attempt`].
-    SkipCatchUp,
+    /// Has the other members stop waiting for these `voters`. Any voter takes it, with no leader.
+    /// It is refused if one of the others is in none of the [`runs`](crate::Replica::runs).
+    Lost { voters: BTreeSet<ServerId>, runs: BTreeSet<u64> },
 }
 
 /// A command on its way to the leader.

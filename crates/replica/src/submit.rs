@@ -1,7 +1,7 @@
 //! Gets an action into the log from any server, and waits until it is applied here.
 
 use crate::{
-    Revocations, acknowledge,
+    Revocations,
     consensus::{Action, Leadership, Submission},
     peer::{Lane, Request},
     raft::{FULL_DISK_PATIENCE, Host, Incarnation, tenure, to_leader},
@@ -9,10 +9,7 @@ use crate::{
 use forkwood_store::{Command, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::{
-    future::pending,
-    time::{Duration, Instant},
-};
+use std::{future::pending, time::Duration};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const ASK_PEERS_EVERY: Duration = Duration::from_secs(1);
@@ -78,14 +75,8 @@ pub async fn submit_for_client(node: &Host, command: Command, by: Option<&str>) 
             }
         }
     };
-    let from_here = async {
-        let began = Instant::now();
-        let block = submit_by(node, Action::Chain(command), by).await?;
-        let noted = node.within(TIMEOUT.saturating_sub(began.elapsed()), acknowledge::wait(node));
-        noted.await.map(|()| block).map_err(|error| Code::OutcomeUnknown.because(error.message))
-    };
     tokio::select! {
-        verdict = from_here => verdict,
+        verdict = submit_by(node, Action::Chain(command), by) => verdict,
         verdict = from_a_peer => verdict,
     }
 }

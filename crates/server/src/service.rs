@@ -77,7 +77,10 @@ impl Service {
             Some(Asked::HandOver(id)) => {
                 AdminCommand::HandOver { to: (id != 0).then_some(ServerId(id)) }
             }
-            Some(Asked::SkipCatchUp(_)) => AdminCommand::SkipCatchUp,
+            Some(Asked::Lost(proto::Lost { voters, runs })) => AdminCommand::Lost {
+                voters: voters.into_iter().map(ServerId).collect(),
+                runs: runs.into_iter().collect(),
+            },
             Some(Asked::SetHistoryBlocks(blocks)) => {
                 let command = Command::Administer { attempt, setting: Setting::History(blocks) };
                 return self.0.submit(command, caller, MaxLag::default()).await.map(drop);
@@ -258,7 +261,7 @@ impl Forkwood for Service {
     }
 
     async fn status(&self, _: Request<Empty>) -> Reply<proto::ServerStatus> {
-        Ok(Response::new(self.0.status()))
+        Ok(Response::new(proto::ServerStatus { runs: self.0.replica.runs(), ..self.0.status() }))
     }
 
     async fn back_up(&self, request: Request<proto::BackupMessage>) -> Reply<proto::BackupMessage> {

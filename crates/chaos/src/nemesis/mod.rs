@@ -1,5 +1,6 @@
 //! Draws rounds of faults from a seed, and inflicts them.
 
+mod lost;
 mod voters;
 
 use crate::{
@@ -63,6 +64,8 @@ pub enum Fault {
     ReplaceVoter,
     /// A change of the voters meets a partition, kills or a lost disk.
     CutChangeShort,
+    /// Voters restart while others are silent, and an operator says that those are lost.
+    AdminLost,
 }
 
 impl Fault {
@@ -72,7 +75,7 @@ impl Fault {
     /// server is still catching up.
     fn needs_a_whole_cluster(self) -> bool {
         let changes_voters = matches!(self, Self::ReplaceVoter | Self::CutChangeShort);
-        let loses_a_disk = matches!(self, Self::EmptyDisk | Self::RollBackDisk);
+        let loses_a_disk = matches!(self, Self::EmptyDisk | Self::RollBackDisk | Self::AdminLost);
         changes_voters || loses_a_disk || self.damage().is_some()
     }
 
@@ -89,11 +92,13 @@ impl Fault {
     }
 }
 
+type Log<'a> = &'a (dyn Fn(&str) + Sync);
+
 pub struct Nemesis<'a> {
     pub testbed: &'a Testbed,
     pub seed: u64,
     pub faults: &'a [Fault],
-    pub log: &'a (dyn Fn(&str) + Sync),
+    pub log: Log<'a>,
 }
 
 impl Nemesis<'_> {
@@ -211,6 +216,7 @@ impl Nemesis<'_> {
                 drop(probe.client().administer(AdminCommand::HandOver(victims[0].0)).await)
             }
             Fault::ReplaceVoter => self.testbed.replace_voter(victims[0], outward).await?,
+            Fault::AdminLost => self.testbed.lose_voters(victims, rng, self.log).await?,
             Fault::CutChangeShort => self.testbed.cut_change_short(rng, self.log).await?,
             _ => {
                 if fault == Fault::RollBackDisk || fault.damage().is_some() {

@@ -3,7 +3,7 @@
 //! Every change ends with the spare in the place of one voter. It gets there by one command or by
 //! two, and the first is the one that is cut short.
 
-use super::millis;
+use super::{Log, millis};
 use crate::{
     network::Party,
     probe::{TIMEOUT, eventually},
@@ -47,11 +47,7 @@ impl Testbed {
     }
 
     /// Replaces a voter, with a partition, kills or a lost disk in the middle of the change.
-    pub async fn cut_change_short(
-        &self,
-        rng: &mut StdRng,
-        log: &(dyn Fn(&str) + Sync),
-    ) -> Result<()> {
+    pub async fn cut_change_short(&self, rng: &mut StdRng, log: Log<'_>) -> Result<()> {
         let nobody = || Code::Unavailable.because("no server leads");
         let leader = eventually(async || self.leader().await.ok_or_else(nobody)).await?;
         let mut others = self.members().voters;
@@ -141,7 +137,7 @@ impl Testbed {
         others: &[ServerId],
         go: tokio::sync::oneshot::Sender<()>,
         rng: &mut StdRng,
-        log: &(dyn Fn(&str) + Sync),
+        log: Log<'_>,
     ) -> Result<()> {
         let (majority, beside_leader) = others.split_at(others.len().div_ceil(2) + 1);
         let (spare, mut go) = (self.members().spare, Some(go));

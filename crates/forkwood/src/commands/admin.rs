@@ -4,7 +4,7 @@ use super::init::Address;
 use crate::arguments::{ClusterArg, Confirmation, history_blocks};
 use crate::{output, progress};
 use anyhow::Result;
-use forkwood_client::proto::{Empty, Replacement};
+use forkwood_client::proto::Replacement;
 use forkwood_client::{AdminCommand, Client, Server};
 use std::time::Duration;
 
@@ -71,9 +71,10 @@ pub enum Command {
         #[command(flatten)]
         confirmation: Confirmation,
     },
-    /// Let a voter vote without hearing from enough peers first. This can lose saved blocks
-    SkipCatchUp {
-        id: u64,
+    /// Say that these voters are gone, so that the others stop waiting for them
+    Lost {
+        #[arg(required = true, value_name = "ID")]
+        ids: Vec<u64>,
         #[command(flatten)]
         cluster: ClusterArg,
         #[command(flatten)]
@@ -128,15 +129,19 @@ impl Command {
                 send(&client, AdminCommand::SetHistoryBlocks(blocks)).await?;
                 format!("The last {blocks} block(s) stay readable.")
             }
-            Self::SkipCatchUp { id, cluster, confirmation } => {
-                let server = cluster.connect().await?.on(id);
+            Self::Lost { ids, cluster, confirmation } => {
+                let (voter, command) = cluster.connect().await?.prepare_lost(&ids).await?;
                 let consequence = format!(
-                    "If server {id}'s disk is empty or was restored from an older copy, blocks \
-                     that were acknowledged can be lost. Bringing the other voters back is safe."
+                    "The other voters go on without {ids:?}. That loses no block, unless so many \
+                     of them were put back from older copies that, with {ids:?}, they are no \
+                     minority. In that case use `forkwood restore`."
                 );
-                confirmation.ask(&consequence, "skip")?;
-                send(&server, AdminCommand::SkipCatchUp(Empty {})).await?;
-                format!("Server {id} no longer waits for the voters that it cannot hear.")
+                confirmation.ask(&consequence, "lost")?;
+                send(&voter, command).await?;
+                format!(
+                    "The other voters no longer wait for {ids:?}, until they next restart. Start \
+                     those again, on empty directories if need be, or use `admin replace-voter`."
+                )
             }
         };
         output::line(done)

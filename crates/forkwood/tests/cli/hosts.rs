@@ -39,26 +39,6 @@ fn init_refuses_hosts_that_it_could_misread() {
 }
 
 #[test]
-fn a_voter_that_cannot_be_sure_waits_for_the_override() {
-    let shell = Shell::with_cluster("");
-    shell.commit_blocks(CLUSTER, 1..=1);
-    shell.ok("cluster down --dir c");
-    let _two_of_three = [shell.serve("c/node-1"), shell.serve("c/node-2")];
-    let status = || shell.json(&format!("status {CLUSTER} --json"))["servers"].clone();
-    eventually("both answer", || {
-        status()[0]["reachable"] == true && status()[1]["reachable"] == true
-    });
-    assert_eq!(status()[0]["ready"], false);
-
-    shell.fails(&format!("admin skip-catch-up 1 {CLUSTER}"), &["can be lost", "not confirmed"]);
-    for id in [1, 2] {
-        shell.ok(&format!("admin skip-catch-up {id} {CLUSTER} --yes"));
-    }
-    eventually("both serve", || status()[0]["ready"] == true && status()[1]["ready"] == true);
-    assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["block"], 1);
-}
-
-#[test]
 fn a_cluster_on_ipv6_addresses_commits_takes_a_voter_and_is_backed_up() {
     let shell = Shell::new();
     let [a, b, c, d] = free_addresses().map(|address| address.replace("127.0.0.1", "[::1]"));

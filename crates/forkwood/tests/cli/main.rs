@@ -18,6 +18,7 @@ mod large_rebuild;
 mod lasting_clients;
 mod local_cluster;
 mod logs_and_signals;
+mod lost_voters;
 mod membership;
 mod old_data;
 mod one_off;

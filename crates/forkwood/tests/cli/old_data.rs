@@ -29,6 +29,31 @@ fn a_voter_whose_log_is_ahead_of_its_store() {
     RELEASES.into_iter().for_each(|release| serves_the_released_answers(release, "log-ahead"));
 }
 
+/// `fixtures/make-leapt` says how far each server has got.
+#[test]
+fn a_chain_whose_numbers_have_leapt_keeps_them() {
+    let shell = unpack_file(Release("0.3.0"), "leapt.tar.xz", &[]);
+    let dirs = [1, 2, 3, 4, 5].map(|id| format!("leapt/node-{id}"));
+    let addresses = free_addresses::<5>();
+    move_to_addresses(&shell, &dirs, &addresses);
+    let _voters = Vec::from_iter(dirs[..3].iter().map(|dir| shell.serve(dir)));
+    for address in &addresses[..3] {
+        shell.write("one.toml", format!("servers = [{address:?}]\nprefer = {address:?}"));
+        eventually("all serve", || ready_servers(&shell, "one.toml") == 3);
+        assert_eq!(shell.ok("run --cluster one.toml questions.jsonl"), shell.read("answers.jsonl"));
+    }
+    let status = shell.json("status --cluster one.toml --json");
+    assert!((0..3).all(|voter| status["servers"][voter]["tip"] == 20_000_003), "{status}");
+
+    for dir in &dirs[3..] {
+        let mut follower = shell.serve(dir);
+        eventually("it exits", || follower.try_wait().unwrap().is_some());
+        let log = shell.read(&format!("{dir}/log"));
+        assert!(log.contains("has diverged"), "{log}");
+    }
+    shell.commit_blocks("--cluster one.toml", 20_000_004..=20_000_004);
+}
+
 #[test]
 fn three_copies_of_a_spread_base() {
     RELEASES.into_iter().for_each(|release| serves_the_released_answers(release, "spread"));
@@ -66,10 +91,7 @@ fn an_embedded_store_with_a_chain_index() {
 
 #[test]
 fn trees_of_the_least_and_the_greatest_height() {
-    let shell = Shell::new();
-    let mut tar = Command::new("tar");
-    tar.arg("-xJf").arg(fixture(FORMAT_1, "extremes.tar.xz")).current_dir(shell.path(""));
-    assert!(tar.status().unwrap().success());
+    let shell = unpack_file(FORMAT_1, "extremes.tar.xz", &[]);
     shell.ok("verify --data data");
     shell.ok("upgrade --data data");
     let released: Value = serde_json::from_str(&shell.read("roots.json")).unwrap();
@@ -280,10 +302,19 @@ fn first_change(release: Release) -> usize {
         .unwrap()
 }
 
+fn ready_servers(shell: &Shell, config: &str) -> usize {
+    let printed = shell.output(&format!("status --cluster {config} --json"), b"").stdout;
+    String::from_utf8(printed).unwrap().matches("\"ready\":true").count()
+}
+
 fn unpack(release: Release, layout: &str) -> Shell {
+    unpack_file(release, "data.tar.xz", &[layout])
+}
+
+fn unpack_file(release: Release, file: &str, only: &[&str]) -> Shell {
     let shell = Shell::new();
     let mut tar = Command::new("tar");
-    tar.arg("-xJf").arg(fixture(release, "data.tar.xz")).arg(layout).current_dir(shell.path(""));
+    tar.arg("-xJf").arg(fixture(release, file)).args(only).current_dir(shell.path(""));
     assert!(tar.status().unwrap().success());
     shell
 }
@@ -323,11 +354,7 @@ fn serves_the_released_answers(release: Release, layout: &str) {
     let mut servers: Vec<_> = dirs.iter().map(|dir| shell.serve(dir)).collect();
 
     shell.write("client.toml", format!("servers = {addresses:?}"));
-    let statuses = || {
-        let printed = shell.output("status --cluster client.toml --json", b"").stdout;
-        String::from_utf8(printed).unwrap()
-    };
-    eventually("all serve", || statuses().matches("\"ready\":true").count() == count);
+    eventually("all serve", || ready_servers(&shell, "client.toml") == count);
     let first = if layout == "archive" {
         // The second question is about a block that only an archive still has.
         let answers =

@@ -16,7 +16,7 @@ pub enum Record {
     Vote(Vote),
     TruncateAfter(Option<LogId>),
     PurgeThrough(LogId),
-    /// An override keeps the log this far.
+    /// Only a hint, which is synced with whatever comes next.
     Committed(LogId),
 }
 

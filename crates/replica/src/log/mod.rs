@@ -9,7 +9,6 @@ mod writer;
 
 use crate::{
     consensus::{self, Entry, LogId, Types, Vote},
-    era,
     pace::Pace,
     watched,
 };
@@ -58,8 +57,6 @@ struct Shared {
     unwritten_bytes: watch::Sender<u64>,
     /// When the last vote became durable, and how long that took.
     vote_saved: Mutex<Option<(Instant, Duration)>>,
-    /// A vote of a newer era, which Raft was not allowed to save.
-    refused_vote: Mutex<Option<Vote>>,
     closing: AtomicBool,
     damaged: AtomicBool,
     /// This many entries lie in or before a segment that the scrub found damaged.
@@ -80,7 +77,6 @@ impl Log {
             pace: Pace::default(),
             unwritten_bytes: watch::Sender::default(),
             vote_saved: Mutex::default(),
-            refused_vote: Mutex::default(),
             closing: AtomicBool::new(false),
             damaged: AtomicBool::new(false),
             condemned: AtomicU64::new(0),
@@ -154,24 +150,6 @@ impl Log {
 
     pub fn vote_saved(&self) -> Option<(Instant, Duration)> {
         *self.shared.vote_saved.lock()
-    }
-
-    pub fn refused_vote(&self) -> Option<Vote> {
-        *self.shared.refused_vote.lock()
-    }
-
-    /// Takes the first vote of a newer era, while Raft is not running. The log keeps only what
-    /// leads up to one of the `committed` entries.
-    pub async fn enter_era(&self, vote: Vote, committed: &[LogId]) -> io::Result<()> {
-        let is_committed =
-            |id: &LogId| committed.iter().any(|it| it.leader_id == id.leader_id && it >= id);
-        let kept = self.index().slots(..).map(|slot| slot.id).filter(is_committed).last();
-        self.write_durably(vec![Record::TruncateAfter(kept), Record::Vote(vote)]).await
-    }
-
-    /// Records durably that an entry which this log has, or has purged, is committed.
-    pub async fn note_committed(&self, id: LogId) -> io::Result<()> {
-        self.write_durably(vec![Record::Committed(id)]).await
     }
 
     /// Returns once every change so far is durable.
@@ -309,10 +287,6 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        if era::of(Some(*vote)) > era::of(self.index().vote) {
-            *self.shared.refused_vote.lock() = Some(*vote);
-            return Err(io::Error::other(era::OVERRIDE_HEARD));
-        }
         let start = Instant::now();
         self.write_durably(vec![Record::Vote(*vote)]).await?;
         *self.shared.vote_saved.lock() = Some((Instant::now(), start.elapsed()));

@@ -7,7 +7,7 @@ use super::{
     proto::{Envelope, Piece, peer_client::PeerClient},
     rpc::{Ended, RpcConnection},
 };
-use crate::{ReplicaConfig, codec, consensus::Voters, era, position::Position};
+use crate::{ReplicaConfig, codec, consensus::Voters, position::Position};
 use bytes::{Bytes, BytesMut};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -54,8 +54,6 @@ pub struct Links {
     /// Peers to route around, with the reason.
     suspects: Mutex<BTreeMap<ServerId, String>>,
     pub sent_bytes: AtomicU64,
-    /// A peer's history has dropped entries that this server has applied.
-    pub overruled: CancellationToken,
 }
 
 impl Links {
@@ -64,8 +62,8 @@ impl Links {
         position: watch::Receiver<Arc<Position>>,
         runtime: Handle,
     ) -> Self {
-        let (heard_of, links, suspects, sent_bytes, overruled) = Default::default();
-        Self { config, position, runtime, heard_of, links, suspects, sent_bytes, overruled }
+        let (heard_of, links, suspects, sent_bytes) = Default::default();
+        Self { config, position, runtime, heard_of, links, suspects, sent_bytes }
     }
 
     pub fn learn(&self, voters: &Voters) {
@@ -128,7 +126,7 @@ impl Links {
             call.metadata_mut().insert(ENTRY_BYTES_HEADER, bytes.into());
         }
         let reply = within(to, timeout, &cut, client.call(call)).await;
-        Ok(self.heed(reply)?.into_inner().data)
+        Ok(reply?.into_inner().data)
     }
 
     /// The address that another server with this one's id gives as its own, if one answers there.
@@ -150,9 +148,7 @@ impl Links {
     pub async fn ask(&self, to: ServerId, request: &Request) -> Result<Bytes> {
         let answer = self.rpc_connection(to)?.call(self.envelope(to, request)).await;
         match answer {
-            Ok(answer) if answer.failed => {
-                self.heed(Err(codec::decode("a peer's error", &answer.data)?))
-            }
+            Ok(answer) if answer.failed => Err(codec::decode("a peer's error", &answer.data)?),
             Ok(answer) => Ok(answer.data),
             Err(Ended::Refused) => Err(Self::refused_by(to)),
             Err(Ended::Broken) => Err(unreachable(to, "its connection broke")),
@@ -183,15 +179,7 @@ impl Links {
     ) -> Result<Incoming> {
         let (mut client, cut) = self.client(to, lane)?;
         let reply = within(to, timeout, &cut, client.fetch(self.envelope(to, request))).await;
-        Ok(Incoming { from: to, pieces: self.heed(reply)?.into_inner(), cut })
-    }
-
-    /// Passes a result on, and notices if it says that this server is overruled.
-    pub fn heed<T>(&self, result: Result<T>) -> Result<T> {
-        if result.as_ref().is_err_and(|error| *error == era::overruled(self.config.id)) {
-            self.overruled.cancel();
-        }
-        result
+        Ok(Incoming { from: to, pieces: reply?.into_inner(), cut })
     }
 
     fn envelope(&self, to: ServerId, request: &Request) -> Envelope {
@@ -205,8 +193,6 @@ impl Links {
             from: self.config.id.0,
             to: to.0,
             body,
-            applied: position.applied(),
-            eras: codec::encode(&position.eras).into(),
         }
     }
 

@@ -68,7 +68,7 @@ pub enum Request {
     LoadReports(GossipTable),
     /// The receiver's newest digest for at most that many entries: `Option<Digest>`.
     Digest { applied: u64 },
-    /// If the receiver has one, once it may be acknowledged: `Option<Verdict>`.
+    /// If the receiver has one: `Option<Verdict>`.
     Verdict(AttemptId),
     /// Records of the `chain` file from that offset: `Vec<Vec<u8>>`.
     ChainRecords { from: u64 },
@@ -80,8 +80,10 @@ pub enum Request {
     Address,
     /// The leader, at this address, has not heard lately that the receiver is ready: `()`.
     Hail { address: String },
-    /// This entry is committed: `()` once the receiver has it, and has synced that news.
-    Committed(LogId),
+    /// For `admin lost`, to that run of the receiver: its `Standing`, once it has synced the vote.
+    Fence { run: u64, vote: Vote },
+    /// Ends the survey of that run, with this floor: `()`.
+    Resume { run: u64, vote: Option<Vote>, last: Option<LogId> },
     /// [`Request::Verdict`], once the receiver has applied `count` entries.
     VerdictAfter { attempt: AttemptId, count: u64 },
     /// The first entries from `from` on, committed or not, of a log that has `last`: `Vec<Entry>`.

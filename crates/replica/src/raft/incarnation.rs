@@ -6,14 +6,13 @@ use super::{
     heads::Heads,
     intake::Intake,
     probe, stopped,
-    survey::{Floor, Standing, highest_vote},
-    voters_file,
+    survey::{Floor, Standing},
+    voters_file::{self, Recorded},
 };
 use crate::{
     ReplicaConfig,
     applier::Digest,
-    consensus::{self, Entry, Leadership, Types, Vote, Voters},
-    era,
+    consensus::{self, Entry, Leadership, LogId, Types, Vote, Voters},
     log::Log,
     node::Node,
     peer::{Ballot, LOG_HOLD},
@@ -28,6 +27,7 @@ use openraft::{
         AppendEntriesRequest, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
         TransferLeaderResponse, VoteRequest,
     },
+    storage::RaftLogStorage,
 };
 use parking_lot::Mutex;
 use std::{
@@ -55,9 +55,7 @@ pub struct Incarnation {
     /// Who has probed this voter before it caught up. They may be all that is left of the voters.
     pub callers: Mutex<BTreeSet<ServerId>>,
     /// What the voters file holds.
-    pub recorded: Mutex<Voters>,
-    /// The newest era that this voter has entered, which the voters file holds too.
-    pub era: AtomicU64,
+    pub recorded: Mutex<Recorded>,
     /// Held by the leader from its check of a change of members to the verdict.
     pub change_turn: tokio::sync::Mutex<()>,
     /// When a command on this leader last waited for each server that is being added.
@@ -74,10 +72,8 @@ pub struct Incarnation {
     pub(super) block_turn: tokio::sync::Mutex<()>,
     /// Write-locked while a change of members is on its way into the log.
     pub(super) members_gate: RwLock<()>,
-    /// The vote of a newer era for which the run before this one ended.
-    pub new_era: Option<Vote>,
-    /// Whether an override ended this run's survey, here or on a peer.
-    pub(super) is_overridden: AtomicBool,
+    /// Held while a vote is saved past Raft, and while Raft starts and reads its vote.
+    pub(super) vote_turn: tokio::sync::Mutex<()>,
     /// Of this voter's latest leadership. It is locked before the log's index.
     pub(super) intake: Mutex<Option<Intake>>,
     /// Of this voter's latest leadership.
@@ -110,13 +106,12 @@ struct PeerTickets {
 }
 
 impl Incarnation {
-    pub fn open(config: &ReplicaConfig, new_era: Option<Vote>) -> Result<Self> {
+    pub fn open(config: &ReplicaConfig) -> Result<Self> {
         let files = Files::new(config);
         let recorded = voters_file::read(config, &files).inspect_err(|error| {
             tracing::error!(%error, file = %config.voters_file.display(), "the voters file is lost");
         });
         let has_record = recorded.is_ok();
-        let (recorded, era) = recorded.unwrap_or_default();
         Ok(Self {
             id: rand::random(),
             log: files.open_log()?,
@@ -127,16 +122,14 @@ impl Incarnation {
             callers: Mutex::default(),
             awaited: Mutex::default(),
             being_added: Mutex::default(),
-            recorded: Mutex::new(recorded),
-            era: era.into(),
+            recorded: Mutex::new(recorded.unwrap_or_default()),
             change_turn: tokio::sync::Mutex::default(),
             committed: AtomicU64::new(0),
             held_until: Mutex::new(Instant::now()),
             block_gate: RwLock::default(),
             members_gate: RwLock::default(),
             block_turn: tokio::sync::Mutex::default(),
-            new_era,
-            is_overridden: AtomicBool::new(false),
+            vote_turn: tokio::sync::Mutex::default(),
             heads: Mutex::default(),
             intake: Mutex::default(),
             to_reserve: Mutex::default(),
@@ -177,14 +170,25 @@ impl Incarnation {
         self.raft.get().ok_or_else(|| stopped("this voter is still catching up"))
     }
 
-    /// An override that the running Raft has not taken part in.
-    pub fn override_heard(&self) -> Option<Vote> {
-        self.raft.get()?;
-        let of_peers = highest_vote(self.answers.lock().values().map(|answer| &answer.standing));
-        let votes = of_peers.into_iter().chain(self.log.refused_vote());
-        let vote = votes.max_by_key(|vote| vote.leader_id)?;
-        let is_newer = era::of(Some(vote)) > era::of(self.log.index().vote);
-        is_newer.then_some(vote)
+    /// Makes this voter's vote at least `vote`, whatever its log, and whoever leads.
+    pub(super) async fn raise_vote(&self, vote: Vote) -> Result<()> {
+        let _turn = self.vote_turn.lock().await;
+        let mut own = self.log.index().vote;
+        while own < Some(vote) {
+            let Some(raft) = self.raft.get() else {
+                return Ok(self.log.clone().save_vote(&vote).await?);
+            };
+            // Raft takes a vote only from a candidate with a full log and its leader's consent.
+            let last_log_id = Some(LogId::new(Leadership { term: u64::MAX, ..vote.leader_id }, 0));
+            let request = VoteRequest { vote, last_log_id, leadership_transfer_from: own };
+            own = Some(raft.vote(request).await.map_err(stopped)?.vote);
+        }
+        Ok(())
+    }
+
+    /// Takes no further part in any election that has begun.
+    pub(super) async fn change_ticket(&self) {
+        self.ticket.write().await.value = rand::random();
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -216,7 +220,8 @@ impl Incarnation {
     pub fn standing(&self, node: &Node, ticket: u64) -> Standing {
         // Read first, so that it is true of the vote and the log below.
         let caught_up = self.is_caught_up();
-        let recorded = self.recorded.lock().clone();
+        let Recorded { voters: recorded, reached } = self.recorded.lock().clone();
+        let floor = self.floor();
         let leaving = node.progress.lock().leaving;
         let (can_write, room) = (node.trouble().is_none() && !node.hangs(), node.room());
         let (job_time, pile) = (node.job_time(), node.pile());
@@ -243,12 +248,12 @@ impl Incarnation {
                 Some(applied) if !index.continues(applied) => Some(applied),
                 _ => index.last(),
             },
-            committed: index.committed.max(position.last),
             purged: index.purged,
             voters: known.pop().expect("it has the applied ones"),
             previous_voters: known.pop(),
             recorded,
-            era: self.era.load(Ordering::SeqCst),
+            reached,
+            floor,
             unreachable,
         }
     }

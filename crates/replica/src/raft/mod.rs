@@ -6,6 +6,7 @@ mod heads;
 mod holding;
 mod incarnation;
 mod intake;
+pub mod lost;
 #[cfg(test)]
 mod model;
 mod network;
@@ -25,22 +26,13 @@ pub use propose::FULL_DISK_PATIENCE;
 pub use survey::Floor;
 pub use witnesses::Witnesses;
 
-use crate::{
-    ReplicaConfig,
-    consensus::Types,
-    era,
-    node::{Node, blocking},
-};
-use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
+use crate::{ReplicaConfig, consensus::Types, node::Node};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use network::Network;
-use openraft::{LogIdOptionExt, RaftLogReader, SnapshotPolicy, storage::RaftLogStorage};
+use openraft::{LogIdOptionExt, SnapshotPolicy};
 use parking_lot::Mutex;
 use state_machine::StateMachine;
-use std::{
-    fmt::Display,
-    ops::Deref,
-    sync::{Arc, atomic::Ordering},
-};
+use std::{fmt::Display, ops::Deref, sync::Arc};
 
 pub type Raft = openraft::Raft<Types, StateMachine>;
 
@@ -63,7 +55,6 @@ impl Host {
     /// Returns the run before.
     pub fn replace_run(&self, run: Option<Arc<Incarnation>>) -> Option<Arc<Incarnation>> {
         self.progress.lock().may_vote = false;
-        self.progress.lock().skip_attempt = Some(AttemptId(rand::random()));
         *self.log.lock() = run.as_ref().map(|run| run.log.clone());
         std::mem::replace(&mut self.run.lock(), run)
     }
@@ -80,18 +71,11 @@ impl Deref for Host {
 /// Until this returns, the voter neither votes nor acknowledges.
 pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Incarnation>) -> Result<&'a Raft> {
     let (floor, heard) = probe::survey(node, run).await;
-    let mut log = run.log.clone();
+    let log = run.log.clone();
     // A log that was opened on a full disk is not yet known to be durable.
     log.flush().await?;
-    record_era(node, run, era::of(floor.vote)).await?;
-    let own_vote = log.read_vote().await?;
-    match floor.vote {
-        Some(vote) if era::of(floor.vote) > era::of(own_vote) => {
-            let committed = heard.values().filter_map(|it| survey::surely_committed(it, &heard));
-            log.enter_era(vote, &Vec::from_iter(committed)).await?;
-        }
-        Some(vote) if own_vote.is_none_or(|own| own < vote) => log.save_vote(&vote).await?,
-        _ => {}
+    if let Some(vote) = floor.vote {
+        run.raise_vote(vote).await?;
     }
 
     let is_below = log.index().last() < floor.last;
@@ -111,23 +95,9 @@ pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Incarnation>) -> Result<&'
 
     let network = Network { node: node.clone(), run: run.clone(), target: ServerId(0) };
     let applier = StateMachine::new(node.clone(), run.clone(), &position);
+    let _turn = run.vote_turn.lock().await;
     let raft = Raft::new(node.me.id, raft_config(&node.config)?, network, log, applier).await;
     Ok(run.started(raft.map_err(stopped)?))
-}
-
-/// So that a later override does not use this era again, though it finds only older disks.
-async fn record_era(node: &Node, run: &Incarnation, era: u64) -> Result<()> {
-    let voters = run.recorded.lock().clone();
-    // A file that is lost must stay so until this voter has caught up, and is then written whole.
-    if run.era.fetch_max(era, Ordering::SeqCst) < era && voters.log_id().is_some() {
-        let (config, files) = (node.config.clone(), run.files.clone());
-        let written = blocking(move || voters_file::write(&config, &files, &voters, era)).await?;
-        // The log and the store show the era too, and the cluster may have no other way to go on.
-        if let Err(error) = written {
-            tracing::error!(%error, "the voters file cannot be written");
-        }
-    }
-    Ok(())
 }
 
 fn raft_config(config: &ReplicaConfig) -> Result<Arc<openraft::Config>> {

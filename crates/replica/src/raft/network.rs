@@ -165,7 +165,7 @@ mod tests {
         let (dir, [me, leaver]) = (tempfile::tempdir().unwrap(), [1, 2].map(ServerId));
         let members = vec![Member { id: me, address: "a.invalid:1".into(), role: Role::Voter }];
         let config = ReplicaConfig::new("test".into(), me, dir.path().join("data"), members);
-        let run = Arc::new(Incarnation::open(&config, None).unwrap());
+        let run = Arc::new(Incarnation::open(&config).unwrap());
         let node = Arc::new(Node::new(config, tokio::runtime::Handle::current()).unwrap());
         let mut removal = entry(1, 0);
         removal.payload =

@@ -6,7 +6,6 @@ use super::{
     survey::{self, Floor, Heard, Standing},
 };
 use crate::{
-    era,
     node::Node,
     peer::{Lane, Request},
 };
@@ -14,7 +13,6 @@ use forkwood_trees::{Result, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{
     collections::{BTreeSet, HashMap},
-    sync::atomic::Ordering,
     time::{Duration, Instant},
 };
 
@@ -72,7 +70,7 @@ pub async fn run<T>(node: &Node, run: &Incarnation) -> T {
     }
 }
 
-fn targets(node: &Node, run: &Incarnation) -> BTreeSet<ServerId> {
+pub(super) fn targets(node: &Node, run: &Incarnation) -> BTreeSet<ServerId> {
     let own = run.voters(node);
     node.links.learn(&own);
     let mut targets: BTreeSet<_> = own.nodes().map(|(id, _)| *id).collect();
@@ -121,32 +119,15 @@ pub async fn probe(
     Ok(standing)
 }
 
-/// Waits until the answers are enough, or an operator says that they must do, here or on the peer
-/// whose era this voter is entering. Returns the answers too.
+/// Waits until the answers are enough, or `admin lost` has set the floor. Returns the answers too.
 pub async fn survey(node: &Node, run: &Incarnation) -> (Floor, Heard) {
-    let start = Instant::now();
     loop {
         let heard = heard(node, run);
-        // Every peer that is up has had the time to answer twice by then.
-        let has_waited = start.elapsed() > TIMEOUT;
-        let overruled = has_waited && node.skip_catch_up.load(Ordering::SeqCst);
-        let floor = match (survey::decide(&heard), run.new_era) {
-            (decided, Some(vote)) if decided.is_ok() || has_waited => {
-                let highest = survey::floor(&heard).vote.filter(|highest| *highest > vote);
-                Ok(survey::floor_with(highest.or(Some(vote)), &heard))
-            }
-            // An override here too would only begin yet another era.
-            (_, Some(_)) => Err(era::OVERRIDE_HEARD.into()),
-            (Err(_), None) if overruled => Ok(survey::overridden_floor(&heard, node.me.id)),
-            (decided, None) => decided,
-        };
-        match floor {
+        match survey::decide(&heard).or_else(|why| run.floor().ok_or(why)) {
             Err(why) => report(node, why),
             Ok(floor) => {
-                tracing::info!(heard = ?heard.keys(), overruled, "heard enough to start Raft");
+                tracing::info!(heard = ?heard.keys(), "heard enough to start Raft");
                 node.progress.lock().waiting = None;
-                node.skip_catch_up.store(false, Ordering::SeqCst);
-                run.is_overridden.store(overruled || run.new_era.is_some(), Ordering::SeqCst);
                 run.set_floor(floor);
                 return (floor, heard);
             }
@@ -157,28 +138,16 @@ pub async fn survey(node: &Node, run: &Incarnation) -> (Floor, Heard) {
 
 /// The floor may include an entry that was never committed, and that its only holder has lost
 /// since. No log would ever reach it, so a voter that is below its floor goes on surveying.
-pub fn survey_again(node: &Node, run: &Incarnation) {
-    match survey::decide(&heard(node, run)) {
-        // That floor is for another era than this run's, which is about to end.
-        Ok(floor) if era::of(floor.vote) > era::of(run.log.index().vote) => {}
-        Ok(floor) => {
-            node.progress.lock().waiting = None;
-            run.set_floor(floor);
+pub fn survey_again(node: &Node, run: &Incarnation, present: Floor) {
+    let heard = heard(node, run);
+    match survey::decide(&heard) {
+        Ok(floor) => run.set_floor(floor),
+        Err(why) if !node.in_touch() && survey::floor(&heard).last < present.last => {
+            return report(node, why);
         }
-        Err(why) if !node.in_touch() && !override_stands(node, run) => report(node, why),
-        Err(_) => node.progress.lock().waiting = None,
+        Err(_) => {}
     }
-}
-
-/// Whether an override has ended the survey, and a voter that is heard still reaches the floor.
-/// Another override would then only begin the recovery again.
-pub fn override_stands(node: &Node, run: &Incarnation) -> bool {
-    let Some(floor) = run.floor().filter(|_| run.is_overridden.load(Ordering::SeqCst)) else {
-        return false;
-    };
-    let mut heard = Heard::from([(node.me.id, run.standing(node, 0))]);
-    heard.extend(run.answers.lock().iter().map(|(id, answer)| (*id, answer.standing.clone())));
-    survey::floor_with(floor.vote, &heard).last >= floor.last
+    node.progress.lock().waiting = None;
 }
 
 pub fn heard(node: &Node, run: &Incarnation) -> Heard {

@@ -5,10 +5,10 @@
 
 use crate::{
     consensus::{LogId, Vote, Voters, are_majority},
-    era,
     room::Room,
 };
 use forkwood_trees::{Error, ServerId};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -39,8 +39,6 @@ pub struct Standing {
     pub applied: u64,
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
-    /// The newest entry that it knows to be committed.
-    pub committed: Option<LogId>,
     /// The log holds only the entries after this one.
     pub purged: Option<LogId>,
     /// The newest in its log, committed or not. Empty if they are in a state that it has lost.
@@ -49,8 +47,10 @@ pub struct Standing {
     pub previous_voters: Option<Voters>,
     /// The newest that it has known to be committed, which no old disk takes back. May be empty.
     pub recorded: Voters,
-    /// The newest era that it has entered, which no old disk takes back either.
-    pub era: u64,
+    /// A committed entry that its log has had, which no old disk takes back either.
+    pub reached: Option<LogId>,
+    /// `None` until its survey has ended.
+    pub floor: Option<Floor>,
     /// The peers that it fails to call.
     pub unreachable: BTreeSet<ServerId>,
 }
@@ -60,6 +60,11 @@ impl Standing {
         self.voters.voter_ids().next().is_some()
     }
 
+    /// Entries that a peer has purged, and whose state it has lost, may hide a change of voters.
+    fn hides_nothing_from(&self, longest: &Self) -> bool {
+        self.knows_voters() || self.purged <= longest.last
+    }
+
     pub fn leaves_out(&self, id: ServerId) -> bool {
         self.knows_voters() && self.voters.get_node(&id).is_none()
     }
@@ -67,9 +72,13 @@ impl Standing {
 
 type VoterSet = BTreeSet<ServerId>;
 
+/// No server has this id, so a vote for it elects no one.
+const NOBODY: ServerId = ServerId(0);
+const RESTORE: &str = "`forkwood restore` founds a new cluster from the data that is left";
+
 /// At least what the voter can have promised. It takes this vote as its own, and until its log
 /// is this long it does not campaign and votes only for candidates whose log is.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Floor {
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
@@ -80,49 +89,17 @@ pub struct Floor {
 pub type Heard = BTreeMap<ServerId, Standing>;
 
 pub fn floor(heard: &Heard) -> Floor {
-    floor_with(highest_vote(heard.values()), heard)
-}
-
-/// The floor that an operator's override gives: a vote in an era that none of `heard` has seen.
-pub fn overridden_floor(heard: &Heard, me: ServerId) -> Floor {
-    // The vote is lost with the log, and the voters file may be lost too.
-    let eras = heard.values().flat_map(|s| {
-        [s.era, era::of(s.vote), era::of_entry(s.last), era::of_entry(*s.recorded.log_id())]
-    });
-    floor_with(Some(era::next(eras.max().unwrap_or(0), me)), heard)
-}
-
-/// `vote` is at least the highest in `heard`.
-pub fn floor_with(vote: Option<Vote>, heard: &Heard) -> Floor {
     // A server that its own log gives no vote cannot campaign, so nobody may wait for that log.
     // Whatever it holds that was committed, a voter holds too.
     let may_lead = |(id, standing): &(&ServerId, &Standing)| {
         !standing.knows_voters() || standing.voters.voter_ids().any(|voter| voter == **id)
     };
-    let kept = |standing: &Standing| match era::of(standing.vote) < era::of(vote) {
-        true => surely_committed(standing, heard),
-        false => standing.last,
-    };
-    Floor { vote, last: heard.iter().filter(may_lead).filter_map(|(_, s)| kept(s)).max() }
+    let last = heard.iter().filter(may_lead).filter_map(|(_, standing)| standing.last).max();
+    Floor { vote: highest_vote(heard.values()), last }
 }
 
-/// The newest entry of `own` that is committed, whatever the voters that are not heard have done.
-/// Only that much of its log goes into a newer era.
-pub fn surely_committed(own: &Standing, heard: &Heard) -> Option<LogId> {
-    let Some(last) = own.last else { return own.committed };
-    let has_been_cut = era::of(own.vote) > era::of_entry(own.last);
-    // Raft's own rule: a majority took the entry from the leader that wrote it.
-    let took_it = |id: &ServerId| {
-        heard.get(id).is_some_and(|s| {
-            s.last >= own.last && s.vote.is_some_and(|vote| vote.leader_id == last.leader_id)
-        })
-    };
-    let is_held = own.knows_voters() && are_majority(&own.voters, took_it);
-    if has_been_cut || is_held { own.last } else { own.committed }
-}
-
-/// The floor, if enough voters have been heard to be sure of it. Otherwise why not.
-pub fn decide(heard: &Heard) -> Result<Floor, String> {
+/// The answer that says who the voters are.
+fn longest(heard: &Heard) -> Result<&Standing, String> {
     let informed = heard.values().filter(|s| s.last.is_some() && s.knows_voters());
     let Some(longest) = informed.max_by_key(|standing| standing.last) else {
         return Err("it has no state, and no peer that has one has answered".into());
@@ -136,11 +113,16 @@ pub fn decide(heard: &Heard) -> Result<Floor, String> {
             Vec::from_iter(members)
         ));
     }
+    Ok(longest)
+}
+
+/// The floor, if enough voters have been heard to be sure of it. Otherwise why not.
+pub fn decide(heard: &Heard) -> Result<Floor, String> {
+    let longest = longest(heard)?;
     let memberships = in_force(longest, heard);
     let sets = Vec::from_iter(memberships.iter().flat_map(|voters| voters.get_joint_config()));
     let meets_every_majority = |counts: fn(&Standing) -> bool| {
-        // Entries that a peer has purged, and whose state it has lost, may hide a change of voters.
-        let vouches = |s: &&Standing| counts(s) && (s.knows_voters() || s.purged <= longest.last);
+        let vouches = |s: &&Standing| counts(s) && s.hides_nothing_from(longest);
         let count =
             |set: &VoterSet| set.iter().filter_map(|id| heard.get(id)).filter(vouches).count();
         sets.iter().all(|set| count(set) >= enough(set))
@@ -158,24 +140,80 @@ pub fn decide(heard: &Heard) -> Result<Floor, String> {
         return Ok(floor(heard));
     }
 
-    // A server that is being added may lead already, by a change that none of the others has.
-    let members = memberships.iter().flat_map(|voters| voters.nodes()).map(|(id, _)| id);
-    let silent: BTreeSet<_> = members.filter(|id| !heard.contains_key(id)).collect();
+    let silent = silent_members(&memberships, heard);
     if !silent.is_empty() {
         let needed = sets.iter().copied().map(enough).max().unwrap_or(0);
+        let cure = match check_are_spared(heard, &silent) {
+            Ok(()) => &format!("`forkwood admin lost {}` ends the wait", silent.iter().join(" ")),
+            Err(_) => RESTORE,
+        };
         return Err(format!(
             "before it votes it must hear from {needed} caught-up peers and their leader, or \
-             from all voters; {:?} have not answered. A voter that is lost can be started again \
-             on an empty directory",
-            Vec::from_iter(silent)
+             from all voters; {:?} have not answered. If they cannot be started, {cure}",
+            Vec::from_iter(&silent)
         ));
     }
     if !meets_every_majority(|standing| standing.intact) {
-        return Err("no majority of the voters has its log and its voters file, so acknowledged \
-                    blocks may be lost; only an operator can decide to go on"
-            .into());
+        return Err(format!(
+            "no majority of the voters has its log and its voters file, so acknowledged blocks \
+             may be lost. If those cannot be put back, {RESTORE}"
+        ));
     }
     Ok(floor(heard))
+}
+
+/// The vote that all of `heard` must sync to go on without the `lost` members. Otherwise why they
+/// may not.
+///
+/// A member that is called lost may only be cut off, and lead. It may count a copy that a starting
+/// voter has forgotten, so no more of its entries may reach the others.
+pub fn fence(heard: &Heard, lost: &VoterSet) -> Result<Vote, String> {
+    check_are_spared(heard, lost)?;
+    let highest = highest_vote(heard.values()).map_or(0, |vote| vote.leader_id.term);
+    Ok(Vote::new(highest + 1, NOBODY))
+}
+
+/// [`decide`] without the `lost` members. The same runs gave the answers behind [`fence`], all
+/// synced that vote, and only then were asked for these.
+pub fn decide_without(heard: &Heard, lost: &VoterSet, fence: Vote) -> Result<Floor, String> {
+    if let Some((id, _)) = heard.iter().find(|(_, standing)| standing.vote < Some(fence)) {
+        return Err(format!("server {id} has not saved the vote that fences the others off"));
+    }
+    check_are_spared(heard, lost).map(|()| floor(heard))
+}
+
+fn check_are_spared(heard: &Heard, lost: &VoterSet) -> Result<(), String> {
+    if let Some(id) = lost.iter().find(|id| heard.contains_key(id)) {
+        return Err(format!("server {id} answers, so it is not lost"));
+    }
+    let longest = longest(heard)?;
+    let memberships = in_force(longest, heard);
+    let silent = silent_members(&memberships, heard);
+    if let Some(id) = lost.difference(&silent).next() {
+        return Err(format!("server {id} is not a voter"));
+    }
+    if let Some(id) = silent.difference(lost).next() {
+        return Err(format!("server {id} has not answered either; start it, or name it too"));
+    }
+    let is_sound = |id: &ServerId| {
+        heard
+            .get(id)
+            .is_some_and(|s| s.intact && s.last >= s.reached && s.hides_nothing_from(longest))
+    };
+    let Some(voters) = memberships.iter().find(|voters| !are_majority(voters, is_sound)) else {
+        return Ok(());
+    };
+    let unsound = Vec::from_iter(voters.voter_ids().filter(|id| !is_sound(id)));
+    Err(format!(
+        "voters {unsound:?} are silent or have lost data, and are no minority, so the rest may \
+         lack acknowledged blocks. If they cannot be brought back, {RESTORE}"
+    ))
+}
+
+/// A server that is being added may lead already, by a change that none of the others has.
+fn silent_members(memberships: &[&Voters], heard: &Heard) -> VoterSet {
+    let members = memberships.iter().flat_map(|voters| voters.nodes()).map(|(id, _)| *id);
+    members.filter(|id| !heard.contains_key(id)).collect()
 }
 
 /// The voters whose majority may have elected a leader or committed an entry that `longest` lacks.
@@ -196,6 +234,6 @@ fn enough(set: &VoterSet) -> usize {
     set.len().div_ceil(2)
 }
 
-pub fn highest_vote<'a>(standings: impl Iterator<Item = &'a Standing>) -> Option<Vote> {
+fn highest_vote<'a>(standings: impl Iterator<Item = &'a Standing>) -> Option<Vote> {
     standings.filter_map(|s| s.vote).max_by_key(|vote| (vote.leader_id, vote.committed))
 }

@@ -10,7 +10,6 @@ use super::{
 };
 use crate::{
     consensus::{Entry, LogId},
-    era,
     node::Node,
     peer::{Lane, Request},
 };
@@ -19,7 +18,7 @@ use openraft::{
     LogIdOptionExt,
     storage::{IOFlushed, RaftLogStorage},
 };
-use std::{sync::atomic::Ordering, time::Duration};
+use std::time::Duration;
 use tokio::time::timeout;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,15 +29,12 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 pub fn stuck_holder(me: ServerId, floor: Floor, heard: &Heard) -> Option<(ServerId, &Standing)> {
     let mut holders = heard.iter().filter(|(_, standing)| standing.last >= floor.last);
     let are_all_stuck = holders.clone().all(|(_, standing)| !standing.can_write);
-    // The tail of an earlier era may have to be cut.
-    let is_source = |it: &Standing| {
-        it.last == floor.last && era::of(it.vote) == era::of(floor.vote) && !it.leaves_out(me)
-    };
+    let is_source = |it: &Standing| it.last == floor.last && !it.leaves_out(me);
     holders.find(|(_, it)| are_all_stuck && is_source(it)).map(|(id, standing)| (*id, standing))
 }
 
 /// The stuck holder in `heard`, once this voter's state reaches its log. `None` if it stops being
-/// that first, or an operator overrides: then perhaps nobody has such a state.
+/// that first: then perhaps nobody has such a state.
 pub async fn source(
     node: &Node,
     run: &Incarnation,
@@ -51,9 +47,6 @@ pub async fn source(
     while timeout(CHECK_EVERY, node.applier.reach(needed)).await.is_err() {
         let now = run.answers.lock().get(&holder).map(|it| (holder, it.standing.clone()));
         stuck_holder(node.me.id, floor, &Heard::from_iter(now))?;
-        if node.skip_catch_up.load(Ordering::SeqCst) {
-            return None;
-        }
     }
     Some(holder)
 }

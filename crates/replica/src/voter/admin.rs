@@ -65,7 +65,7 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
             move_leadership(node, &run, attempt, to, order.leader_before).await?;
             return Ok(node.applier.applied());
         }
-        AdminCommand::SkipCatchUp => return Err(invalid("that command is not for the leader")),
+        AdminCommand::Lost { .. } => return Err(invalid("that command is not for the leader")),
     };
     let change = MemberChange { add, remove };
     let mut leaders = node.leader.subscribe();

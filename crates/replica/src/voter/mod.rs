@@ -10,7 +10,6 @@ pub use admin::administer;
 pub use handover::hand_over;
 
 use crate::{
-    consensus::Vote,
     node::blocking,
     raft::{self, Host, Incarnation, probe},
 };
@@ -21,12 +20,10 @@ const RESTART_PAUSE: Duration = Duration::from_millis(500);
 
 /// Runs Raft until the replica stops. After a failure it starts again, as if from a crash.
 pub async fn supervise(node: Arc<Host>) {
-    let mut new_era = None;
     while !node.stop.is_cancelled() {
-        let Err(error) = node.unless_stopped(one_run(&node, new_era.take())).await;
+        let Err(error) = node.unless_stopped(one_run(&node)).await;
         if let Some(run) = node.replace_run(None) {
             run.close().await;
-            new_era = run.override_heard();
         }
         if node.stop.is_cancelled() {
             return;
@@ -38,9 +35,9 @@ pub async fn supervise(node: Arc<Host>) {
     }
 }
 
-async fn one_run(node: &Arc<Host>, new_era: Option<Vote>) -> Result<Infallible> {
+async fn one_run(node: &Arc<Host>) -> Result<Infallible> {
     let config = node.config.clone();
-    let run = Arc::new(blocking(move || Incarnation::open(&config, new_era)).await??);
+    let run = Arc::new(blocking(move || Incarnation::open(&config)).await??);
     node.replace_run(Some(run.clone()));
     let work = async {
         let raft = raft::start(&node.shared, &run).await?;

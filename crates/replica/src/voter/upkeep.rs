@@ -3,21 +3,24 @@
 
 use super::{hand_over, handover::hand_over_to, hang, reconfigure};
 use crate::{
-    era,
+    consensus::LogId,
     node::blocking,
     raft::{
-        CLOSE_BEHIND_ENTRIES, Floor, Host, Incarnation, Raft, probe, stopped, tail, voters_file,
+        CLOSE_BEHIND_ENTRIES, Floor, Host, Incarnation, Raft, probe, stopped, tail,
+        voters_file::{self, Recorded},
     },
 };
 use forkwood_trees::{Code, Result, ServerId};
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
-use std::{convert::Infallible, sync::atomic::Ordering, time::Duration};
+use std::{cmp::max_by_key, convert::Infallible, time::Duration};
 use tokio::time::sleep;
 
 const CATCH_UP_CHECK_EVERY: Duration = Duration::from_millis(10);
 /// A voter that cannot write may lead already, and then needs only a moment to hand its log out.
 const STUCK_PATIENCE: Duration = Duration::from_secs(2);
 const RECORD_CHECK_EVERY: Duration = Duration::from_millis(100);
+/// A copy of the data directory that is older than this, or than an election, is known to be old.
+const RECORD_LOG_EVERY: Duration = Duration::from_secs(10);
 const CHORES_EVERY: Duration = Duration::from_millis(500);
 /// Disks tend to fill together, and a successor that has not noticed yet could not save its vote.
 const ROUNDS_BEFORE_HANDING_OVER: u64 = 2;
@@ -76,20 +79,13 @@ async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let is_below = |floor: Floor| run.log.index().last() < floor.last;
     let mut stuck = None;
     while let Some(floor) = run.floor().filter(|floor| is_below(*floor)) {
-        probe::survey_again(node, run);
+        probe::survey_again(node, run, floor);
         let is_stuck = tail::stuck_holder(node.me.id, floor, &probe::heard(node, run)).is_some();
         let last = run.log.index().last();
         stuck.take_if(|(at, _)| !is_stuck || *at != last);
         if stuck.get_or_insert((last, std::time::Instant::now())).1.elapsed() > STUCK_PATIENCE {
             let why = "the voter with the longest log cannot write, so it will copy that log";
             return Err(Code::Unavailable.because(why));
-        }
-        // Whoever had the longest log may be gone for good, so hear again who is left.
-        if node.skip_catch_up.load(Ordering::SeqCst) {
-            if !probe::override_stands(node, run) {
-                return Err(Code::Unavailable.because("an operator told it to skip its catch-up"));
-            }
-            node.skip_catch_up.store(false, Ordering::SeqCst);
         }
         sleep(CATCH_UP_CHECK_EVERY).await;
     }
@@ -99,27 +95,27 @@ async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
         let files = run.files.clone();
         blocking(move || files.mark_intact()).await??;
     }
-    if let Err(error) = record_voters(node, run).await {
+    if let Err(error) = record(node, run, None).await {
         let file = node.config.voters_file.display();
         tracing::error!(%error, %file, "the voters file cannot be written; trying again");
     }
     run.set_caught_up();
     node.progress.lock().may_vote = true;
-    node.skip_catch_up.store(false, Ordering::SeqCst);
     raft.runtime_config().elect(true);
     tracing::info!("caught up; voting");
     Ok(())
 }
 
-/// Brings the voters file up to the voters that are committed. It never goes back.
-async fn record_voters(node: &Host, run: &Incarnation) -> Result<()> {
+/// Brings the voters file up to the voters that are committed, and to `reached`. It never goes back.
+async fn record(node: &Host, run: &Incarnation, reached: Option<LogId>) -> Result<()> {
     let (config, files) = (node.config.clone(), run.files.clone());
-    let (voters, recorded) = (run.committed_voters(node), run.recorded.lock().clone());
-    let era = run.era.load(Ordering::SeqCst);
-    let written = blocking(move || match voters.log_id() > recorded.log_id() {
-        true => voters_file::write(&config, &files, &voters, era).map(|()| voters),
+    let before = run.recorded.lock().clone();
+    let voters = max_by_key(run.committed_voters(node), before.voters.clone(), |it| *it.log_id());
+    let now = Recorded { voters, reached: reached.max(before.reached) };
+    let written = blocking(move || match now != before {
+        true => voters_file::write(&config, &files, &now).map(|()| now),
         // The file may be from before this data directory.
-        false => files.mark_recorded().map(|()| recorded),
+        false => files.mark_recorded().map(|()| now),
     });
     let written = written.await??;
     *run.recorded.lock() = written;
@@ -127,14 +123,25 @@ async fn record_voters(node: &Host, run: &Incarnation) -> Result<()> {
 }
 
 async fn keep_recording(node: &Host, run: &Incarnation) -> Result<()> {
+    let leader = |entry: Option<LogId>| entry.map(|entry| entry.leader_id);
+    let mut written = std::time::Instant::now();
     loop {
         sleep(RECORD_CHECK_EVERY).await;
-        let recorded = *run.recorded.lock().log_id();
-        if *run.committed_voters(node).log_id() > recorded
-            && let Err(error) = record_voters(node, run).await
-        {
-            tracing::debug!(%error, "the voters file cannot be written");
-            sleep(CHORES_EVERY).await;
+        let Recorded { voters, reached } = run.recorded.lock().clone();
+        let committed = run.log.index().committed;
+        let is_due = run.committed_voters(node).log_id() > voters.log_id()
+            || leader(committed) > leader(reached)
+            || (committed > reached && written.elapsed() > RECORD_LOG_EVERY);
+        if !is_due {
+            continue;
+        }
+        run.log.flush().await?;
+        match record(node, run, committed).await {
+            Ok(()) => written = std::time::Instant::now(),
+            Err(error) => {
+                tracing::debug!(%error, "the voters file cannot be written");
+                sleep(CHORES_EVERY).await;
+            }
         }
     }
 }
@@ -145,9 +152,6 @@ async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
         sleep(CHORES_EVERY).await;
         if run.log.is_damaged() {
             return Err(Code::Corrupt.because("a log segment failed its checksum"));
-        }
-        if run.override_heard().is_some() {
-            return Err(Code::Unavailable.because(era::OVERRIDE_HEARD));
         }
         trim(node, run, raft).await?;
         let cannot_apply = node.applier.trouble().is_some() || node.applier.applied() == 0;

@@ -5,6 +5,7 @@
 //! A request and its reply are one step; what goes stale is a candidate's or a leader's tally, and
 //! the answers that a surveyor has gathered.
 
+mod lost;
 mod state;
 mod steps;
 
@@ -15,6 +16,8 @@ use steps::Step;
 const SAFE: &str = "every leader has every entry that was committed in an earlier term";
 const REMEMBERS: &str = "a caught-up voter has every committed entry that it ever acknowledged";
 const LIVE: &str = "once all servers are up and hear each other, one of them can be elected";
+const RESUMES: &str = "after an `admin lost` that is not refused, one of the rest can be elected";
+const IS_DECLARED: &str = "`admin lost` ends a wait";
 const RECOVERS: &str = "a voter that lost its disk catches up";
 const CHANGES: &str = "the change of voters is committed";
 
@@ -38,6 +41,16 @@ enum Rule {
     WithoutWitnesses,
     /// Also the whole rule, on machines whose voters file goes back in time with their data.
     WithoutTheVotersFile,
+    /// The voters that are called lost only count as empty.
+    WithoutTheFence,
+    WithoutFencingTheCaughtUp,
+    WithoutLaterAnswers,
+    /// A server's answer counts once it has synced the fence itself.
+    WithoutWaitingForAllFences,
+    WithoutTicketsAtTheFence,
+    WithoutBindingTheRuns,
+    /// The whole rule, and an operator who names a voter though others have old disks.
+    WithoutASoundMajority,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +71,10 @@ struct Cluster {
     /// Whether a server can get the entry that removes it. Servers withhold it, but a log from an
     /// earlier version may have it.
     tells_leavers: bool,
+    /// An operator may say once, at any time, that these are lost.
+    lost: Set,
+    /// Whether all its fences and answers are one step, where the search would be too large.
+    fences_at_once: bool,
     /// The search starts after these, where it would otherwise be too large.
     opening: &'static [&'static [Step]],
     rule: Rule,
@@ -76,6 +93,8 @@ impl Cluster {
             crashing,
             stepwise,
             tells_leavers: false,
+            lost: 0,
+            fences_at_once: false,
             opening,
             rule,
         }
@@ -126,10 +145,15 @@ impl Cluster {
             self.conclude(&mut state, by, &all);
             state.note_catching_up();
         }
-        self.ids().any(|candidate| {
+        self.has_a_winner(&state, Set::MAX)
+    }
+
+    fn has_a_winner(&self, state: &State, among: Set) -> bool {
+        let ids = || self.ids().filter(|id| among >> id & 1 == 1);
+        ids().any(|candidate| {
             let log = state.servers[candidate].log;
             let phase = state.servers[candidate].phase;
-            let grants = self.ids().filter(|id| state.servers[*id].may_vote_for(log));
+            let grants = ids().filter(|id| state.servers[*id].may_vote_for(log));
             phase == Phase::CaughtUp
                 && self.is_voter(state.config(log), candidate)
                 && self.is_quorum(state.config(log), grants.map(|id| 1 << id).sum())
@@ -175,6 +199,7 @@ impl Model for Cluster {
         let mut next = state.clone();
         self.take(&mut next, step)?;
         next.note_catching_up();
+        self.forget_a_spent_declaration(&mut next);
         Some(next)
     }
 
@@ -186,6 +211,10 @@ impl Model for Cluster {
             Property::always(SAFE, |_, state: &State| state.leaders_are_complete()),
             Property::always(REMEMBERS, |_, state: &State| state.caught_up_voters_remember()),
             Property::always(LIVE, Self::can_elect),
+            Property::always(RESUMES, Self::can_resume),
+            Property::sometimes(IS_DECLARED, |it: &Self, state: &State| {
+                it.lost == 0 || state.has_resumed
+            }),
             Property::sometimes(RECOVERS, |_, state: &State| state.has_recovered),
             Property::sometimes(CHANGES, changes),
         ]

@@ -10,8 +10,17 @@ const MOST_TERMS: usize = 3;
 pub type Set = u8;
 /// A term, and a place among its entries from 1. The founding entry is `(0, 0)`.
 pub type Entry = (u8, u8);
-/// A term, and whether its candidate is known to have won.
-pub type Vote = (u8, bool);
+pub type Vote = (u8, Stage);
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    #[default]
+    Asked,
+    /// The term's candidate is known to have won.
+    Won,
+    /// The least that a fence can be: above this term's leader, and below every later candidate.
+    Fenced,
+}
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub enum Config {
@@ -81,6 +90,16 @@ pub struct Term {
     pub committed: u8,
 }
 
+/// An operator's `admin lost`, once its first answers are in.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+pub struct Declaration {
+    pub fence: Vote,
+    /// The servers that are still in the run that gave the first answer.
+    pub bound: Set,
+    pub fenced: Set,
+    pub answers: [Option<Report>; MOST_SERVERS],
+}
+
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
 pub struct State {
     pub servers: [Server; MOST_SERVERS],
@@ -88,6 +107,8 @@ pub struct State {
     pub won_twice: bool,
     pub crashes: u8,
     pub has_recovered: bool,
+    pub declaration: Option<Declaration>,
+    pub has_resumed: bool,
 }
 
 impl Server {
@@ -105,7 +126,7 @@ impl State {
     pub fn after_first_election(servers: usize, config: Config) -> Self {
         let mut state = Self::default();
         state.terms[0].configs[0] = config;
-        state.servers[..servers].fill(Server { vote: (1, true), ..Server::default() });
+        state.servers[..servers].fill(Server { vote: (1, Stage::Won), ..Server::default() });
         state.terms[1].candidate = Some(0);
         state.lead(0);
         state
@@ -114,7 +135,7 @@ impl State {
     pub fn lead(&mut self, id: usize) {
         let Server { vote: (term, _), log, .. } = self.servers[id];
         self.won_twice |= self.terms[term as usize].base.replace(log).is_some();
-        self.servers[id].vote = (term, true);
+        self.servers[id].vote = (term, Stage::Won);
         self.servers[id].role = Role::Leader { matched: [0; MOST_SERVERS] };
         self.write(id, (term, 1), self.config(log));
     }

@@ -2,18 +2,21 @@
 
 use super::{
     Cluster, Rule,
-    state::{Config, Entry, MOST_SERVERS, Phase, Report, Role, Server, Set, State, Vote},
+    state::{Config, Entry, MOST_SERVERS, Phase, Report, Role, Server, Set, Stage, State, Vote},
 };
 use crate::{
     consensus::{self, Leadership, LogId, Voters},
     raft::{
         Witnesses,
-        survey::{self, Heard, Standing},
+        survey::{self, Floor, Heard, Standing},
     },
 };
 use forkwood_trees::ServerId;
 use openraft::Membership;
 use std::collections::BTreeSet;
+
+/// The real rule sees the model's terms this far apart, which leaves room for fences between them.
+const SPACING: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
@@ -54,10 +57,22 @@ pub enum Step {
         by: usize,
         heard: Set,
     },
+    /// An operator says that the cluster's `lost` are.
+    Declare,
+    Fence {
+        server: usize,
+    },
+    Answer {
+        server: usize,
+    },
+    Resume {
+        server: usize,
+    },
 }
 
 impl Cluster {
     pub(super) fn list_steps(&self, state: &State, steps: &mut Vec<Step>) {
+        self.list_steps_of_a_declaration(state, steps);
         for id in self.ids() {
             let server = &state.servers[id];
             let others = self.ids().filter(|other| *other != id);
@@ -110,22 +125,31 @@ impl Cluster {
         self.stepwise >> id & 1 == 1 && state.servers[id].phase == Phase::Surveying
     }
 
+    /// The assumption: with those that have lost data already, `more` are no majority.
+    pub(super) fn can_spare(&self, state: &State, more: Set) -> bool {
+        let forgetful = self.ids().filter(|id| state.servers[*id].forgetful);
+        let forgetful = more | forgetful.map(|id| 1 << id).sum::<Set>();
+        let old_set_is_over =
+            self.from_the_founding && state.config(state.committed()) == Config::New;
+        (old_set_is_over || !self.is_quorum(Config::Old, forgetful))
+            && !self.is_quorum(Config::New, forgetful)
+    }
+
     /// The disks that `server` can come back with: its own, any earlier one, or none.
     fn list_restarts(&self, state: &State, server: usize, steps: &mut Vec<Step>) {
         let Server { vote, log, empty, .. } = state.servers[server];
         steps.push(Step::Restart { server, vote, log, empty });
-        let forgetful = self.ids().filter(|id| *id == server || state.servers[*id].forgetful);
-        let forgetful: Set = forgetful.map(|id| 1 << id).sum();
-        let old_set_is_over =
-            self.from_the_founding && state.config(state.committed()) == Config::New;
-        if (self.is_quorum(Config::Old, forgetful) && !old_set_is_over)
-            || self.is_quorum(Config::New, forgetful)
-        {
+        if !self.can_spare(state, 1 << server) {
             return;
         }
-        steps.push(Step::Restart { server, vote: (0, false), log: (0, 0), empty: true });
+        steps.push(Step::Restart { server, vote: Vote::default(), log: (0, 0), empty: true });
         for log in state.entries(log) {
-            steps.push(Step::Restart { server, vote: vote.min((log.0.max(1), true)), log, empty });
+            steps.push(Step::Restart {
+                server,
+                vote: vote.min((log.0.max(1), Stage::Won)),
+                log,
+                empty,
+            });
         }
     }
 
@@ -134,7 +158,7 @@ impl Cluster {
         match step {
             Step::Campaign { by, term } => {
                 state.terms[term as usize].candidate = Some(by as u8);
-                state.servers[by].vote = (term, false);
+                state.servers[by].vote = (term, Stage::Asked);
                 state.servers[by].role = Role::Candidate { votes: 1 << by, stale_tickets: 0 };
                 if self.is_quorum(state.config(state.servers[by].log), 1 << by) {
                     state.lead(by);
@@ -160,9 +184,18 @@ impl Cluster {
                     ..Server::default()
                 };
                 state.servers.iter_mut().for_each(|surveyor| surveyor.met &= !(1 << server));
+                if let Some(declaration) = &mut state.declaration
+                    && self.rule != Rule::WithoutBindingTheRuns
+                {
+                    declaration.bound &= !(1 << server);
+                }
                 state.crashes += 1;
                 self.change_tickets(state, 1 << server);
             }
+            Step::Declare => self.declare(state)?,
+            Step::Fence { server } => self.fence(state, server)?,
+            Step::Answer { server } => self.answer(state, server)?,
+            Step::Resume { server } => self.resume(state, server)?,
             Step::CopyTail { by, entry } => state.servers[by].log = entry,
             Step::Ask { by, peer } => self.ask(state, by, peer),
             Step::Conclude { by, heard } => {
@@ -293,10 +326,7 @@ impl Cluster {
         let surveys_again = !matches!(self.rule, Rule::Old | Rule::WithoutSurveyingAgain);
         (before == Phase::Surveying || (before != Phase::CaughtUp && surveys_again))
             .then_some(())?;
-        let standing = |(id, report): (u64, &Option<Report>)| {
-            Some((ServerId(id), self.standing(state, (*report)?)))
-        };
-        let mut heard: Heard = (0..).zip(reports).filter_map(standing).collect();
+        let mut heard = self.heard(state, reports);
         let floor = survey::floor(&heard);
         if self.rule == Rule::WithoutHearingTheLeader {
             heard.entry(ServerId(0)).or_default();
@@ -308,27 +338,41 @@ impl Cluster {
             heard.insert(ServerId(u64::MAX), Standing { last, ..Standing::default() });
         }
         survey::decide(&heard).ok()?;
-        let last = floor.last.map_or((0, 0), |id| (id.leader_id.term as u8, id.index as u8));
-        let server = &mut state.servers[by];
-        if let Phase::Below(first) = before {
-            server.phase = Phase::Below(first.min(last));
-            return Some(());
-        }
-        *server = Server { phase: Phase::Below(last), met: 0, answers: <_>::default(), ..*server };
-        if let Some(vote) = floor.vote.filter(|_| self.rule != Rule::WithoutRestoringTheVote) {
-            server.vote = (vote.leader_id.term as u8, vote.committed);
-        }
+        self.take_floor(&mut state.servers[by], floor);
         Some(())
     }
 
+    pub(super) fn take_floor(&self, server: &mut Server, floor: Floor) {
+        let last =
+            floor.last.map_or((0, 0), |id| ((id.leader_id.term / SPACING) as u8, id.index as u8));
+        if let Phase::Below(first) = server.phase {
+            server.phase = Phase::Below(first.min(last));
+            return;
+        }
+        *server = Server { phase: Phase::Below(last), met: 0, answers: <_>::default(), ..*server };
+        if let Some(vote) = floor.vote.filter(|_| self.rule != Rule::WithoutRestoringTheVote) {
+            server.vote = server.vote.max(modelled(vote));
+        }
+    }
+
+    pub(super) fn heard(&self, state: &State, reports: &[Option<Report>]) -> Heard {
+        let standing = |(id, report): (u64, &Option<Report>)| {
+            Some((ServerId(id), self.standing(state, (*report)?)))
+        };
+        (0..).zip(reports).filter_map(standing).collect()
+    }
+
     fn standing(&self, state: &State, report: Report) -> Standing {
-        let Report { vote: (term, committed), log, caught_up, empty, applied, recorded } = report;
+        let Report { vote: (term, stage), log, caught_up, empty, applied, recorded } = report;
         let leadership = |term: u8| Leadership {
-            term: term.into(),
+            term: SPACING * u64::from(term),
             node_id: ServerId(state.terms[term as usize].candidate.unwrap_or(0).into()),
         };
         let id = |(term, place): Entry| Some(LogId::new(leadership(term), place.into()));
-        let vote = (term > 0).then(|| consensus::Vote { leader_id: leadership(term), committed });
+        let vote = (term > 0).then(|| match stage {
+            Stage::Fenced => fence_above(term),
+            _ => consensus::Vote { leader_id: leadership(term), committed: stage == Stage::Won },
+        });
         let recorded = self.voters(id(recorded).filter(|_| recorded > (0, 0)), Config::Old);
         let standing =
             Standing { caught_up, intact: !empty, vote, recorded, ..Standing::default() };
@@ -354,7 +398,7 @@ impl Cluster {
         Voters::new(entry, Membership::new_with_defaults(sets, newcomers))
     }
 
-    fn change_tickets(&self, state: &mut State, of: Set) {
+    pub(super) fn change_tickets(&self, state: &mut State, of: Set) {
         for server in &mut state.servers {
             if let Role::Candidate { stale_tickets, .. } = &mut server.role
                 && !matches!(self.rule, Rule::WithoutTickets | Rule::Absent)
@@ -365,6 +409,19 @@ impl Cluster {
     }
 }
 
-fn members(set: Set) -> BTreeSet<ServerId> {
+pub fn modelled(vote: consensus::Vote) -> Vote {
+    let stage = match (vote.leader_id.term % SPACING, vote.committed) {
+        (1.., _) => Stage::Fenced,
+        (_, true) => Stage::Won,
+        (_, false) => Stage::Asked,
+    };
+    ((vote.leader_id.term / SPACING) as u8, stage)
+}
+
+pub fn fence_above(term: u8) -> consensus::Vote {
+    consensus::Vote::new(SPACING * u64::from(term) + 1, ServerId(u64::MAX))
+}
+
+pub fn members(set: Set) -> BTreeSet<ServerId> {
     (0..8).filter(|id| set >> id & 1 == 1).map(ServerId).collect()
 }

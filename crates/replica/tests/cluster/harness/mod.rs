@@ -152,9 +152,7 @@ impl Cluster {
 
     /// Gives a command under a new attempt.
     pub async fn admin(&self, id: ServerId, command: AdminCommand) -> forkwood_trees::Result<()> {
-        let required =
-            self.status(id).skip_attempt.filter(|_| command == AdminCommand::SkipCatchUp);
-        self.replica(id).admin(required.unwrap_or(AttemptId(rand::random())), command).await
+        self.replica(id).admin(AttemptId(rand::random()), command).await
     }
 
     pub fn status(&self, id: ServerId) -> ReplicaStatus {
@@ -282,13 +280,7 @@ impl Cluster {
         for id in self.ids() {
             let store = self.current(id).await;
             assert_eq!(*store.tip(), *tip, "server {id}");
-            // Numbers leap after an override, so each ancestor leads to the dropped blocks above it.
-            let parent =
-                |h: &Arc<Header>| (h.height.0 > 0).then(|| store.header(h.parent).unwrap());
-            let from =
-                |h: Arc<Header>| (h.number.0..).map_while(|n| store.header(BlockNumber(n)).ok());
-            let headers = std::iter::successors(Some(store.tip()), parent).flat_map(from);
-            let headers: BTreeMap<_, _> = headers.map(|header| (header.number, header)).collect();
+            let headers = Vec::from_iter((0..).map_while(|n| store.header(BlockNumber(n)).ok()));
             let answers = store.snapshot(tip.number).unwrap().read(&sample(tip)).await;
             assert!(answers.iter().all(Result::is_ok), "server {id}: {answers:?}");
             seen.push((headers, answers));

@@ -1,0 +1,69 @@
+//! `admin lost`, on real processes.
+
+use crate::support::{CLUSTER, Shell, eventually};
+use std::process::{Child, Command};
+
+/// Starts two of three voters, and waits until the status of each has these words.
+fn start_waiting(shell: &Shell, ids: [usize; 2], words: &str) -> [Child; 2] {
+    let servers = ids.map(|id| shell.serve(&format!("c/node-{id}")));
+    eventually(words, || {
+        let table = shell.output(&format!("status {CLUSTER}"), b"").stdout;
+        String::from_utf8(table).unwrap().matches(words).count() == 2
+    });
+    servers
+}
+
+fn kill(servers: [Child; 2]) {
+    for mut server in servers {
+        server.kill().unwrap();
+        server.wait().unwrap();
+    }
+}
+
+#[test]
+fn after_a_power_cut_with_one_voter_dead_the_command_that_status_names_resumes_the_chain() {
+    let shell = Shell::with_cluster("");
+    shell.commit_blocks(CLUSTER, 1..=1);
+    shell.fails(&format!("admin lost 3 {CLUSTER} --yes"), &["server 3 answers"]);
+    (1..=3).for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
+
+    // The second time shows that the first is not remembered.
+    for block in [2, 3] {
+        let servers = start_waiting(&shell, [1, 2], "`forkwood admin lost 3`");
+        shell.fails(&format!("admin lost 3 {CLUSTER}"), &["older copies", "not confirmed"]);
+        shell.fails(&format!("admin lost 3 7 {CLUSTER} --yes"), &["server 7 is not a voter"]);
+        shell.ok(&format!("admin lost 3 {CLUSTER} --yes"));
+        shell.commit_blocks(CLUSTER, block..=block);
+        kill(servers);
+    }
+    shell.ok("cluster up --dir c");
+    assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["block"], 3);
+}
+
+/// Voters 1 and 2 go on without 3. Then 2 is put back to before that, and tries again with 3.
+#[test]
+fn a_second_command_beside_a_restored_data_directory_gives_no_number_twice() {
+    let shell = Shell::with_cluster("");
+    shell.commit_blocks(CLUSTER, 1..=1);
+    shell.ok("cluster down --dir c");
+    let (data, snapshot) = (shell.path("c/node-2/data"), shell.path("snapshot"));
+    assert!(Command::new("cp").arg("-a").args([&data, &snapshot]).status().unwrap().success());
+    let mut files = std::fs::read_dir(shell.path("c/node-2")).unwrap().map(|it| it.unwrap().path());
+    let voters_file = files.find(|it| it.extension().is_some_and(|it| it == "voters")).unwrap();
+    let before = std::fs::read(&voters_file).unwrap();
+
+    let servers = start_waiting(&shell, [1, 2], "`forkwood admin lost 3`");
+    shell.ok(&format!("admin lost 3 {CLUSTER} --yes"));
+    shell.commit_blocks(CLUSTER, 2..=2);
+    let tip = shell.json(&format!("tip {CLUSTER} --json"));
+    eventually("it records the election", || std::fs::read(&voters_file).unwrap() != before);
+    kill(servers);
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(snapshot, data).unwrap();
+
+    let servers = start_waiting(&shell, [2, 3], "[1] have not answered");
+    shell.fails(&format!("admin lost 1 {CLUSTER} --yes"), &["[1, 2]", "`forkwood restore`"]);
+    kill(servers);
+    shell.ok("cluster up --dir c");
+    assert_eq!(shell.json(&format!("tip {CLUSTER} --json")), tip);
+}
