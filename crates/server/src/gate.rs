@@ -2,7 +2,7 @@
 
 use crate::ServerConfig;
 use crate::credentials::{Access, Identity};
-use forkwood_proto::{Reloading, in_file, wire::Socket};
+use forkwood_proto::{Reloading, wire::Socket};
 use forkwood_replica::{AdmitPeer, KnownRevocations};
 use forkwood_trees::Result;
 use std::{
@@ -11,11 +11,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::{sync::watch, time::sleep};
-use tokio_rustls::{
-    TlsAcceptor,
-    rustls::pki_types::{CertificateDer, pem::PemObject},
-    server::TlsStream,
-};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
 /// How long a new connection of a revoked identity lasts.
@@ -48,8 +44,7 @@ impl Gate {
         let tls = Reloading::new(files.paths(), move || {
             let mut tls = files.for_server()?;
             tls.alpn_protocols = vec![protocol.into()];
-            let own = CertificateDer::from_pem_file(&files.cert).map_err(in_file(&files.cert))?;
-            Ok(Tls { acceptor: Arc::new(tls).into(), own: Identity::from_certificate(&own) })
+            Ok(Tls { acceptor: Arc::new(tls).into(), own: Identity::from_file(&files.cert)? })
         })?;
         let warn = |error| tracing::warn!("the earlier credentials stay in use: {error}");
         Ok(Some(Arc::new(Self { tls: tls.reporting(warn), revocations })))

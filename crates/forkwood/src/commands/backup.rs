@@ -10,6 +10,7 @@ use forkwood_store::{Options, Store, Work, back_up_state, copy_archive, is_being
 use forkwood_trees::{BlockNumber, ServerId};
 use futures::future::{BoxFuture, FutureExt};
 use indicatif::ProgressBar;
+use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,8 +22,8 @@ pub struct Args {
     /// A new directory, or that of a backup that was cut short
     #[arg(long, value_name = "DIR")]
     to: PathBuf,
-    /// The server to copy from; an archive's history is copied too [default: a ready one that is no
-    /// archive and does not lead]
+    /// The server to copy from; an archive's history is copied too [default: the archive with the
+    /// most blocks, or else a server that does not lead]
     #[arg(long, value_name = "ID")]
     server: Option<u64>,
 }
@@ -55,7 +56,7 @@ impl Args {
         let client = self.cluster.connect().await?;
         let donor = match self.server {
             Some(id) => id,
-            None => least_busy(&client).await?,
+            None => best_donor(&client).await?,
         };
         // A server that is behind will not lend its chain, which is better known before the copy.
         client.on(donor).tip().await?;
@@ -125,19 +126,20 @@ async fn copy_history(
     check_has_history(Store::open(to, options.clone())?, history)
 }
 
-async fn least_busy(client: &Client) -> Result<u64> {
-    let ready = client.status().await.into_iter().filter_map(|(_, s)| s.ok().filter(|s| s.ready));
-    let mut ready: Vec<_> = ready.collect();
-    ready
-        .sort_by_key(|status| (!status.archived.is_empty(), status.role == "leader", status.forks));
-    let least_busy = ready.first().context("no server is ready; `forkwood status` says why")?;
-    if let Some(archive) = ready[1..].iter().find(|status| !status.archived.is_empty()) {
-        eprintln!(
-            "Old blocks are left out. To keep an archive's too, add --server {}.",
-            archive.id
-        );
+/// Old blocks can be had from nowhere else, so an archive comes first. One with a fault comes last,
+/// since its copy may fail.
+async fn best_donor(client: &Client) -> Result<u64> {
+    let statuses = Vec::from_iter(client.status().await.into_iter().flat_map(|(_, status)| status));
+    let best = statuses.iter().filter(|status| status.ready).min_by_key(|status| {
+        let has_fault = status.counters.get("archive_faults").is_some_and(|faults| *faults > 0);
+        let archived: u64 = status.archived.iter().map(|it| it.last - it.first + 1).sum();
+        (has_fault, Reverse(archived), status.role == "leader", status.forks)
+    });
+    let best = best.context("no server is ready; `forkwood status` says why")?;
+    if best.archived.is_empty() && statuses.iter().any(|status| !status.archived.is_empty()) {
+        eprintln!("Old blocks are left out, since no archive is ready and sound.");
     }
-    Ok(least_busy.id)
+    Ok(best.id)
 }
 
 /// A backup speaks the store's own encoding, which only a patch release is sure to keep.

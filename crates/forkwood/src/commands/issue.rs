@@ -3,10 +3,12 @@
 
 use super::init::{Address, listen_where_reachable};
 use crate::{arguments::HoldingArgs, output};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use clap::builder::FalseyValueParser;
+use forkwood_client::{Client, ClientConfig};
 use forkwood_cluster::DEFAULT_DAYS;
 use forkwood_cluster::layout::Layout;
-use forkwood_server::credentials::Access;
+use forkwood_server::credentials::{Access, Identity, Revocations, Revoked};
 use forkwood_server::{Member, Role};
 use std::path::PathBuf;
 
@@ -28,6 +30,8 @@ pub enum Command {
         /// How long the certificate lasts
         #[arg(long, default_value_t = DEFAULT_DAYS)]
         days: u32,
+        #[command(flatten)]
+        inquiry: Inquiry,
     },
     /// Write the config and certificate of a server that is to join the cluster
     Server {
@@ -44,6 +48,8 @@ pub enum Command {
         /// The directory that `init` wrote
         #[arg(long)]
         dir: PathBuf,
+        #[command(flatten)]
+        inquiry: Inquiry,
     },
     /// Renew a server's or a client's certificate in place, with the same key
     Renewal {
@@ -55,19 +61,68 @@ pub enum Command {
         /// How long the certificate lasts
         #[arg(long, default_value_t = DEFAULT_DAYS)]
         days: u32,
+        #[command(flatten)]
+        inquiry: Inquiry,
     },
 }
 
+/// Finds out which names are revoked, since a certificate for one would be useless.
+#[derive(clap::Args)]
+pub struct Inquiry {
+    /// Do not ask the cluster which names it has revoked
+    #[arg(long, env = "FORKWOOD_OFFLINE", value_parser = FalseyValueParser::new())]
+    offline: bool,
+}
+
+impl Inquiry {
+    /// A cluster need not run yet, nor be in reach of its authority.
+    async fn revoked(&self, layout: &Layout) -> Result<Revocations> {
+        // A renewal needs only the authority, and no configs.
+        let mut revoked = Revocations::from_iter(layout.revoked().unwrap_or_default());
+        if !self.offline {
+            match revoked_by_cluster(layout).await {
+                Ok(more) => _ = revoked.add(&more),
+                Err(why) => eprintln!("The cluster was not asked for its revoked names: {why:#}"),
+            }
+        }
+        Ok(revoked)
+    }
+
+    async fn check(&self, layout: &Layout, name: &str) -> Result<()> {
+        let is_free = self.revoked(layout).await?.check(name).is_ok();
+        ensure!(is_free, "{name:?} is revoked for good; issue a certificate with another name");
+        Ok(())
+    }
+}
+
+/// Asks under a name of its own, since the directory's admin may be the one that is revoked.
+async fn revoked_by_cluster(layout: &Layout) -> Result<Revocations> {
+    let (home, name) = (tempfile::tempdir()?, format!("issue-{}", std::process::id()));
+    let config = ClientConfig::load(layout.write_client(home.path(), &name, Access::Reader, 1)?)?;
+    let client = Client::connect(&ClientConfig { retry_ms: 0, ..config }).await?;
+    let statuses = client.status().await.into_iter().flat_map(|(_, status)| status);
+    Ok(statuses.flat_map(|status| status.revoked).flat_map(Revoked::try_from).collect())
+}
+
 impl Command {
-    pub fn run(self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
         match self {
-            Self::Client { name, role, dir, out, days } => {
+            Self::Client { name, role, dir, out, days, inquiry } => {
+                let layout = Layout::new(&dir)?;
+                inquiry.check(&layout, &name).await?;
                 let out = out.unwrap_or_else(|| dir.join("clients").join(&name));
-                let config = Layout::new(&dir)?.write_client(&out, &name, role, days)?;
+                let config = layout.write_client(&out, &name, role, days)?;
                 let config = config.display();
                 output::line(format_args!("Wrote {config}. Give {name} its whole directory."))
             }
-            Self::Server { address: Address(address), voter, reuse_address, holding, dir } => {
+            Self::Server {
+                address: Address(address),
+                voter,
+                reuse_address,
+                holding,
+                dir,
+                inquiry,
+            } => {
                 let role = if voter { Role::Voter } else { Role::Follower };
                 let layout = Layout::new(&dir)?;
                 if !reuse_address && let Some(id) = layout.server_at(&address)? {
@@ -76,14 +131,27 @@ impl Command {
                          renewal`. If it is gone for good, give --reuse-address"
                     );
                 }
-                let Member { id, address, .. } =
-                    layout.add_server(address, role, &holding.into(), listen_where_reachable)?;
-                let revoked = Vec::from_iter(layout.revoked()?.into_iter().map(String::from));
-                output::line(format_args!(
-                    "Its config has `revoked = {revoked:?}`, like those in {}. Add any that only \
-                     the hosts' configs have.",
-                    dir.display()
-                ))?;
+                let (revoked, holding) = (inquiry.revoked(&layout).await?, holding.into());
+                let id = loop {
+                    let Member { id, .. } = layout.add_server(
+                        address.clone(),
+                        role,
+                        &holding,
+                        listen_where_reachable,
+                    )?;
+                    match revoked.check(&format!("node-{id}")) {
+                        Ok(()) => break id,
+                        // No id is given twice.
+                        Err(_) => std::fs::remove_dir_all(layout.server_dir(id))?,
+                    }
+                };
+                let listed = Vec::from_iter(layout.revoked()?.into_iter().map(String::from));
+                if !listed.is_empty() {
+                    output::line(format_args!(
+                        "It will revoke {listed:?}, which the configs in {} list.",
+                        dir.display()
+                    ))?;
+                }
                 output::line(format_args!(
                     "Copy {} to {address}, and run there: forkwood serve --config server.toml",
                     layout.server_dir(id).display()
@@ -93,8 +161,10 @@ impl Command {
                 }
                 Ok(())
             }
-            Self::Renewal { certificate, dir, days } => {
-                let name = Layout::new(&dir)?.authority()?.renew(&certificate, days)?.name;
+            Self::Renewal { certificate, dir, days, inquiry } => {
+                let layout = Layout::new(&dir)?;
+                inquiry.check(&layout, &Identity::from_file(&certificate)?.name).await?;
+                let name = layout.authority()?.renew(&certificate, days)?.name;
                 output::line(format_args!(
                     "Renewed {}. Put it in place of {name}'s own copy: a server needs no restart.",
                     certificate.display()

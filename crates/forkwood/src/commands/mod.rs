@@ -118,7 +118,7 @@ impl Command {
             Self::Init(args) => args.run(),
             Self::Found(args) => args.run(),
             Self::Grow(args) => args.run().await,
-            Self::Issue(command) => command.run(),
+            Self::Issue(command) => command.run().await,
             Self::Admin(command) => command.run().await,
             Self::Verify(args) => args.run(),
             Self::Upgrade(args) => args.run(),

@@ -52,8 +52,8 @@ fn old_blocks_are_read_from_an_archive_its_copy_and_its_backup() {
     );
     shell.ok(&format!("proof check proof {CLUSTER}"));
 
-    assert!(!shell.ok(&format!("backup {CLUSTER} --to state")).contains("history"));
-    assert!(shell.ok(&format!("backup {CLUSTER} --to all --server 2")).contains("from block 0"));
+    assert!(!shell.ok(&format!("backup {CLUSTER} --to state --server 1")).contains("history"));
+    assert!(shell.ok(&format!("backup {CLUSTER} --to all")).contains("from block 0"));
     assert!(shell.ok("verify --data all").contains("archive of blocks 0 to 11"));
     shell.ok("restore --from all --data restored");
     assert_eq!(answers(&shell, "--data restored", 0..=12), expected);

@@ -1,6 +1,6 @@
 //! Certificates are renewed and revoked while the servers run.
 
-use crate::support::{CLUSTER, Shell, eventually};
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_client::{Client, ClientConfig};
 use forkwood_trees::Code;
 use std::fs::Permissions;
@@ -83,6 +83,30 @@ fn a_revoked_server_gets_no_block_on_a_link_that_the_others_dialled() {
     shell.kill("c/node-2/pid");
     assert!(runtime.block_on(commit()).is_err(), "the revoked voter made a majority");
     restarted.wait().unwrap();
+}
+
+#[test]
+fn a_revoked_name_is_neither_issued_nor_renewed() {
+    let shell = Shell::with_cluster("--voters 1");
+    let issue = |line: &str| {
+        let mut command = shell.command(&format!("issue {line} --dir c"));
+        let output = command.env_remove("FORKWOOD_OFFLINE").output().unwrap();
+        output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+    };
+    issue("client second --role admin").unwrap();
+    shell.fails(&format!("admin revoke admin {CLUSTER}"), &["last admin"]);
+    for name in ["admin", "node-2"] {
+        shell.ok(&format!("admin revoke {name} --cluster c/clients/second/client.toml"));
+    }
+    for line in ["client Admin --role reader", "renewal c/admin.pem"] {
+        assert!(issue(line).unwrap_err().contains("is revoked"), "{line}");
+    }
+    issue(&format!("server {}", free_addresses::<1>()[0])).unwrap();
+    let made = ["c/clients/Admin", "c/node-2", "c/node-3"].map(|dir| shell.path(dir).exists());
+    assert_eq!(made, [false, false, true]);
+
+    shell.ok("cluster down --dir c");
+    issue("client early --role reader").unwrap();
 }
 
 #[test]

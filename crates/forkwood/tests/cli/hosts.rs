@@ -78,8 +78,9 @@ fn a_server_whose_issue_stops_halfway_leaves_no_directory() {
     let padding = format!("pid_file = {:?}\n", "x/".repeat(2000));
     let config = shell.read("c/node-1/server.toml");
     shell.write("c/node-1/server.toml", padding + &config);
-    let line =
-        format!("ulimit -c 0; ulimit -f 2; exec {FORKWOOD} issue server 127.0.0.1:2 --dir c");
+    let line = format!(
+        "ulimit -c 0; ulimit -f 2; exec {FORKWOOD} issue server 127.0.0.1:2 --offline --dir c"
+    );
     let killed = Command::new("sh").args(["-c", &line]).current_dir(shell.path("")).output();
     assert!(!killed.unwrap().status.success());
     assert_eq!(shell.read("c/authority/last-id"), "2\n", "it had begun");

@@ -74,6 +74,8 @@ impl Shell {
         let mut command = Command::new(FORKWOOD);
         command.args(line.split_whitespace()).current_dir(&self.dir).env_remove("FORKWOOD_CLUSTER");
         command.env_remove("FORKWOOD_KEEP_GOING");
+        // Or `issue` would dial the hosts that tests make up.
+        command.env("FORKWOOD_OFFLINE", "1");
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }

@@ -54,7 +54,7 @@ pub struct ServerConfig {
     pub dial: BTreeMap<ServerId, String>,
     /// Without it the server listens on loopback only, and every caller has every role.
     pub tls: Option<TlsFiles>,
-    /// Where releases up to 0.3.0 kept revocations. The server refuses these, and puts them in the log.
+    /// The server puts these in the log at its start. They come from an earlier release or cluster.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<Revoked>,
     /// Without it the server holds the whole base.

@@ -5,12 +5,15 @@
 
 pub use forkwood_replica::{Revocations, Revoked};
 
+use forkwood_proto::in_file;
 use forkwood_trees::{Code, Error, Result};
 use std::{
     fmt::{self, Display},
+    path::Path,
     str::FromStr,
     time::SystemTime,
 };
+use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Access {
@@ -85,6 +88,11 @@ impl Identity {
             Some(Self { name, roles, expires, is_revoked: false })
         };
         named().unwrap_or(Self { name: String::new(), roles: Vec::new(), ..Self::local() })
+    }
+
+    /// Reads the first certificate of a PEM file, and does not verify it.
+    pub fn from_file(path: &Path) -> Result<Self> {
+        Ok(Self::from_certificate(&CertificateDer::from_pem_file(path).map_err(in_file(path))?))
     }
 
     /// TLS checks the certificate's dates only in the handshake, so each call checks them again.
