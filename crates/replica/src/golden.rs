@@ -85,9 +85,9 @@ fn a_stamp() {
     let cluster = "0163";
     let founding = "02f1f2";
     // One leap of the numbers, at index 8 in term 1,000,000,000.
-    let eras = "018094ebdc030208";
+    let leaps = "018094ebdc030208";
     let (voters, followers) = ("0103020701010101010161", "01040164");
-    let stamp = hex::decode([last, cluster, founding, eras, voters, followers].concat()).unwrap();
+    let stamp = hex::decode([last, cluster, founding, leaps, voters, followers].concat()).unwrap();
     let position = Position::from_stamp(&stamp).unwrap();
     assert_eq!(position.last, Some(log_id(9)));
     assert_eq!(position.cluster, "c");

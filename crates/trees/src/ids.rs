@@ -36,8 +36,7 @@ newtypes! {
 }
 
 impl BlockNumber {
-    /// How many numbers an operator's override skips. It is more blocks than one can drop: two
-    /// years' at one every 6 s.
+    /// The numbers of a chain from version 0.3.0 or earlier may leap by multiples of this.
     pub const LEAP: u64 = 10_000_000;
 
     /// The number's low half, which counts a chain's blocks. A restore changes only the high half,

@@ -1,6 +1,6 @@
 //! Comparing a span with its store's chain.
 //!
-//! A span can outlive its store, and a restore or an override gives the next store another chain. So
+//! A span can outlive its store, and a restore gives the next store another chain. So
 //! a block counts only once it, and each block before it, has been compared with its final header.
 
 use super::span::Span;
@@ -39,7 +39,7 @@ pub(super) enum First {
     Canonical,
     /// The chain has yet to make that number final.
     Unknown,
-    /// An override or a rewind dropped it.
+    /// A restore or a rewind dropped it.
     Dropped,
     Foreign,
 }
@@ -160,7 +160,7 @@ impl Span {
         let is_ours = last == written
             || match header_if_had(chain, written)? {
                 Some(dropped) => self.has_layer_of(&dropped)? == Some(true),
-                // An override has skipped its number.
+                // A restore has skipped its number.
                 None => true,
             };
         Ok((last, if is_ours { Rest::Nothing } else { Rest::Foreign(written) }))

@@ -1,4 +1,4 @@
-//! An archive outlives its store: through a restore, an override, a copy of the state, and damage.
+//! An archive outlives its store: through a restore, a copy of the state, and damage.
 
 use crate::history::{History, KeyShape, applied, flip, options, quick_options};
 use crate::net::{Net, eventually};
@@ -152,14 +152,14 @@ async fn filling_such_a_gap_costs_no_block_of_either_chain_wherever_the_power_is
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn two_archives_fill_each_others_gaps_after_an_override_that_drops_an_archived_rewind() {
+async fn two_archives_fill_each_others_gaps_after_a_leap_that_drops_an_archived_rewind() {
     let mut lost = History::new(38, 60, 0, 4, Field::from_noise).await;
     let mut history = History::new(38, 60, 0, 4, Field::from_noise).await;
     for block in 1..=8 {
         lost.push_block(block * 10..block * 10 + 5).await;
         history.push_block(block * 10..block * 10 + 5).await;
     }
-    // Blocks 7 and 8 are dropped there, and canonical again after the override.
+    // Blocks 7 and 8 are dropped there, and canonical again after the leap.
     lost.push_rewind().await;
     lost.push_rewind().await;
     history.push(Command::SkipNumbers { count: 100 }).await;
@@ -218,7 +218,7 @@ async fn the_archive_of_an_unrelated_chain_that_is_further_is_set_aside_whole() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn after_an_override_it_gives_up_the_dropped_blocks_and_no_other() {
+async fn after_a_leap_it_gives_up_the_dropped_blocks_and_no_other() {
     let lost = History::new(34, 60, 24, 4, Field::from_noise).await;
     let mut history = History::new(34, 60, 8, 4, Field::from_noise).await;
     let survivors = canonical(&history.reference);

@@ -154,7 +154,7 @@ fn a_named_leader_of_five_must_be_fenced_off() {
     let five = Cluster::of(5, 2, 1).naming(&[0]).after(LEADER_FENCED);
     five.holds();
     five.with(Rule::WithoutTheFence).breaks(SAFE);
-    five.with(Rule::WithoutFencingTheCaughtUp).breaks(SAFE);
+    five.with(Rule::WithoutFencingTheCaughtUp).breaks(REMEMBERS);
 }
 
 #[test]
