@@ -15,5 +15,7 @@ since any base at block 0 fits, and so does any `layers/` that has no layer that
 
 **Cost.** A server's own volume is refused if it is from before the upgrade, or has lost both files, as when it is emptied under the running server. The message gives the step.
 
-**What stands.** A directory that 0.3.0 has never opened has no tie, and must still heal from damage. So at that one start it takes any volume for its own: `a_server_does_not_replace_anothers_base_at_its_first_start_after_the_upgrade` is expected to fail.
-A directory that was copied from another server keeps that server's tie, so the two can still take each other's volumes.
+**What 0.3.0 left.** A directory of an earlier release has no tie, so at its first start it took any volume for its own. And a directory that was copied from another server kept that server's tie, so the two could take each other's volumes.
+
+**Fixed in 0.4.0.** A volume without a tie is written only [once the store has opened on it](../whose-files.md#volumes-without-ties). A copied directory gets its new server's tie and then loses the old one. If its volume is a link or a mount, which
+may still be the original's, the operator must say that it is not. The tests are `a_server_does_not_replace_anothers_base_at_its_first_start_after_the_upgrade` and those of `cli::volumes`.

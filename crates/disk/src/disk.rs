@@ -54,6 +54,11 @@ impl Disk {
         Self { anchor: Some(anchor.clone()), ..self.clone() }
     }
 
+    /// A real disk that is anchored to `dir`, which has no volumes in it.
+    pub fn within(dir: &Path) -> io::Result<Self> {
+        Ok(Self::default().anchored(&Arc::new(at(dir, Anchor::open(dir, &[]))?)))
+    }
+
     /// [`Disk::read_only`], with this disk's anchor.
     pub fn reader(&self) -> Self {
         Self { anchor: self.anchor.clone(), ..Self::read_only() }

@@ -1,7 +1,7 @@
 //! An open file, read and written by offset.
 
 use crate::{Disk, Map, at, direct::DirectFile, pressure::Pressure, sim::Change, unreadable};
-use crate::{Simulator, parent};
+use crate::{LOST_AND_FOUND, Simulator, parent, place::Place};
 use rustix::fs::{AtFlags, FileType, OFlags};
 use std::{
     fs, io,
@@ -175,10 +175,16 @@ impl Disk {
         at(path, self.place(path).and_then(|place| place.open(flags)))
     }
 
-    /// [`Disk::create_temporary`] with the content of `from`, which has just been opened.
-    pub fn copy_temporary(&self, from: File, to: &Path) -> io::Result<fs::File> {
-        let mut copy = self.create_temporary(to)?;
-        at(to, io::copy(&mut &*from.file, &mut copy)).map(|_| copy)
+    /// Makes a copy of a file or a directory that nothing needs after a crash. It follows links.
+    pub fn copy_temporary(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let mut source = at(from, self.place(from).and_then(|it| it.open(OFlags::RDONLY)))?;
+        if !source.metadata()?.is_dir() {
+            return at(to, io::copy(&mut source, &mut self.create_temporary(to)?)).map(drop);
+        }
+        at(to, self.place(to).and_then(Place::create_dir))?;
+        // Only root may read that one.
+        let mut names = self.list(from)?.into_iter().filter(|name| name != LOST_AND_FOUND);
+        names.try_for_each(|name| self.copy_temporary(&from.join(&name), &to.join(&name)))
     }
 
     /// Makes a symbolic link that nothing needs after a crash.

@@ -3,9 +3,9 @@
 use crate::{progress, setup::upgrade};
 use anyhow::bail;
 use forkwood_client::ServerStatus;
-use forkwood_cluster::local::copy_tree;
+use forkwood_disk::Disk;
 use forkwood_store::{Options, Store};
-use forkwood_trees::{BlockNumber, Code, Error, Result};
+use forkwood_trees::{BlockNumber, Error, Result};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
@@ -20,8 +20,9 @@ pub fn upgraded(dir: &Path, copy: &Path) -> Result<PathBuf> {
     if !Store::needs_upgrade(dir) {
         return Ok(dir.into());
     }
+    let scratch = copy.parent().expect("a copy is made in a scratch directory");
     let copying = progress::spinner("Copying");
-    let copied = copy_tree(dir, copy).map_err(|error| Code::Storage.because(format!("{error:#}")));
+    let copied = Disk::within(scratch)?.copy_temporary(dir, copy).map_err(Error::from);
     drop(copying);
     copied.and_then(|()| upgrade(copy)).map_err(|Error { code, message }| {
         let dir = dir.display();
@@ -100,7 +101,7 @@ async fn a_copy_with_no_room_to_join_its_history_to_its_state_or_to_index_it_is_
 
     let source = [BlockNumber(0)..=BlockNumber(0)];
     for words in ["could not be joined", "cannot be served"] {
-        forkwood_disk::Disk::default().remove_all(&data.join("archive/0/keys")).unwrap();
+        Disk::default().remove_all(&data.join("archive/0/keys")).unwrap();
         let simulator = forkwood_disk::Simulator::new(&data).unwrap();
         simulator.set_capacity(simulator.used_bytes());
         simulator.set_full_under(Some(&data.join("archive/0/keys")));
@@ -119,7 +120,7 @@ async fn an_archive_verifies_wherever_its_indexing_was_cut_short() {
 
     let index = data.join("archive/0/keys/1");
     for calls in 0.. {
-        forkwood_disk::Disk::default().remove_all(&index).unwrap();
+        Disk::default().remove_all(&index).unwrap();
         let simulator = forkwood_disk::Simulator::new(&data).unwrap();
         simulator.cut_power_after(calls);
         drop(Store::open(&data, Options { disk: simulator.disk(), ..options.clone() }));

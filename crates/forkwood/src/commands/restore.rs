@@ -71,13 +71,13 @@ impl Args {
         }
         // Another backup may have taken the path since a restore from it was cut short.
         claim.clear()?;
-        let restored = restore(&sources, (&data, &claim), options).await;
+        let restored = restore(&sources, (&data, &claim), options.clone()).await;
         if restored.is_err() {
             claim.clear()?;
         }
         claim.finish()?;
         if restored.is_err() && !existed {
-            Disk::default().remove_all(&data)?;
+            options.disk.remove_all(&data)?;
         }
         let (chain, renumbered) =
             restored.with_context(|| format!("cannot restore {from} to {name}"))?;

@@ -4,6 +4,7 @@ use super::staged::StagedTree;
 use super::{Roots, tree_file};
 use crate::progress;
 use anyhow::{Context, Result};
+use forkwood_disk::Disk;
 use forkwood_store::load::{LeafSource, load};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{Code, Genesis, Leaf, TreeId, TreeState};
@@ -38,7 +39,7 @@ pub fn create_store(
             .tree_named(name)
             .with_context(|| from.join(super::ROOTS_FILE).display().to_string())?;
     }
-    let staged = stage(from, genesis, scratch)?;
+    let staged = stage(from, genesis, &options.disk, scratch)?;
     let bar = progress::bar("Loading leaves", staged.0.iter().map(StagedTree::size).sum());
     Ok(Store::create_with(data, genesis, history_blocks, options, |base| {
         let trees = load(&options.disk, base, genesis, &staged, &|done| bar.set_position(done))?;
@@ -49,13 +50,13 @@ pub fn create_store(
     })?)
 }
 
-fn stage(from: &Path, genesis: &Genesis, scratch: &Path) -> Result<Staged> {
+fn stage(from: &Path, genesis: &Genesis, disk: &Disk, scratch: &Path) -> Result<Staged> {
     let files = genesis.trees.iter().map(|tree| tree_file(from, tree));
     let files = files.collect::<Result<Vec<_>>>()?;
     let bytes = files.iter().flat_map(|file| file.metadata()).map(|file| file.len()).sum();
     let bar = progress::bytes("Reading", bytes);
     let trees = genesis.trees.par_iter().zip(&files).enumerate().map(|(at, (spec, file))| {
-        StagedTree::read(spec, file, &scratch.join(at.to_string()), &bar)
+        StagedTree::read(spec, file, (disk, &scratch.join(at.to_string())), &bar)
     });
     trees.collect::<Result<_>>().map(Staged)
 }

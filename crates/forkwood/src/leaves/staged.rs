@@ -20,11 +20,18 @@ pub struct StagedTree {
 
 impl StagedTree {
     /// `scratch` is a file to create, which is about half the size of `csv`.
-    pub fn read(spec: &TreeSpec, csv: &Path, scratch: &Path, bar: &ProgressBar) -> Result<Self> {
+    pub fn read(
+        spec: &TreeSpec,
+        csv: &Path,
+        (disk, scratch): (&Disk, &Path),
+        bar: &ProgressBar,
+    ) -> Result<Self> {
         let in_csv = || csv.display().to_string();
         let in_scratch = || format!("cannot write {}", scratch.display());
-        let mut out =
-            BufWriter::with_capacity(1 << 20, File::create(scratch).with_context(in_scratch)?);
+        let mut out = BufWriter::with_capacity(
+            1 << 20,
+            disk.create_temporary(scratch).with_context(in_scratch)?,
+        );
         // A full disk is no fault of the line that was being read.
         let mut written = Ok(());
         let converted = convert(spec, csv, bar, |field| {
@@ -33,7 +40,7 @@ impl StagedTree {
         });
         written.and_then(|()| out.flush()).with_context(in_scratch)?;
         converted.with_context(in_csv)?;
-        Self::linked(spec, Disk::default().open(scratch)?.map()?).with_context(in_csv)
+        Self::linked(spec, disk.open(scratch)?.map()?).with_context(in_csv)
     }
 
     fn linked(spec: &TreeSpec, cells: Map) -> Result<Self> {
@@ -178,7 +185,12 @@ mod tests {
         for rows in [1, 40_000] {
             std::fs::write(&csv, format!("value\n{}", "0x1\n".repeat(rows))).unwrap();
             let full = Path::new("/dev/full");
-            let read = StagedTree::read(&genesis.trees[0], &csv, full, &ProgressBar::hidden());
+            let read = StagedTree::read(
+                &genesis.trees[0],
+                &csv,
+                (&Disk::default(), full),
+                &ProgressBar::hidden(),
+            );
             let error = format!("{:#}", read.err().unwrap());
             assert!(error.starts_with("cannot write /dev/full: No space left"), "{error}");
         }

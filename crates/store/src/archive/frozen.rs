@@ -36,8 +36,8 @@ pub(crate) struct Seed<'a> {
     pub go_on: GoOn<'a>,
 }
 
-pub(crate) fn files_of(base: &Base) -> Result<Vec<BaseFile>> {
-    let (disk, mut files) = (Disk::read_only(), Vec::new());
+pub(crate) fn files_of(disk: &Disk, base: &Base) -> Result<Vec<BaseFile>> {
+    let (disk, mut files) = (disk.reader(), Vec::new());
     for part in base.held() {
         let dir = base.part_dir(part.id);
         for name in disk.list(&dir)? {
@@ -50,10 +50,10 @@ pub(crate) fn files_of(base: &Base) -> Result<Vec<BaseFile>> {
 
 impl BaseFile {
     /// The chunk at `offset` of this file in the base in `dir`.
-    pub fn read(&self, dir: &Path, offset: u64) -> Result<Vec<u8>> {
+    pub fn read(&self, disk: &Disk, dir: &Path, offset: u64) -> Result<Vec<u8>> {
         self.check_names()?;
         let mut chunk = vec![0; self.bytes.saturating_sub(offset).min(CHUNK_BYTES) as usize];
-        let file = Disk::read_only().open(&dir.join(&self.part).join(&self.name))?;
+        let file = disk.reader().open(&dir.join(&self.part).join(&self.name))?;
         file.read_at(&mut chunk, offset)?;
         Ok(chunk)
     }
@@ -113,11 +113,11 @@ impl Span {
     }
 
     pub fn base_files(&self) -> Result<Vec<BaseFile>> {
-        self.base_damage().map_or_else(|| files_of(&self.base), Err)
+        self.base_damage().map_or_else(|| files_of(&self.disk, &self.base), Err)
     }
 
     pub fn read_base_file(&self, file: &BaseFile, offset: u64) -> Result<Vec<u8>> {
-        file.read(&self.base_dir, offset)
+        file.read(&self.disk, &self.base_dir, offset)
     }
 }
 

@@ -46,7 +46,7 @@ pub(crate) const ARCHIVE: &str = "archive";
 /// A store's spans. Any thread may read and append. Only one at a time adds, indexes or replaces
 /// spans.
 pub(crate) struct Archive {
-    disk: Disk,
+    pub disk: Disk,
     dir: PathBuf,
     /// Names the store. One that is made anew, as by a copy or a restore, has another name.
     store: u64,

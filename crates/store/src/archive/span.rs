@@ -90,7 +90,7 @@ impl Span {
             disk.rename(&new_base, &base_dir)?;
             disk.sync_dir(dir)?;
         }
-        let base = open_base(&base_dir, genesis)?;
+        let base = open_base(disk, &base_dir, genesis)?;
         let tape = |name: String| Tape::new(disk, dir.into(), name);
         let lows = |(tree, spec): (TreeId, &TreeSpec)| {
             spec.kind.is_indexed().then(|| Lows {
@@ -221,7 +221,7 @@ impl Span {
     /// Checks what only a start reads: writes a bad manifest again, and notes a base that would not
     /// open. It blocks.
     pub fn scrub_start(&self, genesis: &Genesis) -> Result<()> {
-        if let Err(error) = open_base(&self.base_dir, genesis) {
+        if let Err(error) = open_base(&self.disk, &self.base_dir, genesis) {
             self.damaged_base(error);
         }
         let _writer = self.writer()?;
@@ -338,8 +338,8 @@ impl Span {
     }
 }
 
-fn open_base(dir: &Path, genesis: &Genesis) -> Result<Base> {
-    let base = Base::open(&Disk::read_only(), dir, genesis)?;
+fn open_base(disk: &Disk, dir: &Path, genesis: &Genesis) -> Result<Base> {
+    let base = Base::open(&disk.reader(), dir, genesis)?;
     let lacking = || Code::Corrupt.because(format!("{} lacks a part", dir.display()));
     base.is_complete().then_some(base).ok_or_else(lacking)
 }

@@ -151,8 +151,8 @@ impl Archived {
         let held = self.archive.start_span(&Seed {
             chain: state.chain,
             first: &*state.header(base.started())?,
-            files: &files_of(base)?,
-            read: &|file, at| BaseFile::read(file, base.dir(), at),
+            files: &files_of(&self.archive.disk, base)?,
+            read: &|file, at| BaseFile::read(file, &self.archive.disk, base.dir(), at),
             layers: &Vec::from_iter(layers.iter().map(Arc::as_ref)),
             go_on,
         })?;

@@ -42,6 +42,7 @@ pub struct Synced {
 
 pub struct Chain {
     backend: Arc<Backend>,
+    disk: Disk,
     marks_file: PathBuf,
     own: RwLock<Own>,
     /// `None` with an embedded store, which no other node shares.
@@ -111,7 +112,8 @@ impl Chain {
             Target::Cluster(client) => Some(Hold::start(client.clone())),
             Target::Embedded { .. } => None,
         };
-        let mut chain = Self { backend, marks_file: dir.join(MARKS_FILE), own, hold, copies };
+        let (disk, marks_file) = (Disk::within(dir)?, dir.join(MARKS_FILE));
+        let mut chain = Self { backend, disk, marks_file, own, hold, copies };
         let file = chain.marks_file.display().to_string();
         chain.own = RwLock::new(chain.load().await.context(file)?);
         retrying(|| chain.settle()).await?;
@@ -155,7 +157,7 @@ impl Chain {
     }
 
     async fn load(&self) -> anyhow::Result<Own> {
-        let mut marks: Option<Marks> = match std::fs::read(&self.marks_file) {
+        let mut marks: Option<Marks> = match self.disk.read(&self.marks_file) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
             read => Some(serde_json::from_slice(&read?)?),
         };
@@ -218,7 +220,7 @@ impl Chain {
         drop(own);
         let marks = Marks { tip: tip.number, tip_hash: tip.hash, finalized, oldest, evidence };
         let json = serde_json::to_vec(&marks).expect("it has only plain fields");
-        Ok(tokio::task::block_in_place(|| Disk::default().write_atomic(&self.marks_file, &json))?)
+        Ok(tokio::task::block_in_place(|| self.disk.write_atomic(&self.marks_file, &json))?)
     }
 
     pub fn block(&self, height: u64) -> Result<Synced> {
