@@ -10,4 +10,4 @@
 
 **Tried.** A second check after the call only reports it, as the server's stop does already.
 
-**Tests.** `crates/disk/tests/anchor.rs`, and `a_server_that_waits_for_a_state_stops_when_anothers_base_appears` in `cli::volumes`.
+**Tests.** `crates/disk/tests/anchor.rs`, `a_server_that_waits_for_a_state_stops_when_anothers_base_appears` in `cli::volumes`, and `an_upgrade_writes_nothing_to_a_volume_that_is_mounted_over_it` in `cli::upgrade`.

@@ -4,6 +4,7 @@ use forkwood_cluster::local::copy_tree;
 use forkwood_disk::{Disk, Moment, Simulator};
 use forkwood_store::{Spread, Store};
 use forkwood_trees::Code;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -123,6 +124,21 @@ fn a_full_disk_leaves_the_old_format_until_there_is_room() {
 
     simulator.set_full(false);
     assert_eq!(upgrade(&data, &simulator.disk()), Ok(true));
+}
+
+/// The directory is a link, so that a new target stands for a mount.
+#[test]
+fn an_upgrade_writes_nothing_to_a_volume_that_is_mounted_over_it() {
+    let ((dir, below), (_other, volume)) = (unpack("embedded"), unpack("embedded"));
+    let [data, link] = ["data", "link"].map(|name| dir.path().join(name));
+    symlink(below, &data).unwrap();
+    symlink(&volume, &link).unwrap();
+    std::fs::write(volume.join("layers/1.format-2"), "a draft of its own upgrade").unwrap();
+    let before = Moment::capture(&volume).unwrap();
+    let upgraded =
+        Store::upgrade(&data, &Disk::default(), &|_, _| drop(std::fs::rename(&link, &data)));
+    assert!(Moment::capture(&volume).unwrap() == before);
+    assert!(upgraded.unwrap_err().message.contains("mounted over"));
 }
 
 /// The pages under `path` that are not holes, whatever this file system makes of them.

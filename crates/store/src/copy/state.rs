@@ -15,7 +15,6 @@ use crate::piece::{Donors, Proved};
 use crate::stopped::Stopped;
 use crate::stored::StoredState;
 use crate::{ChainSummary, Options, Spread};
-use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, ServerId, TreeId, TreeState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -222,7 +221,7 @@ impl StateCopy<'_> {
     /// Whether the old store has run on since this copy was cut short, and has blocks that it lacks.
     fn is_overtaken(&self) -> bool {
         let next_number = |paths| {
-            let store = Stopped::open_at(&Disk::read_only(), paths).ok()?;
+            let store = Stopped::open_at(&self.options.disk.reader(), paths).ok()?;
             Some(store.chain.read().summary().next_number)
         };
         next_number(&self.staging.old).is_some_and(|old| Some(old) > next_number(&self.staging.new))

@@ -19,7 +19,7 @@ use crate::base::{PartId, holdings};
 use crate::chain_log::ChainLog;
 use crate::directory::{BASE, CHAIN, DirectoryLock};
 use crate::layer::files::{LAYERS, LayerFiles};
-use crate::stopped::Stopped;
+use crate::stopped::{Stopped, untied::UPGRADE_MARKER as MARKER};
 use crate::store::Store;
 use crate::verify::Verified;
 use forkwood_disk::Disk;
@@ -27,15 +27,11 @@ use forkwood_trees::{Code, Genesis, Result};
 use part::{OldPart, Stripes};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
-use std::fs::Permissions;
-use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Weak;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 const DRAFT_EXTENSION: &str = "format-2";
-/// While this file exists, the drafts are the store.
-const MARKER: &str = "upgrade-checked";
 /// A directory of links to the drafts, in which they have a store's names.
 const VIEW: &str = "upgrade-view";
 
@@ -65,8 +61,8 @@ impl Store {
     /// It needs room for a second copy of the base and the layers. After a crash, call it again. If
     /// the old files do not match their roots, the error is `Corrupt` and they stay as they are.
     pub fn upgrade(dir: &Path, disk: &Disk, progress: Progress) -> Result<bool> {
-        let _lock = DirectoryLock::of_store(dir, disk, &Weak::new())?;
-        upgrade(disk, dir, progress)
+        let (lock, _) = DirectoryLock::of_store(dir, disk, &Weak::new())?;
+        upgrade(&lock.disk, dir, progress)
     }
 }
 
@@ -81,7 +77,7 @@ pub(crate) fn upgrade(disk: &Disk, dir: &Path, progress: Progress) -> Result<boo
         if !has_format_1(disk, dir) {
             // It has the present format only if its manifest says so.
             let path = part_dir(dir, PartId::TOP).join(manifest::FILE_NAME);
-            return Manifest::decode(&open_file(&Disk::read_only(), &path)?.map()?, PartId::TOP)
+            return Manifest::decode(&open_file(&disk.reader(), &path)?.map()?, PartId::TOP)
                 .map(|_| false);
         }
         let view = dir.join(VIEW);
@@ -149,8 +145,7 @@ fn start_view(disk: &Disk, dir: &Path, view: &Path) -> Result<()> {
     [BASE, LAYERS].iter().try_for_each(|name| disk.create_dir(&view.join(name)))?;
     // Opening a chain may cut its tail and write its index, so the view gets a copy, and one that
     // is not write-protected.
-    std::fs::copy(dir.join(CHAIN), view.join(CHAIN))?;
-    Ok(std::fs::set_permissions(view.join(CHAIN), Permissions::from_mode(0o600))?)
+    Ok(disk.copy_temporary(&dir.join(CHAIN), &view.join(CHAIN))?)
 }
 
 /// Whether the checked drafts, with what they have replaced so far, have every block of the chain.
@@ -167,7 +162,7 @@ fn drafts_fit_chain(disk: &Disk, dir: &Path) -> Result<bool> {
                 && path.extension().is_none()
                 && !path.with_extension(DRAFT_EXTENSION).try_exists()?;
             if is_draft || is_replaced {
-                symlink(path, view.join(folder).join(name).with_extension(""))?;
+                disk.link_temporary(&path, &view.join(folder).join(name).with_extension(""))?;
             }
         }
     }
@@ -192,7 +187,8 @@ fn convert_and_check(
 ) -> Result<Verified> {
     start_view(disk, dir, view)?;
     let genesis = genesis_of(disk, view)?;
-    let show = |name: &Path| symlink(std::path::absolute(draft_of(name))?, view.join(name));
+    let show =
+        |name: &Path| disk.link_temporary(&std::path::absolute(draft_of(name))?, &view.join(name));
 
     let part_name = |id: PartId| Path::new(BASE).join(id.to_string());
     let open = |id| OldPart::open(&dir.join(part_name(id)), id, &genesis);
