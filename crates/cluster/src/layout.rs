@@ -221,7 +221,7 @@ impl Layout {
             Some(spread) => {
                 let by_id = Spread::dealt(member.id.0, spread.copies, 1).copy;
                 spread.copy = holding.copy.unwrap_or(by_id);
-                spread.holds = holding.parts.iter().copied().map(PartId).collect();
+                spread.holds = holding.parts.iter().copied().map(PartId::from).collect();
             }
             None => ensure!(*holding == Holding::default(), "this cluster's base is not spread"),
         }

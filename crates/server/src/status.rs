@@ -57,7 +57,7 @@ impl Node {
             add_store(&mut status, &store);
         } else {
             let holds = self.config.spread.iter().flat_map(|spread| &spread.holds);
-            status.missing_parts = holds.map(|part| part.0.into()).collect();
+            status.missing_parts = holds.map(|part| part.number().into()).collect();
         }
         status
     }

@@ -3,20 +3,18 @@
 use crate::chain::{Chain, Event, Indexer, Record};
 use crate::directory::CHAIN_INDEX;
 use crate::layer::files::LayerFiles;
+use crate::sched::sync_together;
 use bytes::Bytes;
 use forkwood_disk::{Disk, File, Journal};
 use forkwood_trees::Result;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::panic::resume_unwind;
 use std::path::Path;
-use std::{io, thread};
 
 const MAGIC: [u8; 8] = *b"FKWDCHAN";
 const VERSION: u32 = 1;
 /// A start that finds more events than this after the checkpoint indexes them first.
 const MOST_REPLAYED: u64 = 4096;
-const MOST_SYNCS_AT_ONCE: usize = 16;
 
 pub(crate) struct ChainLog {
     /// Locked before the others.
@@ -90,7 +88,7 @@ impl ChainLog {
         let records = self.unsaved.lock().records.clone();
         let files: Vec<_> = records.iter().filter_map(|(_, file)| file.as_deref()).collect();
         if !files.is_empty() {
-            together(&files, |file| file.sync())?;
+            sync_together(&files, |file| file.sync())?;
             self.layers.sync_dir()?;
         }
         for (record, _) in records {
@@ -98,52 +96,5 @@ impl ChainLog {
             self.unsaved.lock().records.pop_front();
         }
         Ok(journal.sync()?)
-    }
-}
-
-/// Runs many syncs side by side. In turn, each layer's would cost a server that lags as much as
-/// the block's commit cost the cluster, and it would never catch up.
-fn together<T: Sync>(files: &[T], sync: impl Fn(&T) -> io::Result<()> + Sync) -> io::Result<()> {
-    let mut shares = files.chunks(files.len().div_ceil(MOST_SYNCS_AT_ONCE).max(1));
-    let (own, sync) = (shares.next().unwrap_or_default(), &sync);
-    thread::scope(|scope| {
-        let in_turn = |share: &[T]| share.iter().try_for_each(sync);
-        let others =
-            shares.map(|it| thread::Builder::new().spawn_scoped(scope, move || in_turn(it)));
-        let others = others.collect::<io::Result<Vec<_>>>()?;
-        in_turn(own)?;
-        others.into_iter().try_for_each(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)))
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use parking_lot::Condvar;
-    use std::time::Duration;
-
-    #[test]
-    fn a_backlog_of_layers_is_synced_side_by_side_and_no_failure_is_lost() {
-        let files = Vec::from_iter(0..4 * MOST_SYNCS_AT_ONCE);
-        let (begun, another) = (Mutex::new(Vec::new()), Condvar::new());
-        let wait_for_the_others = |file: &usize| {
-            let mut begun = begun.lock();
-            begun.push(*file);
-            another.notify_all();
-            let too_few = |begun: &mut Vec<_>| begun.len() < MOST_SYNCS_AT_ONCE;
-            assert!(
-                !another.wait_while_for(&mut begun, too_few, Duration::from_secs(60)).timed_out()
-            );
-            Ok(())
-        };
-        together(&files, wait_for_the_others).unwrap();
-        begun.lock().sort_unstable();
-        assert_eq!(*begun.lock(), files);
-
-        for bad in &files {
-            let sync =
-                |file: &usize| if file == bad { Err(io::Error::other("lost")) } else { Ok(()) };
-            assert_eq!(together(&files, sync).unwrap_err().to_string(), "lost");
-        }
     }
 }

@@ -82,7 +82,7 @@ impl Storage {
     pub fn audit(&self, chain: &RwLock<Chain>, throttle: Throttle) -> Result<()> {
         let base = &self.base;
         for (layout, piece) in self.pieces_from_anywhere(|_| true) {
-            if base.part(piece.part(layout.parts)).is_err() {
+            if base.part(piece.part(layout.cut)).is_err() {
                 continue;
             }
             // At the oldest block the base gives every record. At the tip, layers give the newest.

@@ -53,7 +53,7 @@ impl Salt {
     }
 
     pub fn of_file(self, part: PartId, tree: TreeId, column: Column) -> FileSalt {
-        let [low, high] = part.0.to_le_bytes();
+        let [low, high, ..] = part.0.to_le_bytes();
         FileSalt(xxh3_64_with_seed(&[low, high, tree.0, column as u8], self.0) as u32)
     }
 }

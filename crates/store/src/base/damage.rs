@@ -1,7 +1,7 @@
 //! Damage to the base: noting it, and writing proved records over it.
 
 use super::layout::{self, Layout, STRIPE_LEVEL};
-use super::{Base, Record};
+use super::{HeldParts, Record};
 use crate::base::piece::Piece;
 use crate::record::group_level;
 use forkwood_trees::{BlockNumber, Code, Error, Result, TreeId};
@@ -47,7 +47,7 @@ impl Damage {
     }
 }
 
-impl Base {
+impl HeldParts {
     #[cold]
     pub(crate) fn suspect(&self, suspect: Suspect) {
         let suspects = &mut self.damage.lock().suspects;

@@ -264,7 +264,7 @@ mod tests {
     fn a_path_gives_its_own_records_until_this_server_folds_past_it_or_its_last_handle_goes() {
         for kind in [TreeKind::AppendOnly, TreeKind::IndexedMap] {
             let (tree, folded) = (TreeId(0), BlockNumber(5));
-            let layout = Layout { tree, kind, parts: 4 };
+            let layout = Layout { tree, kind, cut: crate::base::Cut::Strided(4) };
             let named = |record: Record| {
                 let mut bytes = format!("{:?}", crate::peers::encode(&record)).into_bytes();
                 bytes.resize(record.bytes(kind), 0);

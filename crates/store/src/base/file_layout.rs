@@ -82,10 +82,8 @@ impl FileLayout {
 
     /// The number in the whole tree of one of the file's units, of which a stripe has `per_stripe`.
     pub fn in_tree(self, unit: u64, per_stripe: u64) -> u64 {
-        let parts = u64::from(self.layout.parts);
-        let first =
-            (u64::from(self.part.0 - 1) + parts - u64::from(self.layout.tree.0) % parts) % parts;
-        (unit / per_stripe * parts + first) * per_stripe + unit % per_stripe
+        let Layout { tree, cut, .. } = self.layout;
+        cut.stripe_at(tree, self.part, unit / per_stripe) * per_stripe + unit % per_stripe
     }
 }
 
@@ -102,13 +100,16 @@ fn pair(slot: u64, lowest: u8, start: usize) -> [Placed; 2] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::base::Cut;
     use forkwood_disk::PAGE_BYTES;
     use forkwood_trees::{TreeId, TreeKind};
 
     #[test]
     fn each_record_is_listed_once_for_the_page_in_which_it_ends() {
-        for kind in [TreeKind::AppendOnly, TreeKind::IndexedSet, TreeKind::IndexedMap] {
-            let layout = Layout { tree: TreeId(4), kind, parts: 3 };
+        let kinds = [TreeKind::AppendOnly, TreeKind::IndexedSet, TreeKind::IndexedMap];
+        let cuts = [Cut::Strided(3), Cut::Extents(13.try_into().unwrap())];
+        for (kind, cut) in itertools::iproduct!(kinds, cuts) {
+            let layout = Layout { tree: TreeId(4), kind, cut };
             let size = 5 * 4096;
             let stripes = layout::stripes(size);
             let records = stripes.flat_map(|stripe| layout::stripe_records(kind, stripe, size));

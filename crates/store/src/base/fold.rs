@@ -8,9 +8,10 @@ use super::part::Part;
 use super::part_fold::PartFold;
 use super::records::Changes;
 use super::short::Padding;
-use super::{Base, PartId, Record};
+use super::{Base, HeldParts, PartId, Record};
 use crate::layer::{Layer, Sweep};
 use crate::record::Mask;
+use crate::sched::sync_together;
 use forkwood_trees::{BlockNumber, Code, Result};
 use std::borrow::Cow;
 use std::cmp::Reverse;
@@ -112,11 +113,6 @@ impl Base {
         Ok(())
     }
 
-    /// The room that is left on the base's disk.
-    pub(crate) fn free_bytes(&self) -> Result<u64> {
-        Ok(self.disk.free_bytes(&self.dir)?)
-    }
-
     /// How far this server may fold without failing another's reads.
     fn horizon(&self) -> BlockNumber {
         self.holders.as_ref().map_or(self.started(), |holders| holders.horizon(self))
@@ -136,7 +132,9 @@ impl Base {
         let of_parts = self.holders.as_ref().and_then(|_| least_folded(&self.held()[1..]));
         of_parts.unwrap_or_else(|| self.folded())
     }
+}
 
+impl HeldParts {
     /// Folds `step` into those of `parts` that lack it. No two of them have the same id.
     fn fold_parts<'a>(
         &self,
@@ -152,29 +150,35 @@ impl Base {
         if parts.is_empty() {
             return Ok(());
         }
-        let folds = parts.iter().map(|part| PartFold::start(part, last));
-        let mut folds = folds.collect::<Result<Vec<_>>>()?;
+        sync_together(&parts, |part| part.start(last))?;
+        let mut folds = Vec::from_iter(parts.iter().map(|part| PartFold::new(part, last.number())));
         let groups =
             step.iter().flat_map(|layer| layer.trees().map(|tree| layer.group_count(tree)));
         let mut progress = Progress { done: 0, total: groups.sum(), throttle };
         for layout in self.layouts.iter() {
-            self.write_records(&mut folds, layout, step, &mut progress)?;
-            if parts.iter().any(|part| part.id != PartId::TOP) {
+            let of_tree = folds.iter_mut().filter(|fold| fold.part.id.has_tree(layout.tree));
+            let mut of_tree = Vec::from_iter(of_tree);
+            if of_tree.is_empty() {
+                continue;
+            }
+            self.write_records(&mut of_tree, layout, step, &mut progress)?;
+            // A part that is not read yet has no keys in the index, and must not move its block.
+            if of_tree.iter().any(|fold| self.parts.load().ids.contains(fold.part.id)) {
                 for layers in step.chunks(LAYERS_GATHERED) {
                     self.fold_keys(layout, layers, later, &mut || progress.give_way())?;
                 }
                 self.index(layout.tree).map_or(Ok(()), |index| index.keys.sync())?;
             }
         }
-        parts.iter().try_for_each(|part| part.sync())?;
+        sync_together(&parts, |part| part.sync())?;
         let sizes: Vec<u64> = last.trees().map(|tree| last.size(tree)).collect();
-        folds.into_iter().try_for_each(|fold| fold.finish(sizes.clone()))
+        sync_together(&folds, |fold| fold.finish(sizes.clone()))
     }
 
     /// Writes the newest version that `step` has of each of one tree's records, from left to right.
     fn write_records<'a>(
         &self,
-        folds: &mut [PartFold<'a>],
+        folds: &mut [&mut PartFold<'a>],
         layout: &'a Layout,
         step: Layers<'a>,
         progress: &mut Progress,
@@ -182,10 +186,11 @@ impl Base {
         let (levels, stretch_leaves) = if folds.iter().all(|fold| fold.part.id == PartId::TOP) {
             (STRIPE_LEVEL..u8::MAX, u64::MAX)
         } else {
-            (0..STRIPE_LEVEL, ALIGNED_STRIPES * STRIPE_LEAVES * u64::from(layout.parts))
+            (0..STRIPE_LEVEL, ALIGNED_STRIPES * STRIPE_LEAVES * layout.cut.stride())
         };
         let read = |layer: &'a Arc<Layer>| LayerRecords::new(layer, layout, levels.clone());
         let mut sources = step.iter().map(read).collect::<Result<Vec<_>>>()?;
+        let any_part = folds[0].part;
         for fold in folds.iter_mut() {
             let part = fold.part;
             let lacking = sources.iter().filter(|source| part.folding().folded < source.block);
@@ -194,10 +199,13 @@ impl Base {
             fold.shorten(layout, tiles.filter(is_here));
         }
 
-        let of_part = |fold: &PartFold<'a>| {
+        let of_part = |fold: &&mut PartFold<'a>| {
             (fold.part.id, (fold.part.folding().folded, Changes::new(fold.part, layout)))
         };
         let mut changes: ChangesByPart = folds.iter().map(of_part).collect();
+        for source in &mut sources {
+            source.padding.retain(|(_, record)| changes.contains_key(&layout.locate(*record).part));
+        }
         let mut gathered = 0;
         while let Some(leaf) = sources.iter().filter_map(LayerRecords::next_leaf).min() {
             let end = (leaf + 1).next_multiple_of(stretch_leaves);
@@ -213,7 +221,7 @@ impl Base {
                 progress.done +=
                     stored.take_before(end, |record, it| add(record, it.bytes.into(), it.mask))?;
                 while let Some((_, record)) = padding.pop_if(|(first_leaf, _)| *first_leaf < end) {
-                    add(record, self.top.padding(layout, record).into(), Mask::NONE);
+                    add(record, any_part.padding(layout, record).into(), Mask::NONE);
                 }
             }
             if gathered >= RECORDS_PER_PIECE {
@@ -225,7 +233,7 @@ impl Base {
         self.write_piece(folds, &mut changes)
     }
 
-    fn write_piece(&self, folds: &mut [PartFold], changes: &mut ChangesByPart) -> Result<()> {
+    fn write_piece(&self, folds: &mut [&mut PartFold], changes: &mut ChangesByPart) -> Result<()> {
         for fold in folds {
             let (_, changes) = changes.get_mut(&fold.part.id).expect("each fold has its changes");
             let tree = changes.layout.tree;

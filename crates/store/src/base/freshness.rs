@@ -1,6 +1,6 @@
 //! Checks of a part's files against its manifest that no read of a record makes.
 
-use super::Base;
+use super::HeldParts;
 use super::layout::Column;
 use super::part::Part;
 use forkwood_disk::PAGE_BYTES;
@@ -10,7 +10,7 @@ use std::time::Duration;
 /// A long fold is not waited for, since it ends by writing the manifests anyway.
 const FOLD_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl Base {
+impl HeldParts {
     /// Writes each damaged manifest and log of ages again, from memory. It blocks.
     pub(crate) fn mend_manifests(&self) {
         for part in self.held() {

@@ -1,6 +1,6 @@
 //! Where each record of the base lies. Pure arithmetic; `docs/format.md` draws it.
 //!
-//! A tree is cut into *stripes* of 4,096 leaves, which are dealt in turn to the parts. The nodes
+//! A tree is cut into *stripes* of 4,096 leaves, which a [`Cut`] gives to the parts. The nodes
 //! from a stripe's root upwards are the *top*, which is small. Within a file, records lie in the
 //! order of a walk from left to right, each pair of siblings where its parent would be, so that
 //! the records of one path are close together.
@@ -9,13 +9,13 @@
 //! leaves is *short*: see `short.rs`. The nodes inside each *half* of a tile lie among its
 //! leaves, and the half of an indexed set is exactly one page.
 
-use super::short;
+use super::{Cut, PartId, short};
 pub use crate::record::Record;
 use crate::record::{self, NODE_BYTES, NodeAt, group_level};
 use forkwood_disk::PAGE_BYTES;
 use forkwood_trees::{TreeId, TreeKind};
 use serde::{Deserialize, Serialize};
-use std::{fmt, ops::Range};
+use std::ops::Range;
 
 pub const STRIPE_LEVEL: u8 = 12;
 pub const STRIPE_LEAVES: u64 = 1 << STRIPE_LEVEL;
@@ -26,31 +26,6 @@ pub const STRIPE_HALVES: u64 = 1 << (STRIPE_LEVEL - HALF_LEVEL);
 pub const TILE_LEVEL: u8 = HALF_LEVEL + 1;
 pub const STRIPE_TILES: u64 = 1 << (STRIPE_LEVEL - TILE_LEVEL);
 pub const PAIR_BYTES: u64 = 2 * NODE_BYTES as u64;
-
-/// One share of the base, held and folded as a whole.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PartId(pub u16);
-
-impl PartId {
-    /// The top of every tree, which every server holds. The other parts count from 1.
-    pub const TOP: Self = Self(0);
-
-    pub(crate) fn at(self) -> usize {
-        self.0.into()
-    }
-
-    /// Whether a part's directory could have this name.
-    pub(crate) fn is_name(name: &str) -> bool {
-        name == "top" || name.strip_prefix("part-").is_some_and(|id| id.parse::<u16>().is_ok())
-    }
-}
-
-/// The name of the part's directory.
-impl fmt::Display for PartId {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        if *self == Self::TOP { f.write_str("top") } else { write!(f, "part-{}", self.0) }
-    }
-}
 
 /// The files that a part has for each tree. The top has only the second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,8 +54,7 @@ pub struct Spot {
 pub struct Layout {
     pub tree: TreeId,
     pub kind: TreeKind,
-    /// How many parts the base has, not counting the top.
-    pub parts: u16,
+    pub cut: Cut,
 }
 
 impl Layout {
@@ -116,12 +90,25 @@ impl Layout {
 
     #[inline]
     pub fn part_of(&self, stripe: u64) -> PartId {
-        part_of(self.tree, stripe, self.parts)
+        self.cut.place_of(self.tree, stripe).0
+    }
+
+    /// The stripes that a part has in a tree of this size, from the left. The top has none.
+    pub fn stripes_in(self, part: PartId, size: u64) -> impl Iterator<Item = u64> {
+        let places = (0..).take_while(move |_| part != PartId::TOP);
+        let own = places.map(move |place| self.cut.stripe_at(self.tree, part, place));
+        own.take_while(move |&stripe| stripe < stripes(size).end && self.part_of(stripe) == part)
     }
 
     #[inline]
     pub fn stripe_offset(&self, stripe: u64, column: Column) -> usize {
-        (stripe / u64::from(self.parts) * STRIPE_TILES * self.share_bytes(column)) as usize
+        (self.cut.place_of(self.tree, stripe).1 * self.stripe_bytes(column)) as usize
+    }
+
+    /// A stripe's share of a column.
+    #[inline]
+    pub fn stripe_bytes(&self, column: Column) -> u64 {
+        STRIPE_TILES * self.share_bytes(column)
     }
 
     /// A tile's share of a column.
@@ -165,13 +152,6 @@ impl Layout {
     }
 }
 
-/// The part that holds a stripe. Each tree starts at another part, so that small trees do not all
-/// land on the first.
-#[inline]
-pub fn part_of(tree: TreeId, stripe: u64, parts: u16) -> PartId {
-    PartId(1 + (stripe.wrapping_add(tree.0.into()) % u64::from(parts)) as u16)
-}
-
 pub fn stripes(size: u64) -> Range<u64> {
     0..size.div_ceil(STRIPE_LEAVES)
 }
@@ -210,8 +190,12 @@ mod tests {
 
     #[test]
     fn records_never_overlap_and_leave_little_unused() {
-        for (kind, parts) in [(TreeKind::AppendOnly, 1), (TreeKind::IndexedMap, 3)] {
-            let layout = Layout { tree: TreeId(2), kind, parts };
+        for (kind, cut) in [
+            (TreeKind::AppendOnly, Cut::Whole),
+            (TreeKind::IndexedMap, Cut::Strided(3)),
+            (TreeKind::IndexedMap, Cut::Extents(13.try_into().unwrap())),
+        ] {
+            let layout = Layout { tree: TreeId(2), kind, cut };
             let size = 11 * STRIPE_LEAVES - 77;
             let records = stripes(size).flat_map(|stripe| stripe_records(kind, stripe, size));
             let records: Vec<_> = records.chain(top_records(size)).collect();

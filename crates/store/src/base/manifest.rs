@@ -2,8 +2,8 @@
 //!
 //! It fits one sector, so it is overwritten in place and never torn.
 
-use super::PartId;
 use super::ages::{LogEnd, Salt};
+use super::{Cut, PartId};
 use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Result, TreeState};
@@ -29,8 +29,7 @@ pub struct Folding {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub part: PartId,
-    /// How many parts the base is cut into, besides the top.
-    pub parts: u16,
+    pub cut: Cut,
     pub folding: Folding,
     /// Each tree's size at the folded block.
     pub sizes: Vec<u64>,
@@ -61,11 +60,11 @@ impl StateDigest {
 
 impl Manifest {
     /// The manifest of a new part, all of whose pages have the age 0.
-    pub fn new(part: PartId, parts: u16, folded: BlockNumber, sizes: Vec<u64>) -> Self {
+    pub fn new(part: PartId, cut: Cut, folded: BlockNumber, sizes: Vec<u64>) -> Self {
         let folding = Folding { folded, started: folded };
         Self {
             part,
-            parts,
+            cut,
             folding,
             sizes,
             salt: Salt::random(),

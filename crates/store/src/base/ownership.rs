@@ -2,7 +2,7 @@
 
 use super::manifest::{Manifest, StateDigest};
 use super::part::{self, Part};
-use super::{Base, Folding, PartId};
+use super::{Base, Cut, Folding, PartId};
 use crate::layer::Layer;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::{path::PathBuf, sync::Arc};
@@ -47,9 +47,10 @@ impl Base {
                 (Some(own), Some(right)) if own == right => {}
                 (None, Some(_)) if self.disk.is_read_only() => {}
                 (None, Some(right)) => part.set_state(right)?,
-                _ if part.id == PartId::TOP || manifest.parts == 1 => return Err(foreign(part.id)),
+                _ if part.id == PartId::TOP || manifest.cut == Cut::Whole => {
+                    return Err(foreign(part.id));
+                }
                 _ => {
-                    self.unindex(part.id);
                     self.set_part(part.id, None);
                     self.part_fault = Some(foreign(part.id));
                 }
@@ -61,7 +62,7 @@ impl Base {
     /// Opens the part in its directory. It must be folded at least as far as the base.
     pub(crate) fn take_in(&self, id: PartId) -> Result<()> {
         let part = Part::open(&self.disk, &self.part_dir(id), id, &self.genesis)?;
-        if part.manifest().parts != self.layouts[0].parts {
+        if part.manifest().cut != self.cut() {
             let message = format!("{id} belongs to a base with another number of parts");
             return Err(Code::Corrupt.because(message));
         }
@@ -120,16 +121,9 @@ impl Base {
         let leaving = self.dir.join("leaving");
         self.disk.remove_all(&leaving)?;
         self.disk.rename(&self.part_dir(id), &leaving)?;
-        self.unindex(id);
         self.set_part(id, None);
         self.disk.sync_dir(&self.dir)?;
         Ok(self.disk.remove_all(&leaving)?)
-    }
-
-    fn set_part(&self, id: PartId, part: Option<Arc<Part>>) {
-        let mut parts = Vec::clone(&self.parts.load());
-        parts[id.at()] = part;
-        self.parts.store(Arc::new(parts));
     }
 }
 

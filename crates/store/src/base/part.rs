@@ -3,10 +3,10 @@
 use super::ages::{AgeLog, PageAges, Unsettled, Written};
 use super::column::ColumnFile;
 use super::file_layout::FileLayout;
-use super::layout::{Column, Layout, PartId, Record};
+use super::layout::{Column, Layout, Record};
 use super::manifest::{self, Folding, Manifest, StateDigest};
-use super::short;
 use super::short_tiles::ShortTiles;
+use super::{PartId, short};
 use crate::layer::Layer;
 use forkwood_disk::{Disk, File, PAGE_BYTES};
 use forkwood_trees::{BlockNumber, Code, Field, Genesis, Result, TreeHasher, TreeId, TreeSpec};
@@ -35,6 +35,8 @@ pub struct Part {
     /// Follows from the manifest, and needs no lock.
     unsettled: AtomicU64,
     age_log: Mutex<AgeLog>,
+    /// Its first tree, from which the lists below count. An extent has no other.
+    first_tree: TreeId,
     /// By tree, then as in [`record_columns`].
     files: Vec<ColumnFile>,
     /// By tree.
@@ -49,17 +51,18 @@ impl Part {
         let manifest_path = dir.join(manifest::FILE_NAME);
         let manifest_file = open_file(disk, &manifest_path)?;
         let manifest = Manifest::decode(&disk.read(&manifest_path)?, id)?;
-        if manifest.sizes.len() != genesis.trees.len() {
+        let trees = || genesis.iter().filter(|(tree, _)| id.has_tree(*tree));
+        if manifest.sizes.len() != genesis.trees.len() || trees().next().is_none() {
             return Err(Code::Corrupt.because(format!("{} is of another genesis", dir.display())));
         }
         let mut files = Vec::new();
-        let short_tiles: Vec<_> = genesis.iter().map(|_| ShortTiles::default()).collect();
-        for (tree, spec) in genesis.iter() {
-            let layout = Layout { tree, kind: spec.kind, parts: manifest.parts };
+        let short_tiles: Vec<_> = trees().map(|_| ShortTiles::default()).collect();
+        for ((tree, spec), short_tiles) in trees().zip(&short_tiles) {
+            let layout = Layout { tree, kind: spec.kind, cut: manifest.cut };
             let marks_path = column_path(dir, tree, Column::Marks);
             if manifest.ages.is_empty() && marks_path.try_exists()? {
                 let marks = disk.read(&marks_path)?;
-                short_tiles[tree.at()].insert_marked(layout, id, manifest.salt, &marks);
+                short_tiles.insert_marked(layout, id, manifest.salt, &marks);
             }
             for &column in record_columns(id) {
                 let path = column_path(dir, tree, column);
@@ -75,11 +78,11 @@ impl Part {
                 )?);
             }
         }
-        let zeros = |spec: &TreeSpec| {
+        let zeros = |(_, spec): (_, &TreeSpec)| {
             let hasher = TreeHasher::new(spec);
             (0..=spec.height).map(|level| hasher.zero(level)).collect()
         };
-        let zeros = genesis.trees.iter().map(zeros).collect();
+        let zeros = trees().map(zeros).collect();
         let age_log = AgeLog::open(disk, dir, manifest.ages, &tables(&files, &short_tiles))?;
         short_tiles.iter().for_each(ShortTiles::note_loaded);
         let unsettled = AtomicU64::new(Unsettled::of(manifest.folding).to_bits());
@@ -94,6 +97,7 @@ impl Part {
             manifest_file,
             unsettled,
             age_log: Mutex::new(age_log),
+            first_tree: id.extent().map_or(TreeId(0), |extent| extent.tree),
             files,
             short_tiles,
             zeros,
@@ -110,18 +114,24 @@ impl Part {
         &self.files
     }
 
+    /// A tree's place among the part's own.
+    #[inline]
+    pub(super) fn place_of(&self, tree: TreeId) -> usize {
+        tree.at() - self.first_tree.at()
+    }
+
     #[inline]
     pub(super) fn file_number(&self, tree: TreeId, column: Column) -> usize {
         if self.id == PartId::TOP {
             tree.at()
         } else {
-            RECORD_COLUMNS.len() * tree.at() + column as usize
+            RECORD_COLUMNS.len() * self.place_of(tree) + column as usize
         }
     }
 
     #[inline]
     pub(super) fn short_tiles(&self, tree: TreeId) -> &ShortTiles {
-        &self.short_tiles[tree.at()]
+        &self.short_tiles[self.place_of(tree)]
     }
 
     /// What the log of ages stores: each file's ages, and then each tree's short tiles.
@@ -136,7 +146,7 @@ impl Part {
     }
 
     pub fn zeros(&self, tree: TreeId) -> &[Field] {
-        &self.zeros[tree.at()]
+        &self.zeros[self.place_of(tree)]
     }
 
     /// A record as it is over padding.
@@ -202,7 +212,7 @@ impl Part {
     /// The manifest must have the end of `next`.
     fn replace_log(&self, log: &mut AgeLog, next: AgeLog) {
         if log.end().is_empty() && !next.end().is_empty() {
-            for tree in (0..).map(TreeId).take(self.short_tiles.len()) {
+            for tree in (self.first_tree.0..).map(TreeId).take(self.short_tiles.len()) {
                 log.remove_superseded(&column_path(Path::new(""), tree, Column::Marks));
             }
         }

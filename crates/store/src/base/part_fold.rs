@@ -5,7 +5,6 @@ use super::layout::{Layout, Record};
 use super::part::{self, Part};
 use super::patch::Purpose;
 use super::records::Changes;
-use crate::layer::Layer;
 use forkwood_disk::PAGE_BYTES;
 use forkwood_trees::{BlockNumber, Result};
 use itertools::Itertools;
@@ -18,17 +17,17 @@ pub struct PartFold<'a> {
 }
 
 impl<'a> PartFold<'a> {
-    /// Saves that the fold up to `last` has begun.
-    pub fn start(part: &'a Part, last: &Layer) -> Result<Self> {
-        part.start(last)?;
-        Ok(Self { part, block: last.number(), written: vec![Vec::new(); part.tables().len()] })
+    /// The part must have saved that the fold up to `block` has begun.
+    pub fn new(part: &'a Part, block: BlockNumber) -> Self {
+        assert!(part.folding().started >= block, "a fold writes before it is saved as started");
+        Self { part, block, written: vec![Vec::new(); part.tables().len()] }
     }
 
     /// Makes one tree's new `tiles`, which ascend, short. Must come before its records are gathered.
     pub fn shorten(&mut self, layout: &Layout, tiles: impl Iterator<Item = u64>) {
         let short_tiles = self.part.short_tiles(layout.tree);
         let changed: Vec<_> = tiles.map(|tile| short_tiles.insert(layout, tile)).dedup().collect();
-        self.written[self.part.files().len() + layout.tree.at()] =
+        self.written[self.part.files().len() + self.part.place_of(layout.tree)] =
             changed.into_iter().map(|word| (word, short_tiles.words.get(word))).collect();
     }
 
@@ -53,7 +52,7 @@ impl<'a> PartFold<'a> {
     }
 
     /// Makes the step durable. The records must have been synced.
-    pub fn finish(self, sizes: Vec<u64>) -> Result<()> {
+    pub fn finish(&self, sizes: Vec<u64>) -> Result<()> {
         self.part.settle(&self.written, self.block, sizes)
     }
 

@@ -1,66 +1,117 @@
 //! A set of the base's parts.
 
-use super::PartId;
+use super::{Cut, PartId};
+use forkwood_trees::TreeId;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-pub const MAX_PARTS: u16 = 1024;
+const WORD_BITS: u64 = u64::BITS as u64;
 
-/// A bit for each part from 1. It is copied and compared several times for each reply of a holder,
-/// so it owns no allocation.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PartSet([u64; MAX_PARTS as usize / 64]);
+/// A bit for each id, as the words that are not zero, each after its place and in their order. A
+/// set is combined with others several times for each reply of a holder. The extents of two billion
+/// leaves take a word for each tree, and so no allocation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartSet(SmallVec<[(u32, u64); 6]>);
 
 impl PartSet {
-    /// Every part of a base that is cut into `parts`.
-    pub fn all(parts: u16) -> Self {
-        let width = |word: usize| usize::from(parts).saturating_sub(64 * word).min(64);
-        Self(std::array::from_fn(|word| ((1_u128 << width(word)) - 1) as u64))
+    /// Every part of a base that is all in one directory.
+    pub fn all(cut: Cut) -> Self {
+        cut.ids().collect()
     }
 
-    /// False for the top, which is no member of any set.
+    #[inline]
     pub fn contains(&self, part: PartId) -> bool {
-        let bit = part.at().wrapping_sub(1);
-        self.0.get(bit / 64).is_some_and(|word| word >> (bit % 64) & 1 == 1)
+        self.word((part.0 / WORD_BITS) as u32) >> (part.0 % WORD_BITS) & 1 == 1
     }
 
-    /// Does nothing for the top.
+    /// Does nothing for the top, which is no member of any set.
     pub fn insert(&mut self, part: PartId) {
-        let bit = part.at().wrapping_sub(1);
-        if let Some(word) = self.0.get_mut(bit / 64) {
-            *word |= 1 << (bit % 64);
+        if part != PartId::TOP {
+            self.add((part.0 / WORD_BITS) as u32, 1 << (part.0 % WORD_BITS));
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        *self == Self::default()
+        self.0.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = PartId> + use<> {
-        let set = *self;
-        (1..=MAX_PARTS).map(PartId).filter(move |&part| set.contains(part))
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|(_, word)| word.count_ones() as usize).sum()
+    }
+
+    /// In ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = PartId> {
+        self.0.iter().flat_map(|&(place, word)| {
+            let bits = (0..WORD_BITS).filter(move |bit| word >> bit & 1 == 1);
+            bits.map(move |bit| PartId(u64::from(place) * WORD_BITS + bit))
+        })
+    }
+
+    /// The members that have leaves of `tree`.
+    pub fn of_tree(&self, tree: TreeId) -> Self {
+        let has_tree = |place| PartId(u64::from(place) * WORD_BITS).has_tree(tree);
+        self.masked(|place| if has_tree(place) { u64::MAX } else { 0 })
     }
 
     pub fn union(&self, other: &Self) -> Self {
-        Self(std::array::from_fn(|word| self.0[word] | other.0[word]))
+        let mut both = self.clone();
+        other.0.iter().for_each(|&(place, word)| both.add(place, word));
+        both
     }
 
     pub fn intersection(&self, other: &Self) -> Self {
-        Self(std::array::from_fn(|word| self.0[word] & other.0[word]))
+        self.masked(|place| other.word(place))
     }
 
     pub fn difference(&self, other: &Self) -> Self {
-        Self(std::array::from_fn(|word| self.0[word] & !other.0[word]))
+        self.masked(|place| !other.word(place))
     }
 
     pub fn is_subset(&self, other: &Self) -> bool {
-        self.difference(other).is_empty()
+        self.0.iter().all(|&(place, word)| word & !other.word(place) == 0)
+    }
+
+    #[inline]
+    fn word(&self, place: u32) -> u64 {
+        self.0.binary_search_by_key(&place, |it| it.0).map_or(0, |at| self.0[at].1)
+    }
+
+    fn add(&mut self, place: u32, word: u64) {
+        match self.0.binary_search_by_key(&place, |it| it.0) {
+            Ok(at) => self.0[at].1 |= word,
+            Err(at) => self.0.insert(at, (place, word)),
+        }
+    }
+
+    fn masked(&self, mask: impl Fn(u32) -> u64) -> Self {
+        let words = self.0.iter().map(|&(place, word)| (place, word & mask(place)));
+        Self(words.filter(|&(_, word)| word != 0).collect())
     }
 }
 
-impl FromIterator<PartId> for PartSet {
-    fn from_iter<I: IntoIterator<Item = PartId>>(parts: I) -> Self {
+impl<P: Into<PartId>> FromIterator<P> for PartSet {
+    fn from_iter<I: IntoIterator<Item = P>>(parts: I) -> Self {
         let mut set = Self::default();
-        parts.into_iter().for_each(|part| set.insert(part));
+        parts.into_iter().for_each(|part| set.insert(part.into()));
         set
     }
+}
+
+#[test]
+fn sets_of_thousands_of_extents_combine_as_plain_sets_do() {
+    use forkwood_trees::ExtentId;
+    use std::collections::BTreeSet;
+    let every = |step| {
+        let extent = |n: u32| ExtentId { tree: TreeId((n % 16) as u8), number: n / 16 };
+        BTreeSet::from_iter((0..50_000).step_by(step).map(extent).map(PartId::from))
+    };
+    let (plain_a, plain_b) = (every(3), every(701));
+    let [a, b] = [&plain_a, &plain_b].map(|set| PartSet::from_iter(set.iter().rev().copied()));
+    assert!(a.union(&b).iter().eq(&plain_a | &plain_b));
+    assert!(a.intersection(&b).iter().eq(&plain_a & &plain_b));
+    assert_eq!(b.difference(&a), PartSet::from_iter(&plain_b - &plain_a));
+    assert!(a.intersection(&b).is_subset(&b) && !b.is_subset(&a));
+    assert!(a.of_tree(TreeId(2)).iter().eq(a.iter().filter(|id| id.has_tree(TreeId(2)))));
+    assert_eq!(a.len(), plain_a.len());
 }

@@ -1,7 +1,7 @@
 //! Names the pieces of the base, and the records that follow from each. See [`crate::piece`].
 
 use super::layout::{self, Layout, STRIPE_LEAVES, STRIPE_LEVEL};
-use super::{PartId, Record};
+use super::{Cut, PartId, Record};
 use crate::record::{self, NodeAt};
 use forkwood_trees::{TreeId, TreeKind};
 use serde::{Deserialize, Serialize};
@@ -43,18 +43,20 @@ impl Piece {
     pub fn all_in(layout: &Layout, part: PartId, size: u64) -> Vec<Self> {
         let (tree, stripes) = (layout.tree, layout::stripes(size));
         if part != PartId::TOP {
-            let own = stripes.filter(|&stripe| layout.part_of(stripe) == part);
-            return own.map(|stripe| Self::stripe(tree, stripe)).collect();
+            return layout
+                .stripes_in(part, size)
+                .map(|stripe| Self::stripe(tree, stripe))
+                .collect();
         }
         let has_top = record::top_level(size) >= STRIPE_LEVEL;
         let count = if has_top { stripes.end.div_ceil(STRIPE_LEAVES) } else { 0 };
         (0..count).map(|index| Self { tree, tier: Tier::Top, index }).collect()
     }
 
-    /// Where it is stored in a base of this many parts.
-    pub fn part(self, parts: u16) -> PartId {
+    /// Where it is stored in a base that is cut like this.
+    pub fn part(self, cut: Cut) -> PartId {
         match self.tier {
-            Tier::Stripe => layout::part_of(self.tree, self.index, parts),
+            Tier::Stripe => cut.place_of(self.tree, self.index).0,
             Tier::Top => PartId::TOP,
         }
     }

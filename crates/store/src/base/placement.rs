@@ -1,6 +1,6 @@
 //! The settings that place one server in a spread base.
 
-use super::{PartId, parts::MAX_PARTS};
+use super::{Cut, PartId, cut::MAX_PARTS};
 use forkwood_trees::{BadSetting, Code, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -38,8 +38,12 @@ impl Spread {
         let holds =
             (1..=parts).filter(|part| u64::from((part - 1) % holders) == turn / copies_wide);
         let copy = (turn % copies_wide) as u16 + 1;
-        let holds = holds.map(PartId).collect();
+        let holds = holds.map(PartId::from).collect();
         Self { parts, copies, copy, holds, from_whole_base: false }
+    }
+
+    pub(crate) fn part_ids(&self) -> impl Iterator<Item = PartId> + use<> {
+        Cut::dealt(self.parts).ids()
     }
 
     /// The `holders` that [`Spread::dealt`] was given.
@@ -64,7 +68,7 @@ impl Spread {
         BadSetting::unless((2..=MAX_PARTS).contains(&parts), "spread.parts", rule)?;
         let rule = format!("must be 1 to `copies`, which is {copies}");
         BadSetting::unless((1..=copies).contains(&copy), "spread.copy", rule)?;
-        let all_exist = self.holds.iter().all(|part| (1..=parts).contains(&part.0));
+        let all_exist = self.holds.iter().all(|part| (1..=parts.into()).contains(&part.0));
         BadSetting::unless(all_exist, "spread.holds", format!("must list parts from 1 to {parts}"))
     }
 }

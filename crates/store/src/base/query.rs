@@ -5,19 +5,20 @@
 //! asker reads them through its own view, which takes from its layers whatever has changed since,
 //! and with that whatever a fold may have torn.
 
+use super::held::PartTable;
 use super::layout::{Layout, STRIPE_LEVEL};
 use super::parts::PartSet;
 use super::records::RecordBatch;
-use super::{Base, Folding, PartId, Record, part::Part};
-use crate::keys::{Candidates, FoldedKeys, Search};
+use super::{Folding, HeldParts, PartId, Record, part::Part};
+use crate::keys::{Candidates, IndexSnapshot, Search};
 use crate::record::{Group, NodeAt, group_level};
 use bytes::BytesMut;
 use forkwood_trees::{
     BlockNumber, Code, Field, LeafIndex, MAX_TREE_SIZE, Result, TreeId, TreeKind,
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
 use std::time::{Duration, Instant};
 
@@ -41,8 +42,6 @@ pub enum Wanted {
 pub struct Reply {
     /// The oldest fold finished before the read, and the newest one started by its end.
     pub folding: Folding,
-    /// The parts whose records it gives.
-    pub held: PartSet,
     /// The parts in which it searched for every key.
     pub searched: PartSet,
     /// In the order of their queries.
@@ -114,7 +113,7 @@ impl Located<'_> {
     }
 }
 
-impl Base {
+impl HeldParts {
     /// Answers for the parts that are here. All the queries wait for the disk together.
     pub(crate) async fn answer(&self, queries: &[Query]) -> Result<Reply> {
         for query in queries {
@@ -125,10 +124,10 @@ impl Base {
         }
         let began = Instant::now();
         let parts = self.parts.load_full();
-        let here = || parts.iter().flatten().filter(|part| part.id != PartId::TOP);
+        let here = || parts.iter().filter(|part| part.id != PartId::TOP);
         let folded = here().map(|part| part.folding().folded).min().unwrap_or_default();
-        let mut reply = Reply { held: here().map(|part| part.id).collect(), ..Reply::default() };
-        let suggested = self.search_own(queries, &mut reply).await;
+        let (searched, suggested) = self.search_own(&parts.ids, queries).await;
+        let mut reply = Reply { searched, ..Reply::default() };
         let located = self.locate_all(&parts, queries, suggested);
         let mut batch = wanting(&located);
         batch.wait().await?;
@@ -147,7 +146,7 @@ impl Base {
     /// Sends the disk the reads that valid `queries` will need, and does not wait for them.
     pub(crate) async fn read_ahead(&self, queries: &[Query]) {
         let parts = self.parts.load_full();
-        let suggested = self.search_own(queries, &mut Reply::default()).await;
+        let (_, suggested) = self.search_own(&parts.ids, queries).await;
         wanting(&self.locate_all(&parts, queries, suggested)).read_ahead();
     }
 
@@ -155,7 +154,7 @@ impl Base {
     /// key.
     fn locate_all<'a>(
         &'a self,
-        parts: &'a [Option<Arc<Part>>],
+        parts: &'a PartTable,
         queries: &'a [Query],
         suggested: Vec<Candidates>,
     ) -> Vec<Located<'a>> {
@@ -169,7 +168,7 @@ impl Base {
             };
             for leaf in leaves {
                 let first = query.first_record(layout.kind, leaf);
-                let part = parts[layout.locate(first).part.at()].as_deref();
+                let part = parts.get(layout.locate(first).part);
                 if let Some(part) = part.filter(|part| part.id != PartId::TOP) {
                     located.push(Located { place, query, layout, part, leaf, first });
                 }
@@ -178,31 +177,36 @@ impl Base {
         located
     }
 
-    /// The candidates of each query by key, or none at all if an index is missing or damaged.
-    /// Sets the parts that were searched.
-    async fn search_own(&self, queries: &[Query], reply: &mut Reply) -> Vec<Candidates> {
-        let mut searched = reply.held;
-        let mut indexes = Vec::<Arc<FoldedKeys>>::new();
-        for layout in self.layouts.iter() {
-            let Some(index) = self.index(layout.tree) else { return Vec::new() };
-            searched = searched.intersection(&index.parts);
-            indexes.push(index.keys.clone());
-        }
+    /// The ones among the `held` parts that were searched, and the candidates of each query by key.
+    /// There are none of either if an index is damaged.
+    async fn search_own(&self, held: &PartSet, queries: &[Query]) -> (PartSet, Vec<Candidates>) {
+        let covered = self.indexed_among(held);
+        let snapshot = |layout: &Layout| self.index(layout.tree).map(|index| index.keys.snapshot());
+        let indexes: SmallVec<[_; 8]> = self.layouts.iter().map(snapshot).collect();
         let keys = queries.iter().filter_map(|query| match &query.wanted {
-            Wanted::Key(search, key) => Some((query.tree.at(), *search, key)),
+            Wanted::Key(search, key) => Some((query.tree, *search, key)),
             Wanted::Record(_) => None,
         });
-        match FoldedKeys::candidates_in(&indexes, &keys.collect::<Vec<_>>()).await {
+        let (mut suggested, mut asked, mut places) = (Vec::new(), Vec::new(), Vec::new());
+        for (tree, search, key) in keys {
+            if let Some(index) = &indexes[tree.at()] {
+                asked.push((index, search, key));
+                places.push((tree, suggested.len()));
+            }
+            suggested.push(Candidates::new());
+        }
+        match IndexSnapshot::candidates(asked.into_iter()).await {
             Ok(candidates) => {
-                reply.searched = searched;
                 let leaves: usize = candidates.iter().map(|found| found.len()).sum();
                 self.keys_searched.fetch_add(candidates.len() as u64, Ordering::Relaxed);
                 self.leaves_suggested.fetch_add(leaves as u64, Ordering::Relaxed);
-                candidates
+                places.iter().zip(candidates).for_each(|(&(_, at), found)| suggested[at] = found);
+                // Merges drop the entries of a part that has left meanwhile.
+                (self.indexed_among(&covered), suggested)
             }
-            Err((tree, error)) => {
-                self.damaged_keys(self.layouts[tree].tree, error);
-                Vec::new()
+            Err((place, error)) => {
+                self.damaged_keys(places[place].0, error);
+                Default::default()
             }
         }
     }

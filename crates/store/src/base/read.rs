@@ -1,7 +1,6 @@
 //! Batched reads of the base, which wait for cold pages and other servers without blocking.
 
 use super::fetched::Retained;
-use super::parts::PartSet;
 use super::query::Query;
 use super::records::RecordBatch;
 use super::{Base, PartId, Record};
@@ -106,14 +105,14 @@ impl Base {
             let mut batch = RecordBatch::default();
             for record in places.clone().map(&record) {
                 let spot = layout.locate(record);
-                if let Some(part) = &parts[spot.part.at()] {
+                if let Some(part) = parts.get(spot.part) {
                     batch.want(part, layout, record, spot);
                 }
             }
             batch.wait().await?;
             for place in places {
                 let spot = layout.locate(record(place));
-                let Some(part) = &parts[spot.part.at()] else {
+                let Some(part) = parts.get(spot.part) else {
                     elsewhere.push(place);
                     continue;
                 };
@@ -161,8 +160,8 @@ impl Base {
         keys: &[Field],
     ) -> Result<Vec<Candidates>> {
         let index = self.indexes[tree.at()].load();
-        let all = PartSet::all(self.layouts[tree.at()].parts);
-        let Some(index) = index.as_ref().filter(|index| index.parts == all) else {
+        let Some(index) = index.as_ref().filter(|index| index.covers_all(&self.layouts[tree.at()]))
+        else {
             let message = format!("the key index of tree {tree} is being built again");
             return Err(Code::Unavailable.because(message));
         };

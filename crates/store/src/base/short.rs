@@ -140,7 +140,7 @@ mod tests {
     #[test]
     fn the_kept_records_fill_their_slot_exactly() {
         for kind in [TreeKind::AppendOnly, TreeKind::IndexedSet, TreeKind::IndexedMap] {
-            let layout = Layout { tree: TreeId(1), kind, parts: 1 };
+            let layout = Layout { tree: TreeId(1), kind, cut: crate::base::Cut::Whole };
             let records = layout::stripe_records(kind, 0, layout::STRIPE_LEAVES);
             let in_tiles = records.filter(|&record| layout.locate(record).column == Column::Leaves);
             let mut kept: Vec<_> = in_tiles.filter_map(|record| locate(&layout, record)).collect();

@@ -8,8 +8,8 @@
 //! read only until the first fold has logged it. Until then both places have the same content.
 
 use super::ages::{Age, PageAges, Salt};
-use super::layout::{Column, Layout, PartId};
-use super::{file_layout::FileLayout, layout::STRIPE_TILES, short};
+use super::layout::{Column, Layout};
+use super::{PartId, file_layout::FileLayout, layout::STRIPE_TILES, short};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 const TILES_PER_WORD: usize = u32::BITS as usize;

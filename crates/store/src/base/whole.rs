@@ -3,7 +3,6 @@
 //! These reads note no damage and ask no other server. A caller that gets an error turns to the
 //! reads of one tree, which do.
 
-use super::parts::PartSet;
 use super::records::RecordBatch;
 use super::{Base, Record};
 use crate::keys::{Candidates, IndexSnapshot, Search};
@@ -21,7 +20,7 @@ impl Base {
         let locate = |tree: TreeId, record| {
             let layout = &self.layouts[tree.at()];
             let spot = layout.locate(record);
-            Ok::<_, Error>((parts[spot.part.at()].as_deref().ok_or_else(not_whole)?, layout, spot))
+            Ok::<_, Error>((parts.get(spot.part).ok_or_else(not_whole)?, layout, spot))
         };
         let mut batch = RecordBatch::default();
         for (_, tree, record) in wants.clone() {
@@ -44,9 +43,9 @@ impl Base {
         let mut snapshots = SmallVec::<[_; 4]>::new();
         for (tree, ..) in asked.clone() {
             if snapshots.iter().all(|(taken, _)| *taken != tree) {
-                let all = PartSet::all(self.layouts[tree.at()].parts);
                 let index = self.indexes[tree.at()].load();
-                let index = index.as_ref().filter(|index| index.parts == all);
+                let index =
+                    index.as_ref().filter(|index| index.covers_all(&self.layouts[tree.at()]));
                 snapshots.push((tree, index.ok_or_else(not_whole)?.keys.snapshot()));
             }
         }

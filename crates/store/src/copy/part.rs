@@ -3,7 +3,7 @@
 use super::room::Replaced;
 use crate::base::layout::{Column, Layout, STRIPE_TILES};
 use crate::base::manifest::{self, Manifest};
-use crate::base::{PartId, Record, part, short};
+use crate::base::{Cut, PartId, Record, part, short};
 use crate::load::stripe::{StripeImage, TopImage};
 use crate::piece::{Donors, Piece, Proved};
 use forkwood_disk::{Disk, File};
@@ -62,9 +62,9 @@ pub(crate) struct PartProgress {
 }
 
 impl PartProgress {
-    pub fn new(part: PartId, parts: u16, folded: &Header) -> Self {
+    pub fn new(part: PartId, cut: Cut, folded: &Header) -> Self {
         let sizes = folded.trees.iter().map(|tree| tree.size).collect();
-        let manifest = Manifest::new(part, parts, folded.number, sizes);
+        let manifest = Manifest::new(part, cut, folded.number, sizes);
         Self { manifest, trees_done: 0, pieces_done: 0, stripes_done: 0 }
     }
 
@@ -100,13 +100,17 @@ impl PartCopy<'_> {
         save: &dyn Fn(&PartProgress) -> Result<()>,
     ) -> Result<()> {
         self.disk.create_dir(dir)?;
-        let (id, parts) = (progress.manifest.part, progress.manifest.parts);
-        let replaced = Replaced { disk: self.disk, dir: old_dir, part: id, parts };
+        let (id, cut) = (progress.manifest.part, progress.manifest.cut);
+        let replaced = Replaced { disk: self.disk, dir: old_dir, part: id, cut };
         let mut saved_at = Instant::now();
         while !progress.is_complete() {
             let tree = TreeId(progress.trees_done);
+            if !id.has_tree(tree) {
+                progress.trees_done += 1;
+                continue;
+            }
             let spec = self.genesis.tree(tree)?;
-            let layout = Layout { tree, kind: spec.kind, parts };
+            let layout = Layout { tree, kind: spec.kind, cut };
             let hasher = TreeHasher::new(spec);
             let files = self.open_files(dir, tree, progress)?;
             let mut left = Piece::all_in(&layout, id, progress.manifest.sizes[tree.at()]);

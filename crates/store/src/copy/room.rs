@@ -5,7 +5,7 @@
 
 use crate::base::layout::{Column, Layout};
 use crate::base::manifest::{self, Manifest};
-use crate::base::{PartId, part};
+use crate::base::{Cut, PartId, part};
 use crate::piece::Piece;
 use forkwood_disk::Disk;
 use forkwood_trees::{Genesis, Result};
@@ -18,9 +18,9 @@ const RESERVE_BYTES: u64 = 1 << 30;
 pub(super) struct Replaced<'a> {
     pub disk: &'a Disk,
     pub dir: &'a Path,
-    /// The new part's id, and the number of parts in its base.
+    /// The new part's id, and how its base is cut.
     pub part: PartId,
-    pub parts: u16,
+    pub cut: Cut,
 }
 
 pub(super) struct Room {
@@ -34,8 +34,7 @@ impl Replaced<'_> {
     /// Weighs the free space against `stripes_left` more stripes of one tree in `new_dir`.
     pub fn room(&self, new_dir: &Path, layout: &Layout, stripes_left: usize) -> Result<Room> {
         let free = self.disk.free_bytes(new_dir)?;
-        let stripe = |column| layout.stripe_offset(layout.parts.into(), column) as u64;
-        let stripe_bytes = stripe(Column::Leaves) + stripe(Column::Nodes);
+        let stripe_bytes = layout.stripe_bytes(Column::Leaves) + layout.stripe_bytes(Column::Nodes);
         // Twice as much, for what else the copy and the server write meanwhile.
         let is_short = free < RESERVE_BYTES.min(2 * stripes_left as u64 * stripe_bytes);
         let stripes = (free / (2 * stripe_bytes)).max(1) as usize;
@@ -45,7 +44,7 @@ impl Replaced<'_> {
     /// Cuts off the old stripes from `replaced` on, and all of the trees before its own.
     pub fn release(&self, genesis: &Genesis, replaced: Piece) -> Result<()> {
         for (tree, spec) in genesis.iter().filter(|(tree, _)| *tree <= replaced.tree) {
-            let layout = Layout { tree, kind: spec.kind, parts: self.parts };
+            let layout = Layout { tree, kind: spec.kind, cut: self.cut };
             for &column in part::columns(self.part) {
                 let path = part::column_path(self.dir, tree, column);
                 let first_gone = if tree == replaced.tree { replaced.index } else { 0 };
@@ -63,6 +62,6 @@ impl Replaced<'_> {
     fn is_cut_alike(&self) -> bool {
         let sector = self.disk.read(&self.dir.join(manifest::FILE_NAME)).unwrap_or_default();
         let old = Manifest::decode(&sector, self.part).ok();
-        self.dir.exists() && old.is_none_or(|old| old.parts == self.parts)
+        self.dir.exists() && old.is_none_or(|old| old.cut == self.cut)
     }
 }

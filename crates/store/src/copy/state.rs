@@ -3,8 +3,8 @@
 use super::staging::{Staging, read_progress, save_progress};
 use super::window::Borrower;
 use super::{CHUNK_BYTES, PartCopy, PartProgress, Workers};
-use crate::base::PartId;
 use crate::base::manifest::{self, Manifest};
+use crate::base::{Cut, PartId};
 use crate::chain_log::ChainLog;
 use crate::directory::Volumes;
 use crate::layer::files::LayerFiles;
@@ -179,7 +179,7 @@ impl StateCopy<'_> {
         let is_lent = saved.as_ref().map_or(Ok(false), |saved| self.can_resume(saved))?;
         let fits = |saved: &Progress| {
             let has_parts = saved.parts.len() - 1;
-            let parts = saved.parts[0].manifest.parts;
+            let parts = saved.parts[0].manifest.cut.parts();
             self.options.spread.as_ref().map_or(has_parts == parts.into(), |it| it.parts == parts)
         };
         let progress = match saved.filter(fits) {
@@ -235,7 +235,7 @@ impl StateCopy<'_> {
         // holders.
         let parts = self.options.spread.as_ref().map_or(donors_parts, |spread| spread.parts);
         let held = match (&self.options.spread, purpose) {
-            (None, _) => (1..=parts).map(PartId).collect(),
+            (None, _) => Cut::dealt(parts).ids().collect(),
             (Some(spread), Purpose::Backup | Purpose::Restore) => {
                 spread.holds.iter().copied().collect()
             }
@@ -263,7 +263,7 @@ impl StateCopy<'_> {
         let progress = Progress {
             session,
             genesis,
-            parts: ids.map(|id| PartProgress::new(id, parts, &folded)).collect(),
+            parts: ids.map(|id| PartProgress::new(id, Cut::dealt(parts), &folded)).collect(),
             layers_through: folded.number,
             roots: BTreeMap::new(),
             has_window: false,
@@ -280,7 +280,7 @@ impl StateCopy<'_> {
             let dir = self.staging.old.base.join(id.to_string());
             manifest::has_format_1(&self.options.disk, &dir, *id)
         };
-        let old = Vec::from_iter((1..=spread.parts).map(PartId).filter(is_old));
+        let old = Vec::from_iter(spread.part_ids().filter(is_old));
         if spread.copies == 1 && !old.is_empty() {
             return Err(CopyError::Misfit(Code::InvalidArgument.because(
                 "this server's data could not be upgraded, and has the only copy of its parts; go \
@@ -470,7 +470,7 @@ impl StateCopy<'_> {
     /// One that does not say whose it is loses its manifest, so that it is fetched again.
     fn disown_nameless_parts(&self, store: &Stopped) -> Result<()> {
         let disk = &self.options.disk;
-        for id in (1..=store.base.layouts[0].parts).map(PartId).filter(|&id| !store.base.has(id)) {
+        for id in store.base.cut().ids().filter(|&id| !store.base.has(id)) {
             let path = self.staging.old.base.join(id.to_string()).join(manifest::FILE_NAME);
             let old = Manifest::decode(&disk.read(&path).unwrap_or_default(), id);
             if old.is_ok_and(|old| old.state.is_none()) {

@@ -1,7 +1,7 @@
 //! Builds the on-disk index in bulk, on many threads.
 
 use super::{
-    Leaves,
+    FoldedKeys, Leaves,
     directory::{Directory, Scope, Version},
     entry::{Entry, settle, trim},
     level::Level,
@@ -56,15 +56,28 @@ impl KeysBuilder {
 
     /// Makes the index durable, as of `block`. `leaves` must serve every leaf that was added.
     pub fn finish(self, scope: Scope, block: BlockNumber, leaves: &dyn Leaves) -> Result<()> {
+        self.finish_with(None, scope, block, leaves)
+    }
+
+    /// [`KeysBuilder::finish`], with the entries that an `older` index has for held leaves too.
+    pub fn finish_with(
+        self,
+        older: Option<&FoldedKeys>,
+        scope: Scope,
+        block: BlockNumber,
+        leaves: &dyn Leaves,
+    ) -> Result<()> {
         self.write_unsorted(mem::take(&mut self.unsorted.lock()))?;
         let mut runs = mem::take(&mut *self.runs.lock());
+        runs.extend(older.into_iter().flat_map(FoldedKeys::all_segments));
         runs.sort_by_key(|run| *run.first());
         let merger = Merger { directory: &self.directory, shape: &self.shape, leaves };
         let (mut segments, mut rest) = (Vec::new(), &runs[..]);
         while !rest.is_empty() {
             let overlapping = rest.split_off(..overlapping(rest)).expect("it counts within `rest`");
             match overlapping {
-                [run] if run.len() <= self.shape.segment_entries[BOTTOM] => {
+                // The files of an older index are in another directory.
+                [run] if older.is_none() && run.len() <= self.shape.segment_entries[BOTTOM] => {
                     segments.push(run.clone());
                 }
                 _ => segments.extend(merge(&merger, overlapping)?),
@@ -110,10 +123,11 @@ fn overlapping(runs: &[Arc<IndexSegment>]) -> usize {
 /// Cuts the key space at the runs' own fences, and merges each stretch on its own.
 fn merge(merger: &Merger, runs: &[Arc<IndexSegment>]) -> Result<Vec<Arc<IndexSegment>>> {
     let mut fences: Vec<Entry> = runs.iter().flat_map(|run| run.fences.iter().copied()).collect();
-    fences.par_sort_unstable();
     let entries: usize = runs.iter().map(|run| run.len()).sum();
     // A little under a full segment, since a stretch's size is only an estimate.
     let stretch = fences.len() * (merger.shape.segment_entries[BOTTOM] * 7 / 8) / entries;
+    fences.retain(|fence| merger.leaves.is_held(fence.index()));
+    fences.par_sort_unstable();
     let mut cuts: Vec<Entry> = fences.into_iter().step_by(stretch.max(1)).skip(1).collect();
     cuts.iter_mut().try_for_each(|cut| cut.complete(merger.leaves))?;
     cuts.sort_unstable();
@@ -128,6 +142,7 @@ fn merge(merger: &Merger, runs: &[Arc<IndexSegment>]) -> Result<Vec<Arc<IndexSeg
             let first = start.map_or(0, |start| run.fences.rank(start).saturating_sub(1));
             read.clear();
             run.read_pages_into(first..past, &mut read)?;
+            read.retain(|entry| merger.leaves.is_held(entry.index()));
             let wanted = within(&mut read, bounds, merger.leaves)?;
             merged.extend(&read[wanted]);
         }

@@ -30,7 +30,7 @@ pub struct Scope {
     /// Names the base on this disk, so that an index of any other is not taken for its own.
     pub base: u64,
     pub tree: TreeId,
-    pub parts: BTreeSet<u16>,
+    pub parts: BTreeSet<u64>,
 }
 
 /// The index at one moment.

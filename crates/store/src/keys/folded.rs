@@ -73,14 +73,18 @@ impl FoldedKeys {
         self.current.load().scope.clone()
     }
 
-    /// Takes the parts that are not `held` out of the scope. Call it before an add that leaves
-    /// out their keys.
-    pub fn narrow(&self, held: &BTreeSet<u16>) {
+    /// Takes a part out of the scope before an add that leaves out its keys, or puts one in that
+    /// has no keys so far.
+    pub fn set_parts(&self, parts: &BTreeSet<u64>) {
         let mut writer = self.writer.lock();
         let mut version = Version::clone(&self.current.load());
-        writer.unsaved |= !version.scope.parts.is_subset(held);
-        version.scope.parts.retain(|part| held.contains(part));
+        writer.unsaved |= version.scope.parts != *parts;
+        version.scope.parts.clone_from(parts);
         self.current.store(Arc::new(version));
+    }
+
+    pub(super) fn all_segments(&self) -> Vec<Arc<IndexSegment>> {
+        self.current.load().segments().cloned().collect()
     }
 
     pub fn entries(&self) -> u64 {
@@ -100,17 +104,6 @@ impl FoldedKeys {
         let version = self.current.load_full();
         let asked = keys.iter().map(|key| (&version.levels, search, key));
         lookup::search(asked).await.map_err(|(_, error)| error)
-    }
-
-    /// [`Self::candidates`] for keys of several indexes in one pass. Each key names its index by
-    /// its place in `indexes`. An error comes with the place of the index that is damaged.
-    pub async fn candidates_in(
-        indexes: &[Arc<Self>],
-        asked: &[(usize, Search, &Field)],
-    ) -> Result<Vec<Candidates>, (usize, Error)> {
-        let snapshots: Vec<_> = indexes.iter().map(|index| index.snapshot()).collect();
-        let each = asked.iter().map(|&(at, search, key)| (&snapshots[at], search, key));
-        IndexSnapshot::candidates(each).await.map_err(|(place, error)| (asked[place].0, error))
     }
 
     /// Adds the keys of the blocks after [`Self::block`] up to `block`, and does their share of

@@ -14,7 +14,7 @@ pub use source::{LeafSource, Seeded};
 
 use crate::base::ages::{LogEnd, Salt};
 use crate::base::manifest::{self, Manifest};
-use crate::base::{Base, Spread};
+use crate::base::{Base, Cut, Spread};
 use crate::base::{Folding, PartId, layout::Layout};
 use crate::directory::entries;
 use crate::names::is_tie;
@@ -47,8 +47,8 @@ pub fn load_spread(
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<Vec<TreeState>> {
     spread.map_or(Ok(()), Spread::validate)?;
-    let parts = spread.map_or(1, |spread| spread.parts);
-    let held = spread.map_or(vec![PartId(1)], |spread| spread.holds.iter().copied().collect());
+    let cut = Cut::dealt(spread.map_or(1, |spread| spread.parts));
+    let held = spread.map_or(vec![PartId::WHOLE], |spread| spread.holds.iter().copied().collect());
     let dirs = held.iter().chain([&PartId::TOP]).map(|&id| (id, dir.join(id.to_string())));
     for name in entries(dir)?.iter().filter(|name| !is_tie(name)) {
         disk.remove_all(&dir.join(name))?;
@@ -59,7 +59,7 @@ pub fn load_spread(
     let advance = |leaves| progress(loaded.fetch_add(leaves, Relaxed) + leaves);
     let salt = Salt::random();
     let load_tree = |(tree, spec): (_, &TreeSpec)| {
-        let layout = Layout { tree, kind: spec.kind, parts };
+        let layout = Layout { tree, kind: spec.kind, cut };
         TreeLoader::new(disk, dir, spec, layout, salt, &held, source)?.run(&advance)
     };
     let trees: Vec<_> = genesis.iter().collect();
@@ -68,7 +68,7 @@ pub fn load_spread(
         let sizes = states.iter().map(|state| state.size).collect();
         let manifest = Manifest {
             part,
-            parts,
+            cut,
             folding: Folding::default(),
             sizes,
             salt,

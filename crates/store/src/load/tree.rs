@@ -5,7 +5,7 @@ use super::{LeafSource, subtree};
 use crate::base::ages::Salt;
 use crate::base::layout::{self, Column, Layout, STRIPE_TILES};
 use crate::base::part;
-use crate::base::{PartId, Record, index, short};
+use crate::base::{Cut, PartId, Record, index, short};
 use crate::keys::{KeysBuilder, Scope};
 use crate::record;
 use forkwood_disk::{Disk, File};
@@ -143,7 +143,11 @@ impl<'a> TreeLoader<'a> {
     /// The first leaf whose key comes from the source's sorted list. That list has every part's
     /// keys and no reach, so it serves only a base of one part.
     fn sorted_from(&self) -> u64 {
-        if self.layout.parts == 1 { self.source.sorted_from(self.layout.tree) } else { self.size }
+        if self.layout.cut == Cut::Whole {
+            self.source.sorted_from(self.layout.tree)
+        } else {
+            self.size
+        }
     }
 
     fn add_sorted_keys(&self) -> Result<()> {

@@ -2,8 +2,8 @@
 
 use super::content::Packed;
 use super::{Content, Piece, Proved};
-use crate::base::PartId;
 use crate::base::damage::Suspect;
+use crate::base::{Cut, PartId};
 use crate::peers::{Link, Request};
 use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId, TreeHasher};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -20,7 +20,7 @@ const SURVEY_GRACE: Duration = Duration::from_millis(250);
 /// What a peer has of the base.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Holdings {
-    pub parts: u16,
+    pub cut: Cut,
     /// The top included.
     pub held: Vec<PartId>,
 }
@@ -213,6 +213,6 @@ impl<'a> Donors<'a> {
 
 impl Donor {
     fn has(&self, piece: Piece) -> bool {
-        self.holdings.parts > 0 && self.holdings.held.contains(&piece.part(self.holdings.parts))
+        self.holdings.held.contains(&piece.part(self.holdings.cut))
     }
 }

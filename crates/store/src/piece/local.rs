@@ -34,7 +34,7 @@ impl StoredState<'_> {
     /// a fold began meanwhile.
     pub fn lend_piece(&self, piece: Piece, block: BlockNumber) -> Result<Option<Packed>> {
         let layout = self.base.layout(piece.tree)?;
-        let part = self.base.part(piece.part(layout.parts))?;
+        let part = self.base.part(piece.part(layout.cut))?;
         // Another server's pin holds back the part, and the asker is to serve that pin too.
         let started = self.base.intact_from(&part);
         self.chain.read().check_exists(block)?;

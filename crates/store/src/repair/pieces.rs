@@ -23,7 +23,7 @@ impl Repair<'_> {
         if let Some(proved) = own.prove(stored.hasher) {
             return self.overwrite(layout, &proved);
         }
-        let is_held = state.base.part(piece.part(layout.parts)).is_ok();
+        let is_held = state.base.part(piece.part(layout.cut)).is_ok();
         if is_held {
             self.suspect_neighbours(layout, &own);
         } else if let Some((_, donors)) = self.peers {
@@ -77,7 +77,7 @@ impl Repair<'_> {
     fn suspect_neighbours(&self, layout: &Layout, own: &Content) {
         let unreadable = own.row.iter().filter(|leaf| leaf.is_none()).count();
         if own.piece.tier == Tier::Stripe && 2 * unreadable > own.row.len() {
-            for distance in (1..=NEIGHBOURS).map(|step| step * u64::from(layout.parts)) {
+            for distance in (1..=NEIGHBOURS).map(|step| step * layout.cut.stride()) {
                 let sides =
                     [own.piece.index.checked_sub(distance), Some(own.piece.index + distance)];
                 for index in sides.into_iter().flatten() {

@@ -271,10 +271,10 @@ fn a_holder_whose_replies_are_late_recedes_and_a_busy_asker_moves_none() {
 
 #[test]
 fn shared_messages_are_kept_apart_and_lone_rounds_never_wait() {
-    use crate::base::{Effort, Folding, layout::Layout};
+    use crate::base::{Cut, Effort, Folding, layout::Layout};
     use forkwood_trees::{TreeId, TreeKind};
     let layouts: Arc<[Layout]> =
-        [Layout { tree: TreeId(0), kind: TreeKind::AppendOnly, parts: 1 }].into();
+        [Layout { tree: TreeId(0), kind: TreeKind::AppendOnly, cut: Cut::Whole }].into();
     let (start, ms) = (Instant::now(), Duration::from_millis);
     // Queues some rounds, and gives the number in the message that then leaves.
     let send = |queue: &mut Queue, rounds: usize, at_ms: u64| {

@@ -15,7 +15,7 @@ pub(super) fn gives_way(holder: &Report, taker: &Report, part: PartId) -> bool {
 pub(super) fn parts_lost_with(leaver: &Report, staying: &[&Report]) -> Vec<u16> {
     let keeps = |it: &Report, part| it.held.contains_key(&part) && !gives_way(it, leaver, part);
     let lost = leaver.held.keys().filter(|part| !staying.iter().any(|it| keeps(it, **part)));
-    lost.map(|part| part.0).collect()
+    lost.map(|part| part.number()).collect()
 }
 
 #[test]

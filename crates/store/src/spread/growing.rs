@@ -28,9 +28,11 @@ const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 /// Whether the base in `dir` is whole, and the settings ask for [`give_up_whole_base`].
 pub(crate) fn is_to_be_spread(dir: &Path, options: &Options) -> bool {
     // One that was restored from a spread base keeps that one's cut.
-    let is_whole = |parts| parts == 1 || (1..=parts).all(|id| part_dir(dir, PartId(id)).exists());
+    let is_whole =
+        |parts: u16| parts == 1 || (1..=parts).all(|id| part_dir(dir, id.into()).exists());
     options.spread.as_ref().filter(|spread| spread.from_whole_base).is_some_and(|spread| {
-        top_manifest(dir, options).is_ok_and(|top| top.parts != spread.parts && is_whole(top.parts))
+        top_manifest(dir, options)
+            .is_ok_and(|top| top.cut.parts() != spread.parts && is_whole(top.cut.parts()))
     })
 }
 
@@ -56,10 +58,10 @@ pub(crate) fn give_up_whole_base(
     disk.remove_all(&base.join(KEYS))?;
     disk.sync_dir(&base)?;
     // The top's files are the same however the rest is cut.
-    let former_parts = top.parts;
-    let top = Manifest { parts: spread.parts, ..top };
+    let former_parts = top.cut.parts();
+    let top = Manifest { cut: crate::base::Cut::dealt(spread.parts), ..top };
     disk.write_atomic(&top_manifest_path(dir), &top.encode())?;
-    (1..=former_parts).try_for_each(|id| disk.remove_all(&part_dir(dir, PartId(id))))?;
+    (1..=former_parts).try_for_each(|id| disk.remove_all(&part_dir(dir, id.into())))?;
     tracing::info!("the holders have every part, so this server has given up its whole base");
     Ok(())
 }
@@ -71,7 +73,7 @@ impl Remote {
             let others = self.reports_of(part);
             others.iter().chain([&own]).any(|report| report.serves(part, base.folding()))
         };
-        (1..=self.spread.parts).filter(|&part| !is_served(PartId(part))).collect()
+        (1..=self.spread.parts).filter(|&part| !is_served(part.into())).collect()
     }
 }
 
@@ -180,7 +182,7 @@ impl Successors {
         let reports = self.recent(options);
         let reports = Vec::from_iter(&reports);
         let of_cut = |cut: Cut| {
-            let folds = (1..=cut.parts).map(|id| served_by_majority(cut, PartId(id), &reports));
+            let folds = (1..=cut.parts).map(|id| served_by_majority(cut, id.into(), &reports));
             folds.min().flatten()
         };
         BTreeSet::from_iter(reports.iter().map(|it| it.cut)).into_iter().filter_map(of_cut).max()
@@ -205,7 +207,7 @@ fn wait_for_holders(link: &Link, spread: &Spread, own: Report, folded: BlockNumb
         let reports = Vec::from_iter(reports.iter().flatten());
         let is_safe =
             |&part: &PartId| served_by_majority(spread.cut(), part, &reports) >= Some(folded);
-        let Some(part) = (1..=spread.parts).map(PartId).find(|part| !is_safe(part)) else {
+        let Some(part) = spread.part_ids().find(|part| !is_safe(part)) else {
             return Ok(());
         };
         if Instant::now() > give_up_at {

@@ -176,7 +176,7 @@ impl PeerTable {
             Vec::from_iter(it.holds.iter().chain(it.held.keys()).map(|&part| (it.copy, part)))
         };
         let assigned: BTreeSet<_> = reports.into_iter().flat_map(parts_of).collect();
-        let all = (1..=self.cut.copies).cartesian_product((1..=self.cut.parts).map(PartId));
+        let all = (1..=self.cut.copies).cartesian_product((1..=self.cut.parts).map(PartId::from));
         all.filter(|place| !assigned.contains(place)).collect()
     }
 }
@@ -199,7 +199,7 @@ mod tests {
             low_water_mark: Some(BlockNumber(low_water_mark)),
             window_start: Some(BlockNumber(low_water_mark)),
             held: [(PartId(1), Folding { folded, started: folded })].into(),
-            indexed: PartSet::all(1),
+            indexed: PartSet::from_iter([PartId(1)]),
         }
     }
 

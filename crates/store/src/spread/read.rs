@@ -150,7 +150,8 @@ impl Asking<'_> {
         let (now, mut overdue_at) = (Instant::now(), None);
         for (batcher, parts) in self.routes.choose(parts, &earlier, worst, now) {
             self.round.expect_reply();
-            overdue_at = overdue_at.max(Some(batcher.ask(self.link, self.round, parts, now)));
+            overdue_at =
+                overdue_at.max(Some(batcher.ask(self.link, self.round, parts.clone(), now)));
             self.asked.push(Asked { batcher, parts, at: now, is_hedged: false });
         }
         overdue_at

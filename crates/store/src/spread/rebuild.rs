@@ -43,7 +43,7 @@ impl PartMover<'_> {
         let stems: HashSet<&str> = names.iter().filter_map(|name| name.split('.').next()).collect();
         let matters =
             |part: &PartId| own.holds.contains(part) || stems.contains(&*part.to_string());
-        for part in (1..=remote.spread.parts).map(PartId).filter(matters) {
+        for part in remote.spread.part_ids().filter(matters) {
             let wanted = own.holds.contains(&part);
             let handed_over = base.handed_over_path(part);
             let holders = remote.reports_of(part);
@@ -86,9 +86,9 @@ impl PartMover<'_> {
 
     /// A whole base that was cut finer leaves these if it is given up, and a crash comes between.
     fn remove_parts_of_a_former_cut(&self, names: &[String]) -> Result<()> {
-        let ids = names.iter().filter_map(|name| name.strip_prefix("part-")?.parse().ok());
+        let ids = names.iter().filter_map(|name| name.strip_prefix("part-")?.parse::<u16>().ok());
         for id in ids.filter(|&id| id > self.remote.spread.parts) {
-            self.storage.options.disk.remove_all(&self.storage.base.part_dir(PartId(id)))?;
+            self.storage.options.disk.remove_all(&self.storage.base.part_dir(PartId::from(id)))?;
         }
         Ok(())
     }
@@ -108,7 +108,7 @@ impl PartMover<'_> {
                 disk.create_dir(&incoming)?;
                 disk.sync_dir(&incoming)?;
                 let lookup = self.chain.read().header(kept_after);
-                PartProgress::new(part, remote.spread.parts, &*lookup.read()?)
+                PartProgress::new(part, base.cut(), &*lookup.read()?)
             }
         };
         let is_usable = |proved: &Proved| {

@@ -119,7 +119,7 @@ impl Remote {
         }
         let has_moved = match known.peer_table.reports.get(&report.server) {
             Some((_, last)) => {
-                (last.copy, last.indexed) != (report.copy, report.indexed)
+                (last.copy, &last.indexed) != (report.copy, &report.indexed)
                     || !last.held.keys().eq(report.held.keys())
             }
             None => !report.held.is_empty(),
@@ -221,7 +221,7 @@ impl Holders for Remote {
         let (own, late_after) = (self.own_report(base), late_after(self.peer_count.load(Relaxed)));
         let known = self.known.read();
         let reports = Vec::from_iter(known.reports_within(late_after, &own));
-        let is_heard = |part| reports.iter().any(|it| it.held.contains_key(&PartId(part)));
+        let is_heard = |part: u16| reports.iter().any(|it| it.held.contains_key(&part.into()));
         (1..=self.spread.parts).filter(|&part| !is_heard(part)).collect()
     }
 
@@ -236,16 +236,14 @@ impl Holders for Remote {
     fn folded_by_majority(&self, base: &Base) -> BlockNumber {
         let own = self.own_report(base);
         let known = self.known.read();
-        let parts = (1..=self.spread.parts).map(PartId);
+        let parts = self.spread.part_ids();
         parts.map(|part| known.peer_table.folded_by_majority(part, &own)).min().unwrap_or_default()
     }
 
     fn part_without_majority(&self, base: &Base) -> Option<PartId> {
         let own = self.own_report(base);
         let (known, now) = (self.known.read(), Instant::now());
-        (1..=self.spread.parts)
-            .map(PartId)
-            .find(|part| known.peer_table.is_short_of(*part, &own, now))
+        self.spread.part_ids().find(|part| known.peer_table.is_short_of(*part, &own, now))
     }
 
     fn readable_from(&self, base: &Base) -> BlockNumber {
@@ -255,7 +253,7 @@ impl Holders for Remote {
             let reports = known.peer_table.recent(now).chain([&own]);
             reports.filter_map(|report| report.held.get(&part)).map(|it| it.started).min()
         };
-        (1..=self.spread.parts).map(PartId).filter_map(least_started).max().unwrap_or_default()
+        self.spread.part_ids().filter_map(least_started).max().unwrap_or_default()
     }
 
     fn pruned_below(&self) -> BlockNumber {

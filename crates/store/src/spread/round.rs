@@ -73,7 +73,7 @@ impl Round {
             settled: vec![false; queries.len()],
             open_keys: queries.len() - open_records.len(),
             open_records,
-            unsearched: PartSet::all(layouts[0].parts),
+            unsearched: PartSet::all(layouts[0].cut),
             found: Vec::with_capacity(queries.len()),
             folded: BlockNumber(u64::MAX),
             failed: PartSet::default(),
@@ -218,7 +218,8 @@ impl Round {
     }
 
     fn needed(&self, state: &State) -> PartSet {
-        let for_keys = if state.open_keys > 0 { state.unsearched } else { PartSet::default() };
+        let for_keys =
+            if state.open_keys > 0 { state.unsearched.clone() } else { PartSet::default() };
         for_keys.union(&self.parts_of_records(state))
     }
 

@@ -2,7 +2,6 @@
 
 use super::Spread;
 use super::batcher::{Batcher, Health};
-use crate::base::PartId;
 use crate::base::parts::PartSet;
 use crate::peers::Report;
 use forkwood_trees::ServerId;
@@ -46,7 +45,7 @@ impl Routes {
             (holder.is_late, is_indexing, distance, copies_away)
         });
         let mut routes: Vec<Route> = Vec::new();
-        for part in (1..=spread.parts).map(PartId) {
+        for part in spread.part_ids() {
             let of_part = holders.iter().filter(|holder| holder.report.held.contains_key(&part));
             let of_part: Vec<_> = of_part.map(|holder| holder.batcher.clone()).collect();
             let ids =

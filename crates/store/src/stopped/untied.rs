@@ -52,7 +52,7 @@ fn fit(disk: &Disk, dir: &Path, volumes: &Volumes, spread: Option<&Spread>) -> R
 /// All holders have the same top. One that is taking parts over or giving them up differs from its
 /// config in one way only.
 fn is_another_share(spread: &Spread, names: &[String]) -> bool {
-    let parts = (1..=spread.parts).map(PartId).filter(|part| names.contains(&part.to_string()));
+    let parts = spread.part_ids().filter(|part| names.contains(&part.to_string()));
     let parts = BTreeSet::from_iter(parts);
     let may_be_whole = spread.from_whole_base && parts.iter().eq([&PartId(1)]);
     !may_be_whole && !parts.is_subset(&spread.holds) && !parts.is_superset(&spread.holds)

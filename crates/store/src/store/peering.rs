@@ -47,7 +47,7 @@ impl Store {
             Request::Read(lists) => Ok(encode(&base.answer(&decode_queries(&lists)?).await?)),
             Request::Holdings => {
                 let held = base.held().iter().map(|part| part.id).collect();
-                Ok(encode(&Holdings { parts: base.layouts[0].parts, held }))
+                Ok(encode(&Holdings { cut: base.cut(), held }))
             }
             Request::Piece { piece, block } => {
                 sched::off_thread(move || inner.lend_piece(piece, block)).await
@@ -58,7 +58,7 @@ impl Store {
             }
             Request::Suspect(Some(suspect)) => {
                 // One that lacks the piece would only pass the suspicion on, perhaps for ever.
-                base.part(suspect.piece.part(base.layout(suspect.piece.tree)?.parts))?;
+                base.part(suspect.piece.part(base.layout(suspect.piece.tree)?.cut))?;
                 base.suspect(suspect);
                 Ok(encode(&()))
             }

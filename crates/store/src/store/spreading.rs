@@ -84,6 +84,6 @@ impl Inner {
 
     pub(super) fn unassigned_parts(&self) -> Vec<(u16, u16)> {
         let places = self.remote.iter().flat_map(|it| it.unassigned_parts(&self.storage.base));
-        places.map(|(copy, part)| (copy, part.0)).collect()
+        places.map(|(copy, part)| (copy, part.number())).collect()
     }
 }

@@ -48,7 +48,7 @@ impl Stopped {
             )?;
         }
         if let Some(index) = self.base.index(tree) {
-            let checked = index.keys.verify(&StoredLeaves { stored, parts: index.parts });
+            let checked = index.keys.verify(&StoredLeaves { stored, parts: index.parts.clone() });
             checked.map_err(|error| self.base.damaged_keys(tree, error))?;
         }
         Ok(leaves)

@@ -80,7 +80,7 @@ impl Stopped {
             base_leaves,
             layers: self.layer_set.layers.len() as u64,
             parts_held: self.base.held().iter().skip(1).map(|part| part.id).collect(),
-            parts: self.base.layouts[0].parts,
+            parts: self.base.cut().parts(),
             archived: Vec::new(),
         })
     }

@@ -43,7 +43,11 @@ async fn a_flipped_bit_in_any_file_is_found() {
 #[tokio::test]
 async fn a_wrong_hash_with_a_good_checksum_is_found_at_every_level() {
     let (_, dir) = stopped_store(0).await;
-    let layout = Layout { tree: TreeId::NULLIFIERS, kind: TreeKind::IndexedSet, parts: 1 };
+    let layout = Layout {
+        tree: TreeId::NULLIFIERS,
+        kind: TreeKind::IndexedSet,
+        cut: forkwood_store::base::Cut::Whole,
+    };
     for at in (4..=13).map(|level| NodeAt { level, position: 4100 >> level }) {
         let spot = layout.locate(Record::Node(at));
         let name = format!("base/{}/1.{:?}", spot.part, spot.column).to_lowercase();

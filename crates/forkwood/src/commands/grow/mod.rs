@@ -130,9 +130,9 @@ impl Growth {
             let mut config = before.clone();
             if let Some(spread) = config.spread.as_mut().filter(|_| is_settled) {
                 // A part that it should hold and lacks is among the missing ones.
-                spread.holds.retain(|part| status.missing_parts.contains(&part.0.into()));
+                spread.holds.retain(|part| status.missing_parts.contains(&part.number().into()));
                 for part in status.parts {
-                    spread.holds.insert(PartId(part.try_into()?));
+                    spread.holds.insert(PartId(part.into()));
                 }
             }
             if config.spread != before.spread {
@@ -387,7 +387,7 @@ fn has_let_go(status: &ServerStatus, place: &Spread, taken: &Places) -> bool {
     !status.archived.is_empty()
         || is_up(status)
             && is_spread(status)
-            && !taken.any(|part| status.parts.contains(&part.0.into()))
+            && !taken.any(|part| status.parts.contains(&part.number().into()))
 }
 
 fn is_spread(status: &ServerStatus) -> bool {

@@ -35,7 +35,7 @@ pub fn more_holders(count: u64, places: &mut Places) -> Result<Vec<Spread>> {
             (1..=template.copies).min_by_key(|&copy| holders_in(copy)).context("no copies")?;
         let is_held =
             |part: &PartId| all.iter().any(|it| it.copy == copy && it.holds.contains(part));
-        let holds = (1..=template.parts).map(PartId).filter(|part| !is_held(part)).collect();
+        let holds = (1..=template.parts).map(PartId::from).filter(|part| !is_held(part)).collect();
         all.push(Spread { copy, holds, ..template.clone() });
         while level_once(&mut all, copy, places.len()) {}
         ensure!(
@@ -86,7 +86,7 @@ fn new_holders_even_out_each_copy_and_leave_every_part_with_one_holder_in_it() {
         let holders = places.values().filter(|it| it.copy == copy && !it.holds.is_empty());
         assert!(holders.clone().all(|holder| holder.holds.len() == 2));
         let mut parts: Vec<u16> =
-            holders.flat_map(|it| it.holds.iter().map(|part| part.0)).collect();
+            holders.flat_map(|it| it.holds.iter().map(|part| part.number())).collect();
         parts.sort_unstable();
         assert_eq!(parts, [1, 2, 3, 4, 5, 6, 7, 8]);
     }

@@ -51,8 +51,8 @@ impl Store {
         if !has_format_1(&disk, dir) || dir.join(MARKER).try_exists()? {
             return Ok(());
         }
-        let parts = part::OldManifest::read(&top, PartId::TOP)?.parts;
-        holdings::check(&dir.join(BASE), holds, (1..=parts).map(PartId).collect())
+        let parts = part::OldManifest::read(&top, PartId::TOP)?.cut.ids();
+        holdings::check(&dir.join(BASE), holds, parts.collect())
     }
 
     /// Brings the stopped store in `dir` to the present format, and returns whether it had an older
@@ -193,7 +193,7 @@ fn convert_and_check(
     let part_name = |id: PartId| Path::new(BASE).join(id.to_string());
     let open = |id| OldPart::open(&dir.join(part_name(id)), id, &genesis);
     let mut parts = vec![open(PartId::TOP)?];
-    for id in (1..=parts[0].parts()).map(PartId).filter(|&id| dir.join(part_name(id)).exists()) {
+    for id in parts[0].cut().ids().filter(|&id| dir.join(part_name(id)).exists()) {
         parts.push(open(id)?);
     }
     let layers = disk.list(&dir.join(LAYERS))?;

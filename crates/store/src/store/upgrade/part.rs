@@ -14,7 +14,7 @@ use crate::base::layout::{
 };
 use crate::base::manifest::{self, Manifest};
 use crate::base::part::{self, column_path};
-use crate::base::{Folding, PartId, Record, short};
+use crate::base::{Cut, Folding, PartId, Record, short};
 use crate::load::stripe::{StripeImage, TopImage};
 use crate::record::{self, NODE_BYTES, group_level};
 use forkwood_disk::{Disk, File};
@@ -39,7 +39,7 @@ pub enum Stripes {
 #[derive(Deserialize)]
 pub struct OldManifest {
     part: PartId,
-    pub parts: u16,
+    pub cut: Cut,
     folding: Folding,
     sizes: Vec<u64>,
 }
@@ -72,8 +72,8 @@ impl<'a> OldPart<'a> {
         self.manifest.part
     }
 
-    pub fn parts(&self) -> u16 {
-        self.manifest.parts
+    pub fn cut(&self) -> Cut {
+        self.manifest.cut
     }
 
     /// What [`OldPart::convert`] reports in all.
@@ -89,7 +89,7 @@ impl<'a> OldPart<'a> {
     fn deferred(&self, layout: &Layout) -> u64 {
         let stripes = layout::stripes(self.manifest.sizes[layout.tree.at()]).end;
         let is_set = layout.kind == TreeKind::IndexedSet && self.id() != PartId::TOP;
-        if is_set { (stripes / u64::from(layout.parts) + 1) / 3 } else { 0 }
+        if is_set { (stripes / layout.cut.stride() + 1) / 3 } else { 0 }
     }
 
     pub fn defers_any(&self) -> bool {
@@ -98,7 +98,7 @@ impl<'a> OldPart<'a> {
 
     /// Whether one of this part's stripes is one of `stripes`.
     pub fn is_among(&self, stripes: Stripes, layout: &Layout, stripe: u64) -> bool {
-        let is_deferred = stripe / u64::from(layout.parts) < self.deferred(layout);
+        let is_deferred = stripe / layout.cut.stride() < self.deferred(layout);
         stripes == Stripes::All || is_deferred == (stripes == Stripes::Deferred)
     }
 
@@ -143,10 +143,10 @@ impl<'a> OldPart<'a> {
                 _ => self.convert_tree(&layout, stripes, salt, &files, advance)?,
             }
         }
-        let OldManifest { part, parts, folding, ref sizes } = self.manifest;
+        let OldManifest { part, cut, folding, ref sizes } = self.manifest;
         let manifest = Manifest {
             part,
-            parts,
+            cut,
             folding,
             sizes: sizes.clone(),
             salt,
@@ -183,12 +183,12 @@ impl<'a> OldPart<'a> {
 
     fn trees(&self) -> impl Iterator<Item = (Layout, u64)> {
         self.genesis.iter().map(|(tree, spec)| {
-            (Layout { tree, kind: spec.kind, parts: self.parts() }, self.manifest.sizes[tree.at()])
+            (Layout { tree, kind: spec.kind, cut: self.cut() }, self.manifest.sizes[tree.at()])
         })
     }
 
     fn stripes(&self, layout: Layout, size: u64) -> impl Iterator<Item = u64> {
-        layout::stripes(size).filter(move |&stripe| layout.part_of(stripe) == self.id())
+        layout.stripes_in(self.id(), size)
     }
 }
 
@@ -246,7 +246,7 @@ impl<'a> OldStripe<'a> {
     fn read(layout: &'a Layout, stripe: u64, files: &[File]) -> Result<Self> {
         let read = |(file, column)| {
             let len = STRIPE_TILES as usize * tile_bytes(layout.kind, column);
-            let start = (stripe / u64::from(layout.parts)) as usize * len;
+            let start = (stripe / layout.cut.stride()) as usize * len;
             read_or_zeros(file, start..start + len)
         };
         let bytes = files.iter().zip(Column::ALL).map(read).collect::<Result<_>>()?;

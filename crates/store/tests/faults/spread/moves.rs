@@ -15,7 +15,7 @@ impl Cluster {
     async fn restart_holding(&mut self, id: u64, parts: &[u16]) {
         self.stop(id).await;
         let spread = self.disks.get_mut(&id).unwrap().1.spread.as_mut().unwrap();
-        spread.holds = parts.iter().copied().map(PartId).collect();
+        spread.holds = parts.iter().copied().map(PartId::from).collect();
         self.start(id);
     }
 
