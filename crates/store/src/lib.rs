@@ -6,6 +6,7 @@
 //!                             ├────► base    everything older; flat files by position
 //!                             └────► archive every past block, in a store that keeps them
 //! Store ─► chain (the rules), and the chain log, pruning and leases around them
+//! Holder ─► some extents of the base, for the stores of other servers to read
 //! ```
 
 #![warn(missing_docs)]
@@ -51,6 +52,7 @@ pub mod load;
 mod piece;
 mod repair;
 mod scrub;
+mod slice;
 mod spread;
 mod verify;
 
@@ -63,10 +65,11 @@ mod stage;
 
 // What a caller holds.
 mod fork;
+mod holder;
 mod store;
 
 pub use archive::ArchiveSummary;
-pub use base::Spread;
+pub use base::{Floor, Spread};
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Candidate, Command, LayerSource, Links, NoPeers, Setting, Verdict};
 pub use copy::{
@@ -75,6 +78,7 @@ pub use copy::{
 };
 pub use directory::{Claim, Contents, HOW_TO_EMPTY, Inspected, RAFT, RAFT_LOG, Work};
 pub use fork::{Fork, ForkWatcher};
+pub use holder::{Condition, ExtentReport, Holder, HolderStats, VerifiedHolder};
 pub use layer::files::LAYERS;
 pub use options::{AdmitCopy, CopyClaim, CopyRoom, Options, WINDOW_KEY_BYTES, memory_bytes};
 pub use owner::Owner;

@@ -29,6 +29,13 @@ impl NodeAt {
         self.position << self.level
     }
 
+    /// The nodes beside its way up to the top stored level of a tree of this size.
+    pub fn siblings_above(self, size: u64) -> impl Iterator<Item = Self> {
+        let beside =
+            move |level| Self { level, position: self.position >> (level - self.level) ^ 1 };
+        (self.level..top_level(size)).map(beside)
+    }
+
     #[inline]
     fn salt(self) -> u64 {
         self.position << 6 | u64::from(self.level)
@@ -302,6 +309,14 @@ pub fn sealed(body: &[u8]) -> Vec<u8> {
 #[inline]
 pub fn open(record: &[u8], salt: u64) -> Option<&[u8]> {
     Mask::NONE.open(record, salt)
+}
+
+/// A sealed file of `magic`, a format version, and `content` in postcard.
+pub fn sealed_versioned(magic: &[u8; 8], version: u32, content: &impl Serialize) -> Vec<u8> {
+    let head = [&magic[..], &version.to_le_bytes()].concat();
+    let mut file = postcard::to_extend(content, head).expect("a file's content is plain data");
+    file.extend(checksum(&file, 0));
+    file
 }
 
 /// The format version and the rest of a sealed file, if it starts with `magic` and is sound.

@@ -135,6 +135,14 @@ impl Base {
 }
 
 impl HeldParts {
+    /// Folds a layer into parts that have folded its parent, whether they are read here or not.
+    pub(crate) fn fold_into(&self, parts: &[Arc<Part>], layer: &Arc<Layer>) -> Result<()> {
+        let _writer = self.writer.lock();
+        // A part that was fetched at this very block has nothing to fold, but learns its state.
+        sync_together(parts, |part| part.start(layer))?;
+        self.fold_parts(parts, std::slice::from_ref(layer), &[], &mut |_| Ok(()))
+    }
+
     /// Folds `step` into those of `parts` that lack it. No two of them have the same id.
     fn fold_parts<'a>(
         &self,

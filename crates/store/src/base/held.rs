@@ -85,9 +85,12 @@ impl HeldParts {
     }
 
     pub fn disk_bytes(&self) -> u64 {
+        self.index_bytes() + self.held().iter().map(|part| part.disk_bytes()).sum::<u64>()
+    }
+
+    pub(crate) fn index_bytes(&self) -> u64 {
         let indexes = self.layouts.iter().filter_map(|layout| self.index(layout.tree));
-        let keys: u64 = indexes.map(|index| index.keys.disk_bytes()).sum();
-        keys + self.held().iter().map(|part| part.disk_bytes()).sum::<u64>()
+        indexes.map(|index| index.keys.disk_bytes()).sum()
     }
 
     /// The room that is left on their disk.

@@ -67,8 +67,12 @@ impl HeldParts {
     }
 
     /// Opens each index that is of its tree and of the same moment as its parts. Returns why one
-    /// is not. No fold here has begun past `started`.
-    pub(crate) fn open_indexes(&self, started: BlockNumber) -> Option<Error> {
+    /// is not. No fold here has begun past `started`. Only a tree that `has_one` can be at fault.
+    pub(crate) fn open_indexes(
+        &self,
+        started: BlockNumber,
+        has_one: impl Fn(TreeId) -> bool,
+    ) -> Option<Error> {
         let open = |layout: &Layout| {
             let path = keys_path(&self.dir, layout.tree);
             let keys = FoldedKeys::open(&self.disk, &path)?;
@@ -90,7 +94,7 @@ impl HeldParts {
         };
         let faults =
             self.layouts.iter().filter_map(|layout| Some((layout.tree, open(layout).err()?)));
-        let faults = faults.filter(|(tree, _)| !self.held_of(*tree).is_empty());
+        let faults = faults.filter(|(tree, _)| has_one(*tree) && !self.held_of(*tree).is_empty());
         let (tree, error) = Vec::from_iter(faults).pop()?;
         let message = format!("the key index of tree {tree} cannot be used: {}", error.message);
         Some(Code::Corrupt.because(message))
@@ -167,6 +171,11 @@ impl HeldParts {
     }
 
     /// Deletes a tree's index. Readers keep its mappings, and a crash leaves all of it or none.
+    pub(crate) fn discard_index(&self, tree: TreeId) -> Result<()> {
+        self.indexes[tree.at()].store(None);
+        self.remove_index_files(tree)
+    }
+
     pub(super) fn remove_index_files(&self, tree: TreeId) -> Result<()> {
         let path = keys_path(&self.dir, tree);
         let leaving = path.with_extension("leaving");

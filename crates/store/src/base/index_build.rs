@@ -28,6 +28,16 @@ impl HeldParts {
         in_own_pool(|| self.build_keys(layout, layers, false))
     }
 
+    /// [`HeldParts::rebuild_keys`] if the index is damaged or lacks a part. Returns whether it was.
+    pub(crate) fn mend_keys(&self, tree: TreeId, layers: &LayerTable) -> Result<bool> {
+        let is_sound = |index: Arc<Index>| index.keys.scrub(&mut |_| Ok(())).is_ok();
+        if !self.unindexed_trees().contains(&tree) && self.index(tree).is_none_or(is_sound) {
+            return Ok(false);
+        }
+        tracing::warn!(%tree, "building the key index again");
+        self.rebuild_keys(self.layout(tree)?, layers).map(|()| true)
+    }
+
     /// If it `trusts_old`, it takes what it can from the present index, which is a tenth the size of
     /// its leaves.
     fn build_keys(&self, layout: &Layout, layers: &LayerTable, trusts_old: bool) -> Result<()> {

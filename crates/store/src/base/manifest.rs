@@ -26,6 +26,12 @@ pub struct Folding {
     pub started: BlockNumber,
 }
 
+impl Folding {
+    pub fn is_under_way(self) -> bool {
+        self.folded < self.started
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub part: PartId,

@@ -10,6 +10,7 @@ mod cut;
 pub(crate) mod damage;
 pub(crate) mod fetched;
 mod file_layout;
+mod floor;
 mod fold;
 mod freshness;
 mod held;
@@ -36,6 +37,7 @@ mod short_tiles;
 mod whole;
 
 pub use cut::{Cut, PartId};
+pub use floor::Floor;
 pub use held::HeldParts;
 pub(crate) use holders::{Effort, Holders};
 pub use layout::Record;
@@ -106,7 +108,7 @@ impl Base {
         if is_whole && !base.is_complete() {
             return Err(Code::Corrupt.because("the base's part is newer than its top"));
         }
-        base.index_fault = base.open_indexes(base.started());
+        base.index_fault = base.open_indexes(base.started(), |_| true);
         Ok(base)
     }
 
@@ -160,7 +162,11 @@ impl Base {
 
     /// The oldest block whose records in `part`, and above it, have not been folded over.
     pub(crate) fn intact_from(&self, part: &Part) -> BlockNumber {
-        part.folding().started.max(BlockNumber(self.top_written_to.load(SeqCst)))
+        part.folding().started.max(self.top_written_to())
+    }
+
+    pub(crate) fn top_written_to(&self) -> BlockNumber {
+        BlockNumber(self.top_written_to.load(SeqCst))
     }
 
     /// [`Base::folded`] and [`Base::started`] at one moment.

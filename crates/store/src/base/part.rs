@@ -169,6 +169,12 @@ impl Part {
         self.manifest.lock().folding
     }
 
+    /// The newest block whose fold began, and its state if that is known.
+    pub fn started(&self) -> (BlockNumber, Option<StateDigest>) {
+        let manifest = self.manifest.lock();
+        (manifest.folding.started, manifest.state)
+    }
+
     /// Changes the manifest on the disk, and returns it. Only the one writer of the part calls
     /// this.
     fn save(&self, change: impl FnOnce(&mut Manifest)) -> Result<Manifest> {
@@ -238,12 +244,16 @@ impl Part {
 
     /// Notes that the fold of `layer` has begun. Call it before any of its records is written.
     pub fn start(&self, layer: &Layer) -> Result<()> {
-        if self.folding().started >= layer.number() {
+        self.start_at(layer.number(), digest_of(layer))
+    }
+
+    /// [`Part::start`] for the block that has this `state`.
+    pub fn start_at(&self, block: BlockNumber, state: StateDigest) -> Result<()> {
+        let known = self.manifest();
+        if (known.folding.started, known.state.is_some()) >= (block, true) {
             return Ok(());
         }
-        let start = |manifest: &mut Manifest| {
-            (manifest.folding.started, manifest.state) = (layer.number(), Some(digest_of(layer)));
-        };
+        let start = |it: &mut Manifest| (it.folding.started, it.state) = (block, Some(state));
         self.save(start).map(|saved| self.show(saved))
     }
 

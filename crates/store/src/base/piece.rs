@@ -81,9 +81,7 @@ impl Piece {
 
     /// The siblings from its root up to the top stored level of a tree of this size.
     pub fn siblings(self, size: u64) -> impl Iterator<Item = NodeAt> {
-        let root_level = self.level() + STRIPE_LEVEL;
-        (root_level..record::top_level(size))
-            .map(move |level| NodeAt { level, position: (self.index >> (level - root_level)) ^ 1 })
+        NodeAt { level: self.level() + STRIPE_LEVEL, position: self.index }.siblings_above(size)
     }
 }
 

@@ -7,6 +7,7 @@
 
 use super::held::PartTable;
 use super::layout::{Layout, STRIPE_LEVEL};
+use super::manifest::StateDigest;
 use super::parts::PartSet;
 use super::records::RecordBatch;
 use super::{Folding, HeldParts, PartId, Record, part::Part};
@@ -42,6 +43,8 @@ pub enum Wanted {
 pub struct Reply {
     /// The oldest fold finished before the read, and the newest one started by its end.
     pub folding: Folding,
+    /// The state at the newest block that one of its parts has started.
+    pub state: Option<(BlockNumber, StateDigest)>,
     /// The parts in which it searched for every key.
     pub searched: PartSet,
     /// In the order of their queries.
@@ -136,7 +139,9 @@ impl HeldParts {
         // The samples of `started` must not be taken ahead of the reads above.
         fence(Ordering::Acquire);
         let indexed = self.layouts.iter().filter_map(|layout| self.index(layout.tree));
-        let started = here().map(|part| part.folding().started);
+        let newest = here().map(|part| part.started()).max_by_key(|(block, _)| *block);
+        reply.state = newest.and_then(|(block, state)| Some((block, state?)));
+        let started = newest.map(|(block, _)| block).into_iter();
         let started = started.chain(indexed.map(|index| index.keys.block())).max();
         reply.folding = Folding { folded, started: started.unwrap_or(BlockNumber(0)) };
         reply.took = began.elapsed();

@@ -6,16 +6,19 @@ use super::layout::{Column, Layout, Record, STRIPE_TILES, Spot};
 use super::part::{self, Part};
 use super::patch::{Patch, Purpose};
 use super::short;
-use crate::record::{MAX_GROUP_BYTES, Mask};
+use crate::record::{MAX_GROUP_BYTES, Mask, NodeAt, decode_node};
 use crate::sched::{self, Phase};
 use forkwood_disk::{Gather, PAGE_BYTES, Prefetch};
-use forkwood_trees::Result;
+use forkwood_trees::{Field, Result};
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::atomic::{Ordering, fence};
 
 /// A checksum that a fold is just overwriting can be read half old and half new.
 const READS_UNDER_A_FOLD: usize = 3;
+
+/// Nodes that wait for the disk together. A path has about eight to a page.
+const NODES_AT_ONCE: usize = 1024;
 
 /// By column, the mapping that a batch used last.
 type Maps<'a> = [LastMap<'a>; Column::ALL.len()];
@@ -99,6 +102,24 @@ impl Part {
         Ok(prefetch.wait_blocking()?)
     }
 
+    /// The hash of each node that is sound. It blocks.
+    pub fn read_nodes(&self, layout: &Layout, places: &[NodeAt]) -> Vec<Option<Field>> {
+        let mut order = Vec::from_iter(0..places.len());
+        order.sort_by_key(|&at| places[at].first_leaf());
+        let mut hashes = vec![None; places.len()];
+        for some in order.chunks(NODES_AT_ONCE) {
+            let records = some.iter().map(|&at| (at, Record::Node(places[at])));
+            let mut batch = RecordBatch::default();
+            records.clone().for_each(|(_, it)| batch.want(self, layout, it, layout.locate(it)));
+            batch.wait_blocking();
+            for (at, record) in records {
+                let decode = |bytes: &[u8]| decode_node(places[at], bytes).ok();
+                hashes[at] = batch.with_record(self, layout, record, layout.locate(record), decode);
+            }
+        }
+        hashes
+    }
+
     /// Writes sound records of this part, in their portable form, over damaged ones. It does not
     /// sync, and returns the bytes of the pages touched.
     pub fn write(&self, layout: &Layout, records: &[(Record, &[u8])]) -> Result<u64> {
@@ -153,6 +174,12 @@ impl<'a> RecordBatch<'a> {
             Ok(())
         })
         .await
+    }
+
+    fn wait_blocking(&mut self) {
+        self.copied.wait_blocking();
+        let _an_unreadable_page_fails_its_checksums =
+            self.mapped.take().map(Prefetch::wait_blocking);
     }
 
     /// Has the disk start on the leaves without waiting for them, which a later batch will want.

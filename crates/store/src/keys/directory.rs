@@ -65,8 +65,7 @@ impl Version {
             scope: self.scope.clone(),
             levels: self.levels.each_ref().map(list),
         };
-        let head = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
-        record::sealed(&postcard::to_extend(&manifest, head).expect("integers always serialize"))
+        record::sealed_versioned(MAGIC, FORMAT_VERSION, &manifest)
     }
 }
 

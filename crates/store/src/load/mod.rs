@@ -11,19 +11,21 @@ mod tree;
 
 pub use roots::StripeRoots;
 pub use source::{LeafSource, Seeded};
+pub(crate) use tree::TreeLoader;
 
 use crate::base::ages::{LogEnd, Salt};
 use crate::base::manifest::{self, Manifest};
 use crate::base::{Base, Cut, Spread};
-use crate::base::{Folding, PartId, layout::Layout};
+use crate::base::{Folding, PartId, layout::Column, layout::Layout, part::column_path};
 use crate::directory::entries;
 use crate::names::is_tie;
+use crate::record::{Record, encode_node};
 use forkwood_disk::Disk;
-use forkwood_trees::{Genesis, Result, TreeSpec, TreeState};
+use forkwood_trees::{Genesis, Result, TreeHasher, TreeSpec, TreeState};
 use rayon::prelude::*;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use tree::TreeLoader;
+use stripe::TopImage;
 
 /// Makes a whole base in `dir`, replacing whatever is there, and returns its roots. `progress` is
 /// told the number of leaves loaded so far. Until this returns, the base cannot be opened.
@@ -60,7 +62,12 @@ pub fn load_spread(
     let salt = Salt::random();
     let load_tree = |(tree, spec): (_, &TreeSpec)| {
         let layout = Layout { tree, kind: spec.kind, cut };
-        TreeLoader::new(disk, dir, spec, layout, salt, &held, source)?.run(&advance)
+        let roots = TreeLoader::new(disk, dir, spec, layout, salt, &held, source)?.run(&advance)?;
+        let mut top = TopImage::new(&layout, salt);
+        let put = |at, hash| top.put(Record::Node(at), &encode_node(at, hash));
+        let state = subtree::hash_top(&TreeHasher::new(spec), source.size(tree), roots, put);
+        let path = column_path(&dir.join(PartId::TOP.to_string()), tree, Column::Nodes);
+        top.write(&disk.create(&path)?).map(|()| state)
     };
     let trees: Vec<_> = genesis.iter().collect();
     let states: Vec<TreeState> = trees.into_par_iter().map(load_tree).collect::<Result<_>>()?;

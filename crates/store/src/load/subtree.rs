@@ -68,3 +68,21 @@ pub(crate) fn climb(
         first = NodeAt { level: first.level + 1, position: first.position / 2 };
     }
 }
+
+/// Hashes a node with the siblings on its way up. `visit` is shown those, and the parents.
+pub(crate) fn climb_path(
+    hasher: &TreeHasher,
+    start: Field,
+    siblings: impl Iterator<Item = (NodeAt, Field)>,
+    mut visit: impl FnMut(NodeAt, Field),
+) -> Field {
+    siblings.fold(start, |hash, (at, sibling)| {
+        let parent = match at.position & 1 {
+            0 => hasher.node(sibling, hash),
+            _ => hasher.node(hash, sibling),
+        };
+        visit(at, sibling);
+        visit(NodeAt { level: at.level + 1, position: at.position >> 1 }, parent);
+        parent
+    })
+}

@@ -1,17 +1,15 @@
-//! Loads one tree: its stripes, its top and its key index.
+//! Loads one tree: its stripes and its key index.
 
-use super::stripe::{StripeImage, TopImage};
+use super::stripe::StripeImage;
 use super::{LeafSource, subtree};
 use crate::base::ages::Salt;
-use crate::base::layout::{self, Column, Layout, STRIPE_TILES};
+use crate::base::layout::{self, Layout, STRIPE_TILES};
 use crate::base::part;
 use crate::base::{Cut, PartId, Record, index, short};
 use crate::keys::{KeysBuilder, Scope};
 use crate::record;
 use forkwood_disk::{Disk, File};
-use forkwood_trees::{
-    BlockNumber, Code, Field, Leaf, LeafIndex, Result, TreeHasher, TreeSpec, TreeState,
-};
+use forkwood_trees::{BlockNumber, Code, Field, Leaf, LeafIndex, Result, TreeHasher, TreeSpec};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, path::Path};
 
@@ -20,13 +18,12 @@ const SORTED_KEYS: u64 = 1 << 19;
 /// About how many batches of sorted keys are in memory on all threads together, at 21 MB each.
 const BATCHES_AT_ONCE: usize = 64;
 
-pub(super) struct TreeLoader<'a> {
+pub(crate) struct TreeLoader<'a> {
     layout: Layout,
     salt: Salt,
     hasher: TreeHasher,
     source: &'a dyn LeafSource,
     size: u64,
-    top: File,
     /// By column.
     files: BTreeMap<PartId, Vec<File>>,
     keys: KeysBuilder,
@@ -58,14 +55,13 @@ impl<'a> TreeLoader<'a> {
             hasher: TreeHasher::new(spec),
             source,
             size: source.size(tree),
-            top: create(PartId::TOP, Column::Nodes)?,
             files,
             keys: KeysBuilder::new(disk, &index::keys_path(dir, tree))?,
         })
     }
 
-    /// Loads the tree. `advance` is told the leaves of each stripe.
-    pub fn run(self, advance: &(dyn Fn(u64) + Sync)) -> Result<TreeState> {
+    /// Returns the root of each stripe. `advance` is told the leaves of each stripe.
+    pub fn run(self, advance: &(dyn Fn(u64) + Sync)) -> Result<Vec<Field>> {
         let tree = self.layout.tree;
         let load = |stripe| {
             let indices = layout::stripe_leaves(stripe, self.size);
@@ -91,12 +87,6 @@ impl<'a> TreeLoader<'a> {
             Ok(root)
         };
         let roots = layout::stripes(self.size).into_par_iter().map(load).collect::<Result<_>>()?;
-        let mut top = TopImage::new(&self.layout, self.salt);
-        let state = subtree::hash_top(&self.hasher, self.size, roots, |at, hash| {
-            top.put(Record::Node(at), &record::encode_node(at, hash));
-        });
-        top.write(&self.top)?;
-
         self.add_sorted_keys()?;
         let scope = Scope {
             base: self.salt.of_base(),
@@ -106,7 +96,7 @@ impl<'a> TreeLoader<'a> {
         let key_at = |index: LeafIndex| self.source.key(tree, index);
         self.keys.finish(scope, BlockNumber(0), &key_at)?;
         self.files.values().flatten().try_for_each(File::sync)?;
-        Ok(state)
+        Ok(roots)
     }
 
     /// Returns the stripe's root.

@@ -9,7 +9,7 @@ mod request;
 pub(crate) use link::{Link, with_link};
 pub(crate) use report::{Cut, Report};
 pub use request::layer_request;
-pub(crate) use request::{Request, decode, encode};
+pub(crate) use request::{Request, SliceRequest, decode, decode_queries, encode};
 
 use bytes::Bytes;
 use forkwood_trees::{Error, Result, ServerId};

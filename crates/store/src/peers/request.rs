@@ -5,11 +5,15 @@ use super::publication::{Announcement, Content, SliceId};
 use super::{Lane, Report};
 use crate::base::damage::Suspect;
 use crate::base::piece::Piece;
+use crate::base::query::Query;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, ProposalId, Result};
+use forkwood_trees::{BlockNumber, Code, ExtentId, ExtentLevel, ProposalId, Result};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
+
+/// A batcher never puts this many in one request.
+const MAX_REQUEST_QUERIES: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -46,6 +50,20 @@ pub(crate) enum Request {
     ProposalSteps(ProposalId),
     /// The receiver should hold a published proposal for one lease of this publisher's: `()`.
     KeepProposal(ProposalId, String),
+    /// The header of a block that every view of the window descends from or has left behind:
+    /// `Option<Header>`, which is `None` if the block is not canonical.
+    FinalHeader(BlockNumber),
+    /// What a run of such blocks has changed in some extents: `Slice`.
+    CutSlice(SliceRequest),
+}
+
+/// The reply may end before `to`, but has at least one block if there is any.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SliceRequest {
+    pub level: ExtentLevel,
+    pub extents: Vec<ExtentId>,
+    pub after: BlockNumber,
+    pub to: BlockNumber,
 }
 
 impl Request {
@@ -54,6 +72,7 @@ impl Request {
             Self::Report(_)
             | Self::Read(_)
             | Self::Holdings
+            | Self::FinalHeader(_)
             | Self::Archive(ArchiveRequest::Spans)
             | Self::Suspect(_)
             | Self::FindProposal(_)
@@ -65,6 +84,7 @@ impl Request {
             | Self::Archive(_)
             | Self::Offer(..)
             | Self::Slice(_)
+            | Self::CutSlice(_)
             | Self::ProposalSteps(_) => Lane::Bulk,
         }
     }
@@ -87,4 +107,16 @@ pub(crate) fn encode(message: &impl Serialize) -> Bytes {
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     postcard::from_bytes(bytes)
         .map_err(|error| Code::InvalidArgument.because(format!("a malformed message: {error}")))
+}
+
+/// The queries of a [`Request::Read`].
+pub(crate) fn decode_queries(lists: &[Bytes]) -> Result<Vec<Query>> {
+    let mut queries = Vec::new();
+    for list in lists {
+        queries.append(&mut decode::<Vec<Query>>(list)?);
+    }
+    if queries.len() > MAX_REQUEST_QUERIES {
+        return Err(Code::InvalidArgument.because("a request for too many records"));
+    }
+    Ok(queries)
 }

@@ -1,11 +1,14 @@
 //! One server's copy of a piece, not yet checked, and its form between servers.
 
 use super::Piece;
+use crate::base::layout::groups_of;
+use crate::record::group_leaves;
 use bytes::Bytes;
 use forkwood_trees::{
     BlockNumber, Code, Field, Leaf, LeafIndex, MAX_TREE_SIZE, Result, TreeKind, TreeState,
 };
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 const UNREADABLE: u8 = 0;
 const PADDING: u8 = 1;
@@ -27,12 +30,29 @@ pub(crate) struct Content {
 pub(crate) struct Packed {
     block: BlockNumber,
     state: TreeState,
-    /// For each place a tag, and after [`FILLED`] the fields that this kind of leaf has.
+    /// Each place, by [`pack_leaf`].
     pub(super) row: Bytes,
     path: Vec<Option<Field>>,
 }
 
 impl Content {
+    /// The row of a stripe's leaves at `places`. `group` gives a group's, if it can be read.
+    pub fn row_of(
+        kind: TreeKind,
+        places: Range<u64>,
+        mut group: impl FnMut(u64) -> Option<Vec<Leaf>>,
+    ) -> Vec<Option<Leaf>> {
+        let mut row = Vec::with_capacity((places.end - places.start) as usize);
+        for position in groups_of(kind, &places) {
+            match group(position) {
+                Some(leaves) => row.extend(leaves.into_iter().map(Some)),
+                None => row.resize(row.len() + group_leaves(kind), None),
+            }
+        }
+        row.truncate((places.end - places.start) as usize);
+        row
+    }
+
     pub fn is_complete(&self) -> bool {
         self.row.iter().all(Option::is_some) && self.path.iter().all(Option::is_some)
     }
@@ -50,23 +70,7 @@ impl Content {
     pub fn pack(self, kind: TreeKind) -> Packed {
         let kind = self.piece.row_kind(kind);
         let mut row = Vec::with_capacity(self.row.len() * size_of::<Leaf>());
-        for leaf in &self.row {
-            match leaf {
-                None => row.push(UNREADABLE),
-                Some(leaf) if leaf.is_empty() => row.push(PADDING),
-                Some(leaf) => {
-                    row.push(FILLED);
-                    row.extend_from_slice(leaf.key.as_bytes());
-                    if kind.is_indexed() {
-                        row.extend_from_slice(leaf.next_key.as_bytes());
-                        row.extend_from_slice(&leaf.next_index.0.to_le_bytes());
-                    }
-                    if kind == TreeKind::IndexedMap {
-                        row.extend_from_slice(leaf.value.as_bytes());
-                    }
-                }
-            }
-        }
+        self.row.iter().for_each(|leaf| pack_leaf(leaf.as_ref(), kind, &mut row));
         Packed { block: self.block, state: self.state, row: row.into(), path: self.path }
     }
 
@@ -88,8 +92,25 @@ impl Content {
     }
 }
 
+/// Appends a tag, and after [`FILLED`] the fields that this kind of leaf has.
+pub(crate) fn pack_leaf(leaf: Option<&Leaf>, kind: TreeKind, to: &mut Vec<u8>) {
+    let Some(leaf) = leaf else { return to.push(UNREADABLE) };
+    if leaf.is_empty() {
+        return to.push(PADDING);
+    }
+    to.push(FILLED);
+    to.extend_from_slice(leaf.key.as_bytes());
+    if kind.is_indexed() {
+        to.extend_from_slice(leaf.next_key.as_bytes());
+        to.extend_from_slice(&leaf.next_index.0.to_le_bytes());
+    }
+    if kind == TreeKind::IndexedMap {
+        to.extend_from_slice(leaf.value.as_bytes());
+    }
+}
+
 /// Takes a leaf off the front of `rest`. `None` if the bytes are malformed.
-fn take_leaf(rest: &mut &[u8], kind: TreeKind) -> Option<Option<Leaf>> {
+pub(crate) fn take_leaf(rest: &mut &[u8], kind: TreeKind) -> Option<Option<Leaf>> {
     fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
         rest.split_off(..N)?.try_into().ok()
     }

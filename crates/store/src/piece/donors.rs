@@ -7,6 +7,7 @@ use crate::base::{Cut, PartId};
 use crate::peers::{Link, Request};
 use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId, TreeHasher};
 use futures::stream::{FuturesUnordered, StreamExt};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, VecDeque};
@@ -17,12 +18,22 @@ const PEERS_PER_SURVEY: usize = 48;
 /// no such limit, when nobody else has a piece.
 const SURVEY_GRACE: Duration = Duration::from_millis(250);
 
-/// What a peer has of the base.
+/// What a peer has of the base: the parts of each of its directories, any top included.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Holdings {
-    pub cut: Cut,
-    /// The top included.
-    pub held: Vec<PartId>,
+pub(crate) struct Holdings(Vec<(Cut, Vec<PartId>)>);
+
+impl Holdings {
+    pub fn of(cut: Cut, parts: impl Iterator<Item = PartId>) -> Self {
+        Self(vec![(cut, parts.collect())])
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self([self.0, other.0].concat())
+    }
+
+    fn has(&self, piece: Piece) -> bool {
+        self.0.iter().any(|(cut, parts)| parts.contains(&piece.part(*cut)))
+    }
 }
 
 /// Why no proved piece came.
@@ -71,11 +82,19 @@ impl<'a> Donors<'a> {
         preferred: Option<ServerId>,
         fetched: &'a (dyn Fn(u64) + Sync),
     ) -> Self {
-        let others = link.peers.ids().into_iter().filter(|&id| Some(id) != preferred);
-        let unasked =
-            preferred.into_iter().chain(others).map(|id| Unasked { id, was_silent: false });
+        let peers = preferred.into_iter().chain(link.peers.ids());
+        Self { preferred, ..Self::among(link, peers, fetched) }
+    }
+
+    /// Donors that are only these `peers`, which need not be among the link's own.
+    pub fn among(
+        link: &'a Link,
+        peers: impl IntoIterator<Item = ServerId>,
+        fetched: &'a (dyn Fn(u64) + Sync),
+    ) -> Self {
+        let unasked = peers.into_iter().unique().map(|id| Unasked { id, was_silent: false });
         let unasked = Mutex::new(unasked.collect());
-        Self { link, preferred, fetched, unasked, known: Mutex::default() }
+        Self { link, preferred: None, fetched, unasked, known: Mutex::default() }
     }
 
     /// The piece as at `block`, or at a later one that `is_usable` accepts. `own` is a damaged copy
@@ -134,7 +153,7 @@ impl<'a> Donors<'a> {
         self.answering();
         let known = self.known.lock();
         let holders: Vec<_> =
-            known.iter().filter(|it| it.has(suspect.piece)).map(|it| it.id).collect();
+            known.iter().filter(|it| it.holdings.has(suspect.piece)).map(|it| it.id).collect();
         drop(known);
         holders.into_iter().for_each(|holder| self.tell(holder, suspect));
     }
@@ -157,7 +176,8 @@ impl<'a> Donors<'a> {
     fn take_next(&self, piece: Piece, asked: &[ServerId]) -> Option<ServerId> {
         let take = || {
             let mut known = self.known.lock();
-            let holders = known.iter_mut().filter(|it| it.has(piece) && !asked.contains(&it.id));
+            let holders =
+                known.iter_mut().filter(|it| it.holdings.has(piece) && !asked.contains(&it.id));
             let best = holders
                 .min_by_key(|it| (it.failures, Some(it.id) != self.preferred, it.in_flight))?;
             best.in_flight += 1;
@@ -208,11 +228,5 @@ impl<'a> Donors<'a> {
 
     fn update(&self, id: ServerId, change: impl FnMut(&mut Donor)) {
         self.known.lock().iter_mut().filter(|donor| donor.id == id).for_each(change);
-    }
-}
-
-impl Donor {
-    fn has(&self, piece: Piece) -> bool {
-        self.holdings.held.contains(&piece.part(self.holdings.cut))
     }
 }

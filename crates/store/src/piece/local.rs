@@ -3,8 +3,8 @@
 use super::content::Packed;
 use super::{Content, Piece, Proved, Tier};
 use crate::base::Record;
-use crate::base::layout::{self, STRIPE_LEVEL};
-use crate::record::{NodeAt, group_leaves};
+use crate::base::layout::STRIPE_LEVEL;
+use crate::record::NodeAt;
 use crate::stored::{Holder, Stored, StoredState};
 use forkwood_trees::{BlockNumber, Code, Leaf, Result};
 use std::collections::BTreeSet;
@@ -57,7 +57,7 @@ impl Stored<'_> {
     pub fn content(&self, piece: Piece) -> Content {
         let (kind, places) = (self.layout.kind, piece.row(self.state.size));
         let node = |at| self.node(at).ok().flatten();
-        let mut row = Vec::with_capacity((places.end - places.start) as usize);
+        let mut row = Vec::new();
         if piece.tier == Tier::Top {
             let root = |position| node(NodeAt { level: STRIPE_LEVEL, position });
             row.extend(places.map(|at| Some(Leaf { key: root(at)?, ..Leaf::EMPTY })));
@@ -66,13 +66,7 @@ impl Stored<'_> {
                 // A page that cannot be read fails its checksums below.
                 let _ = part.warm_stripe(self.layout, piece.index);
             }
-            for group in layout::groups_of(kind, &places) {
-                match self.group(group) {
-                    Ok(Some(leaves)) => row.extend(leaves.into_iter().map(Some)),
-                    _ => row.resize(row.len() + group_leaves(kind), None),
-                }
-            }
-            row.truncate((places.end - places.start) as usize);
+            row = Content::row_of(kind, places, |position| self.group(position).ok()?);
         }
         let path = piece.siblings(self.state.size).map(node).collect();
         Content { piece, block: self.block, state: self.state, row, path }

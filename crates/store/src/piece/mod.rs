@@ -11,6 +11,6 @@ mod local;
 mod proved;
 
 pub(crate) use crate::base::piece::{Piece, Tier};
-pub(crate) use content::Content;
+pub(crate) use content::{Content, pack_leaf, take_leaf};
 pub(crate) use donors::{Donors, Holdings, Unfetched};
 pub(crate) use proved::Proved;

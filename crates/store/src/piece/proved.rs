@@ -3,7 +3,7 @@
 use super::{Content, Piece, Tier};
 use crate::base::Record;
 use crate::base::layout::STRIPE_LEVEL;
-use crate::load::subtree::climb;
+use crate::load::subtree::{climb, climb_path};
 use crate::record::{self, NodeAt, group_leaves, group_level};
 use forkwood_trees::{BlockNumber, Field, Leaf, TreeHasher, TreeKind, TreeState};
 
@@ -40,15 +40,9 @@ impl Content {
         let mut nodes = Vec::with_capacity(2 * hashes.len());
         let first = NodeAt { level: piece.level(), position: piece.row(state.size).start };
         let root_level = top_level.min(piece.level() + STRIPE_LEVEL);
-        let mut hash = climb(hasher, first, hashes, root_level, |at, hash| nodes.push((at, hash)));
-        for (at, sibling) in piece.siblings(state.size).zip(path) {
-            hash = match at.position & 1 {
-                0 => hasher.node(sibling, hash),
-                _ => hasher.node(hash, sibling),
-            };
-            let parent = NodeAt { level: at.level + 1, position: at.position >> 1 };
-            nodes.extend([(at, sibling), (parent, hash)]);
-        }
+        let mut note = |at, hash| nodes.push((at, hash));
+        let root = climb(hasher, first, hashes, root_level, &mut note);
+        let hash = climb_path(hasher, root, piece.siblings(state.size).zip(path), note);
         let kind = hasher.kind();
         (hasher.lift(hash, top_level, hasher.height()) == state.root).then_some(Proved {
             piece,

@@ -9,17 +9,15 @@ mod pieces;
 
 pub(crate) use layers::{fetch_missing_layer, pull_layer};
 
-use crate::base::index::Index;
 use crate::layer::files::LayerFiles;
 use crate::peers::Link;
 use crate::piece::Donors;
 use crate::stopped::Stopped;
 use crate::stored::StoredState;
 use forkwood_trees::{Error, Result, TreeId};
-use std::sync::Arc;
 
 /// Folding waits during a round, so a round takes no more than this.
-const PIECES_PER_ROUND: usize = 32;
+pub(crate) const PIECES_PER_ROUND: usize = 32;
 
 /// One round of repairs. No fold may run while it exists.
 pub(crate) struct Repair<'a> {
@@ -106,13 +104,8 @@ impl<'a> Repair<'a> {
     }
 
     fn keys(&mut self, tree: TreeId) -> Repaired {
-        let base = self.state.base;
-        let is_sound = |index: Arc<Index>| index.keys.scrub(&mut |_| Ok(())).is_ok();
-        if base.unindexed_trees().contains(&tree) || !base.index(tree).is_none_or(is_sound) {
-            tracing::warn!(%tree, "building the key index again");
-            base.rebuild_keys(base.layout(tree)?, &self.state.layer_set.layers)?;
-            self.outcome.repaired += 1;
-        }
+        let is_new = self.state.base.mend_keys(tree, &self.state.layer_set.layers)?;
+        self.outcome.repaired += u64::from(is_new);
         Ok(())
     }
 }

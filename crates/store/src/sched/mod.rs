@@ -14,6 +14,7 @@ mod pool;
 mod single_flight;
 mod syncs;
 mod task;
+mod threads;
 mod timeline;
 mod work;
 
@@ -22,6 +23,7 @@ pub(crate) use give_way::{give_way, pages_at_once};
 pub(crate) use hang::unless_reads_hang;
 pub(crate) use syncs::sync_together;
 pub(crate) use task::Background;
+pub(crate) use threads::{Threads, rest};
 pub use timeline::{HolderRounds, TimeSplit, Timeline};
 pub(crate) use timeline::{Phase, enter, wait_for_pages};
 pub use work::Share;

@@ -6,7 +6,7 @@ use crate::layer::Layer;
 use crate::layer::set::LayerSet;
 use crate::peers::copy::{ArchiveRequest, CopyRequest, DonorKind, LentSpan, Start};
 use crate::peers::encode;
-use crate::piece::Piece;
+use crate::piece::{Holdings, Piece};
 use crate::sched;
 use crate::stored::StoredState;
 use bytes::Bytes;
@@ -114,13 +114,21 @@ impl Inner {
         }
     }
 
+    pub(crate) fn holdings(&self) -> Holdings {
+        let base = &self.storage.base;
+        Holdings::of(base.cut(), base.held().iter().map(|part| part.id))
+    }
+
+    /// Shows `read` what is on this store's disk just now.
+    pub(super) fn with_stored<T>(&self, read: impl FnOnce(StoredState) -> T) -> T {
+        let layer_set = self.storage.layer_set.load_full();
+        read(StoredState { base: &self.storage.base, chain: &self.chain, layer_set: &layer_set })
+    }
+
     /// Encodes a piece for a peer. It reads again if a fold began under the read. It blocks.
     pub(super) fn lend_piece(&self, piece: Piece, block: BlockNumber) -> Result<Bytes> {
         for _ in 0..PIECE_READS {
-            let layer_set = self.storage.layer_set.load_full();
-            let state =
-                StoredState { base: &self.storage.base, chain: &self.chain, layer_set: &layer_set };
-            if let Some(packed) = state.lend_piece(piece, block)? {
+            if let Some(packed) = self.with_stored(|state| state.lend_piece(piece, block))? {
                 return Ok(encode(&packed));
             }
         }

@@ -32,6 +32,7 @@ pub use changes::CHANGES_PAGE_LEAVES;
 pub use events::EVENTS_PER_PAGE;
 pub use open::OpenError;
 pub use proposals::{ProposalHandle, ProposalUse};
+pub(crate) use restoring::OpenStores;
 pub use restoring::restore_state;
 pub use tending::NeedsCopy;
 

@@ -1,16 +1,15 @@
 //! A store among others: answering their requests, and trading reports with them.
 
 use super::{Inner, Store};
-use crate::base::query::Query;
 use crate::command::Candidate;
 use crate::owner::Owner;
 use crate::peers::copy::CopyRequest;
 use crate::peers::publication::Announcement;
-use crate::peers::{Link, Peers, Report, Request, decode, encode};
-use crate::piece::Holdings;
+use crate::peers::{Link, Peers, Report, Request, decode, decode_queries, encode};
 use crate::publish::PublicationId;
 use crate::sched::{self, Share};
 use crate::spread::report_period;
+use crate::stored::StoredState;
 use bytes::Bytes;
 use forkwood_trees::{Code, Parent, Result, ServerId};
 use std::collections::HashMap;
@@ -22,8 +21,6 @@ use tokio::task::JoinHandle;
 const BASE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long it waits for a base that is a proposal, which may have to be fetched and run.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(2500);
-/// A batcher never puts this many in one request.
-const MAX_REQUEST_QUERIES: usize = 4096;
 
 impl Store {
     /// Gives the store its peers, to repair damage from and to read a spread base from. Call it
@@ -45,9 +42,14 @@ impl Store {
         match decode(&request)? {
             Request::Report(report) => Ok(encode(&inner.trade_report(report)?)),
             Request::Read(lists) => Ok(encode(&base.answer(&decode_queries(&lists)?).await?)),
-            Request::Holdings => {
-                let held = base.held().iter().map(|part| part.id).collect();
-                Ok(encode(&Holdings { cut: base.cut(), held }))
+            Request::Holdings => Ok(encode(&inner.holdings())),
+            Request::FinalHeader(block) => {
+                let find = move |it: StoredState| Ok(encode(&it.final_header(block)?.as_deref()));
+                sched::off_thread(move || inner.with_stored(find)).await
+            }
+            Request::CutSlice(request) => {
+                let cut = move |state: StoredState| Ok(encode(&state.cut_slice(&request)?));
+                sched::off_thread(move || inner.with_stored(cut)).await
             }
             Request::Piece { piece, block } => {
                 sched::off_thread(move || inner.lend_piece(piece, block)).await
@@ -147,17 +149,6 @@ impl Inner {
         }
         self.publications.prepare(&view, announcement)
     }
-}
-
-fn decode_queries(lists: &[Bytes]) -> Result<Vec<Query>> {
-    let mut queries = Vec::new();
-    for list in lists {
-        queries.append(&mut decode::<Vec<Query>>(list)?);
-    }
-    if queries.len() > MAX_REQUEST_QUERIES {
-        return Err(Code::InvalidArgument.because("a request for too many records"));
-    }
-    Ok(queries)
 }
 
 async fn trade_reports(inner: Weak<Inner>, link: Link) {

@@ -19,7 +19,7 @@ impl Store {
         match Self::open(dir, options.clone()) {
             Err(refusal) if refusal.code == Code::InvalidArgument => {
                 let Ok(share) = Stopped::open(&options.disk, dir) else { return Err(refusal) };
-                let (parts, holds) = (share.base.layouts[0].parts, Default::default());
+                let (parts, holds) = (share.base.cut().parts(), Default::default());
                 let spread = Some(Spread { parts, holds, ..Spread::dealt(1, 1, 1) });
                 Self::open(dir, Options { spread, ..options })
             }
@@ -45,7 +45,7 @@ pub async fn restore_state(
 }
 
 /// Each one's id is its place.
-struct OpenStores(Vec<Store>);
+pub(crate) struct OpenStores(pub Vec<Store>);
 
 impl Peers for OpenStores {
     fn ids(&self) -> Vec<ServerId> {

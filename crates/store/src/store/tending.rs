@@ -3,9 +3,8 @@
 use super::{Inner, Store};
 use crate::piece::Donors;
 use crate::repair::{Repair, Unrepaired};
-use crate::sched;
+use crate::sched::{self, rest};
 use crate::spread::PartMover;
-use crate::stored::StoredState;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -73,9 +72,7 @@ impl Inner {
         let peers = donors.as_ref().map(|(link, donors)| (*link, donors));
         while open.load(Relaxed) && !base.damage.lock().is_empty() {
             let no_fold = self.pruning.lock();
-            let layer_set = self.storage.layer_set.load_full();
-            let state = StoredState { base, chain: &self.chain, layer_set: &layer_set };
-            let outcome = Repair::new(state, &self.layer_files, peers).round();
+            let outcome = self.with_stored(|it| Repair::new(it, &self.layer_files, peers).round());
             drop(no_fold);
             if outcome.repaired > 0 {
                 self.storage.group_hashes.clear();
@@ -219,16 +216,4 @@ impl Inner {
         let layers = newly_near.iter().filter_map(|block| layer_set.layers.get(block));
         layers.for_each(|layer| self.storage.scrub_layer(layer));
     }
-}
-
-/// Sleeps, and fails as soon as the store closes.
-fn rest(duration: Duration, open: &AtomicBool) -> Result<()> {
-    let end = Instant::now() + duration;
-    while open.load(Relaxed) {
-        match end.checked_duration_since(Instant::now()) {
-            Some(left) => std::thread::park_timeout(left),
-            None => return Ok(()),
-        }
-    }
-    Err(Code::Unavailable.because("the store was closed"))
 }

@@ -3,12 +3,12 @@
 use super::Inner;
 use super::past::Archived;
 use crate::directory::DirectoryLock;
+use crate::sched::Threads;
 use crate::trail::{Trail, TrailedBlock};
 use forkwood_trees::Result;
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -18,15 +18,14 @@ const MAX_LOCKED_LAYERS: usize = 1024;
 
 pub(super) struct Upkeep {
     inner: Arc<Inner>,
-    open: Arc<AtomicBool>,
-    threads: Vec<JoinHandle<()>>,
+    threads: Threads,
     _directory_lock: DirectoryLock,
 }
 
 impl Upkeep {
     pub fn start(inner: Arc<Inner>, directory_lock: DirectoryLock) -> Result<Self> {
-        let open = Arc::new(AtomicBool::new(true));
-        let mut upkeep = Self { inner, open, threads: Vec::new(), _directory_lock: directory_lock };
+        let mut upkeep =
+            Self { inner, threads: Threads::default(), _directory_lock: directory_lock };
         // Leases have their own thread, so that a slow fold does not keep memory from being freed.
         upkeep.every_tick("leases", |inner, _| inner.sweep())?;
         if upkeep.inner.storage.options.disk.is_read_only() {
@@ -62,25 +61,15 @@ impl Upkeep {
     }
 
     fn every_tick(&mut self, name: &str, work: fn(&Inner, &AtomicBool)) -> Result<()> {
-        let (inner, open) = (self.inner.clone(), self.open.clone());
-        self.threads.push(std::thread::Builder::new().name(name.into()).spawn(move || {
-            while open.load(Relaxed) {
-                work(&inner, &open);
-                std::thread::park_timeout(TICK);
-            }
-        })?);
-        Ok(())
+        self.threads.every(TICK, name, &self.inner, work)
     }
 }
 
 impl Drop for Upkeep {
     fn drop(&mut self) {
-        self.open.store(false, Relaxed);
+        self.threads.close();
         self.inner.link.get().inspect(|link| link.close());
-        for thread in self.threads.drain(..) {
-            thread.thread().unpark();
-            let _reported_by_the_panic_hook = thread.join();
-        }
+        self.threads.join();
         if let Err(error) = self.inner.chain_log.sync() {
             tracing::warn!(%error, "the last commands were not saved");
         }
@@ -152,8 +141,8 @@ mod tests {
             commit().await;
         }
         // Upkeep visits every layer at each tick, which must not count.
-        store._upkeep.open.store(false, Relaxed);
-        while !store._upkeep.threads.iter().all(JoinHandle::is_finished) {
+        store._upkeep.threads.close();
+        while !store._upkeep.threads.have_ended() {
             tokio::time::sleep(TICK).await;
         }
         let old = store.inner.storage.layer_set.load_full();

@@ -2,7 +2,7 @@
 
 use super::Advance;
 use crate::base::index::has_reach;
-use crate::base::layout::{self, STRIPE_LEVEL};
+use crate::base::layout::{self, Layout, STRIPE_LEVEL};
 use crate::base::parts::PartSet;
 use crate::keys::{FoldedKeys, Leaves, Search};
 use crate::load::subtree;
@@ -12,6 +12,7 @@ use crate::stored::Stored;
 use forkwood_trees::{Field, Leaf, LeafIndex, Result};
 use futures::executor::block_on;
 use rayon::prelude::*;
+use std::ops::Range;
 
 #[derive(Default)]
 struct Stripe {
@@ -91,13 +92,12 @@ impl Stopped {
         };
         let indexed_size =
             self.chain.read().header(index.keys.block()).read()?.trees[tree.at()].size;
-        let listed = (stripe << STRIPE_LEVEL..indexed_size).map(LeafIndex).zip(leaves);
-        let listed: Vec<_> = listed.filter(|(_, leaf)| !leaf.is_empty()).collect();
-        let entries: Vec<_> = listed.iter().map(|&(at, leaf)| (leaf.key, at)).collect();
-        let missing = first_missing(&index.keys, &entries).and_then(|missing| match missing {
-            None if has_reach(stored.layout) => first_short(&index.keys, &listed),
-            missing => Ok(missing),
-        });
+        let missing = first_unindexed(
+            &index.keys,
+            stored.layout,
+            stripe << STRIPE_LEVEL..indexed_size,
+            leaves,
+        );
         match missing.map_err(|error| self.base.damaged_keys(tree, error))? {
             Some(index) => Err(stored.fault(format!("the key index lacks leaf {index}"))),
             None => Ok(()),
@@ -118,6 +118,22 @@ impl Leaves for StoredLeaves<'_> {
 
     fn is_held(&self, index: LeafIndex) -> bool {
         self.parts.contains(self.stored.layout.part_of(index.0 >> STRIPE_LEVEL))
+    }
+}
+
+/// The first of the `leaves` at `indices` that a search does not find, or not from all of its gap.
+pub(crate) fn first_unindexed(
+    keys: &FoldedKeys,
+    layout: &Layout,
+    indices: Range<u64>,
+    leaves: &[Leaf],
+) -> Result<Option<LeafIndex>> {
+    let listed = indices.map(LeafIndex).zip(leaves).filter(|(_, leaf)| !leaf.is_empty());
+    let listed = Vec::from_iter(listed);
+    let entries: Vec<_> = listed.iter().map(|&(at, leaf)| (leaf.key, at)).collect();
+    match first_missing(keys, &entries)? {
+        None if has_reach(layout) => first_short(keys, &listed),
+        missing => Ok(missing),
     }
 }
 

@@ -9,6 +9,8 @@ mod base;
 mod layer;
 mod list;
 
+pub(crate) use base::first_unindexed;
+
 use crate::base::PartId;
 use crate::stopped::Stopped;
 use crate::stored::{ALL_WRITTEN, IsWritten};

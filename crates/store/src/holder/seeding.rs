@@ -1,0 +1,166 @@
+//! Making a holder's directory: empty, or with extents of block 0 or of another store.
+
+use super::files::{Crowns, Files, Identity, Place, Saved};
+use super::{Condition, Holder};
+use crate::base::ages::Salt;
+use crate::base::layout::Layout;
+use crate::base::manifest::{Manifest, StateDigest};
+use crate::base::{Cut, Floor, PartId};
+use crate::copy::PartCopy;
+use crate::load::{LeafSource, TreeLoader, subtree::hash_top};
+use crate::names::is_tie;
+use crate::options::Options;
+use crate::slice::Crown;
+use crate::store::{OpenStores, Store};
+use forkwood_disk::LOST_AND_FOUND;
+use forkwood_trees::{BlockNumber, Code, ExtentId, ExtentLevel, Genesis, Result, ServerId};
+use forkwood_trees::{TreeHasher, TreeState};
+use std::collections::{BTreeSet, HashMap};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// The file of the holder's identity until its creation is finished. It shows that all else in the
+/// directory is from that creation.
+const UNFINISHED: &str = "being-created";
+
+impl Holder {
+    /// Makes a holder without extents in `dir`, which must be missing or empty.
+    pub fn create(
+        dir: &Path,
+        genesis: &Genesis,
+        level: ExtentLevel,
+        options: &Options,
+    ) -> Result<()> {
+        make(dir, genesis, level, options, |_, _| Ok(()))
+    }
+
+    /// [`Holder::create`] with these `extents` of block 0, whose trees it returns. It hashes the
+    /// other stripes too, unless `source` knows their roots. `progress` is told the number of
+    /// leaves so far.
+    pub fn seed(
+        dir: &Path,
+        genesis: &Genesis,
+        (level, extents): (ExtentLevel, &BTreeSet<ExtentId>),
+        source: &dyn LeafSource,
+        options: &Options,
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<Vec<TreeState>> {
+        extents.iter().try_for_each(|extent| genesis.tree(extent.tree).map(drop))?;
+        let (cut, block, loaded) = (Cut::Extents(level), BlockNumber(0), AtomicU64::new(0));
+        let advance = |leaves| progress(loaded.fetch_add(leaves, Relaxed) + leaves);
+        make(dir, genesis, level, options, |files, salt| {
+            let (disk, home) = (&files.disk, |extent| files.path(extent, Place::Home));
+            extents.iter().try_for_each(|&extent| disk.create_dir(&home(extent)))?;
+            let (mut states, mut crowns) = (Vec::new(), Crowns::default());
+            for (tree, spec) in genesis.iter() {
+                let (layout, hasher) =
+                    (Layout { tree, kind: spec.kind, cut }, TreeHasher::new(spec));
+                let own = extents.iter().copied().filter(|extent| extent.tree == tree);
+                let parts = Vec::from_iter(own.clone().map(PartId::from));
+                let loader = TreeLoader::new(disk, dir, spec, layout, salt, &parts, source)?;
+                let (roots, mut top) = (loader.run(&advance)?, HashMap::new());
+                let note = |at, hash| _ = top.insert(at, hash);
+                let state = hash_top(&hasher, source.size(tree), roots.clone(), note);
+                for extent in own {
+                    let stripes = layout.stripes_in(extent.into(), state.size);
+                    let roots = stripes.map(|stripe| roots[stripe as usize]).collect();
+                    let path = Crown::siblings(extent, level, state.size);
+                    let path =
+                        path.map(|at| top.get(&at).copied().unwrap_or(hasher.zero(at.level)));
+                    let crown = Crown::proved(
+                        (extent, level),
+                        (block, state),
+                        roots,
+                        path.collect(),
+                        &hasher,
+                    );
+                    crowns.0.push((salt, crown.expect("the root was hashed from the same nodes")));
+                }
+                states.push(state);
+            }
+            let state = Some(StateDigest::of(states.iter().copied()));
+            for &extent in extents {
+                let sizes = states.iter().map(|state| state.size).collect();
+                let manifest =
+                    Manifest { salt, state, ..Manifest::new(extent.into(), cut, block, sizes) };
+                PartCopy::finish(disk, &home(extent), &manifest)?;
+            }
+            files.save(&crowns).map(|()| states)
+        })
+    }
+
+    /// Gives the holder in `dir`, which is made if need be, these `extents` of the first of some open
+    /// `stores`, such as a backup. The others give the parts that it lacks. Returns the extents'
+    /// block, which is the oldest of that store's window. It resumes if it was cut short.
+    pub async fn restore(
+        dir: &Path,
+        (level, extents): (ExtentLevel, &BTreeSet<ExtentId>),
+        stores: &[Store],
+        options: &Options,
+    ) -> Result<BlockNumber> {
+        let none = || Code::InvalidArgument.because("there is no store to restore from");
+        let from = stores.first().ok_or_else(none)?;
+        if !Self::exists(dir) {
+            Self::create(dir, from.genesis(), level, options)?;
+        }
+        let holder = Self::open(dir, options.clone())?;
+        if (holder.genesis(), holder.level()) != (from.genesis(), level) {
+            let why = format!("{} has other trees, or extents of another size", dir.display());
+            return Err(Code::InvalidArgument.because(why));
+        }
+        holder.connect(Arc::new(OpenStores(stores.into())));
+        let block = from.chain().oldest.number;
+        let floor = Floor { fold_to: block, drop_to: from.inner.storage.base.folded() };
+        holder.follow(floor).await?;
+        for &extent in extents {
+            holder.take(extent, floor, (0..stores.len() as u64).map(ServerId).collect()).await?;
+        }
+        holder.follow(floor).await?;
+        match holder
+            .extents()
+            .iter()
+            .find(|it| (&it.condition, it.block) != (&Condition::Serving, block))
+        {
+            Some(other) => Err(Code::InvalidArgument.because(format!(
+                "{} has an {} that is not of block {block}",
+                dir.display(),
+                other.extent
+            ))),
+            None => Ok(block),
+        }
+    }
+}
+
+/// The directory is a holder's only once `fill` has made all that it writes durable.
+fn make<T>(
+    dir: &Path,
+    genesis: &Genesis,
+    level: ExtentLevel,
+    options: &Options,
+    fill: impl FnOnce(&Files, Salt) -> Result<T>,
+) -> Result<T> {
+    genesis.validate()?;
+    options.disk.create_dir(dir)?;
+    let lock = options.lock(dir)?;
+    let (disk, marker) = (&lock.anchored(&options.disk), dir.join(UNFINISHED));
+    let mut names = disk.list(dir)?;
+    names.retain(|name| ![LOST_AND_FOUND, UNFINISHED].contains(&&**name) && !is_tie(name));
+    if let Some(name) = names.first().filter(|_| !marker.exists()) {
+        let why = format!("a holder needs an empty directory, but {} has {name}", dir.display());
+        return Err(Code::InvalidArgument.because(why));
+    }
+    names.iter().try_for_each(|name| disk.remove_all(&dir.join(name)))?;
+    let (files, salt) = (Files::new(disk, dir), Salt::random());
+    let identity =
+        Identity { store_id: salt.of_base(), level, genesis: genesis.clone(), stamp: Vec::new() };
+    let draft = if marker.exists() { disk.open(&marker)? } else { disk.create(&marker)? };
+    draft.set_len(0)?;
+    draft.write_at(&identity.sealed(), 0)?;
+    draft.sync()?;
+    disk.sync_dir(dir)?;
+    let filled = fill(&files, salt)?;
+    disk.rename(&marker, &dir.join(Identity::NAME))?;
+    disk.sync_dir(dir)?;
+    Ok(filled)
+}
