@@ -6,11 +6,13 @@
 
 use forkwood_store::{Options, Store};
 use forkwood_trees::seed::{SeededTree, below, mix};
-use forkwood_trees::{Field, Genesis, Item, LeafIndex, Op, Read, Result, Seed, TreeId, Write};
+use forkwood_trees::{Field, Genesis, LeafIndex, Read, Result, Seed, TreeId};
 use std::{env, fs, path::Path, time::Instant};
 
+#[path = "shared/peak.rs"]
+mod peak;
+
 const READS: u64 = 20_000;
-const TXS: u64 = 8000;
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
@@ -77,18 +79,7 @@ async fn fold(store: &Store) -> Result<()> {
     store.prune().await?;
     store.set_history(256).await?;
     for _ in 0..24 {
-        let new = |count| (0..count).map(|_| Item::from(Field::from_noise(rand::random())));
-        let old = (0..TXS / 2).map(|_| slots.key(LeafIndex(rand::random_range(0..slots.size()))));
-        let public = new(TXS / 2).map(|item| item.key).chain(old);
-        let public = public.map(|key| Item { key, value: Field::from_noise(rand::random()) });
-        let trees = vec![
-            (TreeId::NOTES, new(2 * TXS).collect()),
-            (TreeId::NULLIFIERS, new(2 * TXS).collect()),
-            (TreeId::PUBLIC_DATA, public.collect()),
-        ];
-        let mut fork = store.fork(None)?;
-        fork.run_one(Op::Write(Write { trees }.into())).await?;
-        store.commit(&mut fork, Vec::new()).await?;
+        peak::commit_block(store, &slots).await?;
     }
     println!("{} bytes a layer", store.stats().layer_bytes / 24);
     for (name, windows, blocks) in [("fold singly", 17..25, 8), ("fold by 16", 1..2, 16)] {

@@ -85,9 +85,10 @@ pub use owner::Owner;
 pub use proposal::ProposalLease;
 pub use publish::PublicationId;
 pub use sched::{HolderRounds, Share, TimeSlice, TimeSplit, Timeline, use_cores};
+pub use spread::Route;
 pub use store::{
-    CHANGES_PAGE_LEAVES, ChainCheck, EVENTS_PER_PAGE, NeedsCopy, OpenError, ProposalHandle,
-    ProposalUse, Stats, Store, restore_state,
+    CHANGES_PAGE_LEAVES, ChainCheck, EVENTS_PER_PAGE, FloorNeeds, NeedsCopy, OpenError,
+    ProposalHandle, ProposalUse, Stats, Store, restore_state,
 };
 pub use verify::Verified;
 pub use view::{Extent, MAX_INSERT_ITEMS, MAX_WRITE_ITEMS, Snapshot};

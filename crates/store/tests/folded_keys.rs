@@ -94,6 +94,46 @@ fn blocks_of_every_key_shape_are_found_through_merges_and_restarts() {
 }
 
 #[test]
+fn a_widened_index_has_the_old_entries_and_the_new_but_none_of_a_leaf_that_has_left() {
+    /// The leaves from this index on can no longer be read.
+    struct Before<'a>(&'a [Field], u64);
+    impl forkwood_store::keys::Leaves for Before<'_> {
+        fn key_at(&self, index: LeafIndex) -> Result<Field> {
+            Ok(self.0[..self.1 as usize][index.0 as usize])
+        }
+
+        fn is_held(&self, index: LeafIndex) -> bool {
+            index.0 < self.1
+        }
+    }
+    for shape in KeyShape::ALL {
+        let (old_dir, dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (disk, mut leaves) = (Disk::default(), Leaves::new(shape, 4));
+        let arriving = leaves.append(2000);
+        let old = leaves.build(&disk, old_dir.path(), 4000);
+        for block in 1..=10 {
+            old.add(BlockNumber(block), &leaves.append(150), &leaves.key_at()).unwrap();
+        }
+        let builder = KeysBuilder::shaped(&disk, dir.path(), TINY).unwrap();
+        builder.add_unsorted(&arriving).unwrap();
+        builder.finish_with(Some(&old), scope(), old.block(), &Before(&leaves.keys, 6700)).unwrap();
+        drop(old_dir);
+        leaves.check(&FoldedKeys::open_shaped(&disk, dir.path(), TINY).unwrap(), 6700);
+    }
+}
+
+#[test]
+fn a_leaf_that_ends_the_old_index_and_comes_back_is_in_the_widened_one_once() {
+    let (old_dir, dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (disk, mut leaves) = (Disk::default(), Leaves::new(KeyShape::Ascending, 5));
+    let old = leaves.build(&disk, old_dir.path(), 50);
+    let builder = KeysBuilder::new(&disk, dir.path()).unwrap();
+    builder.add_unsorted(&[(leaves.keys[49], LeafIndex(49))]).unwrap();
+    builder.finish_with(Some(&old), scope(), old.block(), &leaves.key_at()).unwrap();
+    leaves.check(&FoldedKeys::open(&disk, dir.path()).unwrap(), 50);
+}
+
+#[test]
 fn every_leaf_is_found_from_its_own_index() {
     let dir = tempfile::tempdir().unwrap();
     let mut leaves = Leaves::new(KeyShape::Nested, 1);

@@ -21,6 +21,8 @@ pub enum Cut {
     Strided(u16),
     /// Each part is one extent of one tree.
     Extents(ExtentLevel),
+    /// Holders have them all, in extents. To a reader they are in a part 1 that is never here.
+    TopOnly,
 }
 
 /// One share of the base, held and folded as a whole.
@@ -37,7 +39,7 @@ impl Cut {
         match self {
             Self::Whole => 1,
             Self::Strided(parts) => parts,
-            Self::Extents(_) => 0,
+            Self::Extents(_) | Self::TopOnly => 0,
         }
     }
 
@@ -50,7 +52,7 @@ impl Cut {
     #[inline]
     pub fn place_of(self, tree: TreeId, stripe: u64) -> (PartId, u64) {
         match self {
-            Self::Whole => (PartId::WHOLE, stripe),
+            Self::Whole | Self::TopOnly => (PartId::WHOLE, stripe),
             // Each tree starts at another part, so that small trees do not all land on the first.
             Self::Strided(parts) => {
                 let parts = u64::from(parts);
@@ -67,7 +69,7 @@ impl Cut {
     #[inline]
     pub fn stripe_at(self, tree: TreeId, part: PartId, place: u64) -> u64 {
         match self {
-            Self::Whole => place,
+            Self::Whole | Self::TopOnly => place,
             Self::Strided(parts) => {
                 let parts = u64::from(parts);
                 place * parts + (part.0 - 1 + parts - u64::from(tree.0) % parts) % parts
@@ -99,6 +101,7 @@ impl TryFrom<u16> for Cut {
     fn try_from(stored: u16) -> Result<Self, Self::Error> {
         let level = || u8::try_from(stored.checked_sub(BY_EXTENT)?).ok()?.try_into().ok();
         match stored {
+            0 => Ok(Self::TopOnly),
             1..=MAX_PARTS => Ok(Self::dealt(stored)),
             _ => level().map(Self::Extents).ok_or("no base is cut like that"),
         }

@@ -103,7 +103,8 @@ impl Base {
         let later = between(layers, step.last().map(|layer| layer.number()), last.number());
         self.fold_parts(&parts, step, later, throttle)?;
 
-        let elsewhere = self.holders.as_ref().map(|holders| holders.folded_by_majority(self));
+        let elsewhere = self.floor().map(|floor| floor.drop_to.min(floor.fold_to));
+        let elsewhere = elsewhere.or_else(|| Some(self.reports.as_ref()?.folded_by_majority(self)));
         let needed = [least_folded(&parts), joining.fetching_from, elsewhere].into_iter().flatten();
         let due = between(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
         for step in due[..due.len().min(Self::MAX_LAYERS_PER_FOLD)].chunks(LAYERS_GATHERED) {
@@ -115,13 +116,19 @@ impl Base {
 
     /// How far this server may fold without failing another's reads.
     fn horizon(&self) -> BlockNumber {
-        self.holders.as_ref().map_or(self.started(), |holders| holders.horizon(self))
+        let reported = || self.reports.as_ref().map_or(self.started(), |it| it.horizon(self));
+        self.floor().map_or_else(reported, |floor| floor.fold_to.min(self.started()))
+    }
+
+    /// Whether other servers have a say in how far it folds.
+    pub(crate) fn waits_for_others(&self) -> bool {
+        self.floor().is_some() || self.reports.is_some()
     }
 
     /// How many of the layers that were last given to [`Base::fold`], or will be next, wait for
     /// this server's own disk and not for other servers.
     pub fn backlog(&self, layers: Layers) -> usize {
-        if self.holders.is_none() {
+        if !self.waits_for_others() {
             return layers.len();
         }
         between(layers, least_folded(&self.held()[1..]), self.horizon()).len()
@@ -129,7 +136,7 @@ impl Base {
 
     /// The block after which the [`Base::backlog`] begins.
     pub(crate) fn folded_here(&self) -> BlockNumber {
-        let of_parts = self.holders.as_ref().and_then(|_| least_folded(&self.held()[1..]));
+        let of_parts = least_folded(&self.held()[1..]).filter(|_| self.waits_for_others());
         of_parts.unwrap_or_else(|| self.folded())
     }
 }

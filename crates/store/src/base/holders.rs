@@ -1,9 +1,9 @@
-//! All that the base needs to know of other servers. A whole base has none.
+//! How the base reads what other servers hold. A whole base never does.
 
+use super::Base;
 use super::fetched::Answers;
 use super::query::Query;
-use super::{Base, PartId, Spread};
-use forkwood_trees::{BlockNumber, Result, ServerId};
+use forkwood_trees::Result;
 use futures::future::BoxFuture;
 
 /// How hard to try for an answer.
@@ -16,9 +16,6 @@ pub(crate) enum Effort {
 
 /// The other servers of a spread base, as `base` sees them.
 pub(crate) trait Holders: Send + Sync {
-    /// This server's place among the holders.
-    fn spread(&self) -> &Spread;
-
     /// Asks the holders. With [`Effort::Insist`] every query is settled, or else there is an error.
     fn read<'a>(
         &'a self,
@@ -27,25 +24,6 @@ pub(crate) trait Holders: Send + Sync {
         effort: Effort,
     ) -> BoxFuture<'a, Result<Answers>>;
 
-    /// The servers among `peers` that have been heard from lately.
-    fn responsive(&self, peers: Vec<ServerId>) -> Vec<ServerId>;
-
-    /// The parts that are neither here nor on a server whose last report is on time.
-    fn unheard_parts(&self, base: &Base) -> Vec<u16>;
-
-    /// How far `base` may fold its parts without failing another server's reads.
-    fn horizon(&self, base: &Base) -> BlockNumber;
-
-    /// The newest block that a majority of the copies of every part has folded.
-    fn folded_by_majority(&self, base: &Base) -> BlockNumber;
-
-    /// A part of which no majority of the copies has been heard from lately, if there is one.
-    fn part_without_majority(&self, base: &Base) -> Option<PartId>;
-
-    /// A view must descend from this block to be read. Holders fold past a pin only if they have
-    /// passed its server over.
-    fn readable_from(&self, base: &Base) -> BlockNumber;
-
-    /// Every block with a lower number has left the window, on some server and so for good.
-    fn pruned_below(&self) -> BlockNumber;
+    /// Whether each extent has a holder that is not known to be silent.
+    fn are_heard(&self, base: &Base) -> bool;
 }

@@ -19,7 +19,7 @@ impl Base {
     }
 
     fn write_holdings(&self) -> Result<()> {
-        let Some(holders) = self.holders.as_ref().filter(|_| !self.disk.is_read_only()) else {
+        let Some(holders) = self.reports.as_ref().filter(|_| !self.disk.is_read_only()) else {
             return Ok(());
         };
         let (dir, holds) = (self.dir.join(HOLDS), &holders.spread().holds);

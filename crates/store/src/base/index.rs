@@ -54,7 +54,8 @@ impl HeldParts {
 
     pub(super) fn indexed_among(&self, parts: &PartSet) -> PartSet {
         let mut indexed = parts.clone();
-        for (layout, index) in self.layouts.iter().zip(&self.indexes) {
+        let trees = self.layouts.iter().zip(&self.indexes);
+        for (layout, index) in trees.filter(|(layout, _)| parts.has_tree(layout.tree)) {
             let mut lacking = parts.of_tree(layout.tree);
             if let Some(index) = index.load().as_ref() {
                 lacking = lacking.difference(&index.parts);

@@ -32,6 +32,7 @@ pub(crate) mod query;
 mod read;
 mod records;
 mod remote_reads;
+mod reports;
 pub(crate) mod short;
 mod short_tiles;
 mod whole;
@@ -43,15 +44,17 @@ pub(crate) use holders::{Effort, Holders};
 pub use layout::Record;
 pub use manifest::Folding;
 pub use placement::Spread;
+pub(crate) use reports::Reports;
 
 use fetched::Fetched;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeId};
+use parking_lot::Mutex;
 use part::Part;
 use std::ops::Deref;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 pub struct Base {
     /// The top is one of them.
@@ -67,7 +70,11 @@ pub struct Base {
     /// Why a part of a spread base could not be opened. Its files stay until it is fetched again.
     pub(crate) part_fault: Option<Error>,
     fetched: Arc<Fetched>,
-    pub(crate) holders: Option<Arc<dyn Holders>>,
+    /// Set before the first part that is read from them ceases to be here.
+    holders: OnceLock<Arc<dyn Holders>>,
+    /// Without one, or `reports`, the base folds and deletes whatever its own views allow.
+    floor: Mutex<Option<Floor>>,
+    pub(crate) reports: Option<Arc<dyn Reports>>,
 }
 
 impl Deref for Base {
@@ -94,7 +101,9 @@ impl Base {
             index_fault: None,
             part_fault: None,
             fetched: Arc::default(),
-            holders: None,
+            holders: OnceLock::new(),
+            floor: Mutex::default(),
+            reports: None,
         };
         let is_whole = cut == Cut::Whole;
         for id in cut.ids().filter(|id| is_whole || dir.join(id.to_string()).exists()) {
@@ -112,33 +121,27 @@ impl Base {
         Ok(base)
     }
 
-    /// Makes the base read the parts that it lacks from `holders`. Without any it must lack none,
-    /// and it is damaged if it does though it is known to have been whole.
-    pub(crate) fn placed(
-        mut self,
-        holders: Option<Arc<dyn Holders>>,
-        was_whole: bool,
-    ) -> Result<Self> {
-        let mut ids = self.cut().ids();
-        match &holders {
-            Some(holders) => holders.spread().check_fits(self.cut().parts())?,
-            None if self.is_complete() => {}
-            None if was_whole || ids.all(|id| self.part_dir(id).exists()) => {
-                let lacking = "a part of the base is missing, or newer than its top";
-                return Err(self.part_fault.unwrap_or_else(|| Code::Corrupt.because(lacking)));
-            }
-            None => {
-                let message = format!("{} is only one share of a spread base", self.dir.display());
-                return Err(Code::InvalidArgument.because(message));
-            }
+    /// Refuses a base that lacks a part. It is damaged if it is known to have been whole.
+    pub(crate) fn check_is_complete(&self, was_whole: bool) -> Result<()> {
+        if self.is_complete() {
+            Ok(())
+        } else if was_whole || self.cut().ids().all(|id| self.part_dir(id).exists()) {
+            let lacking = "a part of the base is missing, or newer than its top";
+            Err(self.part_fault.clone().unwrap_or_else(|| Code::Corrupt.because(lacking)))
+        } else {
+            let message = format!("{} is only one share of a spread base", self.dir.display());
+            Err(Code::InvalidArgument.because(message))
         }
-        self.holders = holders;
-        Ok(self)
+    }
+
+    /// From now on every search, and each read of a part that is not here, goes to `holders`.
+    pub(crate) fn read_from(&self, holders: Arc<dyn Holders>) {
+        self.holders.get_or_init(|| holders);
     }
 
     /// Whether every part can be read here.
     pub(crate) fn is_complete(&self) -> bool {
-        self.held_parts().len() == self.cut().parts().into()
+        self.cut() != Cut::TopOnly && self.held_parts().len() == self.cut().parts().into()
     }
 
     pub(crate) fn cut(&self) -> Cut {
@@ -167,6 +170,11 @@ impl Base {
 
     pub(crate) fn top_written_to(&self) -> BlockNumber {
         BlockNumber(self.top_written_to.load(SeqCst))
+    }
+
+    /// [`Base::folding`], with the sizes at that moment.
+    pub(crate) fn manifest(&self) -> manifest::Manifest {
+        self.top.manifest()
     }
 
     /// [`Base::folded`] and [`Base::started`] at one moment.

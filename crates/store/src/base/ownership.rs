@@ -79,7 +79,7 @@ impl Base {
     /// The parts that the settings give this server, that it has not handed over, and cannot yet
     /// both read and search.
     pub(crate) fn missing(&self) -> impl Iterator<Item = PartId> {
-        let wanted = self.holders.iter().flat_map(|holders| holders.spread().holds.iter().copied());
+        let wanted = self.reports.iter().flat_map(|holders| holders.spread().holds.iter().copied());
         let indexed = self.indexed_parts();
         wanted.filter(move |&id| !indexed.contains(id) && !self.handed_over_path(id).exists())
     }

@@ -6,7 +6,7 @@ use super::file_layout::FileLayout;
 use super::layout::{Column, Layout, Record};
 use super::manifest::{self, Folding, Manifest, StateDigest};
 use super::short_tiles::ShortTiles;
-use super::{PartId, short};
+use super::{Cut, PartId, short};
 use crate::layer::Layer;
 use forkwood_disk::{Disk, File, PAGE_BYTES};
 use forkwood_trees::{BlockNumber, Code, Field, Genesis, Result, TreeHasher, TreeId, TreeSpec};
@@ -260,6 +260,12 @@ impl Part {
     /// Notes the state of the block at which it has started, in a manifest that has none.
     pub(super) fn set_state(&self, state: StateDigest) -> Result<()> {
         self.save(|manifest| manifest.state = Some(state)).map(|saved| self.show(saved))
+    }
+
+    /// The top's files are the same however the rest is cut.
+    pub(super) fn set_cut(&self, cut: Cut) -> Result<()> {
+        assert_eq!(self.id, PartId::TOP);
+        self.save(|manifest| manifest.cut = cut).map(|saved| self.show(saved))
     }
 
     pub fn sync(&self) -> Result<()> {

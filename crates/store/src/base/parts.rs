@@ -14,9 +14,11 @@ const WORD_BITS: u64 = u64::BITS as u64;
 pub struct PartSet(SmallVec<[(u32, u64); 6]>);
 
 impl PartSet {
-    /// Every part of a base that is all in one directory.
-    pub fn all(cut: Cut) -> Self {
-        cut.ids().collect()
+    /// The parts that a search must cover, in trees of these sizes.
+    pub fn with_leaves(cut: Cut, sizes: &[u64]) -> Self {
+        let Cut::Extents(level) = cut else { return cut.ids().collect() };
+        let trees = (0..).map(TreeId).zip(sizes);
+        trees.flat_map(|(tree, &size)| level.extents(tree, size)).collect()
     }
 
     #[inline]
@@ -50,8 +52,19 @@ impl PartSet {
 
     /// The members that have leaves of `tree`.
     pub fn of_tree(&self, tree: TreeId) -> Self {
-        let has_tree = |place| PartId(u64::from(place) * WORD_BITS).has_tree(tree);
-        self.masked(|place| if has_tree(place) { u64::MAX } else { 0 })
+        self.of_trees(|other| other == tree)
+    }
+
+    /// The members that have leaves of a tree that `is_wanted`, if it accepts any.
+    pub fn of_trees(&self, is_wanted: impl Fn(TreeId) -> bool) -> Self {
+        let extent = |place| PartId(u64::from(place) * WORD_BITS).extent();
+        let stays = |place| extent(place).is_none_or(|extent| is_wanted(extent.tree));
+        self.masked(|place| if stays(place) { u64::MAX } else { 0 })
+    }
+
+    /// Whether some member has leaves of `tree`.
+    pub fn has_tree(&self, tree: TreeId) -> bool {
+        self.0.iter().any(|&(place, _)| PartId(u64::from(place) * WORD_BITS).has_tree(tree))
     }
 
     pub fn union(&self, other: &Self) -> Self {

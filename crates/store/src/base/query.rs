@@ -43,7 +43,8 @@ pub enum Wanted {
 pub struct Reply {
     /// The oldest fold finished before the read, and the newest one started by its end.
     pub folding: Folding,
-    /// The state at the newest block that one of its parts has started.
+    /// The state at the newest block that one of its parts has started. Only a strided part that has
+    /// just been fetched may not know it.
     pub state: Option<(BlockNumber, StateDigest)>,
     /// The parts in which it searched for every key.
     pub searched: PartSet,
@@ -141,6 +142,9 @@ impl HeldParts {
         let indexed = self.layouts.iter().filter_map(|layout| self.index(layout.tree));
         let newest = here().map(|part| part.started()).max_by_key(|(block, _)| *block);
         reply.state = newest.and_then(|(block, state)| Some((block, state?)));
+        if reply.state.is_none() && here().any(|part| part.id.extent().is_some()) {
+            return Err(Code::Unavailable.because("this holder has yet to save whose block it has"));
+        }
         let started = newest.map(|(block, _)| block).into_iter();
         let started = started.chain(indexed.map(|index| index.keys.block())).max();
         reply.folding = Folding { folded, started: started.unwrap_or(BlockNumber(0)) };

@@ -56,8 +56,8 @@ impl Base {
         keys: &[Field],
         with_path: bool,
     ) -> Result<Vec<Candidates>> {
-        if self.searches_alone() {
-            return self.search_own_index(tree, Search::Low, keys).await;
+        if let Some(found) = self.search_own_index(tree, Search::Low, keys).await {
+            return found;
         }
         let folded = self.folded();
         let query = |key: &Field| Query { with_path, ..Query::key(tree, Search::Low, *key) };
@@ -119,7 +119,7 @@ impl Base {
                 let read = |bytes: &[u8]| decode(place, bytes);
                 if let Err(error) = batch.with_record(part, layout, record(place), spot, read) {
                     let error = self.damaged_record(tree, record(place), error);
-                    if self.holders.is_none() || part.id == PartId::TOP {
+                    if self.searches_alone() || part.id == PartId::TOP {
                         return Err(error);
                     }
                     elsewhere.push(place);
@@ -140,31 +140,38 @@ impl Base {
         with_path: bool,
         fetched: &mut Retained,
     ) -> Result<Vec<Candidates>> {
-        if self.searches_alone() {
-            return self.search_own_index(tree, search, keys).await;
+        if let Some(found) = self.search_own_index(tree, search, keys).await {
+            return found;
         }
         let query = |key: &Field| Query { with_path, ..Query::key(tree, search, *key) };
         let queries: Vec<Query> = keys.iter().map(query).collect();
         Box::pin(self.remote_search(&queries, fetched)).await
     }
 
-    /// Whether look-ups by key involve no other server. A base with no peers has every part.
+    /// Whether look-ups by key involve no other server. Such a base has every part. It may cease to
+    /// be one at any moment, so whoever then fails to find a part must turn to the holders.
+    #[inline]
     pub(crate) fn searches_alone(&self) -> bool {
-        self.holders.is_none()
+        self.holders.get().is_none()
     }
 
+    /// `None` unless it [searches alone](Base::searches_alone).
     async fn search_own_index(
         &self,
         tree: TreeId,
         search: Search,
         keys: &[Field],
-    ) -> Result<Vec<Candidates>> {
+    ) -> Option<Result<Vec<Candidates>>> {
+        // This comes first, since the index is dropped only after the holders are known.
         let index = self.indexes[tree.at()].load();
-        let Some(index) = index.as_ref().filter(|index| index.covers_all(&self.layouts[tree.at()]))
+        if !self.searches_alone() {
+            return None;
+        }
+        let Some(index) = index.as_ref().filter(|it| it.covers_all(&self.layouts[tree.at()]))
         else {
             let message = format!("the key index of tree {tree} is being built again");
-            return Err(Code::Unavailable.because(message));
+            return Some(Err(Code::Unavailable.because(message)));
         };
-        index.keys.candidates(search, keys).await.map_err(|error| self.damaged_keys(tree, error))
+        Some(index.keys.candidates(search, keys).await.map_err(|it| self.damaged_keys(tree, it)))
     }
 }

@@ -93,22 +93,23 @@ impl Base {
     }
 
     pub(crate) fn unheard_parts(&self) -> Vec<u16> {
-        self.holders.as_ref().map_or(Vec::new(), |holders| holders.unheard_parts(self))
+        self.reports.as_ref().map_or(Vec::new(), |holders| holders.unheard_parts(self))
     }
 
     /// Whether a holder of each part is heard from, now or soon.
     pub(crate) async fn hears_holders_within(&self, patience: Duration) -> bool {
+        let Some(holders) = self.holders.get() else { return false };
         let until_heard = async {
-            while !self.unheard_parts().is_empty() {
+            while !holders.are_heard(self) || !self.unheard_parts().is_empty() {
                 sleep(CHECK_HOLDERS_EVERY).await;
             }
         };
-        self.holders.is_some() && timeout(patience, until_heard).await.is_ok()
+        timeout(patience, until_heard).await.is_ok()
     }
 
     /// Keeps the fetched paths of these leaves at hand.
     pub(crate) fn retain_paths(&self, tree: TreeId, leaves: impl Iterator<Item = u64>) -> Retained {
-        if self.holders.is_none() {
+        if self.searches_alone() {
             return Retained::default();
         }
         let layout = &self.layouts[tree.at()];
@@ -126,7 +127,7 @@ impl Base {
             return Ok(());
         }
         let lacking = || Code::Unavailable.because("a part of the base is not here");
-        let holders = self.holders.as_deref().ok_or_else(lacking)?;
+        let holders = self.holders.get().ok_or_else(lacking)?;
         let round = |first: usize| async move {
             let queries = &queries[first..queries.len().min(first + QUERIES_PER_ROUND)];
             (first, queries, holders.read(self, queries, effort).await)

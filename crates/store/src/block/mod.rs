@@ -163,7 +163,9 @@ impl Block {
             return error;
         }
         let base = &self.storage.base;
-        let pruned_below = || base.holders.as_ref().map(|holders| holders.pruned_below());
+        let reported = || base.reports.as_ref().map(|reports| reports.pruned_below());
+        let floor = || base.floor().filter(|_| !base.searches_alone());
+        let pruned_below = || floor().map(|floor| floor.fold_to).or_else(reported);
         if error.code == Code::BlockPruned
             && pruned_below().is_some_and(|at| self.header.number >= at)
         {

@@ -53,7 +53,7 @@ impl Block {
         wants: &[Want<T>],
         mut visit: impl FnMut(&Want<T>, Content),
     ) -> Result<()> {
-        debug_assert!(self.is_all_here());
+        debug_assert!(self.past.is_none() && self.pending.is_none());
         let layer_set = self.storage.layer_set.load();
         let mut searches = self.start_searches(&layer_set, wants)?;
         loop {

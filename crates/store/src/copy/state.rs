@@ -180,7 +180,12 @@ impl StateCopy<'_> {
         let fits = |saved: &Progress| {
             let has_parts = saved.parts.len() - 1;
             let parts = saved.parts[0].manifest.cut.parts();
-            self.options.spread.as_ref().map_or(has_parts == parts.into(), |it| it.parts == parts)
+            self.options.top_only == (parts == 0)
+                && self
+                    .options
+                    .spread
+                    .as_ref()
+                    .map_or(has_parts == parts.into(), |it| it.parts == parts)
         };
         let progress = match saved.filter(fits) {
             Some(saved) if is_lent => self.fetch(saved, purpose)?,
@@ -234,16 +239,20 @@ impl StateCopy<'_> {
         // Without settings it keeps the donor's cut, so that the copy can still be dealt to
         // holders.
         let parts = self.options.spread.as_ref().map_or(donors_parts, |spread| spread.parts);
+        let cut = if self.options.top_only { Cut::TopOnly } else { Cut::dealt(parts) };
+        let unfit = |what| {
+            let why = format!("the donor is {what}, which keeps no layers for the holders");
+            Err(Code::Unavailable.because(why).into())
+        };
         let held = match (&self.options.spread, purpose) {
-            (None, _) => Cut::dealt(parts).ids().collect(),
+            (None, Purpose::Join) if cut == Cut::TopOnly && matches!(donor, DonorKind::Archive) => {
+                return unfit("an archive");
+            }
+            (None, _) => cut.ids().collect(),
             (Some(spread), Purpose::Backup | Purpose::Restore) => {
                 spread.holds.iter().copied().collect()
             }
             (Some(spread), Purpose::Join) => {
-                let unfit = |what| {
-                    let why = format!("the donor is {what}, which keeps no layers for the holders");
-                    Err(Code::Unavailable.because(why).into())
-                };
                 let Borrower { link, donor: id, .. } = self.borrower;
                 match donor {
                     DonorKind::Archive => return unfit("an archive"),
@@ -263,7 +272,7 @@ impl StateCopy<'_> {
         let progress = Progress {
             session,
             genesis,
-            parts: ids.map(|id| PartProgress::new(id, Cut::dealt(parts), &folded)).collect(),
+            parts: ids.map(|id| PartProgress::new(id, cut, &folded)).collect(),
             layers_through: folded.number,
             roots: BTreeMap::new(),
             has_window: false,

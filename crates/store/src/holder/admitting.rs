@@ -1,7 +1,7 @@
 //! Which extents are served: letting one in, setting one aside, and releasing one.
 
 use super::Inner;
-use super::copies::{ExtentCopy, Standing};
+use super::copies::{Entry, ExtentCopy, Standing};
 use super::files::Place;
 use forkwood_trees::{BlockNumber, Code, Error, ExtentId, Result};
 
@@ -78,10 +78,14 @@ impl Inner {
         if !self.entries.lock().contains_key(&extent) {
             return Ok(());
         }
+        let standing = Standing::Unusable(Code::Unavailable.because("it is being deleted"));
+        // Nobody may count on it while this waits for a fold, which may also bring the entry back.
+        let blank =
+            |entry: &mut Entry| *entry = Entry { standing: standing.clone(), ..Entry::default() };
+        self.update(extent, blank);
         let _work = self.work.lock();
-        let released = Code::Unavailable.because("it is being deleted");
-        self.update(extent, |entry| *entry = Default::default());
-        self.set_aside(extent, Standing::Unusable(released))?;
+        self.update(extent, blank);
+        self.set_aside(extent, standing)?;
         for place in [Place::Spool, Place::Incoming, Place::Home] {
             files.relocate(extent, place, Place::Leaving)?;
         }

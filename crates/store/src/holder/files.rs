@@ -25,7 +25,8 @@ pub(super) trait Saved: Serialize + DeserializeOwned {
 /// A directory is a holder's once it has this.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Identity {
-    pub store_id: u64,
+    /// Random. It ties the key indexes to this directory.
+    pub name: u64,
     pub level: ExtentLevel,
     pub genesis: Genesis,
     pub stamp: Vec<u8>,

@@ -146,10 +146,7 @@ impl Inner {
                 }
             }
         }
-        let Some(extent) = refused else {
-            *self.last_server.lock() = Some(server);
-            return Ok((slice, sound));
-        };
+        let Some(extent) = refused else { return Ok((slice, sound)) };
         self.slices_refused.fetch_add(1, Relaxed);
         link.suspect_layers_of(server);
         let why = format!("its slice of {extent} does not give the root of block {}", slice.block);
@@ -209,7 +206,10 @@ impl Inner {
         for server in servers {
             link.check_open()?;
             match ask(server) {
-                Ok(answer) => return Ok(answer),
+                Ok(answer) => {
+                    *self.last_server.lock() = Some(server);
+                    return Ok(answer);
+                }
                 Err(error) if error.code == Code::Unavailable && failure.code != error.code => {}
                 Err(error) => {
                     failure = error.code.because(format!("server {server}: {}", error.message))

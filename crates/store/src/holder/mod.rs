@@ -58,7 +58,7 @@ struct Inner {
     /// Written while a fold runs. A holder has no layers to read around one, so lending waits.
     folding: RwLock<()>,
     link: OnceLock<Link>,
-    /// The server that gave the last sound slice.
+    /// The fork server that last gave a sound answer, and is asked first.
     last_server: Mutex<Option<ServerId>>,
     twins: Mutex<Vec<ServerId>>,
     slice_bytes: AtomicU64,
@@ -95,6 +95,8 @@ pub struct HolderStats {
     pub slices_refused: u64,
     /// Records and indexes that were found damaged and replaced.
     pub repairs: u64,
+    /// Whether something has been noted as damaged, and has yet to be repaired or cleared.
+    pub has_suspects: bool,
     /// Finished passes of the scrub.
     pub scrubs: u64,
     /// Keys that it has searched an index for.
@@ -119,11 +121,6 @@ impl Holder {
     /// The size of its extents.
     pub fn level(&self) -> ExtentLevel {
         self.inner.level
-    }
-
-    /// Drawn when the directory was made, so a server with a new disk has a new one.
-    pub fn store_id(&self) -> u64 {
-        self.inner.here.name()
     }
 
     /// What was last given to [`Holder::save_stamp`]. At first it is empty.
@@ -162,8 +159,8 @@ impl Holder {
         self.with_link(move |inner, link| inner.take(link, extent, floor.drop_to, donors)).await
     }
 
-    /// Ceases to serve an extent, and deletes all that is here of it. It fails while a
-    /// [`Holder::take`] of it runs.
+    /// Ceases at once to report an extent as served, and after any fold deletes all that is here of
+    /// it. It fails while a [`Holder::take`] of that extent runs.
     pub async fn release(&self, extent: ExtentId) -> Result<()> {
         let inner = self.inner.clone();
         sched::off_thread(move || inner.release(extent)).await
@@ -179,6 +176,7 @@ impl Holder {
             folded_bytes: here.written_bytes(),
             slices_refused: inner.slices_refused.load(Relaxed),
             repairs: inner.repairs.load(Relaxed),
+            has_suspects: !here.damage.lock().is_empty(),
             scrubs: inner.scrubs.load(Relaxed),
             keys_searched: here.keys_searched.load(Relaxed),
             leaves_suggested: here.leaves_suggested.load(Relaxed),

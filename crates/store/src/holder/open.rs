@@ -49,10 +49,10 @@ impl Inner {
         let options = Options { disk: lock.anchored(&options.disk), ..options };
         let files = Files::new(&options.disk, dir);
         let identity: Identity = files.load()?.ok_or_else(absent)?;
-        let Identity { store_id, level, ref genesis, .. } = identity;
+        let Identity { name, level, ref genesis, .. } = identity;
         let inner = Self {
             level,
-            here: HeldParts::new(&options.disk, dir, genesis, Cut::Extents(level), store_id),
+            here: HeldParts::new(&options.disk, dir, genesis, Cut::Extents(level), name),
             options,
             files,
             identity: identity.into(),

@@ -153,7 +153,7 @@ fn make<T>(
     names.iter().try_for_each(|name| disk.remove_all(&dir.join(name)))?;
     let (files, salt) = (Files::new(disk, dir), Salt::random());
     let identity =
-        Identity { store_id: salt.of_base(), level, genesis: genesis.clone(), stamp: Vec::new() };
+        Identity { name: salt.of_base(), level, genesis: genesis.clone(), stamp: Vec::new() };
     let draft = if marker.exists() { disk.open(&marker)? } else { disk.create(&marker)? };
     draft.set_len(0)?;
     draft.write_at(&identity.sealed(), 0)?;

@@ -125,7 +125,7 @@ impl Finished<'_> {
                 groups_of(layout.kind, &(at.first_leaf()..at.first_leaf() + (1 << at.level)));
             self.coming.iter().all(|(_, positions)| {
                 let next = positions.get(positions.partition_point(|&it| it < below.start));
-                !copy.folding().is_under_way() || next.is_none_or(|&it| it >= below.end)
+                copy.folding().folded == crown.block || next.is_none_or(|&it| it >= below.end)
             })
         };
         if let Some((record, _)) = inner.faults(copy, &proved, is_settled).first() {

@@ -113,7 +113,8 @@ fn whole(keys: &[(Field, LeafIndex)]) -> impl Iterator<Item = Entry> {
 fn overlapping(runs: &[Arc<IndexSegment>]) -> usize {
     let mut last = runs[0].last();
     let chained = runs[1..].iter().take_while(|run| {
-        let overlaps = run.first() < last;
+        // An older index may have one leaf in several levels, or one that has come back.
+        let overlaps = run.first() <= last;
         last = last.max(run.last());
         overlaps
     });

@@ -51,6 +51,28 @@ pub fn load_spread(
     spread.map_or(Ok(()), Spread::validate)?;
     let cut = Cut::dealt(spread.map_or(1, |spread| spread.parts));
     let held = spread.map_or(vec![PartId::WHOLE], |spread| spread.holds.iter().copied().collect());
+    load_parts(disk, dir, genesis, source, (cut, &held), progress)
+}
+
+/// [`load`] for a store whose leaves holders keep. It writes only the top.
+pub fn load_top(
+    disk: &Disk,
+    dir: &Path,
+    genesis: &Genesis,
+    source: &dyn LeafSource,
+    progress: &(dyn Fn(u64) + Sync),
+) -> Result<Vec<TreeState>> {
+    load_parts(disk, dir, genesis, source, (Cut::TopOnly, &[]), progress)
+}
+
+fn load_parts(
+    disk: &Disk,
+    dir: &Path,
+    genesis: &Genesis,
+    source: &dyn LeafSource,
+    (cut, held): (Cut, &[PartId]),
+    progress: &(dyn Fn(u64) + Sync),
+) -> Result<Vec<TreeState>> {
     let dirs = held.iter().chain([&PartId::TOP]).map(|&id| (id, dir.join(id.to_string())));
     for name in entries(dir)?.iter().filter(|name| !is_tie(name)) {
         disk.remove_all(&dir.join(name))?;
@@ -62,7 +84,7 @@ pub fn load_spread(
     let salt = Salt::random();
     let load_tree = |(tree, spec): (_, &TreeSpec)| {
         let layout = Layout { tree, kind: spec.kind, cut };
-        let roots = TreeLoader::new(disk, dir, spec, layout, salt, &held, source)?.run(&advance)?;
+        let roots = TreeLoader::new(disk, dir, spec, layout, salt, held, source)?.run(&advance)?;
         let mut top = TopImage::new(&layout, salt);
         let put = |at, hash| top.put(Record::Node(at), &encode_node(at, hash));
         let state = subtree::hash_top(&TreeHasher::new(spec), source.size(tree), roots, put);

@@ -72,6 +72,7 @@ struct Unasked {
 struct Donor {
     id: ServerId,
     holdings: Holdings,
+    has_answered: bool,
     failures: u64,
     in_flight: u64,
 }
@@ -95,6 +96,14 @@ impl<'a> Donors<'a> {
         let unasked = peers.into_iter().unique().map(|id| Unasked { id, was_silent: false });
         let unasked = Mutex::new(unasked.collect());
         Self { link, preferred: None, fetched, unasked, known: Mutex::default() }
+    }
+
+    /// Adds holders, which need not be asked what they have, and have no layers.
+    pub fn knowing(self, holders: impl IntoIterator<Item = (ServerId, Holdings)>) -> Self {
+        let donor =
+            |(id, holdings)| Donor { id, holdings, has_answered: false, failures: 0, in_flight: 0 };
+        self.known.lock().extend(holders.into_iter().map(donor));
+        self
     }
 
     /// The piece as at `block`, or at a later one that `is_usable` accepts. `own` is a damaged copy
@@ -160,10 +169,10 @@ impl<'a> Donors<'a> {
 
     /// The peers that answer, the nearest first.
     pub fn answering(&self) -> Vec<ServerId> {
-        if self.known.lock().is_empty() {
+        if !self.known.lock().iter().any(|donor| donor.has_answered) {
             self.survey();
         }
-        self.known.lock().iter().map(|donor| donor.id).collect()
+        self.known.lock().iter().filter(|it| it.has_answered).map(|donor| donor.id).collect()
     }
 
     fn tell(&self, donor: ServerId, suspect: Suspect) {
@@ -217,7 +226,11 @@ impl<'a> Donors<'a> {
         for Unasked { id, was_silent } in peers {
             match replies.remove(&id) {
                 Some(holdings) => {
-                    self.known.lock().push(Donor { id, holdings, failures: 0, in_flight: 0 });
+                    let mut known = self.known.lock();
+                    let earlier = known.extract_if(.., |donor| donor.id == id).next();
+                    let (failures, in_flight) =
+                        earlier.map_or((0, 0), |it| (it.failures, it.in_flight));
+                    known.push(Donor { id, holdings, has_answered: true, failures, in_flight });
                 }
                 None if was_silent => {}
                 None => unasked.push_back(Unasked { id, was_silent: true }),

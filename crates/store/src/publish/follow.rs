@@ -72,7 +72,7 @@ impl Publications {
 /// add a whole block's work to the load that delays it, and then the next one.
 fn is_coming(view: &View, publication: &Publication) -> bool {
     let age = publication.since.elapsed();
-    let is_supplied = || match &view.block.storage.base.holders {
+    let is_supplied = || match &view.block.storage.base.reports {
         Some(holders) => !holders.responsive(vec![publication.announcement.origin]).is_empty(),
         None => publication.steps.as_ref().is_some_and(|steps| steps.finished().is_some()),
     };

@@ -48,7 +48,7 @@ impl Publications {
         let steps = link.map(|_| start_encoding_steps(view, &share));
         let proofs = start_reading_proofs(view, &share);
         let peers = link.map(|(_, link)| link.peers.ids()).unwrap_or_default();
-        let holders = storage.base.holders.as_ref();
+        let holders = storage.base.reports.as_ref();
         let announcement = Announcement {
             id: rand::random(),
             origin: link.map_or(ServerId(0), |(me, _)| *me),

@@ -53,7 +53,7 @@ impl Publications {
         let take_one = |runs: u32| runs.checked_sub(1);
         let demand = self.runs_in_demand.fetch_update(Relaxed, Relaxed, take_one);
         let is_on_proposal = matches!(announcement.base, Parent::Proposal(_));
-        if demand.is_ok() || is_on_proposal || view.block.storage.base.holders.is_none() {
+        if demand.is_ok() || is_on_proposal || view.block.storage.base.searches_alone() {
             self.run(view, &publication);
         } else if let Source::Elsewhere(transfer) = &publication.source {
             let layer = fetch_layer(view.clone(), announcement.trees.clone(), transfer.clone());

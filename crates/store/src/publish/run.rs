@@ -55,7 +55,9 @@ pub(super) async fn run(
     let bodies = bodies.inspect_err(|error| {
         tracing::warn!(%error, base = %block.header.number, "a published block was not run");
     })?;
-    let is_proved = !block.storage.base.searches_alone();
+    // The base may have been dropped meanwhile, so only the ways that were taken can tell.
+    let is_proved = bodies.iter().all(|(_, is_proved)| *is_proved);
+    let bodies = bodies.into_iter().map(|(body, _)| body).collect();
     let draft = Arc::new(Draft { is_proved, ..Draft::new(bodies).await });
     view.stage(&draft, trees).await;
     runs.fetch_add(1, Relaxed);
@@ -92,18 +94,19 @@ impl TreeRun {
         Some(end)
     }
 
-    async fn body(self, opened: Option<Cursor>) -> Result<TreeBody> {
+    /// The tree's part of the layer, and whether all its old records were proved against a root.
+    async fn body(self, opened: Option<Cursor>) -> Result<(TreeBody, bool)> {
         let Self { ref block, tree, state, .. } = self;
-        let (end, old) = if self.is_unchanged() {
-            (Cursor::start(block, tree), Arc::default())
+        let ((end, old), is_proved) = if self.is_unchanged() {
+            ((Cursor::start(block, tree), Arc::default()), true)
         } else if let Some(end) = opened
             && let Ok(run) = self.on_own_base(end).await
         {
-            run
+            (run, false)
         } else {
-            self.on_proof().await?
+            (self.on_proof().await?, true)
         };
-        Ok(tree_body(block, end, state, old).await)
+        Ok((tree_body(block, end, state, old).await, is_proved))
     }
 
     /// Gives the hashed end of the steps, and the groups that they touch as the block has them.

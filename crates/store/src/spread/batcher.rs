@@ -7,12 +7,14 @@
 //! A holder is judged by the messages that it has, never by how long a round has queued here. So a
 //! long queue makes nobody ask twice, and overload does not feed itself.
 
-use super::round::Round;
-use crate::base::parts::PartSet;
+use super::round::{Errand, Round};
+use crate::base::manifest::StateDigest;
 use crate::base::query::Reply;
+use crate::chain::Chain;
 use crate::peers::{Link, Request};
-use forkwood_trees::ServerId;
-use parking_lot::Mutex;
+use bytes::Bytes;
+use forkwood_trees::{Code, Result, ServerId};
+use parking_lot::{Mutex, RwLock};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,6 +36,28 @@ const MIN_SAMPLES: u32 = 4;
 const FAILURE_PENALTY: Duration = Duration::from_secs(1);
 /// A holder counts as down once it has answered nothing for this long after a reply was due.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The way to the holders, and the chain that their replies must be of.
+pub(super) struct Wire {
+    pub link: Link,
+    pub chain: Arc<RwLock<Chain>>,
+}
+
+impl Wire {
+    /// After a restore, a holder may have other blocks under the same numbers. A reply of a block
+    /// past the window's oldest is let through, since each round refuses it.
+    async fn read(&self, holder: ServerId, lists: Vec<Bytes>) -> Result<Reply> {
+        let reply: Reply = self.link.ask(holder, &Request::Read(lists)).await?;
+        let chain = self.chain.read();
+        let is_of_chain = |(block, state)| {
+            let own = || chain.lineage(block).next().filter(|_| chain.is_canonical(block));
+            block > chain.oldest().number
+                || own().is_some_and(|it| StateDigest::of(it.trees.iter().copied()) == state)
+        };
+        let unusable = || Code::Unavailable.because("its holder is behind, or of another chain");
+        reply.state.is_none_or(is_of_chain).then_some(reply).ok_or_else(unusable)
+    }
+}
 
 pub(super) struct Batcher {
     pub holder: ServerId,
@@ -71,8 +95,8 @@ struct State {
 
 #[derive(Default)]
 struct Queue {
-    /// The waiting rounds, each with the parts that this holder is to answer for.
-    rounds: VecDeque<(Arc<Round>, PartSet, Instant)>,
+    /// The waiting rounds, each with what this holder is to answer for.
+    rounds: VecDeque<(Arc<Round>, Errand, Instant)>,
     /// When each message in flight was sent.
     sent_at: Vec<Instant>,
     /// A moving average over its messages.
@@ -82,7 +106,7 @@ struct Queue {
 }
 
 /// One message's rounds.
-type Batch = Vec<(Arc<Round>, PartSet, Instant)>;
+type Batch = Vec<(Arc<Round>, Errand, Instant)>;
 
 fn lane_of(round: &Round) -> usize {
     usize::from(round.queries.len() >= LARGE_ROUND_QUERIES)
@@ -122,7 +146,7 @@ impl Queue {
         while queries < MESSAGE_QUERIES
             && let Some(queued) = self.rounds.pop_front()
         {
-            queries += queued.0.queries.len();
+            queries += queued.0.count(queued.1.trees);
             batch.push(queued);
         }
         self.is_busy = batch.len() > 1 && queries < MESSAGE_QUERIES;
@@ -139,20 +163,20 @@ impl Batcher {
     /// Queues the round, and returns the earliest time at which it can be overdue.
     pub fn ask(
         self: &Arc<Self>,
-        link: &Link,
+        wire: &Arc<Wire>,
         round: &Arc<Round>,
-        parts: PartSet,
+        errand: Errand,
         now: Instant,
     ) -> Instant {
         let lane = lane_of(round);
         let mut state = self.state.lock();
         let queue = &mut state.queues[lane];
-        queue.rounds.push_back((round.clone(), parts, now));
+        queue.rounds.push_back((round.clone(), errand, now));
         let batch = queue.next_batch(MESSAGES_IN_FLIGHT[lane], now);
         let hedge_delay = state.hedge_delay(lane);
         drop(state);
         if let Some(batch) = batch {
-            link.runtime.spawn(self.clone().carry(link.clone(), lane, batch, now));
+            wire.link.runtime.spawn(self.clone().carry(wire.clone(), lane, batch, now));
         }
         now + hedge_delay
     }
@@ -166,21 +190,21 @@ impl Batcher {
     /// Sends `batch`, and then whatever has queued by each reply.
     async fn carry(
         self: Arc<Self>,
-        link: Link,
+        wire: Arc<Wire>,
         lane: usize,
         mut batch: Batch,
         mut sent_at: Instant,
     ) {
         loop {
-            let lists = batch.iter().map(|(round, ..)| round.encoded.clone()).collect();
-            let reply = link.ask::<Reply>(self.holder, &Request::Read(lists)).await;
+            let lists = batch.iter().flat_map(|(round, errand, _)| round.encoded(errand.trees));
+            let reply = wire.read(self.holder, lists.collect()).await;
             let now = Instant::now();
             let (mut first_query, mut is_of_use) = (0, true);
-            for (round, parts, queued_at) in &batch {
+            for (round, errand, queued_at) in &batch {
                 let wait = sent_at.saturating_duration_since(*queued_at);
                 is_of_use &=
-                    round.deliver(Some(self.holder), parts, reply.as_ref(), first_query, wait);
-                first_query += round.queries.len() as u32;
+                    round.deliver(Some(self.holder), errand, reply.as_ref(), first_query, wait);
+                first_query += round.count(errand.trees) as u32;
             }
 
             let mut state = self.state.lock();
@@ -271,16 +295,17 @@ fn a_holder_whose_replies_are_late_recedes_and_a_busy_asker_moves_none() {
 
 #[test]
 fn shared_messages_are_kept_apart_and_lone_rounds_never_wait() {
-    use crate::base::{Cut, Effort, Folding, layout::Layout};
+    use crate::base::{Cut, Effort, PartId, layout::Layout, manifest::Manifest};
     use forkwood_trees::{TreeId, TreeKind};
     let layouts: Arc<[Layout]> =
         [Layout { tree: TreeId(0), kind: TreeKind::AppendOnly, cut: Cut::Whole }].into();
     let (start, ms) = (Instant::now(), Duration::from_millis);
+    let own = Manifest::new(PartId::TOP, Cut::Whole, Default::default(), vec![0]);
     // Queues some rounds, and gives the number in the message that then leaves.
     let send = |queue: &mut Queue, rounds: usize, at_ms: u64| {
         for _ in 0..rounds {
-            let round = Round::new(Vec::new(), layouts.clone(), Folding::default(), Effort::Insist);
-            queue.rounds.push_back((Arc::new(round), PartSet::default(), start));
+            let round = Round::new(&[], layouts.clone(), Cut::Whole, &own, Effort::Insist);
+            queue.rounds.push_back((Arc::new(round), Errand::default(), start));
         }
         queue.next_batch(2, start + ms(at_ms)).map_or(0, |batch| batch.len())
     };

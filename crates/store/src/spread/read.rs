@@ -4,15 +4,14 @@
 //! A prefetch gives up only on holders that are down. If it gave up on slow ones, the request would
 //! ask them for the same again, in smaller rounds.
 
-use super::Remote;
-use super::batcher::{Batcher, Deadlines, Health};
-use super::round::Round;
+use super::Reader;
+use super::batcher::{Batcher, Deadlines, Health, Wire};
+use super::round::{Errand, Round, Trees};
 use super::routes::Routes;
 use crate::base::fetched::Answers;
 use crate::base::parts::PartSet;
 use crate::base::query::Query;
 use crate::base::{Base, Effort};
-use crate::peers::Link;
 use crate::sched::{self, Phase};
 use forkwood_trees::{Result, ServerId};
 use std::sync::Arc;
@@ -41,7 +40,7 @@ impl Drop for Stranded<'_> {
     }
 }
 
-impl Remote {
+impl Reader {
     fn strand(&self) -> Stranded<'_> {
         self.stranded_reads.fetch_add(1, Relaxed);
         Stranded(&self.stranded_reads)
@@ -56,12 +55,14 @@ impl Remote {
         let deadline = Instant::now() + READ_TIMEOUT;
         let (mut failure, mut stranded) = (None, None);
         loop {
-            let round = Round::new(queries.to_vec(), base.layouts.clone(), base.folding(), effort);
+            let routes = self.routes.load_full();
+            let round =
+                Round::new(queries, base.layouts.clone(), routes.cut, &base.manifest(), effort);
             let round = Arc::new(round);
             let _closing = CloseOnDrop(&round);
             self.rounds.fetch_add(1, Relaxed);
             let timed = sched::enter(Phase::Holders);
-            self.run(base, &round, effort, deadline).await?;
+            self.run(base, &routes, &round, effort, deadline).await?;
             let (answers, [to_leave, at_holder]) = round.finish();
             timed.end_round(to_leave, at_holder);
             if effort == Effort::Prefetch || answers.settled.iter().all(|&settled| settled) {
@@ -81,21 +82,22 @@ impl Remote {
     async fn run(
         &self,
         base: &Base,
+        routes: &Routes,
         round: &Arc<Round>,
         effort: Effort,
         deadline: Instant,
     ) -> Result<()> {
-        let (link, routes) = (self.link()?, self.routes.load_full());
-        let mut asking = Asking { link, routes: &routes, round, effort, asked: Vec::new() };
-        let own = base.indexed_parts();
-        let searches_own = !own.is_empty() && round.has_keys();
+        let mut asking = Asking { wire: self.wire()?, routes, round, effort, asked: Vec::new() };
+        let own = round.to_search(&base.indexed_parts());
+        let searches_own = !own.is_empty();
         if searches_own {
             round.expect_reply();
         }
         let mut review_at = asking.ask(&round.parts_to_ask(&own));
         if searches_own {
             let reply = base.answer(&round.queries).await;
-            round.deliver(None, &own, reply.as_ref(), 0, Duration::ZERO);
+            let errand = Errand { trees: Trees::of(&own), parts: own };
+            round.deliver(None, &errand, reply.as_ref(), 0, Duration::ZERO);
         }
         while round.is_open() {
             let (progress, now) = (round.progress(), Instant::now());
@@ -124,7 +126,7 @@ impl Remote {
 
 /// The holders that one round has gone to.
 struct Asking<'a> {
-    link: &'a Link,
+    wire: &'a Arc<Wire>,
     routes: &'a Routes,
     round: &'a Arc<Round>,
     effort: Effort,
@@ -148,10 +150,10 @@ impl Asking<'_> {
         let worst = if self.effort == Effort::Insist { Health::Down } else { Health::Doubtful };
         let earlier = Vec::from_iter(self.asked.iter().map(|asked| asked.batcher.holder));
         let (now, mut overdue_at) = (Instant::now(), None);
-        for (batcher, parts) in self.routes.choose(parts, &earlier, worst, now) {
+        for (batcher, errand) in self.routes.choose(parts, &earlier, worst, now) {
+            let parts = errand.parts.clone();
             self.round.expect_reply();
-            overdue_at =
-                overdue_at.max(Some(batcher.ask(self.link, self.round, parts.clone(), now)));
+            overdue_at = overdue_at.max(Some(batcher.ask(self.wire, self.round, errand, now)));
             self.asked.push(Asked { batcher, parts, at: now, is_hedged: false });
         }
         overdue_at

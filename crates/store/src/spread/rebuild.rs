@@ -2,7 +2,7 @@
 
 use super::Remote;
 use super::claims::gives_way;
-use crate::base::{Folding, Holders, PartId};
+use crate::base::{Folding, PartId, Reports};
 use crate::chain::Chain;
 use crate::copy::{PartCopy, PartProgress, Workers, read_progress, save_progress};
 use crate::peers::{Report, decode, encode};

@@ -1,29 +1,29 @@
-//! What a server knows of the other servers of a spread base, and how it reaches them.
+//! What a server knows of the other servers of a strided base, from their reports.
 
 use super::claims::parts_lost_with;
 use super::laggards::{FullDisk, patience};
 use super::peer_table::{PeerTable, late_after};
 use super::routes::{Holder, Routes};
-use super::{Spread, batcher::Batcher, batcher::note_reads};
+use super::{Reader, Spread, batcher::Batcher, batcher::note_reads};
 use crate::Options;
-use crate::base::{Base, Effort, Holders, PartId, fetched::Answers, query::Query};
+use crate::base::{Base, Cut, PartId, Reports};
 use crate::peers::{Link, Report, Request};
-use arc_swap::ArcSwap;
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
-use futures::future::BoxFuture;
+use itertools::Itertools;
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+/// A holder of another copy must be this much nearer to be asked first. Within the noise, servers
+/// keep to their own copies, which spreads the load evenly.
+const OTHER_COPY_FACTOR: f32 = 1.1;
+const OTHER_COPY_MARGIN: Duration = Duration::from_micros(100);
+
 pub(crate) struct Remote {
     pub spread: Spread,
-    pub(super) routes: ArcSwap<Routes>,
-    /// How often a request has waited for holders.
-    pub rounds: AtomicU64,
-    /// The reads under way that have run out of holders to turn to.
-    pub stranded_reads: AtomicUsize,
+    reader: Arc<Reader>,
     peer_count: AtomicUsize,
     silence: Duration,
     pub full_disk: FullDisk,
@@ -50,7 +50,7 @@ impl Known {
 }
 
 impl Remote {
-    pub fn new(spread: Spread, options: &Options) -> Self {
+    pub fn new(spread: Spread, reader: Arc<Reader>, options: &Options) -> Self {
         let silence = patience(options);
         // A pin ends by its own server's deadline, so only a stuck server outlasts this timeout.
         let lag_timeout = options.pin_deadline + options.lease;
@@ -58,9 +58,7 @@ impl Remote {
         let known = RwLock::new(Known { peer_table, batchers: BTreeMap::new() });
         Self {
             spread,
-            routes: ArcSwap::default(),
-            rounds: AtomicU64::default(),
-            stranded_reads: AtomicUsize::default(),
+            reader,
             peer_count: AtomicUsize::default(),
             silence,
             full_disk: FullDisk::default(),
@@ -153,12 +151,22 @@ impl Remote {
     /// The caller holds the lock for writing, so that an older ranking never replaces a newer.
     fn rank_holders(&self, known: &Known) {
         let late_after = late_after(self.peer_count.load(Relaxed));
-        let holder = |(server, batcher)| {
+        let holder = |(server, batcher): (_, &Arc<Batcher>)| {
             let (heard_at, report): &(Instant, Report) = &known.peer_table.reports[server];
-            Holder { report, batcher, is_late: heard_at.elapsed() > late_after }
+            let copies_away = report.copy.wrapping_sub(self.spread.copy);
+            let distance = match (batcher.distance(), copies_away) {
+                (distance, 0) => distance.unwrap_or_default(),
+                (Some(distance), _) => distance.mul_f32(OTHER_COPY_FACTOR) + OTHER_COPY_MARGIN,
+                (None, _) => Duration::MAX,
+            };
+            let is_indexing = report.held.keys().any(|&at| !report.indexed.contains(at));
+            let (parts, is_late) = (report.held.keys().copied(), heard_at.elapsed() > late_after);
+            let holder = Holder::new(batcher.clone(), parts.collect(), is_late);
+            ((is_late, is_indexing, distance, copies_away), holder)
         };
-        let holders = known.batchers.iter().map(holder).collect();
-        self.routes.store(Arc::new(Routes::new(&self.spread, holders)));
+        let ranked = known.batchers.iter().map(holder).sorted_by_key(|(rank, _)| *rank);
+        let (cut, holders) = (Cut::dealt(self.spread.parts), ranked.map(|(_, it)| it).collect());
+        self.reader.routes.store(Arc::new(Routes { cut, holders }));
     }
 
     /// The recent reports of the other servers that hold `part`.
@@ -196,18 +204,9 @@ impl Remote {
     }
 }
 
-impl Holders for Remote {
+impl Reports for Remote {
     fn spread(&self) -> &Spread {
         &self.spread
-    }
-
-    fn read<'a>(
-        &'a self,
-        base: &'a Base,
-        queries: &'a [Query],
-        effort: Effort,
-    ) -> BoxFuture<'a, Result<Answers>> {
-        Box::pin(self.settle(base, queries, effort))
     }
 
     fn responsive(&self, mut peers: Vec<ServerId>) -> Vec<ServerId> {

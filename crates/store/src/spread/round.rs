@@ -1,26 +1,32 @@
 //! One list of queries on its way to the holders, and what their replies have settled so far.
 //!
 //! A record is settled by its holder. A low leaf is settled by the first leaf whose link proves
-//! it, and otherwise, like a value of an append-only tree, once every part has been searched.
+//! it, and otherwise, like a value of an append-only tree, once every part of its tree has been
+//! searched.
 
 use crate::base::fetched::{Answers, Found};
 use crate::base::layout::Layout;
 use crate::base::parts::PartSet;
 use crate::base::query::{Query, Reply, Wanted};
-use crate::base::{Effort, Folding};
+use crate::base::{Cut, Effort, Folding, manifest::Manifest};
 use crate::peers::encode;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId};
+use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId, TreeId};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Notify;
 
 pub(super) struct Round {
+    /// In the order of their trees.
     pub queries: Vec<Query>,
-    /// The encoded queries. The same bytes go to every holder.
-    pub encoded: Bytes,
+    /// The place that each of those has in the asker's list.
+    asked_at: Vec<usize>,
+    lists: SmallVec<[List; 4]>,
+    cut: Cut,
     layouts: Arc<[Layout]>,
     /// The asker has every layer after `folded`, and all its views descend from `started`.
     own: Folding,
@@ -31,10 +37,44 @@ pub(super) struct Round {
     pub changed: Notify,
 }
 
+/// One tree's queries. The same bytes go to every holder of that tree, and to no other.
+struct List {
+    tree: TreeId,
+    places: Range<usize>,
+    encoded: Bytes,
+}
+
+/// A bit for each tree.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Trees(u16);
+
+const MAX_TREES: usize = u16::BITS as usize;
+
+impl Trees {
+    pub fn of(parts: &PartSet) -> Self {
+        let trees = (0..MAX_TREES as u8).filter(|&tree| parts.has_tree(TreeId(tree)));
+        Self(trees.map(|tree| 1 << tree).sum())
+    }
+
+    fn contains(self, tree: TreeId) -> bool {
+        tree.at() < MAX_TREES && self.0 >> tree.0 & 1 == 1
+    }
+}
+
+/// What one holder is asked.
+#[derive(Default)]
+pub(super) struct Errand {
+    /// The parts that it is relied on for.
+    pub parts: PartSet,
+    /// The trees whose queries it gets. They are all that it has, so that no round asks it twice.
+    pub trees: Trees,
+}
+
 struct State {
     /// By query.
     settled: Vec<bool>,
-    open_keys: usize,
+    /// By tree.
+    open_keys: [u32; MAX_TREES],
     /// The places of the queries for records that are not settled.
     open_records: Vec<usize>,
     unsearched: PartSet,
@@ -65,17 +105,53 @@ pub(super) struct Progress {
     pub awaited: usize,
 }
 
+impl State {
+    fn needed_for_keys(&self) -> PartSet {
+        match self.open_keys == [0; MAX_TREES] {
+            true => PartSet::default(),
+            false => self.unsearched.of_trees(|tree| self.open_keys[tree.at()] > 0),
+        }
+    }
+}
+
 impl Round {
-    pub fn new(queries: Vec<Query>, layouts: Arc<[Layout]>, own: Folding, effort: Effort) -> Self {
-        let is_record = |&place: &usize| matches!(queries[place].wanted, Wanted::Record(_));
-        let open_records: Vec<usize> = (0..queries.len()).filter(is_record).collect();
+    /// `cut` is the holders', and `own` the manifest of the asker's top.
+    pub fn new(
+        asked: &[Query],
+        layouts: Arc<[Layout]>,
+        cut: Cut,
+        own: &Manifest,
+        effort: Effort,
+    ) -> Self {
+        let mut asked_at = Vec::from_iter(0..asked.len());
+        asked_at.sort_by_key(|&at| asked[at].tree);
+        let queries = Vec::from_iter(asked_at.iter().map(|&at| asked[at]));
+        let (mut lists, mut end) = (SmallVec::new(), 0);
+        for list in queries.chunk_by(|a, b| a.tree == b.tree) {
+            lists.push(List {
+                tree: list[0].tree,
+                places: end..end + list.len(),
+                encoded: encode(&list),
+            });
+            end += list.len();
+        }
+        let (mut open_keys, mut open_records) = ([0; MAX_TREES], Vec::new());
+        for (place, query) in queries.iter().enumerate() {
+            match query.wanted {
+                Wanted::Record(_) => open_records.push(place),
+                Wanted::Key(..) => open_keys[query.tree.at()] += 1,
+            }
+        }
+        // The asker's layers have every leaf of a newer extent, so none is waited for. But the
+        // answers then hold only for as long as it keeps those layers.
+        let leaves_out_newer = matches!(cut, Cut::Extents(_));
         let state = State {
             settled: vec![false; queries.len()],
-            open_keys: queries.len() - open_records.len(),
+            open_keys,
             open_records,
-            unsearched: PartSet::all(layouts[0].cut),
+            unsearched: PartSet::with_leaves(cut, &own.sizes),
             found: Vec::with_capacity(queries.len()),
-            folded: BlockNumber(u64::MAX),
+            folded: if leaves_out_newer { own.folding.folded } else { BlockNumber(u64::MAX) },
             failed: PartSet::default(),
             failed_holders: Vec::new(),
             awaited: 0,
@@ -83,10 +159,12 @@ impl Round {
             times: [Duration::ZERO; 2],
         };
         Self {
-            encoded: encode(&queries),
             queries,
+            asked_at,
+            lists,
+            cut,
             layouts,
-            own,
+            own: own.folding,
             effort,
             is_open: AtomicBool::new(true),
             state: Mutex::new(state),
@@ -103,8 +181,22 @@ impl Round {
         self.is_open.store(false, Relaxed);
     }
 
-    pub fn has_keys(&self) -> bool {
-        self.state.lock().open_keys > 0
+    pub fn encoded(&self, trees: Trees) -> impl Iterator<Item = Bytes> {
+        self.lists_of(trees).map(|list| list.encoded.clone())
+    }
+
+    /// How many queries a holder of these trees gets.
+    pub fn count(&self, trees: Trees) -> usize {
+        self.lists_of(trees).map(|list| list.places.len()).sum()
+    }
+
+    fn lists_of(&self, trees: Trees) -> impl Iterator<Item = &List> {
+        self.lists.iter().filter(move |list| trees.contains(list.tree))
+    }
+
+    /// The ones among `parts` in which some key is still to be searched for.
+    pub fn to_search(&self, parts: &PartSet) -> PartSet {
+        self.state.lock().needed_for_keys().intersection(parts)
     }
 
     /// The parts that other servers must be asked for first, if this one searches `own` itself.
@@ -126,13 +218,13 @@ impl Round {
         Progress { needed, failed, failed_holders, awaited: state.awaited }
     }
 
-    /// Takes the reply of a holder that was asked for `parts`, or with `None` this server's own.
+    /// Takes the reply of a holder that was sent on `errand`, or with `None` this server's own.
     /// This round's queries start at `first_query` among those that it answers. Returns false if
     /// the holder has failed.
     pub fn deliver(
         &self,
         holder: Option<ServerId>,
-        parts: &PartSet,
+        errand: &Errand,
         reply: Result<&Reply, &Error>,
         first_query: u32,
         wait: Duration,
@@ -143,15 +235,16 @@ impl Round {
         let mut state = self.state.lock();
         state.awaited -= 1;
         state.times = [wait, reply.map_or(Duration::ZERO, |reply| reply.took)];
-        let taken =
-            reply.map_err(Error::clone).and_then(|reply| self.take(&mut state, reply, first_query));
+        let taken = reply
+            .map_err(Error::clone)
+            .and_then(|reply| self.take(&mut state, reply, errand.trees, first_query));
         if let Err(error) = taken
             && state.failure.as_ref().is_none_or(|last| last.code != Code::BlockPruned)
         {
             state.failure = Some(error);
         }
         let needed = self.needed(&state);
-        let failed = needed.intersection(parts);
+        let failed = needed.intersection(&errand.parts);
         state.failed = state.failed.union(&failed);
         state.failed_holders.extend(holder.filter(|_| !failed.is_empty()));
         let is_stuck = state.awaited == 0;
@@ -165,8 +258,8 @@ impl Round {
         failed.is_empty()
     }
 
-    /// Checks that a reply fits this server's layers. Safety rests on this check alone, whatever
-    /// the servers have told each other.
+    /// Checks that a reply fits this server's layers. Safety rests on this check and on that of its
+    /// chain, whatever the servers have told each other.
     fn check(&self, reply: &Reply) -> Result<()> {
         if reply.folding.started > self.own.started {
             Err(Code::BlockPruned.because("its holder has folded past this server"))
@@ -177,14 +270,15 @@ impl Round {
         }
     }
 
-    fn take(&self, state: &mut State, reply: &Reply, first_query: u32) -> Result<()> {
+    fn take(&self, state: &mut State, reply: &Reply, trees: Trees, first_query: u32) -> Result<()> {
         self.check(reply)?;
         let folded = reply.folding.folded;
         state.folded = state.folded.min(folded);
         let mut damage = Ok(());
         for hit in &reply.hits[reply.hits.partition_point(|hit| hit.query < first_query)..] {
-            let place = (hit.query - first_query) as usize;
-            let Some(query) = self.queries.get(place) else { break };
+            let mut sent = self.lists_of(trees).flat_map(|list| list.places.clone());
+            let Some(place) = sent.nth((hit.query - first_query) as usize) else { break };
+            let query = &self.queries[place];
             let malformed = || Code::Unavailable.because("a holder's reply is malformed");
             let bytes = reply.records.get(hit.bytes.start as usize..hit.bytes.end as usize);
             let bytes = bytes.ok_or_else(malformed)?;
@@ -205,28 +299,33 @@ impl Round {
                 }
                 Wanted::Key(..) if hit.is_proof => {
                     state.settled[place] = true;
-                    state.open_keys -= 1;
+                    state.open_keys[query.tree.at()] -= 1;
                 }
                 Wanted::Key(..) => {}
             }
-            state.found.push(Found { query: place, leaf: hit.leaf, folded, records: bytes.into() });
+            state.found.push(Found {
+                query: self.asked_at[place],
+                leaf: hit.leaf,
+                folded,
+                records: bytes.into(),
+            });
         }
         let State { settled, open_records, .. } = state;
         open_records.retain(|&place| !settled[place]);
-        state.unsearched = state.unsearched.difference(&reply.searched);
+        // It may have taken an extent of another tree since the routes were made.
+        let searched = reply.searched.of_trees(|tree| trees.contains(tree));
+        state.unsearched = state.unsearched.difference(&searched);
         damage
     }
 
     fn needed(&self, state: &State) -> PartSet {
-        let for_keys =
-            if state.open_keys > 0 { state.unsearched.clone() } else { PartSet::default() };
-        for_keys.union(&self.parts_of_records(state))
+        state.needed_for_keys().union(&self.parts_of_records(state))
     }
 
     fn parts_of_records(&self, state: &State) -> PartSet {
         let part = |&place: &usize| match self.queries[place] {
             Query { tree, wanted: Wanted::Record(record), .. } => {
-                self.layouts[tree.at()].locate(record).part
+                Layout { cut: self.cut, ..self.layouts[tree.at()] }.locate(record).part
             }
             _ => unreachable!("keys are counted apart"),
         };
@@ -248,11 +347,12 @@ impl Round {
     pub fn finish(&self) -> (Answers, [Duration; 2]) {
         self.close();
         let mut state = self.state.lock();
-        let is_searched = state.unsearched.is_empty();
-        let is_settled = |(query, &settled): (&Query, &bool)| {
-            settled || (is_searched && matches!(query.wanted, Wanted::Key(..)))
-        };
-        let settled = self.queries.iter().zip(&state.settled).map(is_settled).collect();
+        let (unsearched, mut settled) = (Trees::of(&state.unsearched), state.settled.clone());
+        for (place, query) in self.queries.iter().enumerate() {
+            let is_searched =
+                matches!(query.wanted, Wanted::Key(..)) && !unsearched.contains(query.tree);
+            settled[self.asked_at[place]] = state.settled[place] || is_searched;
+        }
         let found = std::mem::take(&mut state.found);
         (Answers { settled, found, folded: state.folded }, state.times)
     }

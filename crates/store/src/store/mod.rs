@@ -6,6 +6,7 @@ mod chain_file;
 mod changes;
 mod embedded;
 mod events;
+mod extents;
 #[cfg(test)]
 mod golden;
 mod healing;
@@ -30,6 +31,7 @@ mod verifying;
 pub use chain_file::ChainCheck;
 pub use changes::CHANGES_PAGE_LEAVES;
 pub use events::EVENTS_PER_PAGE;
+pub use extents::FloorNeeds;
 pub use open::OpenError;
 pub use proposals::{ProposalHandle, ProposalUse};
 pub(crate) use restoring::OpenStores;
@@ -47,7 +49,7 @@ use crate::peers::Link;
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::Publications;
 use crate::sched::{self, Background};
-use crate::spread::{Remote, Successors};
+use crate::spread::{Reader, Remote, Successors};
 use crate::storage::Storage;
 use crate::trail::TrailedBlock;
 use crate::view::{Snapshot, View};
@@ -78,7 +80,11 @@ pub(crate) struct Inner {
     pub chain_log: ChainLog,
     pub layer_files: LayerFiles,
     pub link: OnceLock<Link>,
-    /// `None` with a whole base.
+    /// Idle while the base is whole.
+    reader: Arc<Reader>,
+    /// The window's oldest block, as of the last sync that pruning has made.
+    synced_final: AtomicU64,
+    /// `None` unless the base is strided over several servers.
     pub remote: Option<Arc<Remote>>,
     successors: Successors,
     pub sessions: CopySessions,
@@ -308,7 +314,7 @@ impl Store {
             unassigned_parts: inner.unassigned_parts(),
             whole_base_is_spare: inner.is_whole_base_spare(),
             key_merges: storage.base.key_merges.load(Relaxed),
-            holder_rounds: inner.remote.as_ref().map_or(0, |it| it.rounds.load(Relaxed)),
+            holder_rounds: inner.reader.rounds.load(Relaxed),
             keys_searched: storage.base.keys_searched.load(Relaxed),
             leaves_suggested: storage.base.leaves_suggested.load(Relaxed),
             scrubs: inner.scrubs.load(Relaxed),

@@ -4,6 +4,7 @@ use super::past::Archived;
 use super::upkeep::Upkeep;
 use super::{Blocks, Inner, Store};
 use crate::archive::{Archive, outside_runtime};
+use crate::base::Cut;
 use crate::block::Block;
 use crate::chain::{Chain, Event, check_history};
 use crate::chain_log::ChainLog;
@@ -13,9 +14,9 @@ use crate::directory::{
 };
 use crate::layer::files::{LAYERS, LayerFiles};
 use crate::layer::links::NodePointer;
-use crate::load::{Seeded, load_spread};
+use crate::load::{Seeded, load_spread, load_top};
 use crate::options::Options;
-use crate::spread::Remote;
+use crate::spread::{Reader, Remote};
 use crate::stopped::Stopped;
 use crate::storage::Storage;
 use crate::stored::StoredState;
@@ -74,7 +75,10 @@ impl Store {
     ) -> Result<()> {
         let load = |disk: &Disk, base: &Path| {
             let (source, spread) = (Seeded::new(genesis)?, options.spread.as_ref());
-            load_spread(disk, base, genesis, &source, spread, progress)
+            match options.top_only {
+                true => load_top(disk, base, genesis, &source, progress),
+                false => load_spread(disk, base, genesis, &source, spread, progress),
+            }
         };
         Self::create_on_disk(dir, genesis, history_blocks, options, load)
     }
@@ -147,13 +151,23 @@ impl Store {
         found: &Inspected,
     ) -> Result<Self> {
         crate::store::upgrade::upgrade_logging(&options.disk, dir)?;
-        let (Stopped { base, chain, files: layer_files, layer_set, .. }, chain_log) =
+        let (Stopped { mut base, chain, files: layer_files, layer_set, .. }, chain_log) =
             Stopped::with_chain_log(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
-        let remote = options.spread.clone().map(|spread| Arc::new(Remote::new(spread, &options)));
-        let base = base.placed(remote.clone().map(|remote| remote as _), Archive::exists(dir))?;
+        let reader = Arc::new(Reader::new(options.spread.as_ref()));
+        let remote = |spread| Arc::new(Remote::new(spread, reader.clone(), &options));
+        let remote = options.spread.clone().map(remote);
+        if let Some(remote) = &remote {
+            remote.spread.check_fits(base.cut().parts())?;
+            base.reports = Some(remote.clone());
+        }
+        match remote.is_some() || options.top_only || base.cut() == Cut::TopOnly {
+            true => base.read_from(reader.clone()),
+            false => base.check_is_complete(Archive::exists(dir))?,
+        }
+        base.set_floor(options.floor.filter(|_| !options.archive && !Archive::exists(dir)));
         found.mark_history(&options.disk, Archive::exists(dir))?;
         let archived = (options.archive || Archive::exists(dir)).then(|| {
-            if options.spread.is_some() {
+            if !base.searches_alone() {
                 return Err(Code::InvalidArgument.because("an archive needs a whole base"));
             }
             let state = StoredState { base: &base, chain: &chain, layer_set: &layer_set };
@@ -194,7 +208,9 @@ impl Store {
             archived,
             sessions: CopySessions::new(layer_set.folded),
             link: Default::default(),
+            reader,
             remote,
+            synced_final: chain.oldest().number.0.into(),
             successors: Default::default(),
             storage,
             chain_log,

@@ -29,6 +29,7 @@ impl Store {
         let link = self.inner.link.get_or_init(|| Link::new(peers));
         self.inner.proposals.server.get_or_init(|| me);
         self.inner.publications.connect(me, link);
+        self.inner.reader.connect(link, &self.inner.chain);
         if let Some(remote) = &self.inner.remote {
             remote.connect(me, link);
             tokio::spawn(trade_reports(Arc::downgrade(&self.inner), link.clone()));
@@ -101,6 +102,8 @@ impl Store {
             Request::Copy(_)
             | Request::Archive(_)
             | Request::Holdings
+            | Request::FinalHeader(_)
+            | Request::CutSlice(_)
             | Request::Piece { .. }
             | Request::Suspect(_)
             | Request::Layer { .. } => self.answer(request).await,

@@ -6,13 +6,14 @@ mod schedule;
 pub(super) use pace::Pace;
 
 use super::{Blocks, Inner};
+use crate::base::Cut;
 use crate::block::Block;
 use crate::chain::Chain;
 use crate::layer::Layer;
 use crate::sched;
 use crate::trail::TrailedBlock;
 use forkwood_trees::{BlockNumber, Code, Result};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Instant;
 
 /// The newest layer that was seen waiting for a batch, and since when.
@@ -55,7 +56,9 @@ impl Inner {
         }
         self.assert_unbroken(&plan.fold);
         // What the plan rests on must outlive a crash before anything is destroyed.
+        let oldest = self.chain.read().oldest().number;
         self.chain_log.sync()?;
+        self.synced_final.store(oldest.0, Relaxed);
         self.remove_layers(&plan.delete)?;
         let batch = self.next_batch(&plan.fold, &mut waiting);
         plan.fold.truncate(self.affordable(&plan.fold[..batch]));
@@ -107,6 +110,9 @@ impl Inner {
     /// before any is deleted, and a fold that has begun must be finished.
     fn affordable(&self, batch: &[Arc<Layer>]) -> usize {
         let base = &self.storage.base;
+        if base.cut() == Cut::TopOnly {
+            return batch.len();
+        }
         let begun = batch.partition_point(|layer| layer.number() <= base.started());
         let mut left_bytes = base.free_bytes().map_or(u64::MAX, |free| free / 2);
         let fits = |layer: &&Arc<Layer>| {
@@ -121,7 +127,7 @@ impl Inner {
         // A state copy is lent a whole batch at once, out of the budget for pins.
         let most_bytes = options.max_fold_batch_bytes.min(options.pin_budget_bytes / 4 * 3);
         let default = || schedule::default_batch_bytes(base.disk_bytes(), most_bytes);
-        if base.holders.is_some() { 0 } else { options.fold_batch_bytes.unwrap_or_else(default) }
+        if base.waits_for_others() { 0 } else { options.fold_batch_bytes.unwrap_or_else(default) }
     }
 
     /// A repair waits for a fold to end, and may need what it writes.
@@ -234,8 +240,9 @@ impl Inner {
         let pins = blocks.pruned.clone();
         drop(blocks);
         let base = &self.storage.base;
-        let holders = base.holders.as_ref().filter(|_| !pins.is_empty());
-        let readable_from = holders.map(|holders| holders.readable_from(base));
+        let reports = base.reports.as_ref().filter(|_| !pins.is_empty());
+        let readable_from = base.floor().map(|floor| floor.fold_to);
+        let readable_from = readable_from.or_else(|| Some(reports?.readable_from(base)));
         let mut may_pass_budget = true;
         for (block, pruned_at) in pins {
             let Some(block) = block.upgrade() else { continue };

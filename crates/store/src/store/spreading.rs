@@ -6,7 +6,7 @@ use crate::peers::{Link, Peers, with_link};
 use crate::spread;
 use forkwood_trees::{Result, ServerId};
 use std::path::Path;
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 impl Store {
     /// Whether the base in `dir` is whole, and the settings ask for [`Store::give_up_whole_base`].
@@ -49,12 +49,6 @@ impl Store {
     /// The parts of a spread base of which this server has lately heard no holder.
     pub fn unheard_parts(&self) -> Vec<u16> {
         self.inner.storage.base.unheard_parts()
-    }
-
-    /// Whether some read now waits for a part of a spread base whose holders have all failed it or
-    /// are down.
-    pub fn waits_in_vain_for_holders(&self) -> bool {
-        self.inner.remote.as_ref().is_some_and(|remote| remote.stranded_reads.load(Relaxed) > 0)
     }
 
     /// The parts of a spread base that `server` has lately said it holds, and that none of `others`

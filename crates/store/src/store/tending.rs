@@ -1,6 +1,7 @@
 //! The background work that finds damage and repairs it, and what is left when that fails.
 
 use super::{Inner, Store};
+use crate::peers::Link;
 use crate::piece::Donors;
 use crate::repair::{Repair, Unrepaired};
 use crate::sched::{self, rest};
@@ -45,7 +46,7 @@ impl Store {
     pub fn needs_copy(&self) -> Option<NeedsCopy> {
         let (inner, base) = (&self.inner, &self.inner.storage.base);
         if let Some(error) = inner.missing_layer.lock().clone() {
-            let readable_from = base.holders.as_ref().map(|holders| holders.readable_from(base));
+            let readable_from = base.reports.as_ref().map(|holders| holders.readable_from(base));
             let is_left_behind = readable_from.is_some_and(|block| block > base.started());
             return Some(if is_left_behind {
                 NeedsCopy::LeftBehind(error)
@@ -68,7 +69,10 @@ impl Inner {
 
     pub(super) fn repair(&self, open: &AtomicBool) {
         let base = &self.storage.base;
-        let donors = self.link.get().map(|link| (link, Donors::new(link, None, &|_| ())));
+        if base.damage.lock().is_empty() {
+            return;
+        }
+        let donors = self.link.get().map(|link| (link, self.donors(link)));
         let peers = donors.as_ref().map(|(link, donors)| (*link, donors));
         while open.load(Relaxed) && !base.damage.lock().is_empty() {
             let no_fold = self.pruning.lock();
@@ -90,6 +94,10 @@ impl Inner {
                 return;
             }
         }
+    }
+
+    fn donors<'a>(&self, link: &'a Link) -> Donors<'a> {
+        Donors::new(link, None, &|_| ()).knowing(self.reader.holdings())
     }
 
     pub(super) fn settle_parts(&self, open: &AtomicBool) {

@@ -271,14 +271,18 @@ pub fn flip(path: &Path, offset: u64) {
 
 /// Changes a leaf in the first group of an append-only tree's file, and makes its checksum hold.
 pub fn falsify_first_note(leaves: &Path) {
-    let file = Disk::default().open(leaves).unwrap();
-    let mut stored = [0; record::group_bytes(TreeKind::AppendOnly)];
-    file.read_at(&mut stored, 0).unwrap();
-    let (mut old, mut new) = (stored, stored);
+    falsify(leaves, 0..record::group_bytes(TreeKind::AppendOnly), 0);
+}
+
+/// Changes the first field of the record at `place`, whose checksum has this `seed` and still holds.
+pub fn falsify(path: &Path, place: Range<usize>, seed: u64) {
+    let (file, mut stored) = (Disk::default().open(path).unwrap(), vec![0; place.len()]);
+    file.read_at(&mut stored, place.start as u64).unwrap();
+    let (mut old, mut new) = (stored.clone(), stored.clone());
     new[31] ^= 1;
-    record::seal(&mut old, 0);
-    record::seal(&mut new, 0);
+    record::seal(&mut old, seed);
+    record::seal(&mut new, seed);
     // This keeps the mask that the file puts on the checksum.
     let falsified: Vec<u8> = (0..stored.len()).map(|at| stored[at] ^ old[at] ^ new[at]).collect();
-    file.write_at(&falsified, 0).unwrap();
+    file.write_at(&falsified, place.start as u64).unwrap();
 }

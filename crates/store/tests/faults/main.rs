@@ -3,6 +3,8 @@
 //! Each test replays a seeded history, and compares leaves, paths and look-ups with a store that
 //! met no fault and never folded. That one is checked against a naive model in `tests/model`.
 
+#[path = "../fleet/mod.rs"]
+mod fleet;
 mod history;
 mod leaps;
 #[path = "../net/mod.rs"]
@@ -11,6 +13,7 @@ mod net;
 mod archive;
 mod batches;
 mod dead_holder;
+mod extents;
 mod failed_syncs;
 mod failing_disk;
 mod outlived_stores;

@@ -3,6 +3,8 @@
 //! Every test is seeded. `FORKWOOD_TEST_SEEDS=100..200` runs other seeds than the usual ones.
 
 mod draw;
+#[path = "../fleet/mod.rs"]
+mod fleet;
 mod naive;
 #[path = "../net/mod.rs"]
 mod net;
@@ -10,6 +12,7 @@ mod net;
 mod shapes;
 mod world;
 
+mod extents;
 mod large_batches;
 mod limits;
 mod many_moments;

@@ -3,8 +3,8 @@
 use crate::draw::Draw;
 use crate::net::{Net, eventually};
 use crate::seeds;
-use crate::world::World;
-use forkwood_store::{Command, NoPeers, Options, Spread};
+use crate::world::{World, decide_everywhere};
+use forkwood_store::{Options, Spread};
 use forkwood_trees::{AttemptId, ServerId};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -17,26 +17,12 @@ async fn drawn_geneses_on_two_holders_and_a_follower_with_a_tiny_window() {
         (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
         let mut pinning = worlds[2].fork_tip();
         for attempt in (0..40).map(AttemptId) {
-            let (at, stamp) = (draw.below(3), attempt.0.to_le_bytes().to_vec());
-            let (from, mut pair) = (worlds[at].tip(), worlds[at].fork_tip());
-            let to = worlds[at].block(from).header.parent;
-            let rewinds = draw.chance(15) && to >= worlds[at].store().chain().finalized.number;
+            let at = draw.below(3);
+            let (mut pair, rewinds) = (worlds[at].fork_tip(), draw.chance(15));
             for _ in 0..draw.below(12) {
                 pair.run(&[draw.op(&pair.state)]).await;
             }
-            let command = match rewinds {
-                true => Command::Rewind { attempt, from, to },
-                false => Command::Commit(pair.fork.propose(attempt, vec![]).await.unwrap()),
-            };
-            for world in &mut worlds {
-                world.store().apply(stamp.clone(), &command, &NoPeers).await.unwrap().unwrap();
-                match rewinds {
-                    true => world.record_rewind(to),
-                    false => drop(world.record(&mut pair.state, vec![])),
-                }
-                world.read(world.tip(), &draw.reads(&pair.state, 30)).await;
-            }
-            drop(pair);
+            decide_everywhere(&mut worlds, pair, attempt, rewinds, &mut draw).await;
             pinning.run(&[draw.op(&pinning.state)]).await;
             if draw.chance(15) {
                 pinning = worlds[at].fork_tip();

@@ -1,10 +1,11 @@
 //! A store beside the model of its chain. Every call goes to both, and they must agree.
 
+use crate::draw::Draw;
 use crate::naive::{Expected, State};
 use forkwood_disk::Simulator;
-use forkwood_store::{Fork, Options, Store};
+use forkwood_store::{Command, Fork, NoPeers, Options, Store};
 use forkwood_trees::{Answer, BlockNumber, Code, Genesis, Header, Height, LeafIndex, Op, Read};
-use forkwood_trees::{Result, TreeId};
+use forkwood_trees::{AttemptId, Result, TreeId};
 use std::fmt::Debug;
 use tempfile::TempDir;
 
@@ -71,6 +72,31 @@ pub fn every_read(state: &State) -> Vec<Read> {
         }
     }
     reads
+}
+
+/// Commits the fork on every replica, or if it `rewinds` and can, drops the tip. Each then reads.
+pub async fn decide_everywhere(
+    worlds: &mut [World],
+    mut pair: Pair,
+    attempt: AttemptId,
+    rewinds: bool,
+    draw: &mut Draw,
+) {
+    let (from, stamp) = (worlds[0].tip(), attempt.0.to_le_bytes().to_vec());
+    let to = worlds[0].block(from).header.parent;
+    let rewinds = rewinds && to >= worlds[0].store().chain().finalized.number;
+    let command = match rewinds {
+        true => Command::Rewind { attempt, from, to },
+        false => Command::Commit(pair.fork.propose(attempt, vec![]).await.unwrap()),
+    };
+    for world in worlds {
+        world.store().apply(stamp.clone(), &command, &NoPeers).await.unwrap().unwrap();
+        match rewinds {
+            true => world.record_rewind(to),
+            false => drop(world.record(&mut pair.state, vec![])),
+        }
+        world.read(world.tip(), &draw.reads(&pair.state, 30)).await;
+    }
 }
 
 impl World {

@@ -1,8 +1,8 @@
 //! Stores in one process as each other's peers, with a hook in front of every request.
 
 use bytes::Bytes;
-use forkwood_store::Store;
 use forkwood_store::peers::{Lane, Peers};
+use forkwood_store::{Holder, Store};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -13,11 +13,17 @@ use std::time::Duration;
 /// Runs before a request reaches that server. It may fail the request, delay it, or hang.
 pub type Hook = Arc<dyn Fn(ServerId, Lane) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
+/// Is shown each request that a server has answered, and gives the reply that arrives.
+pub type Tap = Arc<dyn Fn(ServerId, &[u8], Bytes) -> Bytes + Send + Sync>;
+
 #[derive(Clone, Default)]
 pub struct Net {
     /// `None` for a server that is down.
     stores: Arc<RwLock<BTreeMap<ServerId, Option<Store>>>>,
+    /// The holders that are up. They are nobody's [`Peers::ids`].
+    pub holders: Arc<RwLock<BTreeMap<ServerId, Holder>>>,
     pub hook: Arc<Mutex<Option<Hook>>>,
+    pub tap: Arc<Mutex<Option<Tap>>>,
     /// A server whose requests reach no one.
     pub muted: Arc<Mutex<Option<ServerId>>>,
     /// A server that no request reaches, and that nobody waits for any more.
@@ -43,13 +49,17 @@ impl Net {
     /// On return the net holds no clone of that store.
     pub async fn leave(&self, id: ServerId) {
         let _none_answering = self.answering.write().await;
-        let store = self.stores.write().insert(id, None);
-        drop(store);
+        let holder = self.holders.write().remove(&id);
+        let is_store = holder.is_none() || self.stores.read().contains_key(&id);
+        let store = is_store.then(|| self.stores.write().insert(id, None));
+        drop((holder, store));
     }
 
     /// Each store holds the net, so this is what lets them close.
     pub async fn dissolve(&self) {
-        let ids: Vec<_> = self.stores.read().keys().copied().collect();
+        let mut ids: Vec<_> = self.stores.read().keys().copied().collect();
+        ids.extend(self.holders.read().keys());
+        self.tap.lock().take();
         self.hook.lock().take();
         for id in ids {
             self.leave(id).await;
@@ -75,7 +85,15 @@ impl Peers for Port {
             }
             let _answering = net.answering.read().await;
             let store = net.stores.read().get(&peer).cloned().flatten().filter(|_| !is_muted);
-            store.ok_or_else(|| Code::Unavailable.because("it is down"))?.answer(request).await
+            let holder = net.holders.read().get(&peer).cloned().filter(|_| !is_muted);
+            let reply = match (&store, &holder) {
+                (Some(store), Some(holder)) => holder.answer_beside(store, request.clone()).await,
+                (Some(store), None) => store.answer(request.clone()).await,
+                (None, Some(holder)) => holder.answer(request.clone()).await,
+                (None, None) => Err(Code::Unavailable.because("it is down")),
+            };
+            let tap = net.tap.lock().clone();
+            reply.map(|reply| tap.iter().fold(reply, |reply, tap| tap(peer, &request, reply)))
         })
     }
 

@@ -1,0 +1,80 @@
+//! A store whose folded leaves are kept by holders, in extents. It decides nothing about them.
+
+use super::Store;
+use crate::base::{Cut, Floor};
+use crate::sched;
+use crate::spread::Route;
+use forkwood_trees::{BlockNumber, Code, ExtentLevel, Result};
+use std::sync::atomic::Ordering::Relaxed;
+
+/// What a store needs of the [`Floor`]. Both blocks are final, also after a crash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FloorNeeds {
+    /// The newest block from which the window and every pin are known to descend. The store refuses
+    /// the replies of a holder that has begun to fold a later one.
+    pub pinned: BlockNumber,
+    /// The newest block that has left the window or is its oldest, and whose layer is synced.
+    pub synced: BlockNumber,
+    /// Whether it has every leaf on its own disk, and so can lend any extent.
+    pub has_base: bool,
+}
+
+impl Store {
+    /// From now on the store folds its own leaves, if it has any, only up to `fold_to`, and deletes
+    /// layers only up to `drop_to`. Each pin that does not descend from `fold_to` ends at once.
+    ///
+    /// With `None` a whole base goes by its own pins again. An archive always does.
+    pub fn set_floor(&self, floor: Option<Floor>) {
+        let base = &self.inner.storage.base;
+        if self.inner.archived.is_none() && base.floor() != floor {
+            base.set_floor(floor);
+            self.inner.end_overdue_pins();
+        }
+    }
+
+    /// Says who serves which extents. For each extent, a read asks the first of these holders that
+    /// is well. So those of one copy should come together, and this server's own copy first.
+    pub fn set_routes(&self, level: ExtentLevel, holders: Vec<Route>) {
+        self.inner.reader.route_extents(level, holders);
+    }
+
+    /// How far the floor may rise for this store's sake.
+    pub fn floor_needs(&self) -> FloorNeeds {
+        let base = &self.inner.storage.base;
+        let synced = BlockNumber(self.inner.synced_final.load(Relaxed));
+        FloorNeeds { pinned: base.started(), synced, has_base: base.is_complete() }
+    }
+
+    /// Deletes the store's own folded leaves, and reads them from the holders from now on. No fork
+    /// notices. It refuses unless the store has a floor, and a holder that is heard for each extent.
+    ///
+    /// A crash may leave some of the files, which only another call deletes. With none left, a call
+    /// does nothing.
+    pub async fn drop_base(&self) -> Result<()> {
+        let inner = self.inner.clone();
+        sched::off_thread(move || {
+            let base = &inner.storage.base;
+            if base.part_names()?.is_empty() && base.cut() == Cut::TopOnly {
+                return Ok(());
+            }
+            let _no_fold_or_repair = inner.pruning.lock();
+            let unbound =
+                || Code::InvalidArgument.because("a store without a floor keeps its base");
+            base.floor().filter(|_| inner.remote.is_none()).ok_or_else(unbound)?;
+            if let Some(extent) = inner.reader.unheard_extent(base) {
+                let why = format!("this server keeps its base, since no holder serves {extent}");
+                return Err(Code::Unavailable.because(why));
+            }
+            base.read_from(inner.reader.clone());
+            base.drop_parts()?;
+            tracing::info!("the holders have every extent, so this server has deleted its base");
+            Ok(())
+        })
+        .await
+    }
+
+    /// Whether some read now waits for leaves whose holders have all failed it or are down.
+    pub fn waits_in_vain_for_holders(&self) -> bool {
+        self.inner.reader.stranded_reads.load(Relaxed) > 0
+    }
+}
