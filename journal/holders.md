@@ -1,0 +1,38 @@
+# The holder: a store with no chain
+
+## The problem
+
+A store's top gives its base a name, sizes and a block, and its chain and layers let it read around a fold, lend a piece and repair one. A holder has none of those, and must still come back from
+any crash, lend, and never serve a bad page.
+
+## What was chosen
+
+| Question | Choice | The other way, and why not |
+|---|---|---|
+| The hashes above the stripes | Each extent has a *crown*: its stripes' roots and its path to the tree's root, 131 kB. One file has them all, and is replaced after each fold | The plan was to hash them from the files at each start. Then one bad page takes away the root by which that page would be repaired |
+| The journal | One file, with the one checked slice that is being folded | A queue of accepted slices would let extents differ in what they have pulled, checked and folded, and gains nothing: the floor rises every 8 blocks |
+| Extents at different blocks | Those that are served fold together. Any other is *aside*, catches up alone, and joins when it is level | A `folded` for each extent in each reply. They share an index, whose block is one number |
+| Headers | The holder asks a fork server for them, and is told only the floor's numbers | A header in each heartbeat would not cover the ends of shortened runs, or the blocks of pieces |
+| A long fetch | The taker keeps the extent's slices on disk meanwhile, unchecked until it has every piece | Holding `drop_to` back, as first planned, lasts only as long as a pin. A slower fetch would start again for ever |
+| Lending | At the holder's own block, and never during a fold | Reading around the fold needs the journal as a layer with links |
+| Both roles | A `Store` and a `Holder` side by side, with one function that hands each request to one of them | |
+
+## Repair with no layers
+
+A twin has only the block that it has folded. A holder that finds lost leaves while it checks a slice is usually behind its twins by just that slice. So it accepts their stripe at the slice's last block, after it
+has saved that this fold has begun. To a reader that is a torn record like any other. If no twin has either block, that one extent becomes unusable, and the others go on.
+
+## What a start believes
+
+An extent is served only if the file of crowns, or the journal, has its salt and its block. That one rule covers an old manifest, an old file of crowns, and a copy that was fetched and never proved.
+Each of them is proved afresh by the next slice. A start cannot know whose chain its extents are of. It answers reads, which carry a digest that the reader checks, and reports them as unconfirmed until a fork server has given the same digest.
+
+## Wrong guesses
+
+- The check of a stopped holder took a journal whose fold had not begun for one that had ended. The test that cuts the power at random calls found that at once.
+- A test destroyed leaves, took the twins away, and still saw them repaired. The repair of an earlier fault was under way, with the proved stripe in memory.
+
+## Not done
+
+- Folding waits while an index is widened, and that takes time in proportion to the tree's keys on this holder.
+- The slices of a fetch are merged in memory up to the newest block of its pieces. For a tree's newest extent at peak, that is about 1.4 MB a block, times six.
