@@ -30,6 +30,8 @@ It goes on raising its own `started` to what its pins allow, and reports that. T
 **The floor is needed before it is known.** A store prunes from the moment that it opens, and the map can only be read from the open store. A whole base would have deleted layers that holders
 need. So `Options::floor` holds it still until it is told. A file of its own was the other way, but then a setter could fail.
 
+**A whole base keeps its pins.** The plan had every fork server end those below `fold_to`. Starting the first holder would then have ended pins that need no holder.
+
 **A fork server need not know the size of the extents.** Its base has a part 1 that is never here, and only the reader maps records to extents. So dropping a whole base changes no layout under running reads:
 it names the holders, and then takes the part away. A search loads the index before it asks whether it is alone, and so never finds neither.
 

@@ -27,6 +27,17 @@ has saved that this fold has begun. To a reader that is a torn record like any o
 An extent is served only if the file of crowns, or the journal, has its salt and its block. That one rule covers an old manifest, an old file of crowns, and a copy that was fetched and never proved.
 Each of them is proved afresh by the next slice. A start cannot know whose chain its extents are of. It answers reads, which carry a digest that the reader checks, and reports them as unconfirmed until a fork server has given the same digest.
 
+## Measured
+
+`examples/slices.rs` ran once with 41 million leaves in extents of full size, as a test build on one core of a busy AMD EPYC. The fork server was in the same process, and the files were in the page cache.
+
+| One holder of the whole state | CPU | The process's most memory, without mapped files |
+|---|---|---|
+| Follows 8 peak blocks, of 10.2 MB each | 1.1 s a block | 620 MB |
+| Takes all 4 GB | 95 s to lend and fetch; 22 s to fold 8 blocks and index | 800 MB |
+
+No run had less memory than data. A holder reads cold pages by the same code as a base, and asks for a slice's siblings 1,024 at a time.
+
 ## Wrong guesses
 
 - The check of a stopped holder took a journal whose fold had not begun for one that had ended. The test that cuts the power at random calls found that at once.

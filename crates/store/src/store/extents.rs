@@ -21,7 +21,8 @@ pub struct FloorNeeds {
 
 impl Store {
     /// From now on the store folds its own leaves, if it has any, only up to `fold_to`, and deletes
-    /// layers only up to `drop_to`. Each pin that does not descend from `fold_to` ends at once.
+    /// layers only up to `drop_to`. If it reads from holders, each pin that does not descend from
+    /// `fold_to` ends at once.
     ///
     /// With `None` a whole base goes by its own pins again. An archive always does.
     pub fn set_floor(&self, floor: Option<Floor>) {
@@ -45,8 +46,9 @@ impl Store {
         FloorNeeds { pinned: base.started(), synced, has_base: base.is_complete() }
     }
 
-    /// Deletes the store's own folded leaves, and reads them from the holders from now on. No fork
-    /// notices. It refuses unless the store has a floor, and a holder that is heard for each extent.
+    /// Deletes the store's own folded leaves, and reads them from the holders from now on. Only a pin
+    /// below the floor notices, and ends. It refuses unless the store has a floor, and a holder that
+    /// is heard for each extent.
     ///
     /// A crash may leave some of the files, which only another call deletes. With none left, a call
     /// does nothing.

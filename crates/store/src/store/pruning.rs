@@ -241,7 +241,8 @@ impl Inner {
         drop(blocks);
         let base = &self.storage.base;
         let reports = base.reports.as_ref().filter(|_| !pins.is_empty());
-        let readable_from = base.floor().map(|floor| floor.fold_to);
+        // A whole base reads no holder, and folds its own leaves no further than its pins allow.
+        let readable_from = base.floor().filter(|_| !base.searches_alone()).map(|it| it.fold_to);
         let readable_from = readable_from.or_else(|| Some(reports?.readable_from(base)));
         let mut may_pass_budget = true;
         for (block, pruned_at) in pins {

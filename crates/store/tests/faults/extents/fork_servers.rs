@@ -97,7 +97,12 @@ async fn a_pin_shows_in_what_a_server_needs_and_ends_only_when_the_floor_passes_
         assert_eq!((needs.pinned.0, needs.synced.0, store.stats().layers), (4, 10, 8));
         assert!(pin.read(&reads).await == expected);
         store.set_floor(Some(Floor { fold_to: BlockNumber(5), drop_to: BlockNumber(4) }));
-        assert_eq!(pin.read(&reads[..1]).await.remove(0).unwrap_err().code, Code::BlockPruned);
+        store.prune().await.unwrap();
+    }
+    assert_eq!(pins[0].read(&reads[..1]).await.remove(0).unwrap_err().code, Code::BlockPruned);
+    assert!(pins[1].read(&reads).await == expected, "a whole base needs no holder for its pins");
+    drop(pins);
+    for store in site.stores.values() {
         store.prune().await.unwrap();
         assert_eq!((store.floor_needs().pinned.0, store.stats().layers), (10, 8));
         store.set_floor(None);
