@@ -4,7 +4,7 @@ use crate::{
     admission::{Class, Holder, Permit, Use},
     node::Node,
 };
-use forkwood_store::{Extent, WINDOW_KEY_BYTES};
+use forkwood_store::{ChangeCounts, WINDOW_KEY_BYTES};
 use forkwood_trees::{Code, Result};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -20,14 +20,14 @@ const ORDINARY_LEAVES: u64 = 1 << 16;
 const COMMIT_MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-fn commit_bytes(extent: Extent) -> u64 {
-    extent.changes * CHANGE_BYTES + extent.padding * PADDING_BYTES
+fn commit_bytes(counts: ChangeCounts) -> u64 {
+    counts.changes * CHANGE_BYTES + counts.padding * PADDING_BYTES
 }
 
 impl Node {
-    pub fn admit_block(&self, extent: Extent) -> Result<()> {
+    pub fn admit_block(&self, counts: ChangeCounts) -> Result<()> {
         let sizes = &self.admission.sizes;
-        let bytes = commit_bytes(extent);
+        let bytes = commit_bytes(counts);
         if bytes > sizes.block_bytes {
             return Err(Code::InvalidArgument.because(format!(
                 "the block needs {bytes} bytes to commit, and `commit_budget_bytes` is {}; split it",
@@ -35,7 +35,7 @@ impl Node {
             )));
         }
         let store = self.replica.store()?;
-        let window_bytes = (store.window_keys() + extent.new_leaves) * WINDOW_KEY_BYTES;
+        let window_bytes = (store.window_keys() + counts.new_leaves) * WINDOW_KEY_BYTES;
         let most_leaves = if window_bytes <= sizes.window_bytes {
             u64::MAX
         } else if window_bytes <= sizes.ordinary_window_bytes {
@@ -45,7 +45,7 @@ impl Node {
             let each_bytes = sizes.ordinary_window_bytes / 2 / store.chain().history_blocks.max(1);
             ORDINARY_LEAVES.min(each_bytes / WINDOW_KEY_BYTES)
         };
-        if extent.new_leaves > most_leaves {
+        if counts.new_leaves > most_leaves {
             return Err(Code::Overloaded.because(format!(
                 "the window's keys fill `window_budget_bytes`, so a block may have at most \
                  {most_leaves} new leaves"
@@ -56,8 +56,8 @@ impl Node {
 }
 
 /// Forks that share their writes count once, but each one's commit is a copy of its own.
-pub(crate) async fn room_for_commit(fork: &Arc<Holder>, extent: Extent) -> Result<Permit> {
-    let bytes = commit_bytes(extent).max(extent.proof_bytes.min(fork.account.sizes().block_bytes));
+pub(crate) async fn room_for_commit(fork: &Arc<Holder>, counts: ChangeCounts) -> Result<Permit> {
+    let bytes = commit_bytes(counts).max(counts.proof_bytes.min(fork.account.sizes().block_bytes));
     let room = fork.reserve(Class::Commit, Use::Work, bytes, 0);
     let full = |_| Code::Overloaded.because("other work fills the server's memory");
     timeout(COMMIT_MEMORY_TIMEOUT, room).await.map_err(full)?

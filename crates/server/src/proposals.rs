@@ -75,10 +75,10 @@ impl Node {
         let roots = commit.expected_roots()?;
         self.check_lag(max_lag)?;
         let proposal = self.proposal_to(ProposalUse::Commit, id, caller, max_lag).await?;
-        let (trees, extent) = (proposal.describe().trees, proposal.extent());
+        let (trees, counts) = (proposal.describe().trees, proposal.change_counts());
         roots.check(&trees)?;
-        self.admit_block(extent)?;
-        let room = room_for_commit(&caller.connection, extent).await?;
+        self.admit_block(counts)?;
+        let room = room_for_commit(&caller.connection, counts).await?;
         let command = proposal.commit_command(attempt, commit.metadata).await?;
         let command = command.if_version(commit.if_version.map(ChainVersion));
         let block = self.submit_in_turn(command, caller, room).await;

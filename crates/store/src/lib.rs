@@ -91,4 +91,4 @@ pub use store::{
     ProposalHandle, ProposalUse, Stats, Store, restore_state,
 };
 pub use verify::Verified;
-pub use view::{Extent, MAX_INSERT_ITEMS, MAX_WRITE_ITEMS, Snapshot};
+pub use view::{ChangeCounts, MAX_INSERT_ITEMS, MAX_WRITE_ITEMS, Snapshot};

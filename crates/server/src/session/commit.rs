@@ -41,7 +41,7 @@ impl Session {
             None => {
                 self.caller.identity.require(Access::Committer)?;
                 self.check_refusals_arrived(acked)?;
-                self.node.admit_block(self.fork.extent()?)?;
+                self.node.admit_block(self.fork.change_counts()?)?;
                 self.fork.check_roots(&self.caller.cpu, &terms.roots).await?;
                 terms
             }
@@ -87,7 +87,7 @@ impl Session {
 
     async fn submit(&mut self, attempt: AttemptId, terms: &CommitTerms) -> Verdict {
         let proposed = async {
-            let room = room_for_commit(self.place.holder(), self.fork.extent()?).await?;
+            let room = room_for_commit(self.place.holder(), self.fork.change_counts()?).await?;
             let command = self.fork.commit_command(attempt, terms.metadata.clone()).await?;
             Ok((room, command.if_version(terms.if_version)))
         };

@@ -15,7 +15,7 @@ use crate::proposal::{Proposals, Sealed};
 use crate::publish::Publications;
 use crate::sched::{Share, unless_reads_hang};
 use crate::storage::Storage;
-use crate::view::{Extent, View, encode_steps, stretches};
+use crate::view::{ChangeCounts, View, encode_steps, stretches};
 use forkwood_trees::{
     Answer, AttemptId, Code, ExpectedRoots, MAX_METADATA_BYTES, Op, Parent, Proposal, ProposalId,
     Read, Result, TreeState,
@@ -171,11 +171,11 @@ impl Fork {
     }
 
     /// How large a block it would make.
-    pub fn extent(&mut self) -> Result<Extent> {
+    pub fn change_counts(&mut self) -> Result<ChangeCounts> {
         let state = self.watcher.take()?;
-        let extent = state.view.extent();
+        let counts = state.view.change_counts();
         self.watcher.put_back(state);
-        Ok(extent)
+        Ok(counts)
     }
 
     /// What [`Fork::commit_command`] offers, for a fork of a block.

@@ -173,7 +173,7 @@ impl Sealed {
         // The lock comes first, so that a commit either is seen here or takes the layer away.
         let mut layer = self.layer.lock();
         if let Source::Sealed { view, .. } = &**self.content.source.load() {
-            let charge = self.block.storage.charge(view.extent().proof_bytes);
+            let charge = self.block.storage.charge(view.change_counts().proof_bytes);
             // A layer on a block was staged as it was made.
             let is_staged = view.block.pending.is_none();
             *layer = Some(KeptLayer { drafting, ends, is_staged, charge });

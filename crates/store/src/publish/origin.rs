@@ -38,13 +38,13 @@ impl Publications {
         share: Share,
     ) -> Option<(Arc<Drafting>, Vec<Cursor>)> {
         let (block, storage) = (&view.block, &view.block.storage);
-        let (base, extent) = (block.name(), view.extent());
-        if !has_room(&self.live.lock(), storage, extent.proof_bytes) {
+        let (base, counts) = (block.name(), view.change_counts());
+        if !has_room(&self.live.lock(), storage, counts.proof_bytes) {
             tracing::warn!(publisher, %base, "a block was not published, for want of memory");
             return None;
         }
         let link = self.link.get();
-        let link = link.filter(|_| extent.changes + extent.padding / 4 <= MAX_SENT_CHANGES);
+        let link = link.filter(|_| counts.changes + counts.padding / 4 <= MAX_SENT_CHANGES);
         let steps = link.map(|_| start_encoding_steps(view, &share));
         let proofs = start_reading_proofs(view, &share);
         let peers = link.map(|(_, link)| link.peers.ids()).unwrap_or_default();
@@ -55,7 +55,7 @@ impl Publications {
             publisher: publisher.into(),
             base,
             trees: trees.clone(),
-            bytes: extent.proof_bytes,
+            bytes: counts.proof_bytes,
             segments_bytes: view.bytes(),
             sketch: Sketch::of(view).await,
             relays: holders.map_or_else(|| peers.clone(), |it| it.responsive(peers.clone())),

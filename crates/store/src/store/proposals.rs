@@ -7,7 +7,7 @@ use crate::fork::Fork;
 use crate::owner::Owner;
 use crate::proposal::{ProposalLease, Sealed, lost};
 use crate::sched::Share;
-use crate::view::{Extent, Snapshot, View};
+use crate::view::{ChangeCounts, Snapshot, View};
 use forkwood_trees::{
     AttemptId, BlockNumber, Code, Error, Header, Parent, Proposal, ProposalId, Result,
 };
@@ -181,9 +181,9 @@ impl ProposalHandle {
     }
 
     /// How large a block the proposal would make. Nothing, if it is committed.
-    pub fn extent(&self) -> Extent {
-        let Found::Sealed(sealed) = &self.found else { return Extent::default() };
-        sealed.writes().map(|(view, _)| view.extent()).unwrap_or_default()
+    pub fn change_counts(&self) -> ChangeCounts {
+        let Found::Sealed(sealed) = &self.found else { return ChangeCounts::default() };
+        sealed.writes().map(|(view, _)| view.change_counts()).unwrap_or_default()
     }
 
     /// As [`Fork::commit_command`]. If the proposal is committed, the verdict names its block.

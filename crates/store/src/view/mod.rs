@@ -34,7 +34,7 @@ pub(crate) struct View {
 
 /// How much a fork has changed, over all trees.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Extent {
+pub struct ChangeCounts {
     /// The leaves that were added, without padding.
     pub new_leaves: u64,
     /// Writes of a leaf, new or old. A new key in an indexed tree makes two.
@@ -95,16 +95,16 @@ impl View {
         self.cursors.iter().map(|cursor| cursor.bytes(self.block.size(cursor.tree))).sum()
     }
 
-    pub fn extent(&self) -> Extent {
-        let mut extent = Extent::default();
+    pub fn change_counts(&self) -> ChangeCounts {
+        let mut counts = ChangeCounts::default();
         for cursor in &self.cursors {
             let padding = u64::from(cursor.padding());
-            extent.new_leaves += cursor.size - self.block.size(cursor.tree) - padding;
-            extent.changes += u64::from(cursor.change_count());
-            extent.padding += padding;
-            extent.proof_bytes += cursor.proof_bytes(self.block.size(cursor.tree));
+            counts.new_leaves += cursor.size - self.block.size(cursor.tree) - padding;
+            counts.changes += u64::from(cursor.change_count());
+            counts.padding += padding;
+            counts.proof_bytes += cursor.proof_bytes(self.block.size(cursor.tree));
         }
-        extent
+        counts
     }
 
     pub fn tree(&self, tree: TreeId) -> Tree<'_> {
