@@ -121,9 +121,12 @@ impl History {
     }
 
     pub async fn push_keys(&mut self, nullifiers: impl Iterator<Item = Field>) {
+        self.push_items(TreeId::NULLIFIERS, nullifiers.map(Item::from).collect()).await;
+    }
+
+    pub async fn push_items(&mut self, tree: TreeId, items: Vec<Item>) {
         let mut fork = self.reference.fork(None).unwrap();
-        let items = nullifiers.map(Item::from).collect();
-        let write = Write { trees: vec![(TreeId::NULLIFIERS, items)] };
+        let write = Write { trees: vec![(tree, items)] };
         fork.run_one(Op::Write(write.into())).await.unwrap();
         let proposal = fork.propose(AttemptId(self.commands.len() as u128), Vec::new()).await;
         self.push(Command::Commit(proposal.unwrap())).await;

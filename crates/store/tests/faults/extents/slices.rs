@@ -7,7 +7,7 @@ use forkwood_store::Condition;
 use forkwood_store::base::Cut;
 use forkwood_store::base::layout::{self, Column, Layout};
 use forkwood_store::record::{NodeAt, Record};
-use forkwood_trees::{BlockNumber, Code, ExtentId, Field, TreeId, TreeKind, TreeState};
+use forkwood_trees::{BlockNumber, Code, ExtentId, Field, Item, TreeId, TreeKind, TreeState};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,7 +33,13 @@ impl Slice {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn folding_slices_gives_the_files_that_layers_give_wherever_their_runs_end() {
-    for history in [growing(40, 30).await, History::padded(41, 400, 30, 16).await] {
+    // One block begins each tile, and the next fills it with padding.
+    let mut shared_tiles = History::new(45, 0, 0, 1, Field::from_noise).await;
+    for note in (0..15).map(Field::from_noise) {
+        shared_tiles.push_items(TreeId::NOTES, vec![note.into()]).await;
+        shared_tiles.push_items(TreeId::NOTES, vec![Item::EMPTY; 63]).await;
+    }
+    for history in [growing(40, 30).await, History::padded(41, 400, 30, 16).await, shared_tiles] {
         let mut site = Site::with_copies(history, 24, &[11]).await;
         for end in [5, 6, 7, 19, 30] {
             site.run_to(end).await;
