@@ -92,11 +92,21 @@ impl Client {
 
     /// `Drain` acts on the server that is asked, so send it with [`Client::on`].
     pub async fn administer(&self, command: AdminCommand) -> Result<()> {
+        self.administer_accepting(command, proto::Losses::default()).await
+    }
+
+    /// [`Client::administer`] of a removal or a replacement that may shed data.
+    pub async fn administer_accepting(
+        &self,
+        command: AdminCommand,
+        losses: proto::Losses,
+    ) -> Result<()> {
         if let AdminCommand::Drain(_) = command {
             self.require_one_server()?;
         }
         let attempt = rand::random::<[u8; 16]>().into();
-        let request = proto::AdminRequest { command: Some(command), attempt };
+        let request =
+            proto::AdminRequest { command: Some(command), attempt, accepted_losses: Some(losses) };
         let sent = self.on_first(Purpose::Admin, |turn| unary(turn, "Administer", &request)).await;
         sent.map(|proto::Empty {}| ()).map_err(Failed::for_a_change)
     }

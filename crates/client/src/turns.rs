@@ -148,11 +148,14 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
             };
             let kind = turn.failed(&failure);
             let rule = kind.rule();
-            reached_none &= matches!(kind, FailureKind::NotSent | FailureKind::Down);
+            let is_unreached = matches!(kind, FailureKind::NotSent | FailureKind::Down);
+            reached_none &= is_unreached;
             detours += u64::from(kind == FailureKind::SentOn);
             failed.may_have_happened |= rule.may_have_happened;
             // One server's own fault must not hide that the others are worth trying later.
-            if rule.retry != Retry::Elsewhere || !worth_repeating {
+            // Nor must a dead server hide from an operator why the live ones refuse.
+            let is_news = purpose != Purpose::Admin || reached_none || !is_unreached;
+            if is_news && (rule.retry != Retry::Elsewhere || !worth_repeating) {
                 (failed.error, failed.kind) = (failure.into(), kind);
             }
             if let FailureKind::Refused(code @ (Code::Unavailable | Code::OutcomeUnknown)) = kind
@@ -218,6 +221,18 @@ mod tests {
         };
         let answer = first_answer(|_| links.clone(), Purpose::Call, Duration::ZERO, call).await;
         (answer.is_ok(), waited.into_inner())
+    }
+
+    #[tokio::test]
+    async fn an_operator_is_told_a_live_servers_refusal_and_not_that_a_later_one_is_down() {
+        let dialer = Dialer::new(&ClientConfig::default()).unwrap();
+        let links = [1, 2].map(|id| Link::new(Server { id, ..Server::default() }, dialer.clone()));
+        let no_leader = Code::Unavailable.because("it has found no leader");
+        let first = Mutex::new(Some(Failure::Refused(no_leader.clone())));
+        let call =
+            async |_| Err::<(), _>(first.lock().take().unwrap_or(Failure::Down("dead".into())));
+        let answer = first_answer(|_| links.to_vec(), Purpose::Admin, Duration::ZERO, call).await;
+        assert_eq!(answer.map_err(|failed| failed.error), Err(no_leader));
     }
 
     #[tokio::test]

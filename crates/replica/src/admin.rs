@@ -1,7 +1,7 @@
 //! Takes an operator's command on any server, and gets it to where it is carried out.
 
 use crate::{
-    AdminCommand,
+    AdminCommand, Losses,
     peer::{Lane, Request},
     raft::{Host, lost},
     status::Order,
@@ -21,6 +21,7 @@ pub async fn run(
     node: &Host,
     attempt: AttemptId,
     command: AdminCommand,
+    accepted: Losses,
     by: Option<&str>,
 ) -> Result<()> {
     if let AdminCommand::Lost { voters, runs } = &command {
@@ -29,7 +30,7 @@ pub async fn run(
     let leader_before = node.within(LEADER_TIMEOUT, current_leader(node)).await?;
     // This server has caught up just now.
     by.map_or(Ok(()), |by| node.config.revocations.borrow().revoked.check(by))?;
-    let order = Order { attempt, command, leader_before };
+    let order = Order { attempt, command, accepted, leader_before };
     let mut give_up = None;
     let count = loop {
         let error = match send(node, order.clone()).await {

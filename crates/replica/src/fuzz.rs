@@ -52,6 +52,7 @@ fn messages_and_stamps() {
         encode(&Request::Admin(Order {
             attempt: AttemptId(5),
             command,
+            accepted: <_>::default(),
             leader_before: ServerId(1),
         })),
         encode(&Feed { entries: Some(entries()), committed: 3, in_touch: true, leader: None }),

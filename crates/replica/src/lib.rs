@@ -74,5 +74,5 @@ pub use raft::verify_log;
 pub use replica::Replica;
 pub use revoked::{KnownRevocations, Revocations, Revoked};
 pub use service::RpcConnections;
-pub use status::{AdminCommand, Phase, ReplicaStatus};
+pub use status::{AdminCommand, Losses, Phase, ReplicaStatus};
 pub use survivors::{Renumbered, Survivors};

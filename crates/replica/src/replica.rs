@@ -1,7 +1,7 @@
 //! The handle through which a server uses its replica.
 
 use crate::{
-    AdminCommand, LoadReport, Member, ReplicaConfig, ReplicaStatus, Revoked, Role, admin,
+    AdminCommand, LoadReport, Losses, Member, ReplicaConfig, ReplicaStatus, Revoked, Role, admin,
     lifecycle,
     node::{Node, joined},
     raft::{Host, lost},
@@ -211,8 +211,18 @@ impl Replica {
 
     /// However often and wherever it is repeated with the same `attempt`, it takes effect once.
     pub async fn admin(&self, attempt: AttemptId, command: AdminCommand) -> Result<()> {
+        self.admin_accepting(attempt, command, Losses::default()).await
+    }
+
+    /// [`Replica::admin`] of a removal that may shed data.
+    pub async fn admin_accepting(
+        &self,
+        attempt: AttemptId,
+        command: AdminCommand,
+        losses: Losses,
+    ) -> Result<()> {
         Command::check_is_free(attempt)?;
-        let run = admin::run(&self.node, attempt, command, self.client.as_deref());
+        let run = admin::run(&self.node, attempt, command, losses, self.client.as_deref());
         let done = self.node.stop.run_until_cancelled(run);
         done.await.ok_or_else(|| Code::OutcomeUnknown.because("the server has stopped"))?
     }

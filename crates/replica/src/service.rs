@@ -139,6 +139,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             encode(&LackedParts { own, unreadable: store.awaited_parts() })
         }
         Request::UnheardParts => encode(&node.applier.store()?.unheard_parts()),
+        Request::Holdings => encode(&voter::Holdings::of(node)?),
         Request::Ping => encode(&node.health()),
         Request::HoldLog => encode(&node.run().map(|run| run.hold_log())?),
         Request::Store(request) => return node.applier.store()?.answer(request).await,

@@ -75,11 +75,21 @@ pub enum AdminCommand {
     Lost { voters: BTreeSet<ServerId>, runs: BTreeSet<u64> },
 }
 
+/// What an operator lets go with a server that is removed or replaced.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Losses {
+    /// One copy of each of its parts.
+    pub parts: bool,
+    /// The old blocks that no other archive has.
+    pub history: bool,
+}
+
 /// A command on its way to the leader.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Order {
     pub attempt: AttemptId,
     pub command: AdminCommand,
+    pub accepted: Losses,
     /// Who led when the command was given.
     pub leader_before: ServerId,
 }

@@ -11,7 +11,7 @@ use forkwood_proto::{
     proto::{self, Empty, admin_request, forkwood_server::Forkwood},
     wire::{PROTOCOL_REVISION, id_from_bytes, to_status},
 };
-use forkwood_replica::{AdminCommand, Member, Role};
+use forkwood_replica::{AdminCommand, Losses, Member, Role};
 use forkwood_store::{Command, ProposalHandle, Setting, Store};
 use forkwood_trees::{
     AttemptId, BlockNumber, ChainVersion, Code, HeadHold, Height, ProposalId, Result, ServerId,
@@ -98,7 +98,11 @@ impl Service {
                 return Err(Code::InvalidArgument.because("the command is unknown or incomplete"));
             }
         };
-        self.0.replica_for(caller).admin(attempt, command).await
+        let proto::Losses { parts, history } = request.accepted_losses.unwrap_or_default();
+        self.0
+            .replica_for(caller)
+            .admin_accepting(attempt, command, Losses { parts, history })
+            .await
     }
 }
 

@@ -147,7 +147,8 @@ fn add_store(status: &mut ServerStatus, store: &Store) {
 fn add_unassigned_parts(status: &mut ServerStatus, places: &[(u16, u16)]) {
     if let Some((copy, part)) = places.first().filter(|_| status.waiting_for.is_empty()) {
         status.waiting_for = format!(
-            "copy {copy} has no holder of part {part}; add that to `holds` of a server there"
+            "copy {copy} has no holder of part {part} that answers; unless a server is fetching it, \
+             start its holder, or add it to `holds` of a server there"
         );
     }
     status.missing_parts.extend(places.iter().map(|&(_, part)| u32::from(part)));

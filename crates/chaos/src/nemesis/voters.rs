@@ -10,7 +10,10 @@ use crate::{
     testbed::Testbed,
 };
 use anyhow::{Context, Result, ensure};
-use forkwood_client::{AdminCommand, Server, proto::Replacement};
+use forkwood_client::{
+    AdminCommand, Server,
+    proto::{Losses, Replacement},
+};
 use forkwood_trees::{Code, Field, ServerId, TreeId, Write};
 use futures::future::OptionFuture;
 use rand::{Rng, rngs::StdRng, seq::SliceRandom};
@@ -25,6 +28,8 @@ const STEP_TIME: Duration = Duration::from_millis(500);
 const LATENCY: Duration = Duration::from_millis(100);
 /// A commit of this many notes is a message that a black hole swallows.
 const LARGE_BLOCK_NOTES: u64 = 400;
+/// A spare with a lower id fetches the old voter's parts only once that one has left.
+const ONE_COPY: Losses = Losses { parts: true, history: false };
 
 #[derive(Clone, Copy, Debug, PartialEq, strum::Display)]
 #[strum(serialize_all = "kebab-case")]
@@ -74,7 +79,8 @@ impl Testbed {
             }
         };
         // Its verdict does not matter, since the change is completed afterwards in any case.
-        let first_try = async { drop(self.probe.client().administer(command).await) };
+        let first_try =
+            async { drop(self.probe.client().administer_accepting(command, ONE_COPY).await) };
         let (go, gone) = tokio::sync::oneshot::channel();
         let interruption = async {
             if by_partition {
@@ -217,7 +223,8 @@ impl Testbed {
 
     async fn remove_voter(&self, id: ServerId) -> Result<()> {
         let remove = async || {
-            match self.probe.client().administer(AdminCommand::RemoveServer(id.0)).await {
+            let removal = AdminCommand::RemoveServer(id.0);
+            match self.probe.client().administer_accepting(removal, ONE_COPY).await {
                 // An earlier command, whose verdict was lost, has removed it.
                 Err(error) if error.message.contains("is not a member") => Ok(()),
                 verdict => verdict,

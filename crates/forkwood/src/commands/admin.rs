@@ -4,7 +4,7 @@ use super::init::Address;
 use crate::arguments::{ClusterArg, Confirmation, history_blocks};
 use crate::{output, progress};
 use anyhow::Result;
-use forkwood_client::proto::Replacement;
+use forkwood_client::proto::{Losses, Replacement};
 use forkwood_client::{AdminCommand, Client, Server};
 use std::time::Duration;
 
@@ -24,12 +24,21 @@ pub enum Command {
         new_id: u64,
         /// The new server's HOST or HOST:PORT
         address: Address,
+        /// Go on though the old voter's parts are left with one copy fewer
+        #[arg(long)]
+        drop_parts: bool,
         #[command(flatten)]
         cluster: ClusterArg,
     },
     /// Take a voter or a follower out of the cluster
     Remove {
         id: u64,
+        /// Go on though its parts are left with one copy fewer
+        #[arg(long)]
+        drop_parts: bool,
+        /// Go on though no other archive has its old blocks, which are then lost
+        #[arg(long)]
+        drop_history: bool,
         #[command(flatten)]
         cluster: ClusterArg,
     },
@@ -90,13 +99,21 @@ impl Command {
                 send(&cluster.connect().await?, AdminCommand::AddVoter(voter(id, address))).await?;
                 format!("Server {id} is a voter.")
             }
-            Self::ReplaceVoter { old_id, new_id, address, cluster } => {
+            Self::ReplaceVoter { old_id, new_id, address, drop_parts, cluster } => {
                 let change = Replacement { old: old_id, new: Some(voter(new_id, address)) };
-                send(&cluster.connect().await?, AdminCommand::ReplaceVoter(change)).await?;
+                let losses = Losses { parts: drop_parts, history: false };
+                send_accepting(
+                    &cluster.connect().await?,
+                    AdminCommand::ReplaceVoter(change),
+                    losses,
+                )
+                .await?;
                 format!("Server {new_id} has replaced server {old_id}.")
             }
-            Self::Remove { id, cluster } => {
-                send(&cluster.connect().await?, AdminCommand::RemoveServer(id)).await?;
+            Self::Remove { id, drop_parts, drop_history, cluster } => {
+                let losses = Losses { parts: drop_parts, history: drop_history };
+                send_accepting(&cluster.connect().await?, AdminCommand::RemoveServer(id), losses)
+                    .await?;
                 format!("Server {id} is out of the cluster, and can be stopped.")
             }
             Self::HandOver { id, cluster } => {
@@ -149,8 +166,12 @@ impl Command {
 }
 
 async fn send(client: &Client, command: AdminCommand) -> Result<()> {
+    send_accepting(client, command, Losses::default()).await
+}
+
+async fn send_accepting(client: &Client, command: AdminCommand, losses: Losses) -> Result<()> {
     let _waiting = progress::spinner("Waiting for the cluster");
-    Ok(client.administer(command).await?)
+    Ok(client.administer_accepting(command, losses).await?)
 }
 
 async fn drained(server: &Client, id: u64) -> Result<u64> {

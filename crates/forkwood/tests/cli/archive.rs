@@ -67,7 +67,7 @@ fn old_blocks_are_read_from_an_archive_its_copy_and_its_backup() {
     let roots = [json!({"op": "roots", "block": 3})];
     assert_eq!(shell.script(CLUSTER, &roots)[0]["error"], "unavailable");
     for id in [2, 3] {
-        shell.ok(&format!("admin remove {id} {CLUSTER}"));
+        shell.ok(&format!("admin remove {id} --drop-history {CLUSTER}"));
     }
     assert_eq!(shell.script(CLUSTER, &roots)[0]["error"], "block_pruned");
 }

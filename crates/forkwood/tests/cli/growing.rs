@@ -342,7 +342,7 @@ fn a_growth_fails_if_a_new_holder_is_removed_meanwhile() {
     let mut holder = shell.serve("c/node-5");
     eventually("it has joined", || shell.read("c/growing.toml").contains("joined = [5]"));
     assert!(holder.wait().unwrap().success());
-    shell.ok(&format!("admin remove 5 {CLUSTER}"));
+    shell.ok(&format!("admin remove 5 --drop-parts {CLUSTER}"));
     eventually("the growth ends", || grow.try_wait().unwrap().is_some());
     assert!(!grow.wait().unwrap().success());
     assert!(shell.read("errors").contains("server 5 was removed"));
@@ -373,7 +373,7 @@ fn with_a_removed_new_holder() -> (Shell, Child) {
     grow.wait().unwrap();
     let holder = shell.serve("c/node-5");
     until_all_list(&shell, 5);
-    shell.ok(&format!("admin remove 5 {CLUSTER}"));
+    shell.ok(&format!("admin remove 5 --drop-parts {CLUSTER}"));
     until_all_list(&shell, 4);
     (shell, holder)
 }

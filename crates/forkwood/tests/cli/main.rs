@@ -15,6 +15,7 @@ mod greedy_clients;
 mod growing;
 mod hosts;
 mod large_rebuild;
+mod last_copies;
 mod lasting_clients;
 mod local_cluster;
 mod logs_and_signals;

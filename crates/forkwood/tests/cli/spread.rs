@@ -277,7 +277,7 @@ fn the_last_holder_of_a_part_is_neither_replaced_nor_removed() {
 #[test]
 fn a_removed_voter_that_is_left_running_holds_back_no_fold() {
     let shell = Shell::with_cluster("--parts 2 --history-blocks 2");
-    shell.ok(&format!("admin remove 3 {CLUSTER}"));
+    shell.ok(&format!("admin remove 3 --drop-parts {CLUSTER}"));
     shell.commit_blocks(CLUSTER, 1..=12);
     eventually("the others fold", || {
         let status = shell.output(&format!("status {CLUSTER} --json"), b"").stdout;

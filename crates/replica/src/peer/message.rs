@@ -92,6 +92,8 @@ pub enum Request {
     LackedParts,
     /// Those of which the receiver hears no holder: `Vec<u16>`.
     UnheardParts,
+    /// `Holdings`.
+    Holdings,
     /// A client's hold, for the leader: `ChainMarks`.
     HoldHead { identity: String, hold: HeadHold, leader_only: bool },
 }

@@ -2,11 +2,11 @@
 
 use super::{
     handover::{hand_over_to, is_fit},
-    hang,
+    hang, last_copies,
     reconfigure::{check_majority_keeps_up, check_witnesses, dismiss, want},
 };
 use crate::{
-    AdminCommand, Role,
+    AdminCommand, Losses, Role,
     consensus::{Action, MemberChange},
     peer::{LackedParts, Lane, Request},
     position::Position,
@@ -72,7 +72,7 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
     let is_done = async {
         match in_time(NOT_APPLIED, verdict(node, &run, attempt)).await?? {
             Some(verdict) => verdict?,
-            None => decide_and_tidy(node, &run, attempt, &change).await?,
+            None => decide_and_tidy(node, &run, attempt, &change, order.accepted).await?,
         };
         let is_met =
             |at: &Position| change.servers().all(|id| at.goal().is_met_for(id, &at.voters));
@@ -185,10 +185,11 @@ async fn decide_and_tidy(
     run: &Incarnation,
     attempt: AttemptId,
     change: &MemberChange,
+    accepted: Losses,
 ) -> Verdict {
     let newcomer = change.add.as_ref().map(|(id, _)| *id);
     let wanted = newcomer.map(|id| want(run, id));
-    let verdict = decide(node, run, attempt, change).await;
+    let verdict = decide(node, run, attempt, change, accepted).await;
     drop(wanted);
     if let (Some(id), Err(Error { code: Code::InvalidArgument, .. })) = (newcomer, &verdict) {
         let _or_else_in_a_minute = dismiss(node, run, id).await;
@@ -202,13 +203,14 @@ async fn decide(
     run: &Incarnation,
     attempt: AttemptId,
     change: &MemberChange,
+    accepted: Losses,
 ) -> Verdict {
     if let Err(error) = prepare(node, run, change).await {
         return refuse(node, attempt, error).await;
     }
     let _turn = run.change_turn.lock().await;
     let start = Instant::now();
-    while let Err(error) = in_time(NOT_APPLIED, check(node, run, change)).await? {
+    while let Err(error) = in_time(NOT_APPLIED, check(node, run, change, accepted)).await? {
         if error.code != Code::InvalidArgument || start.elapsed() > FITNESS_TIMEOUT {
             return refuse(node, attempt, error).await;
         }
@@ -235,31 +237,25 @@ async fn prepare(node: &Host, run: &Incarnation, change: &MemberChange) -> Resul
 }
 
 /// Whether the voters can make the change, after all those before it.
-async fn check(node: &Host, run: &Incarnation, change: &MemberChange) -> Result<()> {
+async fn check(
+    node: &Host,
+    run: &Incarnation,
+    change: &MemberChange,
+    accepted: Losses,
+) -> Result<()> {
     // A command whose sender has gone gives up its turn, though its entry may be in the log.
     let logged = run.log.index().last().next_index();
     node.applier.reach(logged).await;
     let position = node.applier.position();
-    check_parts_stay(node, &position, change)?;
+    if let Some(leaver) = change.remove {
+        last_copies::check(node, leaver, members_after(&position, change), accepted).await?;
+    }
     if removes_follower(&position, change) {
         return Ok(());
     }
     let next = voters_after(&position, change)?;
     check_majority_keeps_up(node, run, &next).await?;
     check_witnesses(node, run, &next).await
-}
-
-/// The operator may destroy a server that has left. One that is silent has nothing to give.
-fn check_parts_stay(node: &Host, position: &Position, change: &MemberChange) -> Result<()> {
-    let Some(leaver) = change.remove else { return Ok(()) };
-    match &node.applier.store()?.parts_only_on(leaver, &members_after(position, change))[..] {
-        [] => Ok(()),
-        parts => Err(invalid(format!(
-            "server {leaver} is the last holder of parts {parts:?} that answers; add them to \
-             `holds` of another server of its copy, take them out of this one's, restart both, and \
-             wait until the other has them"
-        ))),
-    }
 }
 
 /// Those that stay after this change and all before it, though the voters may lag behind their goal.

@@ -3,11 +3,13 @@
 mod admin;
 mod handover;
 mod hang;
+mod last_copies;
 mod reconfigure;
 mod upkeep;
 
 pub use admin::administer;
 pub use handover::hand_over;
+pub use last_copies::Holdings;
 
 use crate::{
     node::blocking,

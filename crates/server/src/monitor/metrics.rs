@@ -155,7 +155,7 @@ impl Scrape {
         self.gauge("disk_bytes", "The base and the layers on disk", s.disk_bytes);
         self.gauge("base_bytes", "The base on disk", s.base_bytes);
         let missing_parts = s.missing_parts.len() as u64;
-        self.gauge("missing_parts", "Parts of a spread base yet to be fetched", missing_parts);
+        self.gauge("missing_parts", "Parts that this server or a copy lacks", missing_parts);
         self.gauge("cores", "Cores that it may use", s.cores.into());
         self.values.extend([
             (Gauge, "uptime_seconds", "Time since it started", s.uptime_s),

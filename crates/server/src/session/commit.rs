@@ -97,7 +97,7 @@ impl Session {
         })?;
         let offered = command.candidate().expect("a fork's commit offers a block").clone();
         let is_on_proposal = command.links().parent.is_some();
-        let block = self.node.replica.submit(command).await?;
+        let block = self.node.replica_for(&self.caller).submit(command).await?;
         let reused = || format!("attempt {attempt} has been used for something else");
         let is_own = (is_on_proposal || block.parent == offered.base)
             && (&block.trees, &block.metadata) == (&offered.trees, &offered.metadata);

@@ -99,7 +99,11 @@ async fn an_operators_command_needs_an_attempt_and_takes_effect_once() {
     use proto::admin_request::Command::{Drain, SetHistoryBlocks};
     let cluster = Cluster::of(1).await;
     let mut stub = ForkwoodClient::new(cluster.channel("a", Access::Admin).await);
-    let asked = |command, attempt| proto::AdminRequest { command: Some(command), attempt };
+    let asked = |command, attempt| proto::AdminRequest {
+        command: Some(command),
+        attempt,
+        accepted_losses: None,
+    };
     let refused = stub.administer(asked(SetHistoryBlocks(2), vec![])).await;
     assert_eq!(code_of(refused), Code::InvalidArgument);
     let refused = stub.finalize(proto::FinalizeRequest::default()).await;

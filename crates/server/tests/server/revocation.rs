@@ -2,6 +2,7 @@
 
 use crate::support::{Cluster, notes, until};
 use forkwood_client::{AdminCommand, Client, ClientConfig};
+use forkwood_disk::Simulator;
 use forkwood_server::credentials::{Access, Revocations};
 use forkwood_trees::{BlockNumber, Code, Read, Result};
 
@@ -65,6 +66,28 @@ async fn an_open_fork_takes_nothing_after_the_revocation() {
     assert!(fork.sizes().await.unwrap_err().message.contains("is revoked"));
     assert!(fork.commit(Vec::new()).await.is_err());
     assert_eq!(admin.tip().await.unwrap().number, BlockNumber(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_on_a_server_that_cannot_apply_the_revocation_makes_no_block() {
+    let mut cluster = Cluster::configured(1, 1, |_| {}).await;
+    cluster.stop(2).await;
+    let dir = cluster.configs[1].data_dir.clone();
+    let disk = Simulator::new(&dir).unwrap();
+    cluster.configs[1].disk = disk.disk();
+    cluster.start(2);
+    let (admin, thief) =
+        (cluster.admin().await.on(1), cluster.client("thief", Access::Committer).await);
+    let fork = thief.on(2).fork(None).await.unwrap();
+    let hang = disk.hang_under(&dir.join("layers"));
+    // The follower gets stuck on a block, which is dropped again.
+    let block = admin.fork(None).await.unwrap();
+    block.write(notes(1..4)).await.unwrap();
+    admin.rewind(block.commit(Vec::new()).await.unwrap().number, BlockNumber(0)).await.unwrap();
+    revoke(&admin, "thief").await.unwrap();
+    assert!(fork.commit(Vec::new()).await.is_err());
+    assert_eq!(admin.tip().await.unwrap().number, BlockNumber(0));
+    drop(hang);
 }
 
 #[tokio::test(flavor = "multi_thread")]

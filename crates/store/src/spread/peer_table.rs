@@ -165,17 +165,21 @@ impl PeerTable {
         now - self.born >= self.silence && self.cut.reached_by_majority(folds).is_none()
     }
 
-    /// Each copy with each part that none of its servers has or is to fetch. Nothing can be told
-    /// before every peer has been heard from.
-    pub fn unassigned(&self, own: &Report, peers: &[ServerId]) -> Vec<(u16, PartId)> {
-        let reports = peers.iter().map(|peer| self.reports.get(peer).map(|(_, report)| report));
-        let Some(reports) = reports.chain([Some(own)]).collect::<Option<Vec<_>>>() else {
+    /// Each copy with each part that none of its servers has reported on time. A claim does not count,
+    /// since its server may have left the part to one that has died. The `peers` get time to be heard.
+    pub fn unassigned(&self, own: &Report, peers: &[ServerId], now: Instant) -> Vec<(u16, PartId)> {
+        let late_after = late_after(peers.len());
+        if now - self.born < late_after && !peers.iter().all(|id| self.reports.contains_key(id)) {
             return Vec::new();
+        }
+        let on_time = |id| {
+            let (at, report) = self.reports.get(id)?;
+            let deaf_for = self.deaf_for.get(id).copied().unwrap_or_default();
+            (now - *at <= late_after + deaf_for).then_some(report)
         };
-        let parts_of = |it: &Report| {
-            Vec::from_iter(it.holds.iter().chain(it.held.keys()).map(|&part| (it.copy, part)))
-        };
-        let assigned: BTreeSet<_> = reports.into_iter().flat_map(parts_of).collect();
+        let reports = peers.iter().filter_map(on_time).chain([own]);
+        let assigned =
+            BTreeSet::from_iter(reports.flat_map(|it| it.held.keys().map(|&part| (it.copy, part))));
         let all = (1..=self.cut.copies).cartesian_product((1..=self.cut.parts).map(PartId::from));
         all.filter(|place| !assigned.contains(place)).collect()
     }

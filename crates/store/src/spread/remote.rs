@@ -1,6 +1,5 @@
 //! What a server knows of the other servers of a strided base, from their reports.
 
-use super::claims::parts_lost_with;
 use super::laggards::{FullDisk, patience};
 use super::peer_table::{PeerTable, late_after};
 use super::routes::{Holder, Routes};
@@ -176,15 +175,6 @@ impl Remote {
         reports.filter(|report| report.held.contains_key(&part)).cloned().collect()
     }
 
-    /// A server that has died must not pass for one that stays, so `others` count only while on time.
-    pub fn parts_only_on(&self, base: &Base, server: ServerId, others: &[ServerId]) -> Vec<u16> {
-        let (own, known) = (self.own_report(base), self.known.read());
-        let leaver = known.reports_within(self.silence, &own).find(|it| it.server == server);
-        let on_time = known.reports_within(late_after(self.peer_count.load(Relaxed)), &own);
-        let staying = Vec::from_iter(on_time.filter(|it| others.contains(&it.server)));
-        leaver.map_or(Vec::new(), |leaver| parts_lost_with(leaver, &staying))
-    }
-
     /// Whether the last word of `server`, however old, was that its settings give it `part`.
     pub fn claims(&self, server: ServerId, part: PartId) -> Option<bool> {
         let known = self.known.read();
@@ -192,7 +182,7 @@ impl Remote {
         Some(report.copy == self.spread.copy && report.holds.contains(&part))
     }
 
-    /// Each copy with each part that none of its servers has or is to fetch.
+    /// See [`PeerTable::unassigned`].
     pub fn unassigned_parts(&self, base: &Base) -> Vec<(u16, PartId)> {
         let own = self.own_report(base);
         // Only a holder keeps in touch with every server.
@@ -200,7 +190,7 @@ impl Remote {
             return Vec::new();
         };
         let members = link.peers.members();
-        self.known.read().peer_table.unassigned(&own, &members)
+        self.known.read().peer_table.unassigned(&own, &members, Instant::now())
     }
 }
 

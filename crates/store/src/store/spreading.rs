@@ -51,11 +51,10 @@ impl Store {
         self.inner.storage.base.unheard_parts()
     }
 
-    /// The parts of a spread base that `server` has lately said it holds, and that none of `others`
-    /// has just said so of.
-    pub fn parts_only_on(&self, server: ServerId, others: &[ServerId]) -> Vec<u16> {
-        let (remote, base) = (self.inner.remote.as_ref(), &self.inner.storage.base);
-        remote.map_or(Vec::new(), |remote| remote.parts_only_on(base, server, others))
+    /// Whether some read now waits for a part of a spread base whose holders have all failed it or
+    /// are down.
+    pub fn waits_in_vain_for_holders(&self) -> bool {
+        self.inner.remote.as_ref().is_some_and(|remote| remote.stranded_reads.load(Relaxed) > 0)
     }
 
     /// The parts that a server which began beside whole bases cannot read yet from any holder.

@@ -463,16 +463,3 @@ async fn padding_reads_true_from_other_servers() {
     cluster.check().await;
     cluster.stop_and_verify().await;
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_holder_that_has_died_soon_stops_counting_as_one_that_stays() {
-    let history = History::new(23, 20_000, 4, 50, Field::from_noise).await;
-    let mut cluster = Cluster::new(history, Duration::from_secs(3600)).await;
-    let lone = |cluster: &Cluster, others: &[_]| cluster.up[&1].parts_only_on(ServerId(6), others);
-    let parts = Vec::from_iter(place(6).holds.iter().map(|part| part.number()));
-    eventually("6 is heard", async || lone(&cluster, &[]) == parts).await;
-    eventually("5 has its parts too", async || lone(&cluster, &[ServerId(5)]).is_empty()).await;
-    cluster.stop(5).await;
-    eventually("6 is the last holder", async || lone(&cluster, &[ServerId(5)]) == parts).await;
-    cluster.net.dissolve().await;
-}
