@@ -20,6 +20,8 @@ The first guess was that a large leap needed no work in the store. But a layer's
 links above 2^32, and an archive has 16 bytes of address for each number. Folding the whole window at the restore would have avoided the links, but makes every block final and does nothing for archives.
 So the leap leaves the low half, the *serial*, consecutive, and those four use only that. No stored byte changed. The price is a limit of 2^32 blocks, at which commits are refused.
 
+Both Aztec connectors walked over a leap 10 million numbers at a time, which would now take up to 100 million calls. `GetHeader` has `or_next` for that.
+
 The leap is in `found` and not in `restore`, because `restore --data` knows no name, and a copied backup can be founded with no `restore` at all.
 
 ## The end of a survivor's log
@@ -50,3 +52,4 @@ authority's `admin` or `node-4` would be born revoked.
 - The store's `History::refusals` lists its blocks from its commands, since it cannot count through a leap.
 - `a client does not move to another cluster at the same address` starts the second cluster with a nameless config, and also checks a new client.
 - `cli::growing` finds a restored cluster's tip by its serial, and compares the same answers.
+- The three Aztec tests of an override make their leap with two restores, of which the second takes the old name again. Their assertions are the same.

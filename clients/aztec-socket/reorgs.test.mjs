@@ -175,13 +175,13 @@ describe('reorgs', { concurrency: 4 }, () => {
     assert.equal((await client.tip()).metadata.toString('hex'), b[1].hash);
   });
 
-  test('a node whose tip an override has lost can build, though no new block comes', async (context) => {
+  test('a node whose tip a restore has lost can build, though no new block comes', async (context) => {
     const { cluster, client, start, rivals } = await rigFor(context);
     const [node, [a]] = [await start('node'), await rivals()];
     await poll(node, a.slice(0, 1));
     const oldDisk = await cluster.copyDisk();
     await poll(node, a);
-    await cluster.override(oldDisk);
+    await cluster.restore(oldDisk);
     const fork = () => node.call('CreateFork', { latest: true, blockNumber: 0 });
     await assert.rejects(fork(), /goes on from block 1/);
     await poll(node, a);

@@ -4,6 +4,7 @@ import { randomBytes } from 'node:crypto';
 import type { Channel } from './channel.js';
 import { type ClientConfig, loadConfig, withDefaults } from './config.js';
 import { Doubts } from './doubts.js';
+import { hasCode } from './errors.js';
 import { type ChainEvent, type Changes, changes, type EventsOptions, events } from './events.js';
 import { Fork } from './fork.js';
 import * as proto from './generated/forkwood.js';
@@ -189,6 +190,16 @@ export class Client implements AsyncDisposable {
     return this.genesis.header(await this.#askHeader('GetHeader', blockRequest(block)));
   }
 
+  /** The first block with at least this number, if any. Numbers leap where a cluster was restored. */
+  async headerFrom(block: number): Promise<Header | undefined> {
+    try {
+      return this.genesis.header(await this.#askHeader('GetHeader', blockRequest(block, true)));
+    } catch (error) {
+      if (hasCode(error, 'block_not_found')) return undefined;
+      throw error;
+    }
+  }
+
   /** The canonical block at a height, linearizably, or `block_not_found` above the tip. */
   async canonicalAt(height: number): Promise<Header> {
     const request = encode(proto.AtHeight, { height: whole('height', height) });
@@ -337,6 +348,6 @@ function proposalId(id: string): Buffer {
   return idBytes("a proposal's id", id);
 }
 
-function blockRequest(block: number): Uint8Array[] {
-  return [encode(proto.Block, { number: whole('block', block) })];
+function blockRequest(block: number, orNext = false): Uint8Array[] {
+  return [encode(proto.Block, { number: whole('block', block), orNext })];
 }

@@ -51,6 +51,8 @@ export async function* events(
   let from: proto.EventsRequest['from'];
   if (cursor !== undefined) from = { $case: 'cursor', value: whole('cursor', cursor) };
   if (afterBlock !== undefined) from = { $case: 'afterBlock', value: whole('block', afterBlock) };
+  // A server with no shortcut would give the same block for ever.
+  let passedOver: number | undefined;
   while (!signal?.aborted) {
     cluster.refreshIfDue(FOLLOWING_LIST_LIFE_MS);
     const request = [encode(proto.EventsRequest, { from })];
@@ -68,7 +70,9 @@ export async function* events(
         try {
           event.changes = await changes(cluster, genesis, block.number);
         } catch (error) {
-          if (!hasCode(error, 'block_pruned') || !(await isDropped(cluster, block))) throw error;
+          if (!hasCode(error, 'block_pruned') || block.number === passedOver) throw error;
+          if (!(await isDropped(cluster, block))) throw error;
+          passedOver = block.number;
           from = { $case: 'afterBlock', value: block.parent };
           break;
         }

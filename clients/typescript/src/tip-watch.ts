@@ -21,7 +21,7 @@ export async function* watchTip(
         call.send([], true);
         return { call, first: await call.expect() };
       },
-      (watch) => cluster.onFirst(watch),
+      (watch) => cluster.onFirst(watch, { follows: true }),
       (late) => late.call.cancel(),
     );
     const cancel = () => call.cancel();

@@ -25,7 +25,17 @@ impl Client {
 
     /// The header of any block, pruned or dropped ones too.
     pub async fn header(&self, block: BlockNumber) -> Result<Header> {
-        self.ask::<proto::Header>("GetHeader", &proto::Block { number: block.0 }).await?.try_into()
+        let request = proto::Block { number: block.0, or_next: false };
+        self.ask::<proto::Header>("GetHeader", &request).await?.try_into()
+    }
+
+    /// The first block with at least this number, if any. Numbers leap where a cluster was restored.
+    pub async fn header_from(&self, block: BlockNumber) -> Result<Option<Header>> {
+        let request = proto::Block { number: block.0, or_next: true };
+        match self.ask::<proto::Header>("GetHeader", &request).await {
+            Err(error) if error.code == Code::BlockNotFound => Ok(None),
+            header => header?.try_into().map(Some),
+        }
     }
 
     /// The canonical block at a height, or `block_not_found` above the tip.
@@ -163,7 +173,7 @@ impl TipSubscription {
                         let mut call = turn.connection().await?.call(&path, request, true).await?;
                         Ok((call.expect().await?, call))
                     };
-                    let watched = self.client.on_first(Purpose::Call, watch).await;
+                    let watched = self.client.on_first(Purpose::Follow, watch).await;
                     let (first, call) = watched.map_err(|failed| failed.error)?;
                     self.call = Some(call);
                     Ok(first)

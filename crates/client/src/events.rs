@@ -80,6 +80,8 @@ impl Events {
     /// [`Events::next`], with the block's [changes](Client::changes) if the event is a commit. It
     /// passes over a dropped block whose changes are pruned.
     pub async fn next_with_changes(&mut self) -> Result<(ChainEvent, Option<Vec<TreeChanges>>)> {
+        // A server with no shortcut would give the same block for ever.
+        let mut passed_over = None;
         loop {
             let event = self.next().await?;
             if event.kind != EventKind::Committed {
@@ -94,6 +96,7 @@ impl Events {
                 }
                 Err(error) => {
                     if error.code != Code::BlockPruned
+                        || passed_over.replace(event.block.number) == Some(event.block.number)
                         || !self.client.is_dropped(&event.block).await?
                     {
                         return Err(error);

@@ -157,6 +157,13 @@ impl Forkwood for Service {
     async fn get_header(&self, request: Request<proto::Block>) -> Reply<proto::Header> {
         let block = BlockNumber(request.get_ref().number);
         reply(async {
+            if request.get_ref().or_next {
+                let store = self.0.current(max_lag(&request)).await?;
+                let next = self.0.off_thread(move |_| store.header_from(block)).await?;
+                let none =
+                    || Code::BlockNotFound.because(format!("there is no block from {block} on"));
+                return Ok((&*next.ok_or_else(none)?).into());
+            }
             let store = self.0.with_block(block, max_lag(&request)).await?;
             Ok((&*self.0.off_thread(move |_| store.header(block)).await?).into())
         })

@@ -16,8 +16,6 @@ import type { ChainSummary, Header, Roots } from '../types.js';
 import { stateOf, TREES, toStateReference } from './convert.js';
 
 const HEADERS_IN_FLIGHT = 64;
-/** How many block numbers an operator's override skips. */
-const LEAP = 10_000_000;
 
 /** The trees of the `aztec` profile before its first block, which an imported genesis has lost. */
 const EMPTY_STATE: Roots = {
@@ -158,9 +156,11 @@ export class Chain {
         }
         if (last === undefined && hasCode(header.reason, 'block_not_found')) return commits;
         if (!hasCode(header.reason, 'block_pruned')) throw header.reason;
-        // A leap is measured from its start, so this refuses an `after` within one.
+        // This refuses an `after` that was itself lost.
         await this.client.header(after);
-        next += LEAP;
+        const resumed = await this.client.headerFrom(next);
+        if (!resumed) return commits;
+        next = resumed.number;
         break;
       }
     }

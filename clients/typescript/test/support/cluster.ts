@@ -114,20 +114,25 @@ export class LocalCluster implements AsyncDisposable {
     return copy;
   }
 
-  /** Has the one server skip its catch-up. The numbers leap, and all that `oldDisk` lacks is lost. */
-  async override(oldDisk?: string): Promise<void> {
+  /**
+   * Restores the one server from its data, or from `oldDisk`, so that the numbers leap. A second
+   * restore takes the first name again, and so the test's clients can go on.
+   */
+  async restore(oldDisk?: string): Promise<void> {
     await this.down();
-    if (oldDisk) {
-      await rm(join(this.dir, 'node-1/data'), { recursive: true });
-      await rename(oldDisk, join(this.dir, 'node-1/data'));
-    }
     await this.#removeVotersFile();
-    const skip = () =>
-      this.operate('admin', 'skip-catch-up', '1').then(
-        () => true,
-        () => false,
-      );
-    await Promise.all([this.up(), until(skip)]);
+    const [path, data] = [join(this.dir, 'node-1/server.toml'), join(this.dir, 'node-1/data')];
+    const [config, survivor] = [parse(await readFile(path, 'utf8')), join(this.dir, 'survivor')];
+    const refound = async (cluster: unknown, from: string) => {
+      await rename(data, survivor);
+      await writeFile(path, stringify({ ...config, cluster }));
+      await forkwood('restore', '--from', from, '--config', path);
+      await forkwood('found', '--config', path);
+      await rm(survivor, { recursive: true });
+    };
+    await refound('between', oldDisk ?? survivor);
+    await refound(config.cluster, survivor);
+    await this.up();
   }
 
   /** Runs a command that would ask first. */

@@ -293,11 +293,11 @@ export const CASES: Record<string, Case> = {
       await clusterIs('ccaa');
     },
 
-  'nodes sync, start and follow a reorg across the numbers that an override skips': async (rig) => {
+  'nodes sync, start and follow a reorg across the numbers that a restore skips': async (rig) => {
     const { follows, waits, clusterIs } = lettered(rig);
     const [first, lagging] = [await rig.start('first'), await rig.start('lagging')];
     for (const node of [first, lagging]) await follows(node, 'cca');
-    await rig.cluster.override();
+    await rig.cluster.restore();
     await follows(first, 'ccaa');
     const { number } = await rig.client.tip();
     // The newest commit is now above the tip, and beyond the leap.
@@ -312,7 +312,7 @@ export const CASES: Record<string, Case> = {
     await clusterIs('ccbb');
   },
 
-  'nodes whose blocks an override has lost go on, whether they restart or not': async (rig) => {
+  'nodes whose blocks a restore has lost go on, whether they restart or not': async (rig) => {
     const { follows, clusterIs } = lettered(rig);
     const [first, second] = [await rig.start('first'), await rig.start('second')];
     const stopped = await rig.start('stopped');
@@ -320,7 +320,7 @@ export const CASES: Record<string, Case> = {
     const oldDisk = await rig.cluster.copyDisk();
     for (const node of [first, second, stopped]) await follows(node, 'ccaa');
     await stopped.stop();
-    await rig.cluster.override(oldDisk);
+    await rig.cluster.restore(oldDisk);
     await clusterIs('cc');
     const restarted = await rig.start('stopped');
     for (const node of [first, second, restarted]) await follows(node, 'ccaaa');

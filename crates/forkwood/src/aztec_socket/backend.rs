@@ -116,7 +116,7 @@ impl Backend {
         }
     }
 
-    /// `None` if no block has the number yet, or an override has skipped it.
+    /// `None` if no block has the number yet, or a restore has skipped it.
     pub async fn find_header(&self, block: BlockNumber) -> Result<Option<Header>> {
         match self.header(block).await {
             Err(Error { code: Code::BlockNotFound | Code::BlockPruned, .. }) => Ok(None),
@@ -124,7 +124,7 @@ impl Backend {
         }
     }
 
-    /// Whether an override has skipped the number, and so lost the block that may have had it.
+    /// Whether a restore has skipped the number, and so lost the block that may have had it.
     pub async fn is_lost(&self, block: BlockNumber) -> Result<bool> {
         match self.header(block).await {
             Err(Error { code: Code::BlockPruned, .. }) => Ok(true),
@@ -156,9 +156,18 @@ impl Backend {
                     next += 1;
                 }
                 Err(Error { code: Code::BlockPruned, .. }) => {
-                    // A leap is measured from its start, so this refuses an `after` within one.
+                    // This refuses an `after` that was itself lost.
                     self.header(after).await?;
-                    next += BlockNumber::LEAP;
+                    let resumed = match &self.target {
+                        Target::Embedded { store, .. } => {
+                            store.header_from(BlockNumber(next))?.map(|it| it.number)
+                        }
+                        Target::Cluster(client) => {
+                            client.header_from(BlockNumber(next)).await?.map(|it| it.number)
+                        }
+                    };
+                    let Some(resumed) = resumed else { break };
+                    next = resumed.0;
                     headers = from(next);
                 }
                 Err(Error { code: Code::BlockNotFound, .. }) if last == u64::MAX => break,

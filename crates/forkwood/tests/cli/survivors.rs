@@ -124,12 +124,7 @@ fn a_kept_authority_admits_the_old_clients_but_no_revoked_one_and_no_old_server(
     for name in ["alice", "leaked"] {
         shell.ok(&format!("issue client {name} --role committer --dir c --out {name}"));
     }
-    // Only the data keeps this revocation, since the config is put back.
-    let (file, config) = ("c/node-1/server.toml", shell.read("c/node-1/server.toml"));
-    shell.kill("c/node-1/pid");
-    shell.write(file, format!("revoked = [\"leaked\"]\n{config}"));
-    shell.ok("cluster up --dir c");
-    shell.write(file, config);
+    shell.ok(&format!("admin revoke leaked {CLUSTER}"));
     kill_after(&shell, 3, 0);
     let init = format!("{} --keep-authority c", voters::<3>());
     let _servers = refound(&shell, "new", &init, "c/node-3/data");

@@ -43,6 +43,15 @@ impl Numbering {
 }
 
 impl Chain {
+    /// The first number from `block` on that a block has.
+    pub fn number_from(&self, block: BlockNumber) -> Option<BlockNumber> {
+        let past = |number, skipped: &Range<u64>| {
+            if skipped.contains(&number) { skipped.end } else { number }
+        };
+        let number = self.numbering.skipped.iter().fold(block.0, past);
+        (number < self.numbering.next).then_some(BlockNumber(number))
+    }
+
     /// The number of this chain's block with that [serial](BlockNumber::serial).
     pub fn number_of(&self, serial: u32) -> BlockNumber {
         let mut resumed = self.numbering.skipped.iter().map(|numbers| BlockNumber(numbers.end));

@@ -7,6 +7,7 @@ use super::Store;
 use crate::chain::Chain;
 use forkwood_trees::{BlockNumber, ChainEvent, EventCursor, EventKind, EventsFrom, EventsPage};
 use forkwood_trees::{Header, Height, Result};
+use std::sync::Arc;
 
 /// The most events on one page.
 pub const EVENTS_PER_PAGE: usize = 64;
@@ -51,6 +52,12 @@ impl Store {
         };
         let next = found.last().map_or(start, |(cursor, _)| *cursor);
         Ok(EventsPage { events: found.iter().map(event).collect::<Result<_>>()?, next })
+    }
+
+    /// The first block with at least this number, if any. For a pruned block this reads the disk.
+    pub fn header_from(&self, block: BlockNumber) -> Result<Option<Arc<Header>>> {
+        let number = self.inner.chain.read().number_from(block);
+        number.map(|number| self.header(number)).transpose()
     }
 
     /// A rewind if `block` was dropped, the commits of the canonical blocks from there on, and at
