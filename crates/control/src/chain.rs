@@ -1,6 +1,15 @@
 //! What the planner needs to know of the chain.
 
-use forkwood_trees::{BlockNumber, ServerId, TreeId};
+use forkwood_trees::{BlockNumber, ServerId, TreeId, TreeKind};
+
+/// The disk that a leaf takes on a holder, with its nodes and its index entry.
+pub fn leaf_bytes(kind: TreeKind) -> u64 {
+    match kind {
+        TreeKind::AppendOnly => 47,
+        TreeKind::IndexedSet => 143,
+        TreeKind::IndexedMap => 165,
+    }
+}
 
 /// The chain and the servers that follow it, as the leader has applied them.
 pub trait Chain {
@@ -17,7 +26,7 @@ pub trait Chain {
     /// Each tree's size at a canonical block that is not below the floor.
     fn sizes(&self, block: BlockNumber) -> Vec<u64>;
 
-    /// The disk that a leaf of this tree takes on a holder, with its nodes and its index entry.
+    /// [`leaf_bytes`] for this tree.
     fn leaf_bytes(&self, tree: TreeId) -> u64;
 
     /// The servers that keep the window and obey the floor, voters included.

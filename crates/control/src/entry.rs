@@ -2,7 +2,7 @@
 
 use crate::map::{CopyId, Floor, Holder, Holding, Map, Site, Stage, Version};
 use crate::settings::Setting;
-use forkwood_trees::{BlockNumber, ExtentId, ServerId};
+use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, ServerId};
 use serde::{Deserialize, Serialize};
 
 /// One step from a [`Map`] to the next.
@@ -20,6 +20,8 @@ pub enum Entry {
     Set(Vec<Setting>),
     /// The operator asks that a holder's extents move to others.
     Retire(ServerId),
+    /// Sets the size of the extents, unless the map has ever had a holder.
+    SetLevel(ExtentLevel),
 }
 
 /// One decision of the planner.
@@ -52,6 +54,8 @@ impl Map {
         match entry {
             Entry::Plan { changes, .. } => changes.iter().for_each(|change| self.change(change)),
             Entry::Set(settings) => self.set(settings),
+            Entry::SetLevel(_) if self.has_floor() || !self.extents.is_empty() => {}
+            Entry::SetLevel(level) => self.level = *level,
             Entry::Retire(id) => {
                 self.holders.entry(*id).and_modify(|holder| holder.is_retiring = true);
             }
@@ -61,8 +65,8 @@ impl Map {
 
     pub(crate) fn begin_entry(&mut self, oldest: BlockNumber) {
         self.version.0 += 1;
-        if self.holders.is_empty() && !self.is_spread() {
-            // With no holders each server folds by itself, but none has passed this block.
+        if !self.has_floor() {
+            // No server can have folded past this block.
             self.floor = Floor { fold_to: oldest, drop_to: oldest, quorum: 0 };
         }
     }

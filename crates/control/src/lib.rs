@@ -26,7 +26,7 @@ mod health;
 mod orders;
 mod plan;
 
-pub use chain::Chain;
+pub use chain::{Chain, leaf_bytes};
 pub use entry::{Change, Entry};
 pub use health::{ExtentCounts, Health, Warning, ZoneHealth};
 pub use heartbeat::{Capacity, ForkServerReport, Have, Heartbeat, Heartbeats, HolderReport};

@@ -22,7 +22,7 @@ pub struct Map {
     pub floor: Floor,
     /// What the operator asks for.
     pub settings: Settings,
-    /// The size of the extents, which never changes.
+    /// The size of the extents, which is fixed once there is a holder.
     pub level: ExtentLevel,
     /// Every holder. One to which nothing is assigned is a *spare*.
     pub holders: BTreeMap<ServerId, Holder>,
@@ -98,6 +98,11 @@ impl Map {
     /// Whether the holders have taken the base over, so that fork servers delete theirs.
     pub fn is_spread(&self) -> bool {
         self.floor.quorum > 0
+    }
+
+    /// Whether servers obey the floor. Until there are holders, each folds by itself.
+    pub fn has_floor(&self) -> bool {
+        self.is_spread() || !self.holders.is_empty()
     }
 
     /// The holdings of one extent.

@@ -218,10 +218,18 @@ impl Applier {
             self.recent.send_modify(|recent| recent.push(relayed, self.log_keep_bytes));
         }
         let is_repeat = match submission.map(|submission| &submission.action) {
-            Some(Action::ChangeMembers { attempt, .. }) => store.verdict(*attempt).await?.is_some(),
+            Some(
+                Action::ChangeMembers { attempt, .. }
+                | Action::Control { attempt: Some(attempt), .. },
+            ) => store.verdict(*attempt).await?.is_some(),
             _ => false,
         };
-        let (next, command) = position.after(entry, is_repeat);
+        let (mut next, command) = position.after(entry, is_repeat);
+        if let Some(Action::Control { entry, .. }) = submission.map(|it| &it.action)
+            && !is_repeat
+        {
+            Arc::make_mut(&mut next.map).apply(entry, store.chain().oldest.number);
+        }
         let verdict = store.apply(next.stamp(), &command, peers).await?;
         if next.admits(self.me, &position) {
             store.end_proposals("its server had it while it was no member of the cluster");

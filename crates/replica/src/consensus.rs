@@ -54,6 +54,11 @@ pub enum Action {
         names: Revocations,
         by: Option<String>,
     },
+    /// Changes the map of the holders. An operator's entry has an attempt, and a plan has none.
+    Control {
+        attempt: Option<AttemptId>,
+        entry: forkwood_control::Entry,
+    },
 }
 
 /// Adds a voter, removes a server of any kind, or both at once.
@@ -75,6 +80,7 @@ impl Action {
         match self {
             Self::Chain(command) => command.attempt(),
             Self::ChangeMembers { attempt, .. } => Some(*attempt),
+            Self::Control { attempt, .. } => *attempt,
             Self::AddFollower { .. }
             | Self::RemoveFollower { .. }
             | Self::SetArchive { .. }

@@ -9,7 +9,8 @@ use crate::{
     store_peers::{StorePeers, learn_members},
 };
 use forkwood_store::{
-    CopyError, NeedsCopy, OpenError, Store, abandon_copy, copy_state, is_being_copied, mend_store,
+    CopyError, NeedsCopy, OpenError, Options, Store, abandon_copy, copy_state, is_being_copied,
+    mend_store,
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::join_all;
@@ -185,7 +186,9 @@ impl Copier {
         // The donor may lack parts of the base, which then come from holders that do not vote.
         learn_members(&node, [donor]).await;
         let peers = StorePeers::new(&node);
-        let copy = copy_state(&config.data_dir, &config.store, peers.clone(), donor, fetched);
+        let top_only = node.roster.is_spread(&node.applier.position()) && !config.store.archive;
+        let options = Options { top_only, ..config.store.clone() };
+        let copy = copy_state(&config.data_dir, &options, peers.clone(), donor, fetched);
         let copied =
             Store::while_layers_are_kept(&config.store, node.me.id, peers, donor, copy).await;
         self.had_donor_at = Instant::now();

@@ -49,7 +49,7 @@ pub async fn run(node: Arc<Node>) {
     }
 }
 
-/// Every voter that such a follower knows may have been replaced while it was away.
+/// Every voter that a follower or holder knows may have been replaced while it was away.
 pub async fn hail_lost_followers(node: Arc<Node>) {
     loop {
         tokio::time::sleep(SILENCE).await;
@@ -61,7 +61,8 @@ pub async fn hail_lost_followers(node: Arc<Node>) {
         let followers = position.followers.keys().copied();
         // A removed voter may pass on the reports of one that it cannot help.
         let is_ready = |id| node.load_reports.of(id, SILENCE).is_some_and(|it| it.is_ready);
-        let lost = followers.filter(|id| !is_ready(*id));
+        let holders = node.oversight.lock().silent.clone();
+        let lost = followers.filter(|id| !is_ready(*id)).chain(holders);
         join_all(lost.map(|id| node.links.call::<()>(id, Lane::Control, &request, SILENCE))).await;
     }
 }

@@ -6,6 +6,7 @@
 //! ```text
 //! replica, lifecycle, service, founding     the way in, and the answers to peers
 //! admin, enlist, revoke, voter, submit, confirm, feed   what needs Raft
+//! control, holder                           planning for the holders, and a server that is one
 //! raft                                      one run of Raft, and the survey before it
 //! abridge, copy, scrub, agreement, reserve, gossip, holders, spreading, store_peers, layers, relay
 //! survivors, succession                     a new cluster from an old one's data
@@ -22,8 +23,10 @@ mod codec;
 mod config;
 mod confirm;
 mod consensus;
+mod control;
 mod copy;
 mod directory;
+mod disk_watch;
 mod enlist;
 mod feed;
 mod founding;
@@ -33,12 +36,14 @@ mod goal;
 #[cfg(test)]
 mod golden;
 mod gossip;
+mod holder;
 mod holders;
 mod layers;
 mod lifecycle;
 mod load_reports;
 mod log;
 mod node;
+mod oversight;
 mod pace;
 mod peer;
 mod position;
@@ -68,11 +73,11 @@ mod watched;
 
 pub use config::{AdmitPeer, Member, ReplicaConfig, Role, default_voters_file};
 pub use founding::{found, found_with};
+pub use holder::{HolderConfig, HolderServer};
 pub use load_reports::LoadReport;
-pub use peer::{ENTRY_BYTES_HEADER, RPC_MARK};
+pub use peer::{ENTRY_BYTES_HEADER, PeerService, RPC_MARK};
 pub use raft::verify_log;
 pub use replica::Replica;
 pub use revoked::{KnownRevocations, Revocations, Revoked};
-pub use service::RpcConnections;
 pub use status::{AdminCommand, Losses, Phase, ReplicaStatus};
 pub use survivors::{Renumbered, Survivors};

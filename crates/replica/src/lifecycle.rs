@@ -1,7 +1,7 @@
 //! Starts a replica's tasks, and stops them.
 
 use crate::{
-    Role, agreement, confirm, copy, directory,
+    Role, agreement, confirm, control, copy, directory, disk_watch,
     enlist::{declare_archive, enlist},
     feed, gossip, holders,
     node::{Node, blocking},
@@ -62,7 +62,8 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
     node.spawn(become_current(node.clone()));
     node.spawn(reserve::run(node.shared.clone()));
     node.spawn(watch_disk(node.shared.clone()));
-    node.spawn(watch_directory(node.shared.clone()));
+    node.spawn(control::leading::run(node.clone()));
+    node.spawn(control::obeying::run(node.shared.clone()));
     Ok(())
 }
 
@@ -134,27 +135,6 @@ async fn sync_store(node: Arc<Node>) {
     }
 }
 
-/// The disk handle refuses every write after a failed sync, so nothing more is acknowledged in
-/// any case. Stopping tells the peers and the operator too.
 async fn watch_disk(node: Arc<Node>) {
-    loop {
-        if let Some(failure) = node.config.store.disk.failure() {
-            tracing::error!(failure, "a sync failed; stopping");
-            node.halt(Code::Storage.because(format!("a sync failed: {failure}")));
-        }
-        sleep(DISK_CHECK_EVERY).await;
-    }
-}
-
-/// An empty mount point looks like a new disk, so a server may start on one. Its disk handle
-/// refuses all changes once the volume is mounted, and a new start finds what is there.
-async fn watch_directory(node: Arc<Node>) {
-    loop {
-        let disk = node.config.store.disk.clone();
-        if let Ok(Err(error)) = blocking(move || disk.check_anchor()).await {
-            tracing::error!(%error, "stopping");
-            return node.halt(error.into());
-        }
-        sleep(DISK_CHECK_EVERY).await;
-    }
+    node.halt(disk_watch::failure(&node.config.store.disk, DISK_CHECK_EVERY).await);
 }

@@ -6,6 +6,7 @@ use crate::{
     consensus::Leadership,
     load_reports::LoadReports,
     log::Log,
+    oversight::Oversight,
     pace::{HANG, Pace},
     peer::{Health, Links},
     read_index::ReadIndex,
@@ -35,6 +36,7 @@ pub struct Node {
     pub read_index: ReadIndex,
     pub load_reports: LoadReports,
     pub roster: HeardRoster,
+    pub oversight: Mutex<Oversight>,
     /// On a voter: the newest voters in its own log or a peer's. Its state may lack them.
     pub surveyed_voters: Mutex<BTreeSet<ServerId>>,
     /// A hint: the newest leader heard of.
@@ -91,6 +93,7 @@ impl Node {
             read_index: ReadIndex::default(),
             load_reports: LoadReports::default(),
             roster: HeardRoster::default(),
+            oversight: Mutex::default(),
             surveyed_voters: Mutex::default(),
             leader: watch::Sender::default(),
             log: Mutex::default(),

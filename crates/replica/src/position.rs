@@ -7,6 +7,7 @@ use crate::{
     registry::Registry,
     voter_sets::VoterSets,
 };
+use forkwood_control::Map;
 use forkwood_store::{Command, Setting, Store};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
 
 /// How far the log has been applied. It is saved as the store's stamp, so it is never ahead of the
@@ -38,6 +40,10 @@ pub struct Position {
     /// Follows `archives` in a stamp, and is left out while empty.
     #[serde(skip)]
     pub registry: Registry,
+    /// Ends a stamp, once an entry has changed it. Its floor comes first, so that a rise does not
+    /// save the holdings again.
+    #[serde(skip)]
+    pub map: Arc<Map>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,6 +77,7 @@ impl Position {
             changes: Changes::default(),
             archives: BTreeSet::new(),
             registry: Registry::default(),
+            map: Arc::default(),
         }
     }
 
@@ -101,8 +108,10 @@ impl Position {
     }
 
     pub fn stamp(&self) -> Vec<u8> {
-        let Self { changes, archives, registry, .. } = self;
-        if *registry != Registry::default() {
+        let Self { changes, archives, registry, map, .. } = self;
+        if **map != Map::default() {
+            codec::encode(&(self, changes, archives, registry.to_json(), map))
+        } else if *registry != Registry::default() {
             codec::encode(&(self, changes, archives, registry.to_json()))
         } else if !archives.is_empty() {
             codec::encode(&(self, changes, archives))
@@ -124,6 +133,9 @@ impl Position {
         }
         if !stamp.is_empty() {
             position.registry = Registry::from_json(&codec::take::<String>(WHAT, &mut stamp)?)?;
+        }
+        if !stamp.is_empty() {
+            position.map = codec::take(WHAT, &mut stamp)?;
         }
         Ok(position)
     }
@@ -175,6 +187,11 @@ impl Position {
                 }
                 Cow::Owned(Command::Nothing)
             }
+            // The applier changes the map, since that needs the window.
+            Some(&Action::Control { attempt, .. }) => Cow::Owned(match attempt {
+                Some(attempt) => Command::Administer { attempt, setting: Setting::Members },
+                None => Command::Nothing,
+            }),
             Some(&Action::ChangeMembers { attempt, ref change }) => {
                 Cow::Owned(match self.goal().after(change).filter(|_| !is_repeat) {
                     Some(goal) => {
@@ -227,6 +244,7 @@ impl Position {
         (config.address_of(id).filter(|at| !is_former(at)))
             .or_else(|| self.voters.get_node(&id).map(|node| &node.addr))
             .or_else(|| self.followers.get(&id))
+            .or_else(|| self.map.holders.get(&id).map(|holder| &holder.site.address))
             .cloned()
     }
 
@@ -241,6 +259,11 @@ impl Position {
         voters
             .map(move |(id, node)| member(id, &node.addr, Role::Voter))
             .chain(self.followers.iter().map(move |(id, at)| member(id, at, Role::Follower)))
+    }
+
+    /// The members that obey the map's floor.
+    pub fn fork_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.members().map(|member| member.id).filter(|id| !self.archives.contains(id))
     }
 
     /// Whether `id` is a member, and no command has asked for its removal.

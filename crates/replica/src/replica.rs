@@ -2,11 +2,15 @@
 
 use crate::{
     AdminCommand, LoadReport, Losses, Member, ReplicaConfig, ReplicaStatus, Revoked, Role, admin,
+    consensus::Action,
+    control::obeying::ask_leader,
     lifecycle,
     node::{Node, joined},
+    peer::{PeerService, ToLeader},
     raft::{Host, lost},
-    revoke, service, submit,
+    revoke, submit,
 };
+use forkwood_control::{Entry, Health, Map};
 use forkwood_store::{Claim, Command, Store, Verdict};
 use forkwood_trees::{AttemptId, BlockNumber, ChainMarks, Code, Error, HeadHold, Result, ServerId};
 use parking_lot::Mutex;
@@ -47,7 +51,7 @@ impl Drop for Owner {
 }
 
 impl Replica {
-    /// Returns before the replica has caught up, which needs [`Replica::peer_routes`] to be
+    /// Returns before the replica has caught up, which needs [`Replica::peer_service`] to be
     /// served. On an empty directory it joins the cluster, and never founds one.
     pub async fn start(mut config: ReplicaConfig) -> Result<Self> {
         config.me()?;
@@ -75,14 +79,9 @@ impl Replica {
         Box::pin(revoke::revoke(&self.node, name, self.client.as_deref(), name_in)).await
     }
 
-    /// For peers only: whoever reaches these can rewrite the log.
-    pub fn peer_routes(&self) -> tonic::service::Routes {
-        service::routes(self.node.clone())
-    }
-
-    /// For the connections of peers that are not HTTP/2.
-    pub fn rpc_connections(&self) -> service::RpcConnections {
-        service::RpcConnections(self.node.clone())
+    /// For peers only: whoever reaches it can rewrite the log.
+    pub fn peer_service(&self) -> PeerService {
+        PeerService::new(self.node.clone())
     }
 
     /// Where peers' connections should be served, out of the way of forks.
@@ -225,6 +224,28 @@ impl Replica {
         let run = admin::run(&self.node, attempt, command, losses, self.client.as_deref());
         let done = self.node.stop.run_until_cancelled(run);
         done.await.ok_or_else(|| Code::OutcomeUnknown.because("the server has stopped"))?
+    }
+
+    /// The holders and their extents, as far as this server has applied the log.
+    pub fn map(&self) -> Arc<Map> {
+        self.node.applier.position().map.clone()
+    }
+
+    /// Logs an operator's change of the map. It takes effect once for each `attempt`.
+    pub async fn change_map(&self, attempt: AttemptId, entry: Entry) -> Result<()> {
+        Command::check_is_free(attempt)?;
+        let action = Action::Control { attempt: Some(attempt), entry };
+        Box::pin(submit::submit_by(&self.node, action, self.client.as_deref())).await.map(drop)
+    }
+
+    /// The holders as the leader sees them.
+    pub async fn holders_health(&self) -> Result<Health> {
+        ask_leader(&self.node, ToLeader::Health).await
+    }
+
+    /// Fails if the chain would halt without this holder.
+    pub async fn check_holder_may_stop(&self, id: ServerId) -> Result<()> {
+        ask_leader(&self.node, ToLeader::MayStop(id)).await
     }
 
     /// Waits until the replica has stopped, by [`Replica::shutdown`] or because its disk failed.

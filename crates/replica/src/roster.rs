@@ -2,7 +2,9 @@
 //!
 //! The leader sends a removed voter no more entries, so that voter's position lists it for ever.
 
-use crate::{Member, ReplicaConfig, Role, peer::Links, position::Position, revoked::Revocations};
+use crate::{
+    Member, ReplicaConfig, Role, codec, peer::Links, position::Position, revoked::Revocations,
+};
 use forkwood_trees::ServerId;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -17,6 +19,8 @@ pub struct Roster {
     members: Vec<Member>,
     archives: BTreeSet<ServerId>,
     pub revoked: Revocations,
+    /// Whether holders have taken the base over.
+    is_spread: bool,
 }
 
 impl Roster {
@@ -31,7 +35,13 @@ impl Roster {
             members: position.members().map(readdress).collect(),
             archives: position.archives.clone(),
             revoked: position.registry.revoked.clone(),
+            is_spread: position.map.is_spread(),
         }
+    }
+
+    /// Of what a holder uses, which most entries leave as it is.
+    pub fn digest(&self) -> [u8; 32] {
+        blake3::hash(&codec::encode(&(&self.members, &self.archives, &self.revoked))).into()
     }
 }
 
@@ -68,6 +78,11 @@ impl HeardRoster {
     /// That of [`Self::members`].
     pub fn membership(&self, position: &Position) -> u64 {
         self.newer_than(position).map_or(position.membership(), |roster| roster.membership)
+    }
+
+    /// As of [`Self::members`].
+    pub fn is_spread(&self, position: &Position) -> bool {
+        self.newer_than(position).map_or(position.map.is_spread(), |roster| roster.is_spread)
     }
 
     /// Those of [`Self::members`] that keep an archive.

@@ -1,107 +1,31 @@
-//! Answers peers: refuses strangers, and hands each request to the part that owns it.
+//! Hands each request of a peer to the part of a fork server that owns it.
 
-use crate::peer::{
-    LackedParts, MAX_MESSAGE_BYTES, PIECE_BYTES, Request, Socket, VERSION, pieces,
-    proto::{
-        Envelope, Piece,
-        peer_server::{Peer, PeerServer},
-    },
-    serve_rpc,
-};
 use crate::{
-    abridge, codec, confirm, feed, gossip,
+    abridge, codec, confirm, control, feed, gossip,
     node::blocking,
+    peer::{Answerer, LackedParts, Links, Request},
     raft::{Floor, Host, lost, tail, tenure, to_leader},
     roster::Roster,
     submit, voter,
 };
 use bytes::Bytes;
-use forkwood_trees::{Code, Result, ServerId};
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use std::sync::{Arc, atomic::Ordering};
-use tonic::{Response, Status, Streaming, service::Routes};
-
-pub fn routes(node: Arc<Host>) -> Routes {
-    Routes::new(PeerServer::new(Service(node)).max_decoding_message_size(MAX_MESSAGE_BYTES))
-}
-
-/// Serves the connections of peers that are not HTTP/2.
-#[derive(Clone)]
-pub struct RpcConnections(pub(crate) Arc<Host>);
-
-impl RpcConnections {
-    /// Answers on this task. The socket's first byte, still unread, is [`crate::RPC_MARK`].
-    pub async fn serve(&self, socket: impl Socket) -> std::io::Result<()> {
-        let answers = serve_rpc(socket, |envelope| serve(&self.0, envelope));
-        self.0.stop.run_until_cancelled(answers).await.unwrap_or(Ok(()))
-    }
-}
-
-struct Service(Arc<Host>);
+use forkwood_trees::{Result, ServerId};
+use std::sync::Arc;
+use tokio_util::sync::CancellationToken;
 
 #[tonic::async_trait]
-impl Peer for Service {
-    type FetchStream = BoxStream<'static, Result<Piece, Status>>;
-
-    async fn call(
-        &self,
-        request: tonic::Request<Streaming<Envelope>>,
-    ) -> Result<Response<Piece>, Status> {
-        let mut envelopes = request.into_inner();
-        let mut envelope = envelopes.message().await?.unwrap_or_default();
-        let mut pieces: Vec<Bytes> = envelopes.map_ok(|more| more.body).try_collect().await?;
-        if !pieces.is_empty() {
-            pieces.insert(0, envelope.body);
-            envelope.body =
-                codec::copying(pieces.len() * PIECE_BYTES, move || pieces.concat()).into();
-        }
-        let data = self.reply(envelope).await?;
-        Ok(Response::new(Piece { total_bytes: data.len() as u64, data }))
+impl Answerer for Host {
+    fn links(&self) -> &Links {
+        &self.links
     }
 
-    async fn fetch(
-        &self,
-        request: tonic::Request<Envelope>,
-    ) -> Result<Response<Self::FetchStream>, Status> {
-        let data = self.reply(request.into_inner()).await?;
-        let total_bytes = data.len() as u64;
-        let pieces = pieces(data).map(move |data| Ok(Piece { total_bytes, data }));
-        Ok(Response::new(stream::iter(pieces).boxed()))
+    fn stop(&self) -> &CancellationToken {
+        &self.stop
     }
-}
 
-impl Service {
-    async fn reply(&self, envelope: Envelope) -> Result<Bytes, Status> {
-        self.0.unless_stopped(serve(&self.0, envelope)).await.map_err(|error| {
-            Status::with_details(tonic::Code::Aborted, &error.message, codec::encode(&error).into())
-        })
+    async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
+        answer(&self, from, request).await
     }
-}
-
-async fn serve(node: &Arc<Host>, envelope: Envelope) -> Result<Bytes> {
-    admit(node, &envelope)?;
-    let request = codec::decode("a peer's request", &envelope.body)?;
-    let reply = answer(node, ServerId(envelope.from), request).await?;
-    node.links.sent_bytes.fetch_add(reply.len() as u64, Ordering::Relaxed);
-    Ok(reply)
-}
-
-fn admit(node: &Host, envelope: &Envelope) -> Result<()> {
-    let Envelope { version, cluster, founding, to, .. } = envelope;
-    let (config, position) = (&node.config, node.applier.position());
-    let both_have_state = !founding.is_empty() && !position.founding.is_empty();
-    let mismatch = if *version != VERSION {
-        format!("speaks peer protocol {VERSION}, not {version}")
-    } else if *cluster != config.cluster {
-        format!("belongs to the cluster `{}`, not to `{cluster}`", config.cluster)
-    } else if both_have_state && *founding != position.founding {
-        "was founded with another genesis, history or set of voters".to_owned()
-    } else if *to != config.id.0 {
-        format!("was dialled as server {to}")
-    } else {
-        return Ok(());
-    };
-    Err(Code::PermissionDenied.because(format!("server {} {mismatch}", config.id)))
 }
 
 async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<Bytes> {
@@ -140,6 +64,9 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         }
         Request::UnheardParts => encode(&node.applier.store()?.unheard_parts()),
         Request::Holdings => encode(&voter::Holdings::of(node)?),
+        Request::ToLeader { question, leader_only } => {
+            return Box::pin(control::leading::answer(node, question, leader_only)).await;
+        }
         Request::Ping => encode(&node.health()),
         Request::HoldLog => encode(&node.run().map(|run| run.hold_log())?),
         Request::Store(request) => return node.applier.store()?.answer(request).await,
@@ -178,6 +105,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::peer::{PeerService, VERSION, proto::Envelope};
     use crate::{Member, ReplicaConfig, Role, node::Node};
 
     #[tokio::test]
@@ -185,7 +113,7 @@ mod tests {
         let members = vec![Member { id: ServerId(1), address: "a:1".into(), role: Role::Voter }];
         let config = ReplicaConfig::new("test".into(), ServerId(1), "unused".into(), members);
         let node = Node::new(config, tokio::runtime::Handle::current()).unwrap();
-        let service = Service(Arc::new(Host::new(node)));
+        let service = PeerService::new(Arc::new(Host::new(node)));
         let body = codec::encode(&Request::Ping).into();
         let good = Envelope {
             version: VERSION,

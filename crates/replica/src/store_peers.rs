@@ -11,19 +11,17 @@ use crate::{
 };
 use bytes::Bytes;
 use forkwood_store::{
-    OpenError, Store, lacks_archive,
+    Floor, OpenError, Options, Store, lacks_archive,
     peers::{self, Peers},
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
-use futures::future::{BoxFuture, Either, join_all};
+use futures::future::{BoxFuture, join_all};
 use std::{
     collections::BTreeSet,
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
-/// The store sets its own, shorter deadlines.
-const TIMEOUT: Duration = Duration::from_secs(600);
 const ROSTER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest that news of a server which is well takes to go round.
 const NEWS_DELAY: Duration = Duration::from_secs(10);
@@ -36,7 +34,10 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
         node.progress.lock().copying = Some("it is starting its archive".into());
     }
     let config = node.config.clone();
-    let opened = blocking(move || Store::open_if_sound(&config.data_dir, config.store.clone()));
+    // It must delete no layer before its map is read.
+    let floor = config.store.spread.is_none().then(Floor::default);
+    let options = Options { floor, ..config.store.clone() };
+    let opened = blocking(move || Store::open_if_sound(&config.data_dir, options));
     let store = opened.await.map_err(OpenError::Refused)??;
     let position = Position::of(&store, &node.config).map_err(OpenError::Refused)?;
     store.connect(node.me.id, StorePeers::new(node));
@@ -116,14 +117,7 @@ impl Peers for StorePeers {
         let node = self.node.upgrade();
         Box::pin(async move {
             let node = node.ok_or_else(|| Code::Unavailable.because("this server has stopped"))?;
-            let (links, request) = (&node.links, Request::Store(body));
-            let reply = match lane {
-                peers::Lane::Reads => Either::Left(links.ask(to, &request)),
-                peers::Lane::Bulk => {
-                    Either::Right(links.call_raw(to, Lane::Copies, &request, TIMEOUT))
-                }
-            };
-            node.unless_stopped(reply).await
+            node.unless_stopped(node.links.ask_store(to, lane, body)).await
         })
     }
 
@@ -166,7 +160,7 @@ async fn a_server_that_is_just_back_in_touch_takes_nobody_for_away() {
     let peers = StorePeers { node: Arc::downgrade(&node), since: Instant::now() - NEWS_DELAY };
     let back = Instant::now();
     while !peers.is_away(peer, &Links::refused_by(peer), Duration::MAX) {
-        assert!(back.elapsed() < TIMEOUT, "it is never away");
+        assert!(back.elapsed() < Duration::from_secs(600), "it is never away");
         tokio::time::sleep(Duration::from_millis(10)).await;
         node.touch();
     }

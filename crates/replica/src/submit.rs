@@ -19,7 +19,8 @@ pub async fn submit(node: &Host, action: Action) -> Verdict {
     submit_by(node, action, None).await
 }
 
-async fn submit_by(node: &Host, action: Action, by: Option<&str>) -> Verdict {
+/// As [`submit`], but the leader refuses it if `by` is revoked.
+pub async fn submit_by(node: &Host, action: Action, by: Option<&str>) -> Verdict {
     let settled = async { Ok(settle(node, action, by).await) };
     node.within(TIMEOUT, settled).await.map_err(|e| Code::OutcomeUnknown.because(e.message))?
 }

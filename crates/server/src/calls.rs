@@ -91,7 +91,7 @@ impl Router {
         let v1 = reflection().build_v1();
         let v1alpha = reflection().build_v1alpha();
         let service = ForkwoodServer::new(Service(node.clone()));
-        let routes = (node.replica.peer_routes())
+        let routes = (node.replica.peer_service().routes())
             .add_service(service.max_decoding_message_size(SMALL_REQUEST_BYTES))
             .add_service(health.max_decoding_message_size(SMALL_REQUEST_BYTES))
             .add_service(v1.expect(valid).max_decoding_message_size(SMALL_REQUEST_BYTES))

@@ -191,7 +191,7 @@ async fn serve_connection(
     let serving = async {
         let mut socket = BufReader::with_capacity(1, socket);
         if is_peer && timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await?? == [RPC_MARK] {
-            return Ok(router.node.replica.rpc_connections().serve(socket).await?);
+            return Ok(router.node.replica.peer_service().serve_rpc(socket).await?);
         }
         let socket = Corked::new(Box::new(socket), caller.connection.clone());
         let handshake = h2::server::Builder::new()

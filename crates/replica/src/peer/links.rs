@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{ReplicaConfig, codec, consensus::Voters, position::Position};
 use bytes::{Bytes, BytesMut};
+use forkwood_store::peers;
 use forkwood_trees::{Code, Error, Result, ServerId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
@@ -24,6 +25,8 @@ use tokio::{runtime::Handle, sync::watch};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::Channel;
 
+/// A store sets its own, shorter deadlines.
+const STORE_TIMEOUT: Duration = Duration::from_secs(600);
 /// A reply that has begun may pause for this long.
 const STALL: Duration = Duration::from_secs(1);
 
@@ -45,8 +48,8 @@ struct Link {
 }
 
 pub struct Links {
-    config: Arc<ReplicaConfig>,
-    position: watch::Receiver<Arc<Position>>,
+    pub(super) config: Arc<ReplicaConfig>,
+    pub(super) position: watch::Receiver<Arc<Position>>,
     runtime: Handle,
     /// Addresses of voters whose entry is not applied here yet.
     heard_of: Mutex<HashMap<ServerId, String>>,
@@ -152,6 +155,15 @@ impl Links {
             Ok(answer) => Ok(answer.data),
             Err(Ended::Refused) => Err(Self::refused_by(to)),
             Err(Ended::Broken) => Err(unreachable(to, "its connection broke")),
+        }
+    }
+
+    /// Carries one store's request to another's.
+    pub async fn ask_store(&self, to: ServerId, lane: peers::Lane, body: Bytes) -> Result<Bytes> {
+        let request = Request::Store(body);
+        match lane {
+            peers::Lane::Reads => self.ask(to, &request).await,
+            peers::Lane::Bulk => self.call_raw(to, Lane::Copies, &request, STORE_TIMEOUT).await,
         }
     }
 

@@ -94,6 +94,8 @@ pub enum Request {
     UnheardParts,
     /// `Holdings`.
     Holdings,
+    /// Whatever the question names.
+    ToLeader { question: super::ToLeader, leader_only: bool },
     /// A client's hold, for the leader: `ChainMarks`.
     HoldHead { identity: String, hold: HeadHold, leader_only: bool },
 }

@@ -1,14 +1,18 @@
 //! How servers talk to each other.
 
+mod control;
 mod dial;
 mod links;
 mod message;
 mod rpc;
+mod serving;
 
+pub use control::{Briefing, Charter, HEARTBEAT_PERIOD, ToLeader};
 pub use dial::Socket;
 pub use links::{Incoming, Lane, Links};
 pub use message::{Abridged, Ballot, Feed, Health, LOG_HOLD, LackedParts, Request};
-pub use rpc::{RPC_MARK, serve_rpc};
+pub use rpc::RPC_MARK;
+pub use serving::{Answerer, PeerService};
 
 #[allow(clippy::all)]
 pub mod proto {

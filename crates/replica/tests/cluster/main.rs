@@ -13,6 +13,7 @@ mod former_voters;
 mod handover;
 mod hangs;
 mod harness;
+mod holders;
 mod lag;
 mod lost;
 mod membership;

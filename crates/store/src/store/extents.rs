@@ -46,6 +46,17 @@ impl Store {
         FloorNeeds { pinned: base.started(), synced, has_base: base.is_complete() }
     }
 
+    /// The final block up to which layers must go, if the rest are to fit the budget for pins.
+    pub fn over_pin_budget(&self) -> BlockNumber {
+        let chain = self.inner.chain.read();
+        let kept = self.inner.layers_through(&chain, chain.oldest().number);
+        drop(chain);
+        let from = |block| &kept[kept.partition_point(|layer| layer.number() < block)..];
+        let over =
+            kept.partition_point(|it| self.inner.budget_passed_by(from(it.number())).is_some());
+        kept[..over].last().map_or(BlockNumber(0), |layer| layer.number())
+    }
+
     /// Deletes the store's own folded leaves, and reads them from the holders from now on. Only a pin
     /// below the floor notices, and ends. It refuses unless the store has a floor, and a holder that
     /// is heard for each extent.

@@ -226,7 +226,7 @@ impl Inner {
     }
 
     /// The unfolded canonical layers up to `last`, oldest first.
-    fn layers_through(&self, chain: &Chain, last: BlockNumber) -> Vec<Arc<Layer>> {
+    pub(super) fn layers_through(&self, chain: &Chain, last: BlockNumber) -> Vec<Arc<Layer>> {
         let layer_set = self.storage.layer_set.load();
         let blocks = chain.canonical_after(layer_set.folded).take_while(|&block| block <= last);
         blocks.filter_map(|block| layer_set.layers.get(&block).cloned()).collect()
@@ -288,7 +288,7 @@ impl Inner {
     }
 
     /// The budget for pins that `layers` pass, if any.
-    fn budget_passed_by(&self, layers: &[Arc<Layer>]) -> Option<String> {
+    pub(super) fn budget_passed_by(&self, layers: &[Arc<Layer>]) -> Option<String> {
         let options = &self.storage.options;
         let used = |of: fn(&Layer) -> u64| layers.iter().map(|layer| of(layer)).sum::<u64>();
         let budgets = [

@@ -3,7 +3,7 @@
 mod wire;
 
 use forkwood_replica::{
-    AdminCommand, Member, Phase, RPC_MARK, Replica, ReplicaConfig, ReplicaStatus, Role,
+    AdminCommand, Member, PeerService, Phase, RPC_MARK, Replica, ReplicaConfig, ReplicaStatus, Role,
 };
 use forkwood_store::{Command, Fork, Store, Verdict};
 use forkwood_trees::{
@@ -96,24 +96,28 @@ impl Cluster {
     pub async fn start(&self, id: ServerId) {
         let replica = Replica::start(self.config(id)).await.unwrap();
         let _entered = replica.runtime().enter();
+        self.listen(id, replica.peer_service());
+        self.running.lock().insert(id, replica.clone());
+    }
+
+    /// Serves a server's peers on the current runtime.
+    pub fn listen(&self, id: ServerId, converse: PeerService) {
         let incoming = TcpIncoming::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         self.wire.listen(id, incoming.local_addr().unwrap());
-        let server = tonic::transport::Server::builder().add_routes(replica.peer_routes());
+        let server = tonic::transport::Server::builder().add_routes(converse.clone().routes());
         let (for_grpc, grpc) = futures::channel::mpsc::unbounded::<std::io::Result<_>>();
         tokio::spawn(server.serve_with_incoming(grpc));
-        let converse = replica.rpc_connections();
         tokio::spawn(incoming.with_nodelay(Some(true)).try_for_each_concurrent(None, move |tcp| {
             let (converse, for_grpc) = (converse.clone(), for_grpc.clone());
             async move {
                 let mut first = [0];
                 match tcp.peek(&mut first).await {
-                    Ok(_) if first == [RPC_MARK] => drop(converse.serve(tcp).await),
+                    Ok(_) if first == [RPC_MARK] => drop(converse.serve_rpc(tcp).await),
                     _ => drop(for_grpc.unbounded_send(Ok(tcp))),
                 }
                 Ok(())
             }
         }));
-        self.running.lock().insert(id, replica.clone());
     }
 
     /// Starts servers, and waits until they serve.

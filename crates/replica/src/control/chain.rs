@@ -1,0 +1,63 @@
+//! The chain as the planner sees it.
+
+use crate::position::Position;
+use forkwood_control::{Chain, Heartbeats, Situation};
+use forkwood_store::{ChainSummary, Store};
+use forkwood_trees::{BlockNumber, Error, Result, ServerId, TreeId};
+use std::cell::OnceCell;
+
+/// Asks `decide` about the situation. It blocks. `expired` is the window's oldest block as it was
+/// one deadline for pins ago.
+pub fn consider<T>(
+    store: &Store,
+    position: &Position,
+    (heartbeats, expired): (&Heartbeats, BlockNumber),
+    decide: impl FnOnce(Situation) -> T,
+) -> Result<T> {
+    let overdue = expired.max(store.over_pin_budget());
+    let chain =
+        Applied { store, position, overdue, summary: store.chain(), failure: OnceCell::new() };
+    let decided = decide(Situation { map: &position.map, heartbeats, chain: &chain });
+    chain.failure.into_inner().map_or(Ok(decided), Err)
+}
+
+struct Applied<'a> {
+    store: &'a Store,
+    position: &'a Position,
+    summary: ChainSummary,
+    overdue: BlockNumber,
+    /// A header could not be read, which voids whatever was decided.
+    failure: OnceCell<Error>,
+}
+
+impl Chain for Applied<'_> {
+    fn tip(&self) -> BlockNumber {
+        self.summary.tip.number
+    }
+
+    fn oldest(&self) -> BlockNumber {
+        self.summary.oldest.number
+    }
+
+    fn overdue(&self) -> BlockNumber {
+        self.overdue.min(self.oldest())
+    }
+
+    fn sizes(&self, block: BlockNumber) -> Vec<u64> {
+        let header = self.store.header(block).map_err(|error| self.failure.set(error));
+        header.iter().flat_map(|header| &header.trees).map(|tree| tree.size).collect()
+    }
+
+    fn leaf_bytes(&self, tree: TreeId) -> u64 {
+        forkwood_control::leaf_bytes(self.store.genesis().trees[tree.at()].kind)
+    }
+
+    fn fork_servers(&self) -> Vec<ServerId> {
+        self.position.fork_servers().collect()
+    }
+
+    fn voter_sets(&self) -> Vec<Vec<ServerId>> {
+        let sets = self.position.voters.get_joint_config().iter();
+        sets.map(|set| set.iter().copied().collect()).collect()
+    }
+}

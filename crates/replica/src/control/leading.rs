@@ -1,0 +1,166 @@
+//! The leader's side: it hears the heartbeats, logs the planner's entries and gives the orders.
+
+use super::chain;
+use crate::{
+    codec::encode,
+    consensus::{Action, Leadership, Submission},
+    node::{Node, blocking},
+    peer::{Briefing, Charter, HEARTBEAT_PERIOD, Request, ToLeader},
+    raft::Host,
+    roster::Roster,
+    watched,
+};
+use bytes::Bytes;
+use forkwood_control::{Heartbeat, Situation};
+use forkwood_trees::{Code, Result, ServerId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+/// Plans whenever this server leads.
+pub async fn run(node: Arc<Host>) {
+    loop {
+        let is_mine = |it: &Option<Leadership>| it.is_some_and(|it| it.node_id == node.me.id);
+        let leader = watched::until(&node.leader, is_mine).await.expect("it has waited for one");
+        node.oversight.lock().heartbeats.take_over();
+        tokio::select! {
+            _ = watched::until(&node.leader, |now| *now != Some(leader)) => {}
+            () = lead(&node, leader) => {}
+        }
+    }
+}
+
+async fn lead(node: &Host, leader: Leadership) {
+    let mut ticks = interval(HEARTBEAT_PERIOD);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        if !node.in_touch() {
+            // It may be cut off, and must hear from everyone afresh before it judges them.
+            node.oversight.lock().heartbeats.take_over();
+            continue;
+        }
+        node.oversight.lock().heartbeats.tick(HEARTBEAT_PERIOD.as_millis() as u64);
+        if let Err(error) = plan(node, leader).await.and(brief(node).await) {
+            tracing::debug!(%error, "no plan for the holders could be made");
+        }
+    }
+}
+
+/// The entry is logged under this leadership or not at all, since its facts are only as fresh.
+async fn plan(node: &Host, leader: Leadership) -> Result<()> {
+    let Some(entry) = consider(node, |now| now.plan()).await? else { return Ok(()) };
+    let action = Action::Control { attempt: None, entry };
+    let submission = Submission { origin: node.me.id, nonce: rand::random(), action };
+    let applied = node.applier.expect_verdict(submission.nonce);
+    if node.run()?.propose(node, leader, submission, None, node.applier.applied()).await? {
+        let _or_the_next_plan_is_void = timeout(HEARTBEAT_PERIOD, applied).await;
+    }
+    Ok(())
+}
+
+/// Prepares the replies to the next heartbeats, so that each costs only a look-up.
+async fn brief(node: &Node) -> Result<()> {
+    let roster_digest = Roster::of(&node.applier.position(), &node.config).digest();
+    let prepare = move |now: Situation| (briefings(now, roster_digest), silent(now));
+    let (briefings, silent) = consider(node, prepare).await?;
+    let mut oversight = node.oversight.lock();
+    (oversight.briefings, oversight.silent) = (briefings, silent);
+    Ok(())
+}
+
+fn briefings(now: Situation, roster_digest: [u8; 32]) -> BTreeMap<ServerId, Briefing> {
+    let briefing = |orders| Briefing { orders: Some(orders), roster_digest, ..Briefing::default() };
+    let mut all = BTreeMap::from_iter(now.orders().into_iter().map(|(id, it)| (id, briefing(it))));
+    for (extent, holding) in now.map.all_holdings() {
+        let twins = &mut all.entry(holding.holder).or_default().twins;
+        for twin in now.map.holdings(extent).iter().filter(|it| it.holder != holding.holder) {
+            let address = || now.map.holders[&twin.holder].site.address.clone();
+            twins.entry(twin.holder).or_insert_with(address);
+        }
+    }
+    all
+}
+
+fn silent(now: Situation) -> BTreeSet<ServerId> {
+    let is_silent = |&id: &_| now.heartbeats.is_complete() && now.heartbeats.fresh(id).is_none();
+    now.map.holders.keys().copied().filter(is_silent).collect()
+}
+
+async fn consider<T: Send + 'static>(
+    node: &Node,
+    decide: impl FnOnce(Situation) -> T + Send + 'static,
+) -> Result<T> {
+    let (position, store) = (node.applier.position(), node.applier.store()?);
+    let (heartbeats, expired) = {
+        let oversight = node.oversight.lock();
+        (oversight.heartbeats.clone(), oversight.expired)
+    };
+    blocking(move || chain::consider(&store, &position, (&heartbeats, expired), decide)).await?
+}
+
+/// Answers as the leader, or passes the question on to it unless `leader_only` is set.
+pub async fn answer(node: &Node, question: ToLeader, leader_only: bool) -> Result<Bytes> {
+    let no_leader =
+        || Code::Unavailable.because(format!("server {} reaches no leader", node.me.id));
+    match node.leader_id() {
+        Some(leader) if leader != node.me.id && !leader_only => {
+            let request = Request::ToLeader { question, leader_only: true };
+            let reply = timeout(2 * HEARTBEAT_PERIOD, node.links.ask(leader, &request)).await;
+            reply.map_err(|_| no_leader())?
+        }
+        Some(leader) if leader == node.me.id && node.in_touch() => {
+            answer_as_leader(node, question).await.map(Into::into)
+        }
+        _ => Err(no_leader()),
+    }
+}
+
+async fn answer_as_leader(node: &Node, question: ToLeader) -> Result<Vec<u8>> {
+    Ok(match question {
+        ToLeader::Heartbeat(from, heartbeat) => encode(&hear(node, from, heartbeat)?),
+        ToLeader::Heartbeats => encode(&node.oversight.lock().heartbeats),
+        ToLeader::Charter => {
+            let (position, genesis) =
+                (node.applier.position(), node.applier.store()?.genesis_toml().await);
+            encode(&Charter {
+                genesis,
+                level: position.map.level,
+                founding: position.founding.clone(),
+            })
+        }
+        ToLeader::Health => encode(&consider(node, |now| now.health()).await?),
+        ToLeader::MayStop(id) => encode(&consider(node, move |now| now.check_may_stop(id)).await??),
+    })
+}
+
+fn hear(node: &Node, from: ServerId, heartbeat: Heartbeat) -> Result<Briefing> {
+    if heartbeat.fork_server.is_none() {
+        check_may_hold(node, from)?;
+    }
+    let mut oversight = node.oversight.lock();
+    let mut briefing = oversight.briefings.get(&from).cloned().unwrap_or_default();
+    briefing.leader = node.me.id;
+    if heartbeat.fork_server.is_some() {
+        briefing.silent = oversight.silent.clone();
+    }
+    // One that reports on no role only asks for its orders, and must not pass for alive.
+    if heartbeat != Heartbeat::default() {
+        oversight.heartbeats.hear(from, heartbeat);
+    }
+    Ok(briefing)
+}
+
+fn check_may_hold(node: &Node, id: ServerId) -> Result<()> {
+    let position = node.applier.position();
+    let why = if position.voters.get_node(&id).is_some() || position.followers.contains_key(&id) {
+        format!("a fork server has the id {id}, so a holder needs another")
+    } else if node.config.store.spread.is_some() {
+        "this cluster's base is cut into parts, and cannot be given to holders".into()
+    } else {
+        return Ok(());
+    };
+    Err(Code::InvalidArgument.because(why))
+}

@@ -1,0 +1,6 @@
+//! A fork server's part in spreading the base over holders. `forkwood_control` makes the decisions.
+
+mod chain;
+pub mod leading;
+pub mod obeying;
+mod routes;

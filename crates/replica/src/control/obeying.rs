@@ -1,0 +1,116 @@
+//! Every fork server's side: it sends heartbeats, and holds its store to the map.
+
+use super::{leading, routes};
+use crate::{
+    Role, codec,
+    node::Node,
+    peer::{Briefing, HEARTBEAT_PERIOD, Request, ToLeader},
+    relay,
+};
+use forkwood_control::{ForkServerReport, Heartbeat};
+use forkwood_store::{Floor, FloorNeeds};
+use forkwood_trees::{Result, ServerId};
+use serde::de::DeserializeOwned;
+use std::{collections::BTreeSet, sync::Arc};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+/// A voter copies the leader's table once in this many heartbeats.
+const BEATS_PER_COPY: u64 = 10;
+
+pub async fn run(node: Arc<Node>) {
+    // An archive keeps a whole base, and folds by itself.
+    if !node.config.store.archive {
+        let silent = watch::Sender::default();
+        tokio::join!(beat(&node, &silent), follow_map(&node, silent.subscribe()), shed_base(&node));
+    }
+}
+
+/// Asks the leader, by way of another voter if it cannot be reached from here.
+pub async fn ask_leader<T: DeserializeOwned>(node: &Node, question: ToLeader) -> Result<T> {
+    let mut reply = leading::answer(node, question.clone(), false).await;
+    let other = relay::upstream(node).into_iter().find(|&id| Some(id) != node.leader_id());
+    if let (Err(_), Some(other)) = (&reply, other) {
+        let request = Request::ToLeader { question, leader_only: false };
+        reply = timeout(HEARTBEAT_PERIOD, node.links.ask(other, &request)).await.unwrap_or(reply);
+    }
+    codec::decode("the leader's reply", &reply?)
+}
+
+async fn beat(node: &Node, silent: &watch::Sender<BTreeSet<ServerId>>) {
+    for count in 0_u64.. {
+        sleep(HEARTBEAT_PERIOD).await;
+        let Ok(report) = report(node) else { continue };
+        let heartbeat = Heartbeat { fork_server: Some(report), holder: None };
+        let briefing =
+            ask_leader::<Briefing>(node, ToLeader::Heartbeat(node.me.id, heartbeat)).await;
+        let Ok(Briefing { leader, silent: now, .. }) = briefing else { continue };
+        silent.send_if_modified(|before| std::mem::replace(before, now) != *before);
+        if node.me.role == Role::Voter
+            && leader != node.me.id
+            && count.is_multiple_of(BEATS_PER_COPY)
+            && let Ok(heartbeats) = ask_leader(node, ToLeader::Heartbeats).await
+        {
+            let mut oversight = node.oversight.lock();
+            oversight.heartbeats = heartbeats;
+            // It may have been elected while the copy was on its way.
+            oversight.heartbeats.take_over();
+        }
+    }
+}
+
+fn report(node: &Node) -> Result<ForkServerReport> {
+    let store = node.applier.store()?;
+    let oldest = store.chain().oldest.number;
+    node.oversight.lock().note_window(oldest, node.config.store.pin_deadline);
+    let FloorNeeds { pinned, synced, has_base } = store.floor_needs();
+    Ok(ForkServerReport { pinned, synced, has_base })
+}
+
+async fn follow_map(node: &Node, mut silent: watch::Receiver<BTreeSet<ServerId>>) {
+    let (mut positions, mut stores) =
+        (node.applier.position.subscribe(), node.applier.store.subscribe());
+    loop {
+        let position = node.applier.position();
+        let map = &position.map;
+        if let Ok(store) = node.applier.store()
+            && node.config.store.spread.is_none()
+        {
+            let floor = Floor { fold_to: map.floor.fold_to, drop_to: map.floor.drop_to };
+            store.set_routes(
+                map.level,
+                routes::of(node.me.id, &position, &silent.borrow_and_update()),
+            );
+            store.set_floor(map.has_floor().then_some(floor));
+        }
+        tokio::select! {
+            _ = async { positions.wait_for(|now| now.map.version != map.version).await.map(drop) } => {}
+            _ = stores.changed() => {}
+            _ = silent.changed() => {}
+        }
+    }
+}
+
+/// Deletes the whole base once the holders have taken it over, and no older pin reads it.
+async fn shed_base(node: &Node) {
+    let mut stores = node.applier.store.subscribe();
+    loop {
+        node.applier.until(|position| position.map.is_spread()).await;
+        // After a power cut it must not come back with neither a base nor the map.
+        node.applier.make_durable(node.applier.applied()).await;
+        let fold_to = node.applier.position().map.floor.fold_to;
+        let store = stores.borrow_and_update().clone();
+        let is_shed = match store.filter(|store| store.floor_needs().pinned >= fold_to) {
+            Some(store) => {
+                store.drop_base().await.inspect_err(|why| tracing::debug!("{why}")).is_ok()
+            }
+            None => false,
+        };
+        if is_shed {
+            stores.changed().await.expect("the sender is part of this node");
+        }
+        sleep(HEARTBEAT_PERIOD).await;
+    }
+}

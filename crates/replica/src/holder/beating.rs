@@ -1,0 +1,128 @@
+//! A holder's heartbeat: what it reports, and what it learns from the reply.
+
+use super::{duties::have, node::HolderNode};
+use crate::{
+    codec,
+    node::blocking,
+    peer::{Briefing, Charter, HEARTBEAT_PERIOD, Request, ToLeader},
+    revoked::KnownRevocations,
+    roster::Roster,
+};
+use forkwood_control::{Capacity, Heartbeat, HolderReport, Orders};
+use forkwood_store::{Condition, Holder};
+use forkwood_trees::{Code, Genesis, Result, ServerId};
+use serde::de::DeserializeOwned;
+use std::sync::Arc;
+use tokio::time::{sleep, timeout};
+
+/// A key index takes 12.5 bytes a leaf.
+const INDEX_BYTES_PER_TWO_LEAVES: u64 = 25;
+
+pub async fn run(node: Arc<HolderNode>) {
+    let (mut roster_digest, mut last_failure) = (None, None);
+    for turn in 0_usize.. {
+        let servers = node.fork_servers();
+        let next = servers.get(turn % servers.len().max(1)).copied();
+        let Some(via) = node.leader.lock().take().or(next) else {
+            return node.halt(Code::InvalidArgument.because("the members include no voter"));
+        };
+        let failure = beat(&node, via, &mut roster_digest).await.err();
+        if let Some(error) = failure.as_ref().filter(|it| last_failure != Some(it.code)) {
+            tracing::warn!(%error, "the leader does not take this holder's heartbeat");
+        }
+        last_failure = failure.map(|it| it.code);
+        sleep(if last_failure.is_some() { HEARTBEAT_PERIOD / 4 } else { HEARTBEAT_PERIOD }).await;
+    }
+}
+
+async fn beat(node: &Arc<HolderNode>, via: ServerId, known: &mut Option<[u8; 32]>) -> Result<()> {
+    let reporter = node.clone();
+    let heartbeat =
+        Heartbeat { fork_server: None, holder: blocking(move || report(&reporter)).await?? };
+    let briefing =
+        ask(node, via, to_leader(ToLeader::Heartbeat(node.config.id, heartbeat))).await?;
+    let Briefing { leader, orders, twins, roster_digest, .. } = briefing;
+    *node.leader.lock() = Some(leader);
+    // The size of the extents is fixed only once a holder is in the map.
+    let Some(orders) = orders else { return Ok(()) };
+    if node.stamp.lock().founding.is_empty() {
+        create(node, ask(node, via, to_leader(ToLeader::Charter)).await?).await?;
+    }
+    if *known != Some(roster_digest) {
+        let roster: Roster = ask(node, via, Request::Roster).await?;
+        *known = Some(roster.digest());
+        KnownRevocations::learn(&node.config.revocations, &roster.revoked);
+        node.roster.note(roster, &node.links);
+    }
+    twins.iter().for_each(|(id, address)| node.links.learn_address(*id, address));
+    node.store()?.set_twins(twins.into_keys().collect());
+    take(node, orders);
+    let revoked = node.config.revocations.borrow().revoked.clone();
+    node.save(|stamp| stamp.revoked = revoked).await
+}
+
+/// A deposed leader's orders may come after its successor's.
+fn take(node: &HolderNode, orders: Orders) {
+    let age = |it: &Orders| (it.version, it.floor.fold_to, it.floor.drop_to);
+    let saved = node.stamp.lock().version;
+    node.orders.send_if_modified(|known| {
+        let is_news = orders.version >= saved
+            && known.as_ref().is_none_or(|known| age(known) <= age(&orders) && *known != orders);
+        if is_news {
+            *known = Some(orders);
+        }
+        is_news
+    });
+}
+
+/// A directory that cannot be made a holder's needs an operator, so that stops the server.
+async fn create(node: &Arc<HolderNode>, charter: Charter) -> Result<()> {
+    let (Charter { genesis, level, founding }, config) = (charter, node.config.clone());
+    if node.store().is_err() {
+        let made = blocking(move || {
+            let genesis = Genesis::from_toml(&String::from_utf8_lossy(&genesis))?;
+            Holder::create(&config.data_dir, &genesis, level, &config.store)?;
+            Holder::open(&config.data_dir, config.store.clone())
+        });
+        node.install(made.await?.inspect_err(|error| node.halt(error.clone()))?)?;
+    }
+    node.save(|stamp| stamp.founding = founding).await
+}
+
+/// It blocks. There is nothing to report until a fork server has said whose chain the extents are of.
+fn report(node: &HolderNode) -> Result<Option<HolderReport>> {
+    // The version comes first, so that no extent which it releases is listed under it.
+    let (site, version) = (node.own.site.clone(), node.stamp.lock().version);
+    let Ok(store) = node.store() else {
+        let (capacity, extents) = Default::default();
+        return Ok(Some(HolderReport { site, version, capacity, stalled_ms: 0, extents }));
+    };
+    let all = store.extents();
+    if all.iter().any(|it| it.condition == Condition::Unconfirmed) {
+        return Ok(None);
+    }
+    let (stats, own) =
+        (store.stats(), || all.iter().filter(|it| it.condition != Condition::Foreign));
+    let extent_bytes: u64 = own().map(|it| it.bytes).sum();
+    let free_bytes = node.config.store.disk.free_bytes(&node.config.data_dir)?;
+    let disk_bytes = free_bytes.saturating_add(extent_bytes + stats.index_bytes);
+    let index_bytes = store.level().leaves() / 2 * INDEX_BYTES_PER_TWO_LEAVES;
+    let capacity = Capacity {
+        disk_bytes: disk_bytes.min(node.own.disk_bytes.unwrap_or(u64::MAX)),
+        extents: (node.own.index_memory_bytes / index_bytes).try_into().unwrap_or(u32::MAX),
+    };
+    let folding_ms = node.folding.lock().ms_at(&[own().map(|it| it.block.0).sum()]);
+    let stalled_ms = folding_ms.max(node.fetching.lock().ms_at(&[stats.piece_bytes, extent_bytes]));
+    let extents = all.iter().map(|it| (it.extent, have(it))).collect();
+    Ok(Some(HolderReport { site, version, capacity, stalled_ms, extents }))
+}
+
+fn to_leader(question: ToLeader) -> Request {
+    Request::ToLeader { question, leader_only: false }
+}
+
+async fn ask<T: DeserializeOwned>(node: &HolderNode, to: ServerId, request: Request) -> Result<T> {
+    let late = |_| Code::Unavailable.because(format!("server {to} does not answer"));
+    let reply = timeout(2 * HEARTBEAT_PERIOD, node.links.ask(to, &request)).await.map_err(late)?;
+    codec::decode("a peer's reply", &reply?)
+}

@@ -1,0 +1,206 @@
+//! What a holder's tasks share, and how it answers its peers.
+
+use super::stall::Stall;
+use crate::{
+    ReplicaConfig, codec,
+    peer::{Answerer, Links, Request},
+    position::Position,
+    revoked::{KnownRevocations, Revocations},
+    roster::HeardRoster,
+};
+use bytes::Bytes;
+use forkwood_control::{Orders, Site, Version};
+use forkwood_store::{
+    Holder,
+    peers::{Lane, Peers},
+};
+use forkwood_trees::{Code, Error, Result, ServerId};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::sync::{Arc, OnceLock, Weak};
+use tokio::{runtime::Handle, sync::watch};
+use tokio_util::sync::CancellationToken;
+
+/// What a holder is told besides its [`ReplicaConfig`].
+#[derive(Clone, Debug)]
+pub struct HolderConfig {
+    pub site: Site,
+    /// The most disk that it offers, if not all that is free.
+    pub disk_bytes: Option<u64>,
+    /// The memory in which its key indexes must fit.
+    pub index_memory_bytes: u64,
+}
+
+/// What is saved with the extents.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    cluster: String,
+    id: ServerId,
+    /// As in a position.
+    pub founding: Vec<u8>,
+    /// Of the newest orders whose releases are done.
+    pub version: Version,
+    /// A revoked voter may still be in the config, and must not be obeyed after a restart.
+    pub revoked: Revocations,
+}
+
+pub struct HolderNode {
+    pub config: Arc<ReplicaConfig>,
+    pub own: HolderConfig,
+    pub links: Links,
+    pub roster: HeardRoster,
+    /// A hint: the last leader that answered or hailed it.
+    pub leader: Mutex<Option<ServerId>>,
+    /// `None` until a new holder has learned the trees.
+    pub store: watch::Sender<Option<Holder>>,
+    /// As it is on the disk.
+    pub stamp: Mutex<Stamp>,
+    /// The newest.
+    pub orders: watch::Sender<Option<Orders>>,
+    pub folding: Mutex<Stall>,
+    pub fetching: Mutex<Stall>,
+    /// Empty but for the founding, which the links put on each message.
+    position: watch::Sender<Arc<Position>>,
+    saving: tokio::sync::Mutex<()>,
+    stop: CancellationToken,
+    stopped_by: OnceLock<Error>,
+}
+
+impl HolderNode {
+    pub fn new(config: ReplicaConfig, own: HolderConfig) -> Self {
+        let (config, position) = (Arc::new(config), watch::Sender::default());
+        let stamp = Stamp { cluster: config.cluster.clone(), id: config.id, ..Stamp::default() };
+        Self {
+            links: Links::new(config.clone(), position.subscribe(), Handle::current()),
+            config,
+            own,
+            roster: HeardRoster::default(),
+            leader: Mutex::default(),
+            store: watch::Sender::default(),
+            stamp: Mutex::new(stamp),
+            orders: watch::Sender::default(),
+            folding: Mutex::default(),
+            fetching: Mutex::default(),
+            position,
+            saving: tokio::sync::Mutex::default(),
+            stop: CancellationToken::new(),
+            stopped_by: OnceLock::new(),
+        }
+    }
+
+    pub fn store(&self) -> Result<Holder> {
+        let none = || Code::Unavailable.because("this holder has yet to join");
+        self.store.borrow().clone().ok_or_else(none)
+    }
+
+    /// Takes a store that has just been opened, unless it is another server's.
+    pub fn install(self: &Arc<Self>, store: Holder) -> Result<()> {
+        if !store.stamp().is_empty() {
+            let stamp: Stamp = codec::decode("the holder's stamp", &store.stamp())?;
+            let ReplicaConfig { cluster, id, data_dir, .. } = &*self.config;
+            if (&stamp.cluster, &stamp.id) != (cluster, id) {
+                return Err(Code::InvalidArgument.because(format!(
+                    "{} belongs to server {} of the cluster `{}`, not to server {id} of `{cluster}`",
+                    data_dir.display(),
+                    stamp.id,
+                    stamp.cluster
+                )));
+            }
+            self.note_saved(stamp);
+        }
+        store.connect(Arc::new(ForkServers(Arc::downgrade(self))));
+        self.store.send_replace(Some(store));
+        Ok(())
+    }
+
+    /// Changes the stamp on the disk, and only then the one that others see.
+    pub async fn save(&self, change: impl FnOnce(&mut Stamp)) -> Result<()> {
+        let _alone = self.saving.lock().await;
+        let mut stamp = self.stamp.lock().clone();
+        change(&mut stamp);
+        if stamp != *self.stamp.lock() {
+            self.store()?.save_stamp(codec::encode(&stamp)).await?;
+            self.note_saved(stamp);
+        }
+        Ok(())
+    }
+
+    fn note_saved(&self, stamp: Stamp) {
+        KnownRevocations::learn(&self.config.revocations, &stamp.revoked);
+        self.position.send_modify(|it| Arc::make_mut(it).founding = stamp.founding.clone());
+        *self.stamp.lock() = stamp;
+    }
+
+    /// Each holder starts at another, which shares out the cutting of slices.
+    pub fn fork_servers(&self) -> Vec<ServerId> {
+        let position = self.position.borrow().clone();
+        let archives = self.roster.archives(&position);
+        let members = self.roster.members(&position, &self.config).into_iter().map(|it| it.id);
+        let mut ids =
+            Vec::from_iter(members.filter(|id| *id != self.config.id && !archives.contains(id)));
+        let first = (self.config.id.0 as usize).checked_rem(ids.len()).unwrap_or(0);
+        ids.rotate_left(first);
+        ids
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    pub fn halt(&self, reason: Error) {
+        self.stopped_by.get_or_init(|| reason);
+        self.stop.cancel();
+    }
+
+    pub async fn stopped(&self) -> Error {
+        self.stop.cancelled().await;
+        self.stopped_by.get().cloned().expect("it stops only by `halt`, which gives a reason")
+    }
+}
+
+#[tonic::async_trait]
+impl Answerer for HolderNode {
+    fn links(&self) -> &Links {
+        &self.links
+    }
+
+    fn stop(&self) -> &CancellationToken {
+        &self.stop
+    }
+
+    async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
+        match request {
+            Request::Store(request) => self.store()?.answer(request).await,
+            Request::Hail { address } => {
+                self.links.learn_address(from, &address);
+                *self.leader.lock() = Some(from);
+                Ok(Bytes::new())
+            }
+            _ => {
+                Err(Code::InvalidArgument.because(format!("server {} only holds", self.config.id)))
+            }
+        }
+    }
+}
+
+/// The pointer is weak, because the node owns the store that owns this.
+struct ForkServers(Weak<HolderNode>);
+
+impl Peers for ForkServers {
+    fn ids(&self) -> Vec<ServerId> {
+        self.0.upgrade().map_or(Vec::new(), |node| node.fork_servers())
+    }
+
+    fn ask(&self, to: ServerId, lane: Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        let node = self.0.upgrade();
+        Box::pin(async move {
+            let stopped = || Code::Unavailable.because("this server has stopped");
+            let node = node.ok_or_else(stopped)?;
+            node.stop
+                .run_until_cancelled(node.links.ask_store(to, lane, body))
+                .await
+                .ok_or_else(stopped)?
+        })
+    }
+}

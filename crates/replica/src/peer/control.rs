@@ -1,0 +1,51 @@
+//! What servers ask the leader about the holders. Any fork server passes it on.
+
+use forkwood_control::{Heartbeat, Orders};
+use forkwood_trees::{ExtentLevel, ServerId};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// How often each server sends a heartbeat, and the leader plans.
+pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+
+/// Each names its reply.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum ToLeader {
+    /// [`Briefing`].
+    Heartbeat(ServerId, Heartbeat),
+    /// The leader's table, for a voter that may succeed it: `Heartbeats`.
+    Heartbeats,
+    /// [`Charter`].
+    Charter,
+    /// `Health`.
+    Health,
+    /// Fails if the chain would halt without this holder: `()`.
+    MayStop(ServerId),
+}
+
+/// The reply to a heartbeat.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Briefing {
+    pub leader: ServerId,
+    /// For a fork server: the holders that do not answer.
+    pub silent: BTreeSet<ServerId>,
+    /// For a holder that is in the map, as are the rest.
+    pub orders: Option<Orders>,
+    /// The other holders of its extents, with their addresses.
+    pub twins: BTreeMap<ServerId, String>,
+    /// Changes when it should ask for the roster again.
+    pub roster_digest: [u8; 32],
+}
+
+/// What a new holder's directory is made with.
+#[derive(Serialize, Deserialize)]
+pub struct Charter {
+    /// As TOML.
+    pub genesis: bytes::Bytes,
+    pub level: ExtentLevel,
+    /// As in a position.
+    pub founding: Vec<u8>,
+}

@@ -1,0 +1,114 @@
+//! Takes peers' requests off the wire, and refuses strangers.
+
+use super::{
+    Links, MAX_MESSAGE_BYTES, PIECE_BYTES, Request, Socket, VERSION, pieces,
+    proto::{
+        Envelope, Piece,
+        peer_server::{Peer, PeerServer},
+    },
+    rpc::serve_rpc,
+};
+use crate::codec;
+use bytes::Bytes;
+use forkwood_trees::{Code, Result, ServerId};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use std::sync::{Arc, atomic::Ordering};
+use tokio_util::sync::CancellationToken;
+use tonic::{Response, Status, Streaming, service::Routes};
+
+/// A server of either role, as its peers see it.
+#[tonic::async_trait]
+pub trait Answerer: Send + Sync {
+    fn links(&self) -> &Links;
+
+    fn stop(&self) -> &CancellationToken;
+
+    async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes>;
+}
+
+/// Answers the other servers of the cluster.
+#[derive(Clone)]
+pub struct PeerService(Arc<dyn Answerer>);
+
+impl PeerService {
+    pub(crate) fn new(answerer: Arc<dyn Answerer>) -> Self {
+        Self(answerer)
+    }
+
+    /// For connections that speak HTTP/2.
+    pub fn routes(self) -> Routes {
+        Routes::new(PeerServer::new(self).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    }
+
+    /// Answers on this task. The socket's first byte, still unread, is [`crate::RPC_MARK`].
+    pub async fn serve_rpc(&self, socket: impl Socket) -> std::io::Result<()> {
+        let answers = serve_rpc(socket, |envelope| self.serve(envelope));
+        self.0.stop().run_until_cancelled(answers).await.unwrap_or(Ok(()))
+    }
+
+    pub(crate) async fn reply(&self, envelope: Envelope) -> Result<Bytes, Status> {
+        let id = self.0.links().config.id;
+        let stopped = || Err(Code::Unavailable.because(format!("server {id} has stopped")));
+        let reply = self.0.stop().run_until_cancelled(self.serve(envelope)).await;
+        reply.unwrap_or_else(stopped).map_err(|error| {
+            Status::with_details(tonic::Code::Aborted, &error.message, codec::encode(&error).into())
+        })
+    }
+
+    async fn serve(&self, envelope: Envelope) -> Result<Bytes> {
+        admit(self.0.links(), &envelope)?;
+        let request = codec::decode("a peer's request", &envelope.body)?;
+        let reply = self.0.clone().answer(ServerId(envelope.from), request).await?;
+        self.0.links().sent_bytes.fetch_add(reply.len() as u64, Ordering::Relaxed);
+        Ok(reply)
+    }
+}
+
+#[tonic::async_trait]
+impl Peer for PeerService {
+    type FetchStream = BoxStream<'static, Result<Piece, Status>>;
+
+    async fn call(
+        &self,
+        request: tonic::Request<Streaming<Envelope>>,
+    ) -> Result<Response<Piece>, Status> {
+        let mut envelopes = request.into_inner();
+        let mut envelope = envelopes.message().await?.unwrap_or_default();
+        let mut pieces: Vec<Bytes> = envelopes.map_ok(|more| more.body).try_collect().await?;
+        if !pieces.is_empty() {
+            pieces.insert(0, envelope.body);
+            envelope.body =
+                codec::copying(pieces.len() * PIECE_BYTES, move || pieces.concat()).into();
+        }
+        let data = self.reply(envelope).await?;
+        Ok(Response::new(Piece { total_bytes: data.len() as u64, data }))
+    }
+
+    async fn fetch(
+        &self,
+        request: tonic::Request<Envelope>,
+    ) -> Result<Response<Self::FetchStream>, Status> {
+        let data = self.reply(request.into_inner()).await?;
+        let total_bytes = data.len() as u64;
+        let pieces = pieces(data).map(move |data| Ok(Piece { total_bytes, data }));
+        Ok(Response::new(stream::iter(pieces).boxed()))
+    }
+}
+
+fn admit(links: &Links, envelope: &Envelope) -> Result<()> {
+    let Envelope { version, cluster, founding, to, .. } = envelope;
+    let (config, position) = (&links.config, links.position.borrow());
+    let both_have_state = !founding.is_empty() && !position.founding.is_empty();
+    let mismatch = if *version != VERSION {
+        format!("speaks peer protocol {VERSION}, not {version}")
+    } else if *cluster != config.cluster {
+        format!("belongs to the cluster `{}`, not to `{cluster}`", config.cluster)
+    } else if both_have_state && *founding != position.founding {
+        "was founded with another genesis, history or set of voters".to_owned()
+    } else if *to != config.id.0 {
+        format!("was dialled as server {to}")
+    } else {
+        return Ok(());
+    };
+    Err(Code::PermissionDenied.because(format!("server {} {mismatch}", config.id)))
+}
