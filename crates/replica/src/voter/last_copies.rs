@@ -29,7 +29,7 @@ impl Holdings {
     pub fn of(node: &Node) -> Result<Self> {
         let (store, mut own) = (node.applier.store()?, Self::default());
         if let Some(spread) = &node.config.store.spread {
-            own.claimed = spread.holds.iter().map(|part| part.0).collect();
+            own.claimed = spread.holds.iter().map(|part| part.number()).collect();
             (own.copy, own.held) = (spread.copy, store.stats().parts);
         }
         if let Some(archive) = store.archive() {

@@ -51,12 +51,6 @@ impl Store {
         self.inner.storage.base.unheard_parts()
     }
 
-    /// Whether some read now waits for a part of a spread base whose holders have all failed it or
-    /// are down.
-    pub fn waits_in_vain_for_holders(&self) -> bool {
-        self.inner.remote.as_ref().is_some_and(|remote| remote.stranded_reads.load(Relaxed) > 0)
-    }
-
     /// The parts that a server which began beside whole bases cannot read yet from any holder.
     pub fn awaited_parts(&self) -> Vec<u16> {
         let base = &self.inner.storage.base;
