@@ -6,6 +6,7 @@
 //! makes them, in a [`testbed`] whose traffic crosses a [`network`] of proxies. The
 //! [`trials`] do [`damage`] to one disk after another.
 
+pub mod ailments;
 pub mod audit;
 pub mod check;
 pub mod damage;

@@ -43,6 +43,8 @@ pub struct Options {
     pub workload: Workload,
     pub duration: Duration,
     pub faults: Vec<Fault>,
+    /// As in [`Nemesis`].
+    pub longest_ms: u64,
 }
 
 /// The sizes that a seed draws, so that different seeds reach different code.
@@ -105,7 +107,7 @@ pub async fn run(
     options: &Options,
     log: &(dyn Fn(&str) + Sync),
 ) -> Result<Report> {
-    let Options { cluster, workload, duration, faults } = options;
+    let &Options { ref cluster, ref workload, duration, ref faults, longest_ms } = options;
     let testbed = Testbed::start(program, dir, cluster, |config| {
         config.log_keep_bytes = Some(LOG_KEEP_BYTES);
         shorten_spread_leases(config);
@@ -128,9 +130,13 @@ pub async fn run(
         }
     }
     let load = testbed.load(workload.clone());
-    let nemesis = Nemesis { testbed: &testbed, seed: workload.seed, faults, log };
+    let nemesis = Nemesis { testbed: &testbed, seed: workload.seed, faults, longest_ms, log };
+    let rounds = async {
+        nemesis.run(duration).await?;
+        if faults.is_empty() { Ok(()) } else { nemesis.heal_only_a_majority().await }
+    };
     let ran = tokio::select! {
-        ran = nemesis.run(*duration) => ran,
+        ran = rounds => ran,
         never = testbed.watch_coverage() => match never {},
     };
     if let Err(error) = ran {

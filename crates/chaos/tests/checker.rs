@@ -285,6 +285,22 @@ fn corrupt_needs_harm_to_that_servers_own_disk() {
 }
 
 #[test]
+fn a_full_disk_excuses_storage_while_it_lasts_and_never_corrupt() {
+    let broken = |fault, code, is_over| {
+        let mut story = Story::new();
+        story.calm().wait(5).then(fault).on(1);
+        if is_over {
+            story.calm().wait(5);
+        }
+        !story.read_fails(0, code).on(1).broken().is_empty()
+    };
+    assert!(!broken(Call::DiskFull {}, Code::Storage, false));
+    assert!(broken(Call::DiskFull {}, Code::Storage, true));
+    assert!(broken(Call::DiskFull {}, Code::Corrupt, false));
+    assert!(broken(Call::Disturbed { disk: None }, Code::Storage, false));
+}
+
+#[test]
 fn a_fork_is_lost_only_to_a_fault_or_its_lease() {
     let broken = |meanwhile: &dyn Fn(&mut Story) -> &mut Story| {
         let mut story = Story::new();

@@ -11,6 +11,7 @@ struct Span {
     to_us: u64,
     /// The server whose disk was harmed.
     disk: Option<ServerId>,
+    fills_a_disk: bool,
 }
 
 pub struct Disturbances<'a> {
@@ -24,14 +25,12 @@ impl<'a> Disturbances<'a> {
         let (mut spans, mut calms) = (Vec::new(), Vec::new());
         let mut open: Vec<Span> = Vec::new();
         for event in events {
+            let span =
+                Span { from_us: event.sent_us, to_us: u64::MAX, disk: None, fills_a_disk: false };
             match &event.call {
-                &Call::Disturbed { disk } => {
-                    open.push(Span { from_us: event.sent_us, to_us: u64::MAX, disk })
-                }
-                Call::Stall {} => {
-                    let to_us = event.got_us + AFTERMATH_US;
-                    spans.push(Span { from_us: event.sent_us, to_us, disk: None });
-                }
+                &Call::Disturbed { disk } => open.push(Span { disk, ..span }),
+                Call::DiskFull {} => open.push(Span { fills_a_disk: true, ..span }),
+                Call::Stall {} => spans.push(Span { to_us: event.got_us + AFTERMATH_US, ..span }),
                 Call::Calm(calm) => {
                     let to_us = event.sent_us + AFTERMATH_US;
                     spans.extend(open.drain(..).map(|span| Span { to_us, ..span }));
@@ -65,8 +64,8 @@ impl<'a> Disturbances<'a> {
     }
 
     pub fn any_disk(&self, from_us: u64, event: &Event) -> bool {
-        self.calm_before(from_us).is_none()
-            || self.between(from_us, event.got_us).any(|span| span.disk.is_some())
+        let hits_a_disk = |span: &Span| span.disk.is_some() || span.fills_a_disk;
+        self.calm_before(from_us).is_none() || self.between(from_us, event.got_us).any(hits_a_disk)
     }
 
     pub fn calm_calls(&self, events: &[Event]) -> u64 {

@@ -194,6 +194,8 @@ pub enum Call {
         /// The server whose disk it harms, if any.
         disk: Option<ServerId>,
     },
+    /// The disk of the event's server is full, until the next [`Call::Calm`] at most.
+    DiskFull {},
     /// The machine under the cluster stood still from `sent_us` to `got_us`.
     Stall {},
     /// The event's server ended, though nothing had ended it.
@@ -283,6 +285,7 @@ impl Call {
                 | Self::Fault { .. }
                 | Self::Calm(_)
                 | Self::Disturbed { .. }
+                | Self::DiskFull {}
                 | Self::Stall {}
                 | Self::Crash { .. }
                 | Self::Reached { .. }

@@ -82,6 +82,23 @@ impl Testbed {
         Ok(())
     }
 
+    pub(super) async fn kill_all(&self) -> Result<()> {
+        let all = self.members().all().into_iter();
+        try_join_all(all.map(|id| self.cluster.kill(id))).await.map(drop)
+    }
+
+    pub(super) async fn restart_without(&self, dead: &[ServerId]) -> Result<()> {
+        self.kill_all().await?;
+        let mut living = self.members().all().into_iter().filter(|id| !dead.contains(id));
+        living.try_for_each(|id| self.cluster.start(id))?;
+        let (named, rest): (Vec<_>, Vec<_>) =
+            self.members().voters.into_iter().partition(|id| dead.contains(id));
+        if !named.is_empty() {
+            self.go_on_without(&named, rest[0]).await?;
+        }
+        self.more_blocks(3).await
+    }
+
     async fn go_on_without(&self, named: &[ServerId], witness: ServerId) -> Result<()> {
         let named = Vec::from_iter(named.iter().map(|id| id.0));
         let declare = async || {

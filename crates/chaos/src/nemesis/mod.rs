@@ -1,10 +1,13 @@
 //! Draws rounds of faults from a seed, and inflicts them.
 
+mod fault;
 mod lost;
 mod voters;
 
+pub use fault::Fault;
+
 use crate::{
-    damage::Damage,
+    ailments::Ailment,
     network::{Party, crosses},
     testbed::Testbed,
 };
@@ -20,77 +23,12 @@ use rand::{
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
+/// Most rounds end within this time, before any timer of the servers but the election's.
+pub const BRIEF_MS: u64 = 2200;
 /// Outlasts the time for which the checker excuses errors after a fault.
 const CALM_SPELL: Duration = Duration::from_millis(3500);
 /// An older copy of a disk is a window and a fold old, but waits for no more blocks than this.
 const MOST_BLOCKS_TO_AGE: u64 = 12;
-
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::VariantArray,
-)]
-#[strum(serialize_all = "kebab-case")]
-pub enum Fault {
-    Kill,
-    KillAll,
-    /// Kills a server again while it recovers.
-    KillTwice,
-    /// SIGTERM.
-    Stop,
-    Pause,
-    /// Clients reach both sides.
-    Partition,
-    /// Cuts servers off from the clients too.
-    Isolate,
-    /// Some servers are heard and hear nothing, or the reverse.
-    OneWay,
-    /// Some servers can be called and cannot call, or the reverse.
-    OneWayCalls,
-    /// Each pair of servers may or may not be in touch.
-    RandomLinks,
-    SlowLinks,
-    BreakConnections,
-    /// Requests arrive, and the connection breaks before the replies do.
-    DropReplies,
-    EmptyDisk,
-    RollBackDisk,
-    /// This and the next five are a [`Damage`], shortly before a restart.
-    FlipBit,
-    LostWrite,
-    MisdirectedWrite,
-    OlderFile,
-    MixedFiles,
-    MissingFile,
-    HandOver,
-    ReplaceVoter,
-    /// A change of the voters meets a partition, kills or a lost disk.
-    CutChangeShort,
-    /// Voters restart while others are silent, and an operator says that those are lost.
-    AdminLost,
-}
-
-impl Fault {
-    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
-
-    /// The guarantees cover the loss of a minority of disks, so none is lost while another
-    /// server is still catching up.
-    fn needs_a_whole_cluster(self) -> bool {
-        let changes_voters = matches!(self, Self::ReplaceVoter | Self::CutChangeShort);
-        let loses_a_disk = matches!(self, Self::EmptyDisk | Self::RollBackDisk | Self::AdminLost);
-        changes_voters || loses_a_disk || self.damage().is_some()
-    }
-
-    fn damage(self) -> Option<Damage> {
-        Some(match self {
-            Self::FlipBit => Damage::FlipBit,
-            Self::LostWrite => Damage::LostWrite,
-            Self::MisdirectedWrite => Damage::MisdirectedWrite,
-            Self::OlderFile => Damage::OlderFile,
-            Self::MixedFiles => Damage::MixedFiles,
-            Self::MissingFile => Damage::MissingFile,
-            _ => return None,
-        })
-    }
-}
 
 type Log<'a> = &'a (dyn Fn(&str) + Sync);
 
@@ -98,6 +36,8 @@ pub struct Nemesis<'a> {
     pub testbed: &'a Testbed,
     pub seed: u64,
     pub faults: &'a [Fault],
+    /// If this is over [`BRIEF_MS`], some rounds last for half of it or more.
+    pub longest_ms: u64,
     pub log: Log<'a>,
 }
 
@@ -134,17 +74,19 @@ impl Nemesis<'_> {
         if fault.needs_a_whole_cluster() {
             testbed.become_whole().await?;
         }
-        let second = self.faults.choose(rng).filter(|second| !second.needs_a_whole_cluster());
-        let second = second.copied().filter(|_| rng.random_ratio(1, 3));
-        let (lasts, settles) = (millis(rng, 200..2200), rng.random_ratio(2, 3));
+        let second = self.overlapping_fault(rng).filter(|_| rng.random_ratio(1, 3));
+        let (brief, settles) = (millis(rng, 200..BRIEF_MS), rng.random_ratio(2, 3));
         for fault in [Some(fault), second].into_iter().flatten() {
-            let victims = self.victims(fault, rng).await?;
-            (self.log)(&format!("block {}: {fault} {victims:?}", testbed.probe.newest_seen()));
-            testbed.probe.fault(fault, format!("{victims:?}"));
-            testbed.disturbances.begin(None);
-            self.inflict(fault, &victims, &mut StdRng::from_rng(rng)).await?;
+            self.begin(fault, rng).await?;
         }
-        sleep(lasts).await;
+        if self.longest_ms > BRIEF_MS && (fault.is_always_long() || rng.random_ratio(1, 4)) {
+            // What the timers have set off meets one more fault.
+            sleep(millis(rng, self.longest_ms / 2..self.longest_ms)).await;
+            if let Some(last) = self.overlapping_fault(rng).filter(|_| rng.random()) {
+                self.begin(last, rng).await?;
+            }
+        }
+        sleep(brief).await;
         testbed.heal()?;
         if settles {
             testbed.settle().await?;
@@ -154,6 +96,32 @@ impl Nemesis<'_> {
             }
         }
         Ok(())
+    }
+
+    fn overlapping_fault(&self, rng: &mut StdRng) -> Option<Fault> {
+        self.faults.choose(rng).copied().filter(|fault| !fault.needs_a_whole_cluster())
+    }
+
+    async fn begin(&self, fault: Fault, rng: &mut StdRng) -> Result<()> {
+        let victims = self.victims(fault, rng).await?;
+        self.announce(fault, &victims);
+        self.testbed.disturbances.begin(None);
+        self.inflict(fault, &victims, &mut StdRng::from_rng(rng)).await
+    }
+
+    fn announce(&self, fault: impl std::fmt::Display, victims: &[ServerId]) {
+        let probe = &self.testbed.probe;
+        (self.log)(&format!("block {}: {fault} {victims:?}", probe.newest_seen()));
+        probe.fault(fault, format!("{victims:?}"));
+    }
+
+    /// Kills every server, and starts all but a minority. Those must do without it for good.
+    pub async fn heal_only_a_majority(&self) -> Result<()> {
+        let (testbed, rng) = (self.testbed, &mut StdRng::seed_from_u64(self.seed));
+        testbed.become_whole().await?;
+        let dead = self.victims(Fault::EmptyDisk, rng).await?;
+        self.announce("only-a-majority", &dead);
+        testbed.restart_without(&dead).await.with_context(|| format!("doing without {dead:?}"))
     }
 
     /// A minority of the voters, half the time led by the leader, and some of the other servers.
@@ -175,7 +143,10 @@ impl Nemesis<'_> {
         for id in members.others.into_iter().filter(|_| rng.random_ratio(1, 3)) {
             // Of a spread base too, only a minority of the copies may be lost.
             let copy = copy_held(id)?;
-            if !fault.needs_a_whole_cluster() || copy.is_none() || copies.contains(&copy) {
+            if !(fault.loses_data() || fault == Fault::LoseZone)
+                || copy.is_none()
+                || copies.contains(&copy)
+            {
                 victims.push(id);
             }
         }
@@ -188,10 +159,7 @@ impl Nemesis<'_> {
         let (outward, noise): (bool, u64) = rng.random();
         let one_way = |a, b| if outward { crosses(victims, a, b) } else { crosses(victims, b, a) };
         match fault {
-            Fault::KillAll => {
-                let all = self.testbed.members().all().into_iter().map(|id| cluster.kill(id));
-                futures::future::try_join_all(all).await?;
-            }
+            Fault::KillAll => self.testbed.kill_all().await?,
             Fault::Partition => network.partition(victims),
             Fault::Isolate => network.stall(|a, b| is_victim(a) != is_victim(b)),
             Fault::OneWay => network.stall(one_way),
@@ -218,6 +186,21 @@ impl Nemesis<'_> {
             Fault::ReplaceVoter => self.testbed.replace_voter(victims[0], outward).await?,
             Fault::AdminLost => self.testbed.lose_voters(victims, rng, self.log).await?,
             Fault::CutChangeShort => self.testbed.cut_change_short(rng, self.log).await?,
+            Fault::LoseVoter => {
+                self.testbed.lose_voter(victims[0], millis(rng, 0..self.longest_ms)).await?
+            }
+            Fault::LoseZone => {
+                let how = [Fault::Kill, Fault::Pause, Fault::Isolate][rng.random_range(0..3)];
+                Box::pin(self.inflict(how, victims, rng)).await?;
+                self.testbed.more_blocks(3).await?;
+            }
+            Fault::SlowServer => {
+                victims.iter().for_each(|&id| cluster.slow_down(id, millis(rng, 50..600)))
+            }
+            Fault::SlowDisk => self.ail(victims, Ailment::Slow).await?,
+            Fault::FullDisk if outward => self.ail(victims, Ailment::Full).await?,
+            Fault::FullDisk => self.ail(victims, Ailment::NearlyFull).await?,
+            Fault::HungDisk => self.ail(victims, Ailment::Hung).await?,
             _ => {
                 if fault == Fault::RollBackDisk || fault.damage().is_some() {
                     self.keep_older_copies(victims, rng).await?;
@@ -228,6 +211,19 @@ impl Nemesis<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The restart onto a simulated disk is not the fault, so a leader first gets its office back.
+    async fn ail(&self, victims: &[ServerId], ailment: Ailment) -> Result<()> {
+        let Testbed { cluster, probe, .. } = self.testbed;
+        let leader = self.testbed.leader().await;
+        futures::future::try_join_all(victims.iter().map(|&id| cluster.simulate_disk(id))).await?;
+        self.testbed.settle().await?;
+        if let Some(leader) = leader.filter(|id| victims.contains(id)) {
+            drop(probe.client().administer(AdminCommand::HandOver(leader.0)).await);
+        }
+        self.testbed.more_blocks(3).await?;
+        victims.iter().try_for_each(|&id| cluster.ail(id, ailment))
     }
 
     /// A copy from an earlier round sometimes stays, so that some are very old.

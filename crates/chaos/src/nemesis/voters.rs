@@ -51,6 +51,16 @@ impl Testbed {
         self.retire(old, ServerId(new.id)).await
     }
 
+    /// Destroys a voter, which the operator notices after `unnoticed`.
+    pub(super) async fn lose_voter(&self, old: ServerId, unnoticed: Duration) -> Result<()> {
+        self.empty_disk(old).await?;
+        tokio::join!(self.more_blocks(3), sleep(unnoticed)).0?;
+        let new = self.start_spare(old).await?;
+        self.remove_voter(old).await?;
+        self.add_voter(&new).await?;
+        self.retire(old, ServerId(new.id)).await
+    }
+
     /// Replaces a voter, with a partition, kills or a lost disk in the middle of the change.
     pub async fn cut_change_short(&self, rng: &mut StdRng, log: Log<'_>) -> Result<()> {
         let nobody = || Code::Unavailable.because("no server leads");

@@ -228,10 +228,7 @@ impl Testbed {
     /// Ends every fault that can be ended. Does not wait for the servers.
     pub fn heal(&self) -> Result<()> {
         self.network.heal();
-        self.members().all().into_iter().try_for_each(|id| {
-            self.cluster.resume(id)?;
-            self.cluster.start(id)
-        })
+        self.members().all().into_iter().try_for_each(|id| self.cluster.cure(id))
     }
 
     /// Waits until every member has caught up. If no fault is left, the cluster counts as calm.

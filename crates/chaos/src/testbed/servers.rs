@@ -1,5 +1,6 @@
 //! A local cluster's processes, with a record of every exit that no fault caused.
 
+use crate::ailments::Ailment;
 use crate::disturbances::Disturbances;
 use crate::history::{Call, Recorder};
 use anyhow::Result;
@@ -8,19 +9,28 @@ use forkwood_trees::ServerId;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeSet, os::unix::process::ExitStatusExt, process::ExitStatus, sync::Arc,
+    collections::{BTreeMap, BTreeSet},
+    os::unix::process::ExitStatusExt,
+    path::PathBuf,
+    process::ExitStatus,
+    sync::Arc,
+    time::Duration,
 };
+use tokio::{task::JoinSet, time::sleep};
 
+/// A slow server runs for this long at a time.
+const TIME_SLICE: Duration = Duration::from_millis(15);
 const SIGKILL: i32 = 9;
 const SIGTERM: i32 = 15;
 
 /// A local cluster whose faults are recorded. Its own methods take the place of [`LocalCluster`]'s,
 /// which would go unrecorded.
 pub struct Servers {
-    cluster: LocalCluster,
+    cluster: Arc<LocalCluster>,
     recorder: Arc<Recorder>,
     disturbances: Arc<Disturbances>,
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
+    brakes: Mutex<JoinSet<Result<()>>>,
 }
 
 #[derive(Default)]
@@ -28,6 +38,9 @@ struct State {
     /// Started here, and not ended here since.
     running: BTreeSet<ServerId>,
     paused: BTreeSet<ServerId>,
+    slow: BTreeSet<ServerId>,
+    /// The servers that start on a simulated disk.
+    ailments: BTreeMap<ServerId, Ailment>,
     /// The servers whose disks may still be damaged.
     damaged: BTreeSet<ServerId>,
 }
@@ -46,14 +59,19 @@ impl Servers {
         recorder: Arc<Recorder>,
         disturbances: Arc<Disturbances>,
     ) -> Self {
-        Self { cluster, recorder, disturbances, state: Mutex::default() }
+        let (state, brakes) = Default::default();
+        Self { cluster: Arc::new(cluster), recorder, disturbances, state, brakes }
     }
 
     /// Starts a server unless it runs, and does not wait for it to serve.
     pub fn start(&self, id: ServerId) -> Result<()> {
         self.notice_exit(id);
-        self.cluster.start(id)?;
-        self.state.lock().running.insert(id);
+        let (mut state, file) = (self.state.lock(), self.ailment_file(id));
+        match state.ailments.contains_key(&id) {
+            true => self.cluster.start_with(id, &["--simulate-disk".as_ref(), file.as_ref()])?,
+            false => self.cluster.start(id)?,
+        }
+        state.running.insert(id);
         Ok(())
     }
 
@@ -61,9 +79,13 @@ impl Servers {
         self.end(id, self.cluster.kill(id), |status| status.signal() == Some(SIGKILL)).await
     }
 
-    /// A server that has only just started has no handler for SIGTERM yet.
+    /// A server that has only just started has no handler for SIGTERM yet. One whose disk hangs
+    /// cannot stop cleanly.
     pub async fn stop(&self, id: ServerId) -> Result<()> {
         let is_clean = |status: ExitStatus| status.success() || status.signal() == Some(SIGTERM);
+        if self.state.lock().ailments.get(&id) == Some(&Ailment::Hung) {
+            return self.kill(id).await;
+        }
         self.end(id, self.cluster.stop(id), is_clean).await
     }
 
@@ -82,6 +104,58 @@ impl Servers {
         self.cluster.resume(id)
     }
 
+    /// Lets a server run only for a moment after each `rest`, as on an overloaded machine.
+    pub fn slow_down(&self, id: ServerId, rest: Duration) {
+        self.disturbances.begin(None);
+        self.state.lock().slow.insert(id);
+        let (cluster, state) = (self.cluster.clone(), self.state.clone());
+        self.brakes.lock().spawn(async move {
+            while state.lock().slow.contains(&id) {
+                cluster.pause(id)?;
+                sleep(rest).await;
+                // The lock is held over the signal, so that this ends no other pause.
+                if let state = state.lock()
+                    && !state.paused.contains(&id)
+                {
+                    cluster.resume(id)?;
+                }
+                sleep(TIME_SLICE).await;
+            }
+            Ok(())
+        });
+    }
+
+    /// Restarts a server on a disk that can be given an [`Ailment`].
+    pub async fn simulate_disk(&self, id: ServerId) -> Result<()> {
+        self.stop(id).await?;
+        self.ail(id, Ailment::None)?;
+        self.start(id)
+    }
+
+    /// It outlasts restarts.
+    pub fn ail(&self, id: ServerId, ailment: Ailment) -> Result<()> {
+        self.disturbances.begin(None);
+        if let Ailment::NearlyFull | Ailment::Full = ailment {
+            self.recorder.record(self.recorder.now_us(), Some(id), Call::DiskFull {});
+        }
+        self.state.lock().ailments.insert(id, ailment);
+        Ok(std::fs::write(self.ailment_file(id), ailment.to_string())?)
+    }
+
+    /// Has a server run, at full speed and on a disk that works.
+    pub fn cure(&self, id: ServerId) -> Result<()> {
+        self.state.lock().slow.remove(&id);
+        if self.state.lock().ailments.remove(&id).is_some() {
+            std::fs::write(self.ailment_file(id), Ailment::None.to_string())?;
+        }
+        self.resume(id)?;
+        self.start(id)
+    }
+
+    fn ailment_file(&self, id: ServerId) -> PathBuf {
+        self.data_dir(id).with_file_name("ailment")
+    }
+
     async fn end(
         &self,
         id: ServerId,
@@ -93,6 +167,7 @@ impl Servers {
         let was_running = {
             let mut state = self.state.lock();
             state.paused.remove(&id);
+            state.slow.remove(&id);
             state.running.remove(&id)
         };
         signal.await?;
@@ -141,7 +216,9 @@ impl Servers {
 
     pub(super) fn are_unharmed(&self, ids: &[ServerId]) -> bool {
         let state = self.state.lock();
-        let is_sound = |id| !state.paused.contains(id) && !state.damaged.contains(id);
-        ids.iter().all(|id| state.running.contains(id) && is_sound(id))
+        let harmed = [&state.paused, &state.slow, &state.damaged];
+        let is_harmed =
+            |id| harmed.iter().any(|it| it.contains(id)) || state.ailments.contains_key(id);
+        ids.iter().all(|id| state.running.contains(id) && !is_harmed(id))
     }
 }

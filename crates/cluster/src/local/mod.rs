@@ -152,7 +152,12 @@ impl LocalCluster {
 
     /// Starts a server unless it runs, and does not wait for it to serve.
     pub fn start(&self, id: ServerId) -> Result<()> {
-        self.process(id).start(&self.program, self.detached)
+        self.start_with(id, &[])
+    }
+
+    /// [`Self::start`], with further arguments for `forkwood serve`.
+    pub fn start_with(&self, id: ServerId, args: &[&std::ffi::OsStr]) -> Result<()> {
+        self.process(id).start(&self.program, self.detached, args)
     }
 
     /// Waits until this server is caught up and can tell the tip, for as long as it makes progress.

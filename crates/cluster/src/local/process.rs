@@ -4,6 +4,7 @@ use super::pid_file;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
+use std::ffi::OsStr;
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -48,14 +49,14 @@ impl Process {
 
     /// Starts the server unless it runs. Unless `detached`, it ends with this process, even on
     /// SIGKILL.
-    pub fn start(&self, program: &Path, detached: bool) -> Result<()> {
+    pub fn start(&self, program: &Path, detached: bool, more_args: &[&OsStr]) -> Result<()> {
         if self.pid()?.is_some() {
             return Ok(());
         }
         let log = File::options().create(true).append(true).open(&self.log);
         let log = log.with_context(|| format!("cannot write {}", self.log.display()))?;
         let mut command = Command::new(program);
-        command.arg("serve").arg("--config").arg(&self.config);
+        command.arg("serve").arg("--config").arg(&self.config).args(more_args);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         if !detached {
             command.arg("--stop-with-stdin").stdin(Stdio::piped());

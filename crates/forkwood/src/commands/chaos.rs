@@ -8,7 +8,7 @@ use forkwood_chaos::{
     damage::Damage,
     history::read_histories,
     load::Workload,
-    nemesis::Fault,
+    nemesis::{BRIEF_MS, Fault},
     testbed::HISTORY_FILE,
     trials::{Summary, Trials},
 };
@@ -70,6 +70,9 @@ struct Local {
     /// The kinds of fault to draw from
     #[arg(long, value_delimiter = ',', num_args = 0.., default_values_t = Fault::ALL.to_vec())]
     faults: Vec<Fault>,
+    /// One round in four holds its faults for half of this or more, to outlast the servers' timers
+    #[arg(long, default_value_t = 12_000, value_parser = clap::value_parser!(u64).range(BRIEF_MS..))]
+    longest_fault_ms: u64,
 }
 
 #[derive(clap::Args)]
@@ -78,7 +81,7 @@ struct Disks {
     /// Run this many short trials, with seeds from --seed on. Each damages one server's disk
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..), conflicts_with_all = [
         "cluster", "check", "seconds", "slot_ms", "txs_per_block", "voters", "followers", "parts",
-        "history_blocks", "leaves", "faults",
+        "history_blocks", "leaves", "faults", "longest_fault_ms",
     ])]
     trials: Option<u64>,
     /// The kinds of damage to draw from
@@ -178,7 +181,8 @@ impl Args {
             workload.txs_per_block
         );
         let duration = Duration::from_secs(self.seconds);
-        let options = Options { cluster, workload, duration, faults: local.faults.clone() };
+        let (faults, longest_ms) = (local.faults.clone(), local.longest_fault_ms);
+        let options = Options { cluster, workload, duration, faults, longest_ms };
         let program = std::env::current_exe()?;
         let run = async |dir: &Path| forkwood_chaos::run(&program, dir, &options, &log).await;
         self.in_directory(run, Report::passed).await

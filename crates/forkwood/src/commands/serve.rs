@@ -17,6 +17,9 @@ pub struct Args {
     /// Stop when standard input ends, as it does when a parent process dies
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
+    /// For `chaos`: run on a simulated disk, which syncs nothing and has the fault that this names
+    #[arg(long, hide = true, value_name = "FILE", requires = "stop_with_stdin")]
+    simulate_disk: Option<PathBuf>,
 }
 
 impl Args {
@@ -31,6 +34,9 @@ impl Args {
         setup::check_may_serve(&config.data_dir)?;
         config.release_memory = Some(allocator::release_free_memory);
         config.build = Some(env!("FORKWOOD_VERSION"));
+        if let Some(file) = self.simulate_disk {
+            config.disk = forkwood_chaos::ailments::ailing_disk(&config.data_dir, file)?;
+        }
         abort_on_panic();
         let signalled = signals::stop_request()?;
         let _pid_file = config.pid_file.as_deref().map(PidFile::claim).transpose()?;

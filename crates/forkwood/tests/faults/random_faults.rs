@@ -28,7 +28,7 @@ async fn a_short_run_of_the_command_breaks_no_promise() -> Result<()> {
 async fn five_voters_and_two_followers_break_no_promise() -> Result<()> {
     let rig = Rig::new(LocalOptions { voters: 5, followers: 2, ..seeded(2000) }).await?;
     let load = rig.usual_load();
-    rig.inflict(Fault::ALL, 15).await?;
+    rig.inflict(Fault::BRIEF, 15).await?;
     rig.finish(load).await.map(drop)
 }
 
@@ -37,7 +37,7 @@ async fn a_spread_base_with_a_tiny_window_breaks_no_promise() -> Result<()> {
     let options = LocalOptions { parts: 2, followers: 1, history_blocks: 3, ..seeded(20_000) };
     let rig = Rig::new(options).await?;
     let load = rig.usual_load();
-    rig.inflict(Fault::ALL, 15).await?;
+    rig.inflict(Fault::BRIEF, 15).await?;
     rig.finish(load).await.map(drop)
 }
 
@@ -46,7 +46,7 @@ async fn a_spread_base_whose_holders_take_all_clients_breaks_no_promise() -> Res
     let options = LocalOptions { parts: 2, history_blocks: 3, ..seeded(20_000) };
     let rig = Rig::new(options).await?;
     let load = rig.usual_load();
-    rig.inflict(Fault::ALL, 15).await?;
+    rig.inflict(Fault::BRIEF, 15).await?;
     rig.finish(load).await.map(drop)
 }
 
@@ -55,7 +55,7 @@ async fn followers_that_hold_no_part_break_no_promise() -> Result<()> {
     let spread = LocalOptions { parts: 2, followers: 2, ..seeded(20_000) };
     let rig = Rig::new(LocalOptions { history_blocks: 3, ..spread }).await?;
     let load = rig.usual_load();
-    rig.inflict(Fault::ALL, 15).await?;
+    rig.inflict(Fault::BRIEF, 15).await?;
     rig.finish(load).await.map(drop)
 }
 
@@ -126,7 +126,7 @@ async fn histories_of_several_hosts_pass_together_and_fail_apart() -> Result<()>
 async fn two_archives_break_no_promise() -> Result<()> {
     let rig = Rig::new(LocalOptions { archives: 2, history_blocks: 3, ..seeded(2000) }).await?;
     let load = rig.usual_load();
-    rig.inflict(Fault::ALL, 15).await?;
+    rig.inflict(Fault::BRIEF, 15).await?;
     let answers = rig.finish(load).await?.archive_answers;
     anyhow::ensure!(answers > 20, "only {answers} answers came from the archives");
     Ok(())

@@ -5,7 +5,7 @@ use forkwood_chaos::{
     check::Report,
     damage::files_under,
     load::{Load, Traffic, Workload},
-    nemesis::{Fault, Nemesis},
+    nemesis::{BRIEF_MS, Fault, Nemesis},
     probe::{Probe, eventually},
     testbed::Testbed,
 };
@@ -75,9 +75,12 @@ impl Rig {
         self.load(Workload::default())
     }
 
+    pub fn nemesis<'a>(&'a self, faults: &'a [Fault], longest_ms: u64) -> Nemesis<'a> {
+        Nemesis { testbed: self, seed: 1, faults, longest_ms, log: &|line| println!("{line}") }
+    }
+
     pub async fn inflict(&self, faults: &[Fault], seconds: u64) -> Result<()> {
-        let nemesis = Nemesis { testbed: self, seed: 1, faults, log: &|line| println!("{line}") };
-        nemesis.run(Duration::from_secs(seconds)).await
+        self.nemesis(faults, BRIEF_MS).run(Duration::from_secs(seconds)).await
     }
 
     /// The leader, then the other voters.
