@@ -32,6 +32,12 @@ pub trait Chain {
     /// The servers that keep the window and obey the floor, voters included.
     fn fork_servers(&self) -> Vec<ServerId>;
 
+    /// Whether some server is copying the state. It may be no member yet, and will need the layers
+    /// of all the blocks that come meanwhile.
+    fn is_being_copied(&self) -> bool {
+        false
+    }
+
     /// The voters: one set, or two while they change.
     fn voter_sets(&self) -> Vec<Vec<ServerId>>;
 }

@@ -186,7 +186,7 @@ impl Copier {
         // The donor may lack parts of the base, which then come from holders that do not vote.
         learn_members(&node, [donor]).await;
         let peers = StorePeers::new(&node);
-        let top_only = node.roster.is_spread(&node.applier.position()) && !config.store.archive;
+        let top_only = node.roster.is_spread(&node.applier.position());
         let options = Options { top_only, ..config.store.clone() };
         let copy = copy_state(&config.data_dir, &options, peers.clone(), donor, fetched);
         let copied =

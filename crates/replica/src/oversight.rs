@@ -1,6 +1,6 @@
 //! What a fork server keeps in order to plan for the holders, should it lead.
 
-use crate::peer::Briefing;
+use crate::peer::{Briefing, LOG_HOLD};
 use forkwood_control::Heartbeats;
 use forkwood_trees::{BlockNumber, ServerId};
 use std::{
@@ -17,11 +17,17 @@ pub struct Oversight {
     pub silent: BTreeSet<ServerId>,
     /// The window's oldest block as it was one deadline for pins ago.
     pub expired: BlockNumber,
-    /// Each that it has been since, and from when.
+    /// When a server that copies the state last asked for the log to be kept.
+    pub copied_at: Option<Instant>,
+    /// Each oldest block that there has been since, and from when.
     windows: VecDeque<(Instant, BlockNumber)>,
 }
 
 impl Oversight {
+    pub fn is_being_copied(&self) -> bool {
+        self.copied_at.is_some_and(|at| at.elapsed() < LOG_HOLD)
+    }
+
     pub fn note_window(&mut self, oldest: BlockNumber, pin_deadline: Duration) {
         if self.windows.back().map_or(self.expired, |(_, block)| *block) < oldest {
             self.windows.push_back((Instant::now(), oldest));

@@ -68,7 +68,10 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             return Box::pin(control::leading::answer(node, question, leader_only)).await;
         }
         Request::Ping => encode(&node.health()),
-        Request::HoldLog => encode(&node.run().map(|run| run.hold_log())?),
+        Request::HoldLog => {
+            node.oversight.lock().copied_at = Some(std::time::Instant::now());
+            encode(&())
+        }
         Request::Store(request) => return node.applier.store()?.answer(request).await,
         Request::StoreAfter { block, wait, request } => {
             let store = node.applier.store()?;

@@ -11,12 +11,12 @@ use std::cell::OnceCell;
 pub fn consider<T>(
     store: &Store,
     position: &Position,
-    (heartbeats, expired): (&Heartbeats, BlockNumber),
+    (heartbeats, expired, is_being_copied): (&Heartbeats, BlockNumber, bool),
     decide: impl FnOnce(Situation) -> T,
 ) -> Result<T> {
     let overdue = expired.max(store.over_pin_budget());
-    let chain =
-        Applied { store, position, overdue, summary: store.chain(), failure: OnceCell::new() };
+    let (summary, failure) = (store.chain(), OnceCell::new());
+    let chain = Applied { store, position, overdue, is_being_copied, summary, failure };
     let decided = decide(Situation { map: &position.map, heartbeats, chain: &chain });
     chain.failure.into_inner().map_or(Ok(decided), Err)
 }
@@ -26,6 +26,7 @@ struct Applied<'a> {
     position: &'a Position,
     summary: ChainSummary,
     overdue: BlockNumber,
+    is_being_copied: bool,
     /// A header could not be read, which voids whatever was decided.
     failure: OnceCell<Error>,
 }
@@ -54,6 +55,10 @@ impl Chain for Applied<'_> {
 
     fn fork_servers(&self) -> Vec<ServerId> {
         self.position.fork_servers().collect()
+    }
+
+    fn is_being_copied(&self) -> bool {
+        self.is_being_copied
     }
 
     fn voter_sets(&self) -> Vec<Vec<ServerId>> {

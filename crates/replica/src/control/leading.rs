@@ -94,11 +94,12 @@ async fn consider<T: Send + 'static>(
     decide: impl FnOnce(Situation) -> T + Send + 'static,
 ) -> Result<T> {
     let (position, store) = (node.applier.position(), node.applier.store()?);
-    let (heartbeats, expired) = {
+    let (heartbeats, expired, is_copied) = {
         let oversight = node.oversight.lock();
-        (oversight.heartbeats.clone(), oversight.expired)
+        (oversight.heartbeats.clone(), oversight.expired, oversight.is_being_copied())
     };
-    blocking(move || chain::consider(&store, &position, (&heartbeats, expired), decide)).await?
+    blocking(move || chain::consider(&store, &position, (&heartbeats, expired, is_copied), decide))
+        .await?
 }
 
 /// Answers as the leader, or passes the question on to it unless `leader_only` is set.

@@ -15,7 +15,7 @@ use crate::{
     consensus::{self, Entry, Leadership, LogId, Types, Vote, Voters},
     log::Log,
     node::Node,
-    peer::{Ballot, LOG_HOLD},
+    peer::Ballot,
     position::Position,
 };
 use forkwood_trees::{Code, Result, ServerId};
@@ -64,8 +64,6 @@ pub struct Incarnation {
     pub being_added: Mutex<HashMap<ServerId, Weak<()>>>,
     /// The log's first this many entries are known to be committed.
     pub committed: AtomicU64,
-    /// Until then, the log is kept for a peer that is copying a state.
-    pub held_until: Mutex<Instant>,
     /// Write-locked while the leader logs no new blocks, so that its successor can catch up.
     pub block_gate: RwLock<()>,
     /// Held by the commit that has waited longest to be taken, so that later ones do not starve it.
@@ -125,7 +123,6 @@ impl Incarnation {
             recorded: Mutex::new(recorded.unwrap_or_default()),
             change_turn: tokio::sync::Mutex::default(),
             committed: AtomicU64::new(0),
-            held_until: Mutex::new(Instant::now()),
             block_gate: RwLock::default(),
             members_gate: RwLock::default(),
             block_turn: tokio::sync::Mutex::default(),
@@ -404,10 +401,6 @@ impl Incarnation {
         let confirmed = self.raft()?.get_read_linearizer(ReadPolicy::ReadIndex).await;
         let unconfirmed = |error| Code::Unavailable.because(format!("no leader confirms: {error}"));
         Ok(confirmed.map_err(unconfirmed)?.read_log_id().index() + 1)
-    }
-
-    pub fn hold_log(&self) {
-        *self.held_until.lock() = Instant::now() + LOG_HOLD;
     }
 
     /// `None` if the log no longer reaches back to `from`.

@@ -1,8 +1,8 @@
 //! Holders that join a running cluster, take its base over, and make up for each other.
 
-use crate::harness::{Cluster, HISTORY_BLOCKS, copy_dir, sample};
+use crate::harness::{Cluster, HISTORY_BLOCKS, copy_dir, member, sample};
 use forkwood_control::{Entry, Map, Setting, Site, Stage};
-use forkwood_replica::{HolderConfig, HolderServer};
+use forkwood_replica::{HolderConfig, HolderServer, Role};
 use forkwood_trees::{AttemptId, ExtentLevel, Header, ServerId};
 use std::{collections::BTreeSet, sync::Arc};
 use tokio::runtime::Runtime;
@@ -184,4 +184,37 @@ async fn a_holder_refuses_another_holders_directory() {
     copy_dir(&cluster.data_dir(4.into()), &cluster.data_dir(7.into()));
     let refusal = try_start(&cluster, 7).await.err().unwrap();
     assert!(refusal.message.contains("belongs to server 4"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_joins_by_one_copy_while_the_floor_rises_and_can_be_made_an_archive() {
+    let (cluster, new) = (whole().await, ServerId(8));
+    let _holders = spread(&cluster).await;
+    cluster.edit(new, |config| *config.members.last_mut().unwrap() = member(new, Role::Follower));
+    fill_window(&cluster).await;
+    for _ in 0..HISTORY_BLOCKS {
+        cluster.commit_leaves(FIRST, 4000).await;
+    }
+    // The window passes many times while its layers are copied.
+    cluster.wire.throttle_calls_of(new, 500_000);
+    let (mut copies, mut store) = (0, None);
+    let join = async {
+        cluster.start(new).await;
+        let count = || {
+            let now = cluster.replica(new).store().ok().map(|store| store.floor_needs().has_base);
+            copies += usize::from(std::mem::replace(&mut store, now).is_none() && now.is_some());
+            copies > 1 || cluster.status(new).phase == forkwood_replica::Phase::Serving
+        };
+        cluster.until("it serves", count).await;
+    };
+    let tip = cluster.under_load(FIRST, join).await;
+    assert_eq!((copies, store), (1, Some(false)));
+    cluster.wire.heal();
+    cluster.assert_all_at(&tip).await;
+
+    cluster.kill(new).await;
+    cluster.edit(new, |config| config.store.archive = true);
+    let tip = cluster.under_load(FIRST, cluster.start_all([new])).await;
+    cluster.assert_all_at(&tip).await;
+    assert!(cluster.current(new).await.floor_needs().has_base);
 }

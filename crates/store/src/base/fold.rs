@@ -92,6 +92,10 @@ impl Base {
     pub(crate) fn fold_throttled(&self, layers: Layers, throttle: Throttle) -> Result<()> {
         let Some(last) = layers.last() else { return Ok(()) };
         let mut joining = self.writer.lock();
+        // After a restart too, holders need slices of the blocks before `last`.
+        let save_written_to =
+            || self.top.set_written_to(self.floor().map(|_| self.top_written_to()));
+        save_written_to()?;
         self.top.start(last)?;
         joining.drop_foreign(layers);
         self.admit(&mut joining);
@@ -109,6 +113,7 @@ impl Base {
         let due = between(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
         for step in due[..due.len().min(Self::MAX_LAYERS_PER_FOLD)].chunks(LAYERS_GATHERED) {
             self.top_written_to.fetch_max(step.last().map_or(0, |it| it.number().0), SeqCst);
+            save_written_to()?;
             self.fold_parts([&self.top], step, &[], &mut |_| Ok(()))?;
         }
         Ok(())

@@ -46,6 +46,10 @@ pub struct Manifest {
     /// It follows the rest in the sector, where release 0.2.0 left zeros.
     #[serde(skip)]
     pub state: Option<StateDigest>,
+    /// In the top of a base that obeys a floor, whose `folding.started` runs far ahead of its
+    /// records: no record is newer than this block. It follows `state`.
+    #[serde(skip)]
+    pub written_to: Option<BlockNumber>,
 }
 
 /// A digest of a block's roots and sizes. A restore and an override both make chains that differ
@@ -76,6 +80,7 @@ impl Manifest {
             salt: Salt::random(),
             ages: LogEnd::default(),
             state: None,
+            written_to: None,
         }
     }
 
@@ -83,7 +88,8 @@ impl Manifest {
         let mut sector = [0; SECTOR_BYTES];
         sector[..8].copy_from_slice(MAGIC);
         sector[8..12].copy_from_slice(&VERSION.to_le_bytes());
-        postcard::to_slice(&(self, self.state), &mut sector[12..SECTOR_BYTES - CHECKSUM_BYTES])
+        let content = (self, self.state, self.written_to);
+        postcard::to_slice(&content, &mut sector[12..SECTOR_BYTES - CHECKSUM_BYTES])
             .expect("a genesis has at most 16 trees");
         record::seal(&mut sector, 0);
         sector
@@ -98,7 +104,8 @@ impl Manifest {
                 if version < VERSION { Code::Corrupt } else { Code::Storage }.because(message)
             );
         }
-        let found = postcard::from_bytes(body).ok().map(|(rest, state)| Self { state, ..rest });
+        let whole = |(rest, state, written_to)| Self { state, written_to, ..rest };
+        let found = postcard::from_bytes(body).ok().map(whole);
         found.filter(|found| found.part == part).ok_or_else(|| damaged(part))
     }
 }

@@ -91,12 +91,12 @@ impl Base {
     pub fn open(disk: &Disk, dir: &Path, genesis: &Genesis) -> Result<Self> {
         let top_dir = dir.join(PartId::TOP.to_string());
         let top = Arc::new(Part::open(disk, &top_dir, PartId::TOP, genesis)?);
-        let manifest::Manifest { cut, salt, .. } = top.manifest();
+        let manifest::Manifest { cut, salt, folding, written_to, .. } = top.manifest();
         let here = HeldParts::new(disk, dir, genesis, cut, salt.of_base());
         here.set_part(PartId::TOP, Some(top.clone()));
         let mut base = Self {
             here,
-            top_written_to: top.folding().started.0.into(),
+            top_written_to: written_to.unwrap_or(folding.started).0.into(),
             top,
             index_fault: None,
             part_fault: None,
@@ -165,7 +165,10 @@ impl Base {
 
     /// The oldest block whose records in `part`, and above it, have not been folded over.
     pub(crate) fn intact_from(&self, part: &Part) -> BlockNumber {
-        part.folding().started.max(self.top_written_to())
+        match part.id {
+            PartId::TOP => self.top_written_to(),
+            _ => part.folding().started.max(self.top_written_to()),
+        }
     }
 
     pub(crate) fn top_written_to(&self) -> BlockNumber {

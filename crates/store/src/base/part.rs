@@ -190,6 +190,13 @@ impl Part {
         *self.manifest.lock() = manifest;
     }
 
+    pub(super) fn set_written_to(&self, block: Option<BlockNumber>) -> Result<()> {
+        if self.manifest().written_to != block {
+            self.show(self.save(|manifest| manifest.written_to = block)?);
+        }
+        Ok(())
+    }
+
     /// Ends a fold whose records are synced, and logs what it has `written`.
     pub(super) fn settle(
         &self,

@@ -3,6 +3,7 @@
 use super::staging::{Staging, read_progress, save_progress};
 use super::window::Borrower;
 use super::{CHUNK_BYTES, PartCopy, PartProgress, Workers};
+use crate::archive::Archive;
 use crate::base::manifest::{self, Manifest};
 use crate::base::{Cut, PartId};
 use crate::chain_log::ChainLog;
@@ -160,6 +161,10 @@ fn copy(
     let session = saved.as_ref().map_or_else(rand::random, |saved| saved.session);
     let copy = StateCopy {
         options,
+        may_lack_leaves: match purpose {
+            Purpose::Join => options.spread.is_none() && !options.archive && !Archive::exists(dir),
+            Purpose::Backup | Purpose::Restore => options.top_only,
+        },
         staging,
         borrower: Borrower { link, donor, session, fetched },
         donors: Donors::new(link, Some(donor), fetched),
@@ -169,6 +174,8 @@ fn copy(
 
 struct StateCopy<'a> {
     options: &'a Options,
+    /// Whether only the top is copied, if the options or the donor say that holders have the leaves.
+    may_lack_leaves: bool,
     staging: Staging<'a>,
     borrower: Borrower<'a>,
     donors: Donors<'a>,
@@ -180,7 +187,7 @@ impl StateCopy<'_> {
         let fits = |saved: &Progress| {
             let has_parts = saved.parts.len() - 1;
             let parts = saved.parts[0].manifest.cut.parts();
-            self.options.top_only == (parts == 0)
+            self.takes_only_top(parts == 0) == (parts == 0)
                 && self
                     .options
                     .spread
@@ -202,6 +209,10 @@ impl StateCopy<'_> {
         self.borrower.end_session();
         self.staging.install(&layers)?;
         Ok(summary)
+    }
+
+    fn takes_only_top(&self, is_on_holders: bool) -> bool {
+        self.may_lack_leaves && (is_on_holders || self.options.top_only)
     }
 
     /// Whether the donor lends the layers since the copy's start, and gets to the blocks of its pieces.
@@ -239,7 +250,8 @@ impl StateCopy<'_> {
         // Without settings it keeps the donor's cut, so that the copy can still be dealt to
         // holders.
         let parts = self.options.spread.as_ref().map_or(donors_parts, |spread| spread.parts);
-        let cut = if self.options.top_only { Cut::TopOnly } else { Cut::dealt(parts) };
+        let is_top = self.takes_only_top(donors_parts == 0);
+        let cut = if is_top { Cut::TopOnly } else { Cut::dealt(parts.max(1)) };
         let unfit = |what| {
             let why = format!("the donor is {what}, which keeps no layers for the holders");
             Err(Code::Unavailable.because(why).into())

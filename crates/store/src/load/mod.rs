@@ -96,6 +96,7 @@ fn load_parts(
     for (part, dir) in dirs {
         let sizes = states.iter().map(|state| state.size).collect();
         let manifest = Manifest {
+            written_to: None,
             part,
             cut,
             folding: Folding::default(),

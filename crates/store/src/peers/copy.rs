@@ -38,6 +38,7 @@ pub(crate) struct Start {
     pub genesis: Genesis,
     /// The newest block whose layer is gone.
     pub folded: Header,
+    /// It is 0 if holders have its leaves.
     pub parts: u16,
     pub donor: DonorKind,
 }

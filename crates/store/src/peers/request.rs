@@ -7,7 +7,7 @@ use crate::base::damage::Suspect;
 use crate::base::piece::Piece;
 use crate::base::query::Query;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, ExtentId, ExtentLevel, ProposalId, Result};
+use forkwood_trees::{BlockNumber, Code, ExtentId, ExtentLevel, ProposalId, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
@@ -55,6 +55,15 @@ pub(crate) enum Request {
     FinalHeader(BlockNumber),
     /// What a run of such blocks has changed in some extents: `Slice`.
     CutSlice(SliceRequest),
+    /// [`Request::Piece`] of a stripe, which the receiver gets from a holder that is not among
+    /// `asked`: `Relayed`.
+    RelayPiece {
+        piece: Piece,
+        block: BlockNumber,
+        asked: Vec<ServerId>,
+    },
+    /// [`Request::Suspect`] for the holder of a piece that the receiver has relayed: `()`.
+    RelaySuspect(ServerId, Suspect),
 }
 
 /// The reply may end before `to`, but has at least one block if there is any.
@@ -75,10 +84,12 @@ impl Request {
             | Self::FinalHeader(_)
             | Self::Archive(ArchiveRequest::Spans)
             | Self::Suspect(_)
+            | Self::RelaySuspect(..)
             | Self::FindProposal(_)
             | Self::KeepProposal(..)
             | Self::Announce(_) => Lane::Reads,
             Self::Piece { .. }
+            | Self::RelayPiece { .. }
             | Self::Layer { .. }
             | Self::Copy(_)
             | Self::Archive(_)
@@ -90,7 +101,12 @@ impl Request {
     }
 
     pub(super) fn deadline(&self) -> Duration {
-        Duration::from_secs(if self.lane() == Lane::Reads { 3 } else { 60 })
+        Duration::from_secs(match self {
+            // The relay must be left the time to say which holder was silent.
+            Self::RelayPiece { .. } => 70,
+            _ if self.lane() == Lane::Reads => 3,
+            _ => 60,
+        })
     }
 }
 

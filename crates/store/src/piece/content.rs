@@ -28,7 +28,7 @@ pub(crate) struct Content {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Packed {
-    block: BlockNumber,
+    pub block: BlockNumber,
     state: TreeState,
     /// Each place, by [`pack_leaf`].
     pub(super) row: Bytes,

@@ -1,7 +1,10 @@
 //! Getting proved pieces from whichever peers have them.
+//!
+//! A stripe that no peer has is *relayed*: a fork server gets it from a holder. So the asker needs
+//! neither the map nor a way to the holders, and extents may move while it fetches.
 
 use super::content::Packed;
-use super::{Content, Piece, Proved};
+use super::{Content, Piece, Proved, Tier};
 use crate::base::damage::Suspect;
 use crate::base::{Cut, PartId};
 use crate::peers::{Link, Request};
@@ -19,7 +22,7 @@ const PEERS_PER_SURVEY: usize = 48;
 const SURVEY_GRACE: Duration = Duration::from_millis(250);
 
 /// What a peer has of the base: the parts of each of its directories, any top included.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Holdings(Vec<(Cut, Vec<PartId>)>);
 
 impl Holdings {
@@ -34,6 +37,13 @@ impl Holdings {
     fn has(&self, piece: Piece) -> bool {
         self.0.iter().any(|(cut, parts)| parts.contains(&piece.part(*cut)))
     }
+}
+
+/// What a fork server has got from one holder, or from its own layers alone.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Relayed {
+    pub holder: Option<ServerId>,
+    pub piece: Result<Packed>,
 }
 
 /// Why no proved piece came.
@@ -56,6 +66,8 @@ pub(crate) struct Donors<'a> {
     link: &'a Link,
     /// The donor that is asked first while it does not fail. Without one, the load is shared.
     preferred: Option<ServerId>,
+    /// Whether each peer is a relay too.
+    has_relays: bool,
     /// Told the bytes of each reply.
     fetched: &'a (dyn Fn(u64) + Sync),
     /// Locked before `known`, and held during a survey.
@@ -69,12 +81,29 @@ struct Unasked {
     was_silent: bool,
 }
 
-struct Donor {
+/// A server, for what it has itself or as a relay.
+#[derive(Clone, Copy, PartialEq)]
+struct Way {
     id: ServerId,
+    is_relay: bool,
+}
+
+struct Donor {
+    way: Way,
     holdings: Holdings,
     has_answered: bool,
     failures: u64,
     in_flight: u64,
+}
+
+impl Donor {
+    fn new(way: Way, holdings: Holdings) -> Self {
+        Self { way, holdings, has_answered: false, failures: 0, in_flight: 0 }
+    }
+
+    fn offers(&self, piece: Piece) -> bool {
+        self.holdings.has(piece) || self.way.is_relay && piece.tier == Tier::Stripe
+    }
 }
 
 impl<'a> Donors<'a> {
@@ -84,7 +113,7 @@ impl<'a> Donors<'a> {
         fetched: &'a (dyn Fn(u64) + Sync),
     ) -> Self {
         let peers = preferred.into_iter().chain(link.peers.ids());
-        Self { preferred, ..Self::among(link, peers, fetched) }
+        Self { preferred, has_relays: true, ..Self::among(link, peers, fetched) }
     }
 
     /// Donors that are only these `peers`, which need not be among the link's own.
@@ -95,13 +124,12 @@ impl<'a> Donors<'a> {
     ) -> Self {
         let unasked = peers.into_iter().unique().map(|id| Unasked { id, was_silent: false });
         let unasked = Mutex::new(unasked.collect());
-        Self { link, preferred: None, fetched, unasked, known: Mutex::default() }
+        Self { link, preferred: None, has_relays: false, fetched, unasked, known: Mutex::default() }
     }
 
     /// Adds holders, which need not be asked what they have, and have no layers.
     pub fn knowing(self, holders: impl IntoIterator<Item = (ServerId, Holdings)>) -> Self {
-        let donor =
-            |(id, holdings)| Donor { id, holdings, has_answered: false, failures: 0, in_flight: 0 };
+        let donor = |(id, holdings)| Donor::new(Way { id, is_relay: false }, holdings);
         self.known.lock().extend(holders.into_iter().map(donor));
         self
     }
@@ -116,13 +144,21 @@ impl<'a> Donors<'a> {
         is_usable: &dyn Fn(&Proved) -> bool,
     ) -> Result<Proved, Unfetched> {
         let mut patchwork = own.filter(|own| !own.is_complete());
-        let (mut asked, mut is_too_new) = (Vec::new(), false);
+        let (mut asked, mut holders_asked, mut is_too_new) = (Vec::new(), Vec::new(), false);
         let mut failure = Code::Unavailable.because("no peer that answers has it");
-        while let Some(donor) = self.take_next(piece, &asked) {
-            asked.push(donor);
-            let reply = self.link.ask_blocking(donor, &Request::Piece { piece, block });
-            self.update(donor, |donor| donor.in_flight -= 1);
-            let theirs = reply.and_then(|packed: Packed| {
+        while let Some(way) = self.take_next(piece, &asked) {
+            let Ok(Relayed { holder, piece: reply }) =
+                self.ask(way, (piece, block), &holders_asked)
+            else {
+                asked.push(way);
+                self.update(way, |relay| relay.failures += 1);
+                continue;
+            };
+            match holder.filter(|holder| !holders_asked.contains(holder)) {
+                Some(holder) => holders_asked.push(holder),
+                None => asked.push(way),
+            }
+            let theirs = reply.and_then(|packed| {
                 (self.fetched)(packed.row.len() as u64);
                 Content::unpack(piece, hasher.kind(), packed)
             });
@@ -142,7 +178,7 @@ impl<'a> Donors<'a> {
                             Code::Unavailable.because(why)
                         }
                         None => {
-                            self.tell(donor, Suspect { piece, block: Some(theirs.block) });
+                            self.tell(way.id, holder, Suspect { piece, block: Some(theirs.block) });
                             let gapped = Some(patched.unwrap_or(theirs));
                             patchwork = gapped.filter(|it| !it.is_complete()).or(patchwork);
                             Code::Corrupt.because("its copy is damaged")
@@ -150,11 +186,30 @@ impl<'a> Donors<'a> {
                     }
                 }
             };
-            self.update(donor, |donor| donor.failures += 1);
+            self.update(way, |donor| donor.failures += u64::from(holder.is_none()));
+            let donor = holder.unwrap_or(way.id);
             failure = error.code.because(format!("server {donor}: {}", error.message));
         }
         let error = failure.code.because(format!("{piece} cannot be had ({})", failure.message));
         Err(if is_too_new { Unfetched::TooNew(error) } else { Unfetched::Failed(error) })
+    }
+
+    /// It fails only for a relay that has nothing more to offer.
+    fn ask(
+        &self,
+        way: Way,
+        (piece, block): (Piece, BlockNumber),
+        holders_asked: &[ServerId],
+    ) -> Result<Relayed> {
+        let reply = if way.is_relay {
+            let request = Request::RelayPiece { piece, block, asked: holders_asked.into() };
+            self.link.ask_blocking(way.id, &request)
+        } else {
+            let piece = self.link.ask_blocking(way.id, &Request::Piece { piece, block });
+            Ok(Relayed { holder: None, piece })
+        };
+        self.update(way, |donor| donor.in_flight -= 1);
+        reply
     }
 
     /// Has every peer that holds the piece check it.
@@ -162,9 +217,9 @@ impl<'a> Donors<'a> {
         self.answering();
         let known = self.known.lock();
         let holders: Vec<_> =
-            known.iter().filter(|it| it.holdings.has(suspect.piece)).map(|it| it.id).collect();
+            known.iter().filter(|it| it.holdings.has(suspect.piece)).map(|it| it.way.id).collect();
         drop(known);
-        holders.into_iter().for_each(|holder| self.tell(holder, suspect));
+        holders.into_iter().for_each(|holder| self.tell(holder, None, suspect));
     }
 
     /// The peers that answer, the nearest first.
@@ -172,25 +227,30 @@ impl<'a> Donors<'a> {
         if !self.known.lock().iter().any(|donor| donor.has_answered) {
             self.survey();
         }
-        self.known.lock().iter().filter(|it| it.has_answered).map(|donor| donor.id).collect()
+        self.known.lock().iter().filter(|it| it.has_answered).map(|donor| donor.way.id).collect()
     }
 
-    fn tell(&self, donor: ServerId, suspect: Suspect) {
+    /// Tells `donor`, or the `holder` whose piece it has relayed.
+    fn tell(&self, donor: ServerId, holder: Option<ServerId>, suspect: Suspect) {
         tracing::warn!(donor = donor.0, piece = %suspect.piece, "asking a peer to check its copy");
+        let relayed = holder.map(|holder| Request::RelaySuspect(holder, suspect));
         // If the message is lost, the peer's own scrub finds the damage later.
-        let _ = self.link.ask_blocking::<()>(donor, &Request::Suspect(Some(suspect)));
+        let _ = self
+            .link
+            .ask_blocking::<()>(donor, &relayed.unwrap_or(Request::Suspect(Some(suspect))));
     }
 
     /// The best holder of the piece that is not among `asked`, with one more request counted.
-    fn take_next(&self, piece: Piece, asked: &[ServerId]) -> Option<ServerId> {
+    fn take_next(&self, piece: Piece, asked: &[Way]) -> Option<Way> {
         let take = || {
             let mut known = self.known.lock();
-            let holders =
-                known.iter_mut().filter(|it| it.holdings.has(piece) && !asked.contains(&it.id));
-            let best = holders
-                .min_by_key(|it| (it.failures, Some(it.id) != self.preferred, it.in_flight))?;
+            let donors = known.iter_mut().filter(|it| it.offers(piece) && !asked.contains(&it.way));
+            let best = donors.min_by_key(|it| {
+                let Way { id, is_relay } = it.way;
+                (it.failures, is_relay, is_relay || Some(id) != self.preferred, it.in_flight)
+            })?;
             best.in_flight += 1;
-            Some(best.id)
+            Some(best.way)
         };
         loop {
             if let Some(donor) = take() {
@@ -227,10 +287,12 @@ impl<'a> Donors<'a> {
             match replies.remove(&id) {
                 Some(holdings) => {
                     let mut known = self.known.lock();
-                    let earlier = known.extract_if(.., |donor| donor.id == id).next();
-                    let (failures, in_flight) =
-                        earlier.map_or((0, 0), |it| (it.failures, it.in_flight));
-                    known.push(Donor { id, holdings, has_answered: true, failures, in_flight });
+                    let [way, relay] = [false, true].map(|is_relay| Way { id, is_relay });
+                    let earlier = known.extract_if(.., |donor| donor.way == way).next();
+                    let blank = |way| Donor::new(way, Holdings::default());
+                    let donor = earlier.unwrap_or_else(|| blank(way));
+                    known.push(Donor { holdings, has_answered: true, ..donor });
+                    known.extend(self.has_relays.then(|| blank(relay)));
                 }
                 None if was_silent => {}
                 None => unasked.push_back(Unasked { id, was_silent: true }),
@@ -239,7 +301,7 @@ impl<'a> Donors<'a> {
         count > 0
     }
 
-    fn update(&self, id: ServerId, change: impl FnMut(&mut Donor)) {
-        self.known.lock().iter_mut().filter(|donor| donor.id == id).for_each(change);
+    fn update(&self, way: Way, change: impl FnMut(&mut Donor)) {
+        self.known.lock().iter_mut().filter(|donor| donor.way == way).for_each(change);
     }
 }

@@ -50,6 +50,25 @@ impl StoredState<'_> {
             content => Ok(Some(content.pack(layout.kind))),
         }
     }
+
+    /// A stripe as at `block`, from the layers and what a holder has `held` at an earlier block.
+    pub fn advance_piece(
+        &self,
+        piece: Piece,
+        block: BlockNumber,
+        held: Option<Packed>,
+    ) -> Result<Packed> {
+        let layout = self.base.layout(piece.tree)?;
+        let from = held.as_ref().map_or(self.layer_set.folded, |held| held.block);
+        let gone = || Code::Unavailable.because(format!("no layers lead {piece} to block {block}"));
+        self.can_read_over(from, block).then_some(()).ok_or_else(gone)?;
+        let own = self.stored(layout, block)?.content(piece);
+        let content = match held {
+            Some(held) => own.filled_from(&Content::unpack(piece, layout.kind, held)?),
+            None => Some(own).filter(Content::is_complete).ok_or_else(gone)?,
+        };
+        (self.base.top_written_to() <= block).then(|| content.pack(layout.kind)).ok_or_else(gone)
+    }
 }
 
 impl Stored<'_> {

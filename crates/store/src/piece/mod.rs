@@ -11,6 +11,6 @@ mod local;
 mod proved;
 
 pub(crate) use crate::base::piece::{Piece, Tier};
-pub(crate) use content::{Content, pack_leaf, take_leaf};
-pub(crate) use donors::{Donors, Holdings, Unfetched};
+pub(crate) use content::{Content, Packed, pack_leaf, take_leaf};
+pub(crate) use donors::{Donors, Holdings, Relayed, Unfetched};
 pub(crate) use proved::Proved;

@@ -6,7 +6,7 @@ use crate::base::parts::PartSet;
 use crate::base::{Base, Cut, Effort, Holders, PartId, Spread, fetched::Answers, query::Query};
 use crate::chain::Chain;
 use crate::peers::Link;
-use crate::piece::Holdings;
+use crate::piece::{Holdings, Piece};
 use arc_swap::ArcSwap;
 use forkwood_trees::{Code, ExtentId, ExtentLevel, Result, ServerId};
 use futures::future::BoxFuture;
@@ -77,6 +77,15 @@ impl Reader {
         let routes = self.routes.load();
         let holders = routes.holders.iter().filter(|_| matches!(routes.cut, Cut::Extents(_)));
         holders.map(|it| (it.batcher.holder, Holdings::of(routes.cut, it.parts.iter()))).collect()
+    }
+
+    /// The holders of a piece in a random order, but the silent ones last.
+    pub fn holders_of(&self, piece: Piece) -> Vec<ServerId> {
+        let routes = self.routes.load();
+        let has_it = |holder: &&Holder| holder.parts.contains(piece.part(routes.cut));
+        let mut holders = Vec::from_iter(routes.holders.iter().filter(has_it));
+        holders.sort_by_cached_key(|holder| (holder.is_silent, rand::random::<u32>()));
+        holders.into_iter().map(|holder| holder.batcher.holder).collect()
     }
 
     /// An extent that `base` would have to read, and whose holders are all silent or unknown.

@@ -43,7 +43,7 @@ impl Inner {
                 encode(&Start {
                     genesis: self.storage.genesis.clone(),
                     folded: Header::clone(&folded),
-                    parts: self.storage.base.cut().parts().max(1),
+                    parts: self.storage.base.cut().parts(),
                     donor: match (&self.remote, &self.archived) {
                         (Some(_), _) => DonorKind::Spread,
                         (None, None) if self.may_be_ahead_of_holders() => DonorKind::WholeAhead,

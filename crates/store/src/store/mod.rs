@@ -20,6 +20,7 @@ mod proposal_search;
 mod proposal_transfer;
 mod proposals;
 mod pruning;
+mod relaying;
 mod restoring;
 mod spare_copies;
 mod spreading;

@@ -160,13 +160,15 @@ impl Store {
             remote.spread.check_fits(base.cut().parts())?;
             base.reports = Some(remote.clone());
         }
-        match remote.is_some() || options.top_only || base.cut() == Cut::TopOnly {
+        let is_archive = options.archive || Archive::exists(dir);
+        // A fork server that is made an archive has to get the leaves, as if it had lost them.
+        match remote.is_some() || options.top_only || (base.cut() == Cut::TopOnly && !is_archive) {
             true => base.read_from(reader.clone()),
             false => base.check_is_complete(Archive::exists(dir))?,
         }
-        base.set_floor(options.floor.filter(|_| !options.archive && !Archive::exists(dir)));
+        base.set_floor(options.floor.filter(|_| !is_archive));
         found.mark_history(&options.disk, Archive::exists(dir))?;
-        let archived = (options.archive || Archive::exists(dir)).then(|| {
+        let archived = is_archive.then(|| {
             if !base.searches_alone() {
                 return Err(Code::InvalidArgument.because("an archive needs a whole base"));
             }

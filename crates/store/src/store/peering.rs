@@ -55,6 +55,10 @@ impl Store {
             Request::Piece { piece, block } => {
                 sched::off_thread(move || inner.lend_piece(piece, block)).await
             }
+            Request::RelayPiece { piece, block, asked } => {
+                Ok(encode(&inner.relay_piece(piece, block, &asked).await?))
+            }
+            Request::RelaySuspect(holder, suspect) => inner.relay_suspect(holder, suspect).await,
             Request::Suspect(None) => {
                 base.damage.lock().layers = true;
                 Ok(encode(&()))
@@ -106,6 +110,8 @@ impl Store {
             | Request::CutSlice(_)
             | Request::Piece { .. }
             | Request::Suspect(_)
+            | Request::RelayPiece { .. }
+            | Request::RelaySuspect(..)
             | Request::Layer { .. } => self.answer(request).await,
             _ => Err(Code::PermissionDenied.because("that request is no part of a backup")),
         }

@@ -1,6 +1,7 @@
 //! A base that holders keep in extents answers as a whole one does.
 
 mod bad_disks;
+mod copies;
 mod fork_servers;
 mod moves;
 mod slices;

@@ -16,6 +16,8 @@ struct Conditions {
     cut: Vec<Pair>,
     /// For each connection and direction.
     bytes_per_s: Option<u64>,
+    /// The one server whose calls are throttled, if not all.
+    throttled: Option<ServerId>,
 }
 
 #[derive(Clone, Default)]
@@ -48,6 +50,11 @@ impl Wire {
 
     pub fn throttle(&self, bytes_per_s: u64) {
         self.conditions.send_modify(|conditions| conditions.bytes_per_s = Some(bytes_per_s));
+    }
+
+    pub fn throttle_calls_of(&self, id: ServerId, bytes_per_s: u64) {
+        self.conditions.send_modify(|conditions| conditions.throttled = Some(id));
+        self.throttle(bytes_per_s);
     }
 
     pub fn heal(&self) {
@@ -86,7 +93,10 @@ impl Wire {
         let (mut buffer, mut conditions) = (vec![0; 64 << 10], self.conditions.subscribe());
         loop {
             let length = from.read(&mut buffer).await.ok().filter(|length| *length > 0)?;
-            let rate = conditions.wait_for(|now| !now.cut.contains(&pair)).await.ok()?.bytes_per_s;
+            let rate = {
+                let now = conditions.wait_for(|now| !now.cut.contains(&pair)).await.ok()?;
+                now.bytes_per_s.filter(|_| now.throttled.is_none_or(|id| id == pair.0))
+            };
             if let Some(rate) = rate {
                 tokio::time::sleep(Duration::from_secs_f64(length as f64 / rate as f64)).await;
             }

@@ -145,6 +145,7 @@ impl<'a> OldPart<'a> {
         }
         let OldManifest { part, cut, folding, ref sizes } = self.manifest;
         let manifest = Manifest {
+            written_to: None,
             part,
             cut,
             folding,
