@@ -22,9 +22,9 @@ a change that no log heard reaches. A newcomer gets its vote only after a majori
 - *Wait a moment for callers.* A partition defeats it.
 - *Refuse to start without a writable file.* It would stop clusters that never change their voters. Only an addition is refused.
 
-**What cannot be fixed.** If the file goes back in time with the data on every server of an earlier set that had the change, those servers are bit for bit the
-cluster as it was, and no rule that lets that cluster start can stop them. The README lists it as a known issue, and
-`a_voter_that_is_restored_with_its_voters_file_from_when_it_was_alone_waits` is expected to fail.
+**What this left.** If the file goes back in time with the data on every server of an earlier set that had the change, those servers are bit for bit the
+cluster as it was, and no rule that lets that cluster start can stop them. We took that to be unfixable, and later
+[refused the growth](../earlier-voters.md) that makes them a minority.
 
 **Tests.** `replica::former_voters`: `a_voter_with_a_disk_from_when_it_was_alone_waits`, `the_first_two_of_five_with_old_disks_wait`,
 `the_first_three_of_seven_with_old_disks_wait`, `no_voter_is_added_until_the_others_can_record_it` and

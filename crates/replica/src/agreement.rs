@@ -5,6 +5,7 @@
 
 use crate::{
     applier::Digest,
+    consensus::Voters,
     node::{Node, blocking},
     peer::{Lane, Request},
     relay,
@@ -12,6 +13,7 @@ use crate::{
 use forkwood_store::HOW_TO_EMPTY;
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::join_all;
+use openraft::LogIdOptionExt;
 use std::{sync::Arc, time::Duration};
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
@@ -24,7 +26,7 @@ const DIVERGED: &str = "diverged";
 const OVERRULED: &str = "overruled";
 
 #[derive(Debug, PartialEq)]
-enum Finding {
+pub enum Finding {
     Agrees,
     /// Some voters differ, and no majority is known to be on either side.
     Tied(Vec<ServerId>),
@@ -32,7 +34,12 @@ enum Finding {
 }
 
 pub async fn stop_when_diverged(node: Arc<Node>) {
-    let Some(finding) = node.stop.run_until_cancelled(watch(&node)).await else { return };
+    if let Some(finding) = node.stop.run_until_cancelled(watch(&node)).await {
+        stop(&node, finding).await;
+    }
+}
+
+pub async fn stop(node: &Node, finding: Finding) {
     let (Finding::Tied(others) | Finding::Outvoted(others)) = &finding else { return };
     let error = Code::Corrupt.because(format!(
         "the chain of server {} has diverged from that of servers {others:?}; keep a copy of its \
@@ -104,6 +111,30 @@ async fn agrees_with(node: &Node, peer: ServerId) -> Option<bool> {
     let own =
         node.applier.digest_up_to(theirs.applied).filter(|it| it.applied == theirs.applied)?;
     Some(own == theirs)
+}
+
+/// Compares with committed voters that this server has only been told of. They may be too far ahead
+/// to have a digest for it, but they keep every header.
+pub async fn compare_with_later(node: &Node, later: &Voters) -> Finding {
+    let Ok(tip) = node.applier.store().map(|store| store.tip()) else { return Finding::Agrees };
+    let position = node.applier.position();
+    if position.last.index() >= later.log_id().index() && position.voters.log_id() < later.log_id()
+    {
+        return outvoted_by(node, later);
+    }
+    let Some(state) = node.applier.digest_up_to(u64::MAX) else { return Finding::Agrees };
+    let request = &Request::HasHad { state, block: (*tip).clone() };
+    let ask = |id| async move {
+        match id == node.me.id {
+            true => (id, Some(true)),
+            false => (id, node.links.call(id, Lane::Control, request, PEER_TIMEOUT).await.ok()),
+        }
+    };
+    judge(&join_all(later.voter_ids().map(ask)).await)
+}
+
+pub fn outvoted_by(node: &Node, voters: &Voters) -> Finding {
+    Finding::Outvoted(voters.voter_ids().filter(|id| *id != node.me.id).collect())
 }
 
 fn judge(voters: &[(ServerId, Option<bool>)]) -> Finding {

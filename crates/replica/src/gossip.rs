@@ -28,7 +28,8 @@ const TIMEOUT: Duration = Duration::from_millis(500);
 pub async fn run(node: Arc<Node>) {
     let swap = async |peer| {
         let began = Instant::now();
-        let request = Request::LoadReports(node.load_reports.gossip_table());
+        let voters = node.applier.position().voters.clone();
+        let request = Request::LoadReports { table: node.load_reports.gossip_table(), voters };
         if let Ok(heard) = node.links.call(peer, Lane::Control, &request, TIMEOUT).await {
             node.load_reports.merge(node.me.id, heard);
             node.progress.lock().back_in_touch.take_if(|since| *since < began);

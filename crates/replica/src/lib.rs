@@ -63,6 +63,7 @@ mod service;
 mod spreading;
 mod status;
 mod store_peers;
+mod strangers;
 mod submit;
 mod succession;
 mod survivors;

@@ -43,6 +43,7 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
         Role::Voter => {
             node.progress.lock().waiting = Some("it is reading its log".into());
             node.tasks.spawn(voter::supervise(node.clone()));
+            node.tasks.spawn(voter::give_way_to_later_voters(node.clone()));
             node.spawn(scrub::scrub_log(node.shared.clone()));
         }
         Role::Follower => {

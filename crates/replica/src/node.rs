@@ -13,6 +13,7 @@ use crate::{
     revoked::KnownRevocations,
     room::Room,
     roster::{HeardRoster, Roster},
+    strangers::Strangers,
     unsettled::Unsettled,
     watched,
 };
@@ -37,6 +38,7 @@ pub struct Node {
     pub load_reports: LoadReports,
     pub roster: HeardRoster,
     pub oversight: Mutex<Oversight>,
+    pub strangers: Strangers,
     /// On a voter: the newest voters in its own log or a peer's. Its state may lack them.
     pub surveyed_voters: Mutex<BTreeSet<ServerId>>,
     /// A hint: the newest leader heard of.
@@ -72,6 +74,8 @@ pub struct Progress {
     pub current: bool,
     /// Whether any store has caught up since this process started.
     pub has_joined: bool,
+    /// Whether it has been the leader since this process started.
+    pub has_led: bool,
     /// The server is about to shut down, and must not be handed the leadership.
     pub leaving: bool,
     pub relay: Option<ServerId>,
@@ -94,6 +98,7 @@ impl Node {
             load_reports: LoadReports::default(),
             roster: HeardRoster::default(),
             oversight: Mutex::default(),
+            strangers: Strangers::default(),
             surveyed_voters: Mutex::default(),
             leader: watch::Sender::default(),
             log: Mutex::default(),

@@ -1,7 +1,7 @@
 //! Hands each request of a peer to the part of a fork server that owns it.
 
 use crate::{
-    abridge, codec, confirm, control, feed, gossip,
+    Role, abridge, codec, confirm, control, feed, gossip,
     node::blocking,
     peer::{Answerer, LackedParts, Links, Request},
     raft::{Floor, Host, lost, tail, tenure, to_leader},
@@ -24,6 +24,9 @@ impl Answerer for Host {
     }
 
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
+        if self.me.role == Role::Voter {
+            self.strangers.admit(&self.applier.position(), from, &request)?;
+        }
         answer(&self, from, request).await
     }
 }
@@ -36,14 +39,15 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::Vote { request, ticket } => encode(&node.run()?.vote(request, ticket).await?),
         Request::HandOver(request) => encode(&node.run()?.take_over(request).await?),
         Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
-        Request::Probe { address, surveyor, to_reserve } => {
+        Request::Probe { address, surveyor, to_reserve, .. } => {
             node.reserve_for(to_reserve);
             encode(&node.run()?.probed(node, from, &address, surveyor).await)
         }
-        Request::LoadReports(heard) => encode(&gossip::answer(node, heard)),
+        Request::LoadReports { table, .. } => encode(&gossip::answer(node, table)),
         Request::Roster => encode(&Roster::of(&node.applier.position(), &node.config)),
         Request::Hail { address } => encode(&gossip::hailed(node, from, &address).await),
         Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
+        Request::HasHad { state, block } => encode(&voter::has_had(node, state, block).await?),
         Request::ChainRecords { from } => {
             let store = node.applier.store()?;
             encode(&blocking(move || store.chain_records(from)).await??)
@@ -109,7 +113,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
 mod tests {
     use super::*;
     use crate::peer::{PeerService, VERSION, proto::Envelope};
-    use crate::{Member, ReplicaConfig, Role, node::Node};
+    use crate::{Member, ReplicaConfig, node::Node};
 
     #[tokio::test]
     async fn another_version_or_addressee_is_refused_before_the_body_is_read() {

@@ -2,7 +2,7 @@
 
 use crate::{
     applier::Digest,
-    consensus::{Entry, Leadership, LogId, Submission, Types, Vote},
+    consensus::{Entry, Leadership, LogId, Submission, Types, Vote, Voters},
     load_reports::GossipTable,
     status::Order,
 };
@@ -32,8 +32,8 @@ pub enum Request {
     SkipTo { vote: Vote, meta: SnapshotMetaOf<Types> },
     /// `Standing`. A voter that is catching up names its run in `surveyor`. `address` is the
     /// sender's, which a receiver with an old or empty disk may not know. The leader says how much
-    /// room the receiver is `to_reserve` for blocks.
-    Probe { address: String, surveyor: Option<u64>, to_reserve: u64 },
+    /// room the receiver is `to_reserve` for blocks. `voters` are those that the sender has applied.
+    Probe { address: String, surveyor: Option<u64>, to_reserve: u64, voters: Voters },
     /// [`Health`].
     Ping,
     /// Keep the log for now, as the sender is copying a state and will need it: `()`.
@@ -64,10 +64,12 @@ pub enum Request {
     /// Committed entries, waiting briefly for the first: [`Feed`].
     Entries { from: u64 },
     /// All the load reports that the sender knows: those that the receiver does, as a
-    /// [`GossipTable`].
-    LoadReports(GossipTable),
+    /// [`GossipTable`]. `voters` are as in [`Request::Probe`], which no follower sends.
+    LoadReports { table: GossipTable, voters: Voters },
     /// The receiver's newest digest for at most that many entries: `Option<Digest>`.
     Digest { applied: u64 },
+    /// Whether a voter that has applied more has had this state, and this block: `bool`.
+    HasHad { state: Digest, block: forkwood_trees::Header },
     /// If the receiver has one: `Option<Verdict>`.
     Verdict(AttemptId),
     /// Records of the `chain` file from that offset: `Vec<Vec<u8>>`.

@@ -109,7 +109,8 @@ pub async fn probe(
     let asked = Instant::now();
     let surveyor = run.floor().is_none().then_some(run.id);
     let to_reserve = run.to_reserve.lock().remove(&id).unwrap_or(0);
-    let request = Request::Probe { address: node.me.address.clone(), surveyor, to_reserve };
+    let (address, voters) = (node.me.address.clone(), node.applier.position().voters.clone());
+    let request = Request::Probe { address, surveyor, to_reserve, voters };
     let standing: Standing = node.links.call(id, Lane::Control, &request, timeout).await?;
     run.learn_ticket(id, standing.ticket);
     let mut answers = run.answers.lock();

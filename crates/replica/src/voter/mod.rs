@@ -4,12 +4,14 @@ mod admin;
 mod handover;
 mod hang;
 mod last_copies;
+mod later_voters;
 mod reconfigure;
 mod upkeep;
 
 pub use admin::administer;
 pub use handover::hand_over;
 pub use last_copies::Holdings;
+pub use later_voters::{give_way_to_later_voters, has_had};
 
 use crate::{
     node::blocking,

@@ -52,6 +52,7 @@ async fn follow(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallibl
         let (vote, confirmed) = {
             let metrics = metrics.borrow_watched();
             metrics.running_state.clone().map_err(stopped)?;
+            node.progress.lock().has_led |= metrics.state.is_leader();
             let alone = metrics.membership_config.voter_ids().eq([node.me.id]);
             let acked = metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < lease);
             (metrics.vote, metrics.state.is_leader() && (alone || acked))

@@ -6,7 +6,7 @@ use forkwood_replica::{AdminCommand, LoadReport, Phase, Replica, ReplicaConfig, 
 use forkwood_trees::{Code, Header, ServerId};
 use std::{ops::RangeInclusive, path::PathBuf, sync::Arc};
 
-fn add(id: u64) -> AdminCommand {
+pub fn add(id: u64) -> AdminCommand {
     AdminCommand::AddVoter { id: ServerId(id), address: member(ServerId(id), Role::Voter).address }
 }
 
@@ -14,7 +14,7 @@ fn replace(old: u64, new: u64) -> AdminCommand {
     AdminCommand::ReplaceVoter { old: ServerId(old), new: member(ServerId(new), Role::Voter) }
 }
 
-fn ids(range: impl IntoIterator<Item = u64>) -> Vec<ServerId> {
+pub fn ids(range: impl IntoIterator<Item = u64>) -> Vec<ServerId> {
     range.into_iter().map(ServerId).collect()
 }
 
@@ -41,7 +41,7 @@ async fn put_snapshots_back(cluster: &Cluster, of: &[ServerId]) {
 }
 
 /// With their data, that makes the whole machines of that time.
-fn put_voters_files_back(cluster: &Cluster, of: &[ServerId]) {
+pub fn put_voters_files_back(cluster: &Cluster, of: &[ServerId]) {
     for &id in of {
         let earlier = snapshot_dir(cluster, id).join("voters");
         std::fs::copy(earlier, cluster.config(id).voters_file).unwrap();
@@ -85,7 +85,7 @@ async fn assert_wait_for_later_voters(cluster: &Cluster, waiting: &[ServerId]) {
 
 /// Leaves the founders stopped and cut off, with their data from before the growth. Returns a block
 /// from after it. No config names a voter that was added later.
-async fn grown_with_founders_put_back(founders: u64, to: u64) -> (Cluster, Arc<Header>) {
+pub async fn grown_with_founders_put_back(founders: u64, to: u64) -> (Cluster, Arc<Header>) {
     let cluster = grown_by_an_earlier_release(founders, to).await;
     let (old, new) = (ids(1..=founders), ids(founders + 1..=to));
     let header = cluster.commit(new[0]).await;

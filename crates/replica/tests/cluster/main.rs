@@ -15,6 +15,7 @@ mod hangs;
 mod harness;
 mod holders;
 mod lag;
+mod later_voters;
 mod lost;
 mod membership;
 mod revocation;

@@ -1,0 +1,114 @@
+//! Earlier voters that have come back as whole machines give way once they hear of later ones.
+
+use crate::former_voters::{add, grown_with_founders_put_back, ids, put_voters_files_back};
+use crate::harness::{Cluster, member};
+use forkwood_replica::{AdminCommand, Phase, Replica, Role};
+use forkwood_trees::{Header, ServerId};
+use std::sync::Arc;
+
+const FIRST: ServerId = ServerId(1);
+
+/// The founders serve, cut off from the later voters. Returns the tip of those.
+async fn with_a_second_chain(founders: u64, grown_to: u64) -> (Cluster, Arc<Header>) {
+    let (cluster, header) = grown_with_founders_put_back(founders, grown_to).await;
+    put_voters_files_back(&cluster, &ids(1..=founders));
+    cluster.start_all(1..=founders).await;
+    (cluster, header)
+}
+
+/// Each stops for good, and joins the later voters once it is emptied.
+async fn assert_give_way(cluster: &Cluster, founders: u64, tip: &Header) {
+    for id in ids(1..=founders) {
+        cluster.until_says(id, "has diverged").await;
+        assert!(cluster.replica(id).store().is_err());
+    }
+    for id in ids(1..=founders) {
+        cluster.shut_down(id).await;
+        let restart = Replica::start(cluster.config(id)).await.err().unwrap();
+        assert!(restart.message.contains("has diverged"), "{restart}");
+        cluster.wipe(id).await;
+    }
+    cluster.start_all(1..=founders).await;
+    cluster.assert_all_at(tip).await;
+}
+
+async fn a_second_chain_ends(founders: u64, grown_to: u64, blocks: u64) {
+    let (cluster, header) = with_a_second_chain(founders, grown_to).await;
+    for _ in 0..blocks {
+        cluster.commit(FIRST).await;
+    }
+    cluster.wire.heal();
+    assert_give_way(&cluster, founders, &header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_founder_stops_though_it_has_made_no_block() {
+    a_second_chain_ends(1, 3, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_founder_stops_though_its_chain_is_the_longer() {
+    a_second_chain_ends(1, 3, 40).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_founders_of_five_stop() {
+    a_second_chain_ends(2, 5, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_founders_of_seven_stop() {
+    a_second_chain_ends(3, 7, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_tells_a_founder_that_no_later_voter_reaches() {
+    let ((cluster, _), follower) = (grown_with_founders_put_back(1, 3).await, ServerId(4));
+    cluster.edit(follower, |config| {
+        config.members = vec![member(ServerId(2), Role::Voter), member(follower, Role::Follower)];
+    });
+    cluster.start_all([follower]).await;
+    cluster.wire.cut(&[follower], &ids(2..=3));
+    put_voters_files_back(&cluster, &[FIRST]);
+    cluster.start(FIRST).await;
+    let gives_way = || {
+        let reason = cluster.status(FIRST).reason;
+        reason.contains("has diverged") || reason.contains("the voters have changed")
+    };
+    cluster.until("it stops, or waits if it has not led yet", gives_way).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn founders_that_have_elected_nobody_survey_again_and_catch_up() {
+    let ((cluster, header), founders) = (grown_with_founders_put_back(2, 5).await, ids(1..=2));
+    put_voters_files_back(&cluster, &founders);
+    for &id in &founders {
+        cluster.edit(id, |config| config.leader_lease *= 1000);
+        cluster.start(id).await;
+    }
+    let has_surveyed = |id: &ServerId| cluster.status(*id).phase == Phase::CatchingUp;
+    cluster.until("they have heard all members", || founders.iter().all(has_surveyed)).await;
+    cluster.wire.heal();
+    cluster.wire.cut_calls(&founders, &ids(3..=5));
+    for &id in &founders {
+        cluster.until_says(id, "the voters have changed").await;
+    }
+    cluster.wire.heal();
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_was_only_cut_off_while_the_voters_changed_goes_on() {
+    let (cluster, newcomer) = (Cluster::of(3).await, ServerId(4));
+    let (former, others) = cluster.leader().await;
+    cluster.wire.cut(&[former], &[others[0], others[1], newcomer]);
+    cluster.start(newcomer).await;
+    cluster.commit(others[0]).await;
+    cluster.admin(others[0], add(4)).await.unwrap();
+    cluster.admin(others[0], AdminCommand::HandOver { to: Some(newcomer) }).await.unwrap();
+    // From here on it is needed, and hears only a leader that it does not know.
+    cluster.kill(others[1]).await;
+    cluster.wire.heal();
+    cluster.wire.cut(&[former], &others);
+    cluster.assert_all_at(&*cluster.commit(newcomer).await).await;
+}
