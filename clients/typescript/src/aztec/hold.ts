@@ -34,9 +34,8 @@ export class Hold {
   }
 
   async #renew(): Promise<void> {
-    await this.version().catch((error) => {
-      if (hasCode(error, 'permission_denied')) clearInterval(this.#renewals);
-    });
+    // Even a refused certificate may be replaced while the node runs.
+    await this.version().catch(() => {});
   }
 
   /** Renews the hold, and gives the version that the node's next change must name. */

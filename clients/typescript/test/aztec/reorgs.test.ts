@@ -2,11 +2,13 @@
 
 import assert from 'node:assert/strict';
 import { after, describe, type TestContext, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { BlockNumber } from '@aztec/foundation/branded-types';
 import { MerkleTreeId } from '@aztec/stdlib/trees';
 import type { MerkleTreeAdminDatabase } from '@aztec/world-state';
 import { blockLeaves } from '../../src/aztec/block.js';
 import { ForkwoodWorldState } from '../../src/aztec/index.js';
+import { ForkwoodError } from '../../src/index.js';
 import { BlockMaker, type Built, execute, openNative, stopHasher } from '../support/aztec.js';
 import { LocalCluster, until } from '../support/cluster.js';
 import {
@@ -215,6 +217,32 @@ describe('reorgs', { concurrency: 4 }, () => {
       return holdHead(hold).finally(() => start());
     };
     assert.deepEqual(await fork.commit(), await client.tip());
+  });
+
+  test('a hold outlasts a pause of the leader that is longer than its lease', async (context) => {
+    const { cluster, client, start, extend } = await rigFor(context);
+    const node = await start();
+    await poll(node, await extend([], 2));
+    await node.stop();
+    // The test holds the head itself, so that no renewal overtakes the rewind.
+    const version = await client.holdHead({ id: Buffer.alloc(16, 1), seq: 1, head: 2 });
+    await cluster.signal(1, 'SIGSTOP');
+    await sleep(11_000);
+    await cluster.signal(1, 'SIGCONT');
+    await assert.rejects(client.rewindIf(version, 2, 1), { code: 'not_committed' });
+  });
+
+  test('a node whose certificate was refused for a while renews its hold again', async (context) => {
+    const node = await (await rigFor(context)).start();
+    await node.height();
+    let renewals = 0;
+    node.client.holdHead = async () => {
+      renewals++;
+      throw new ForkwoodError('permission_denied', 'the certificate has expired');
+    };
+    const deadline = Date.now() + 30_000;
+    await until(() => renewals > 1 || Date.now() > deadline);
+    assert.ok(renewals > 1);
   });
 
   test('a node that never syncs follows the tip, though its head has had to move', async (context) => {

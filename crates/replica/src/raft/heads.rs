@@ -12,12 +12,16 @@ use std::{
 };
 
 const LEASE: Duration = Duration::from_secs(10);
+/// Holds come every 2 s. A leader that takes none for longer was paused or had no majority, and
+/// only this much of that counts against a lease, which leaves each client the time to renew.
+const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 const MOST_HOLDS_OF_AN_IDENTITY: usize = 1024;
 
 /// The holds that one leadership has heard of.
 pub struct Heads {
     pub leader: Leadership,
     since: Instant,
+    last_asked: Instant,
     /// No earlier leader knew this block or a later one, so none has heard of a hold on them.
     first_own_block: BlockNumber,
     /// By identity and by the hold's id, each with the time of its last renewal.
@@ -26,7 +30,7 @@ pub struct Heads {
 
 impl Heads {
     pub fn new(leader: Leadership, first_own_block: BlockNumber, now: Instant) -> Self {
-        Self { leader, since: now, first_own_block, holds: HashMap::new() }
+        Self { leader, since: now, last_asked: now, first_own_block, holds: HashMap::new() }
     }
 
     /// A hold that is released stays for a lease too, so that a late renewal does not revive it.
@@ -55,7 +59,11 @@ impl Heads {
     }
 
     fn expire(&mut self, now: Instant) {
+        let uncounted = now.saturating_duration_since(self.last_asked + LONGEST_SILENCE);
+        self.last_asked = now;
+        self.since += uncounted;
         self.holds.retain(|_, own| {
+            own.values_mut().for_each(|(_, renewed)| *renewed += uncounted);
             own.retain(|_, (_, renewed)| now < *renewed + LEASE);
             !own.is_empty()
         });
@@ -123,6 +131,16 @@ mod tests {
         }
         assert_eq!(heads.all(OWN, start + LEASE), Some(vec![("a".into(), OWN)]));
         assert_eq!(heads.all(OWN, start + LEASE * 3 / 2), Some(vec![]));
+    }
+
+    #[test]
+    fn an_outage_of_the_leader_ends_neither_a_hold_nor_its_wait_for_holds() {
+        let start = Instant::now();
+        let (mut heads, back) = (heads(start), start + LEASE * 6);
+        heads.note("a".into(), hold(1, 1, Some(OWN)), start).unwrap();
+        assert_eq!(heads.all(OWN, back), Some(vec![("a".into(), OWN)]));
+        assert_eq!(heads.all(OLD, back), None);
+        assert_eq!(heads.all(OLD, back + LEASE / 2), Some(vec![]));
     }
 
     #[test]

@@ -41,9 +41,8 @@ impl Hold {
     async fn keep_renewing(self: Arc<Self>) {
         loop {
             sleep(RENEW_PERIOD).await;
-            if self.version().await.is_err_and(|error| error.code == Code::PermissionDenied) {
-                return;
-            }
+            // Even a refused certificate may be replaced while the node runs.
+            let _ = self.version().await;
         }
     }
 
