@@ -4,7 +4,7 @@
 use forkwood_trees::{Answer, Code, Error, Result};
 use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::OnceLock;
 use tokio::sync::watch;
 
@@ -16,6 +16,8 @@ pub struct Refusals {
     keep_going: bool,
     /// By name, and so also for a fork that could not be made.
     forks: Mutex<HashMap<String, watch::Sender<Changes>>>,
+    /// The names whose `fork` was refused. A change for one of those has not gone astray.
+    unmade: Mutex<HashSet<String>>,
     first_held_back: OnceLock<(u64, Error)>,
 }
 
@@ -41,6 +43,17 @@ impl Refusals {
     /// The name is free, or is a new fork's.
     pub fn forget(&self, fork: &str) {
         self.forks.lock().remove(fork);
+        self.unmade.lock().remove(fork);
+    }
+
+    pub fn note_unmade(&self, fork: &str) {
+        if !self.keep_going {
+            self.unmade.lock().insert(fork.into());
+        }
+    }
+
+    pub fn is_unmade(&self, fork: &str) -> bool {
+        self.unmade.lock().contains(fork)
     }
 
     pub fn note(&self, fork: &str, line: u64, error: &Error) {

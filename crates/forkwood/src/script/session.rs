@@ -75,12 +75,7 @@ impl Session {
             },
             Ok(Request::Control(control)) => self.control(control, number).await,
             Err(Unreadable { error, meant_for }) => {
-                let forks = match meant_for {
-                    MeantFor::NoFork => Vec::new(),
-                    MeantFor::Fork(fork) => vec![fork],
-                    MeantFor::AnyFork => self.forks.names(),
-                };
-                forks.iter().for_each(|fork| self.refusals.note(fork, number, &error));
+                self.note_refusal(meant_for, number, &error);
                 Err(error)
             }
         };
@@ -97,12 +92,27 @@ impl Session {
         }
     }
 
+    fn note_refusal(&self, meant_for: MeantFor, line: u64, error: &Error) {
+        let forks = match meant_for {
+            MeantFor::NoFork => Vec::new(),
+            MeantFor::Fork(fork) => vec![fork],
+            MeantFor::AnyFork => self.forks.names(),
+        };
+        forks.iter().for_each(|fork| self.refusals.note(fork, line, error));
+    }
+
     async fn run_on_fork(&self, name: &str, ops: Vec<(u64, Op)>) -> Pending {
         let lines: Vec<_> = ops.iter().map(|(line, op)| (*line, tree_shown(op))).collect();
-        let changes = ops.iter().map(|(line, op)| op.is_change().then_some(*line)).collect();
+        let changes = Vec::from_iter(ops.iter().map(|(line, op)| op.is_change().then_some(*line)));
         let answers = match self.forks.get(name) {
             Ok(fork) => fork.submit(ops.into_iter().map(|(_, op)| op).collect()).await,
-            Err(error) => ready(vec![Err(error); ops.len()]).boxed(),
+            Err(error) => {
+                let astray = changes.iter().flatten().next();
+                if let Some(line) = astray.filter(|_| !self.refusals.is_unmade(name)) {
+                    self.note_refusal(MeantFor::AnyFork, *line, &error);
+                }
+                ready(vec![Err(error); ops.len()]).boxed()
+            }
         };
         self.replies(lines, self.refusals.watch(name, changes, answers))
     }
@@ -142,7 +152,7 @@ impl Session {
     ) -> Result<BlockNumber> {
         let free = self.forks.check_free(&name).await;
         free.inspect_err(|taken| self.refusals.note(&name, line, taken))?;
-        let fork = fork.await?;
+        let fork = fork.await.inspect_err(|_| self.refusals.note_unmade(&name))?;
         let base = fork.base().number;
         self.refusals.forget(&name);
         self.forks.insert(name, fork);

@@ -228,6 +228,22 @@ fn a_refused_read_or_another_forks_refused_change_holds_no_commit_back() {
 }
 
 #[test]
+fn a_change_of_a_misspelt_fork_holds_all_back_but_not_one_of_a_fork_that_was_refused() {
+    let shell = Shell::new();
+    let astray = r#"{"op":"write","fork":"A","leaves":{"nullifiers":["0x777"]}}"#;
+    let close = r#"{"op":"close","fork":"a"}"#;
+    shell.write("s", format!("{SCRIPT}{astray}\n{COMMIT}\n{close}\n").repeat(2));
+    let tip = || shell.script("--data d", &[json!({"op": "tip"})]).remove(0);
+    assert_eq!(outcomes(&shell, "run --data d s", &[]).0, 1);
+    assert_eq!(tip()["block"], 0);
+
+    let refused = r#"{"op":"fork","name":"A","block":9}"#;
+    shell.write("s", format!("{SCRIPT}{refused}\n{astray}\n{COMMIT}"));
+    assert_eq!(outcomes(&shell, "run --data d s", &[]).0, 0);
+    assert_eq!(tip()["block"], 1);
+}
+
+#[test]
 fn keep_going_commits_behind_a_refused_change() {
     let shell = Shell::with_cluster("--voters 1");
     shell.write("s", format!("{SCRIPT}{DOUBLE_SPEND}\n{COMMIT}"));
