@@ -6,12 +6,18 @@
 
 use crate::place::Place;
 use parking_lot::Mutex;
-use std::os::unix::fs::MetadataExt;
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use std::ffi::OsStr;
+use std::os::unix::{ffi::OsStrExt, fs::MetadataExt};
 use std::path::{Path, PathBuf};
 use std::{fs, io, io::ErrorKind, sync::OnceLock};
 
 /// The root of a new volume has it.
 pub const LOST_AND_FOUND: &str = "lost+found";
+
+/// An extended attribute of an inner directory: the path of the directory that last took it.
+const OWNER: &str = "user.forkwood.owner";
+const LONGEST_PATH_BYTES: usize = 4096;
 
 /// An open directory. See [`crate::Disk::anchored`].
 #[derive(Debug)]
@@ -42,6 +48,16 @@ impl OpenDir {
         Ok(Self { path, identity: identity(&file.metadata()?), file })
     }
 
+    fn owner(&self) -> Option<PathBuf> {
+        let mut path = [0; LONGEST_PATH_BYTES];
+        let length = fgetxattr(&self.file, OWNER, &mut path).ok()?;
+        Some(OsStr::from_bytes(&path[..length]).into())
+    }
+
+    fn is_at(&self, path: &Path) -> bool {
+        path.metadata().is_ok_and(|found| identity(&found) == self.identity)
+    }
+
     fn check(&self) -> io::Result<()> {
         let has_moved = match self.path.metadata() {
             Ok(found) => identity(&found) != self.identity,
@@ -66,6 +82,31 @@ impl Anchor {
 
     pub fn file(&self) -> &fs::File {
         &self.root.file
+    }
+
+    /// Makes the inner directories this one's. It fails, with no change, while the directory that took
+    /// one last still leads to it. A copy has all the files and links of its original, so only a
+    /// path tells the two apart.
+    pub fn take_inner(&self) -> io::Result<()> {
+        let inner = self.inner.iter().filter_map(|it| Some((it.name, self.opened(it).ok()?)));
+        let inner = Vec::from_iter(inner.map(|(name, dir)| (name, dir, dir.owner())));
+        for (name, dir, owner) in &inner {
+            let other = owner.as_ref().filter(|it| !self.root.is_at(it)).map(|it| it.join(name));
+            if let Some(other) = other.filter(|it| dir.is_at(it)) {
+                return Err(io::Error::other(format!(
+                    "{} is another store's, since {} leads to the same volume. Give each a volume \
+                     of its own, or take it from the store that is no longer used",
+                    dir.path.display(),
+                    other.display()
+                )));
+            }
+        }
+        let Ok(own) = self.root.path.canonicalize() else { return Ok(()) };
+        for (_, dir, _) in inner.iter().filter(|(.., owner)| owner.as_ref() != Some(&own)) {
+            let _not_every_file_system_has_them =
+                fsetxattr(&dir.file, OWNER, own.as_os_str().as_bytes(), XattrFlags::empty());
+        }
+        Ok(())
     }
 
     /// Fails once a directory's path leads elsewhere or nowhere, as when a volume is mounted over it

@@ -141,7 +141,11 @@ fn a_copied_directory_and_its_original_do_not_take_each_others_volumes() {
 fn a_copied_directory_does_not_take_the_volume_that_its_link_still_leads_to() {
     let shell = copied_directory("mv base ../../volume && ln -s ../../volume base");
     let before = files(&shell, "c/volume");
+    assert_does_not_start(&shell, "c/node-2", "is another store's");
+    // As if that server's directory were on another machine.
+    shell.sh("c/node-3", "mv data away");
     assert_does_not_start(&shell, "c/node-2", "was another server's");
+    shell.sh("c/node-3", "mv away data");
     assert!(files(&shell, "c/volume") == before);
 
     copy_tree(&shell.path("c/volume"), &shell.path("second")).unwrap();
@@ -149,6 +153,54 @@ fn a_copied_directory_does_not_take_the_volume_that_its_link_still_leads_to() {
     symlink(shell.path("second"), shell.path("c/node-2/data/base")).unwrap();
     shell.vouch_for_volumes("c/node-2/data", &shell.read("c/node-2/log"));
     shell.ok("cluster up --dir c");
+}
+
+#[test]
+fn an_older_copy_of_a_directory_leaves_the_volume_of_its_link_alone_until_that_is_given_up() {
+    let shell = Shell::new();
+    shell.commit_blocks("--data data", 1..=2);
+    shell.sh("", "mv data/layers volume && ln -s ../volume data/layers && cp -a data copy");
+    shell.commit_blocks("--data data", 3..=4);
+    let before = files(&shell, "volume");
+    shell.fails("run --data copy", &["is another store's", "data/layers"]);
+    assert!(files(&shell, "volume") == before);
+
+    shell.sh("", "mv data moved");
+    shell.commit_blocks("--data moved", 5..=5);
+    shell.sh("", "cp -a moved last && rm moved/layers && ln -s last alias");
+    shell.commit_blocks("--data last", 6..=6);
+    shell.commit_blocks("--data alias", 7..=7);
+    assert!(shell.ok("verify --data last").contains("up to block 7"));
+}
+
+#[test]
+fn a_copied_archive_does_not_write_to_the_history_that_its_link_still_leads_to() {
+    let shell = Shell::with_cluster("--voters 1 --archives 2");
+    shell.ok("cluster down --dir c");
+    shell.sh("c/node-3/data", "mv archive ../../volume && ln -s ../../volume archive");
+    shell.ok("cluster up --dir c");
+    shell.ok("cluster down --dir c");
+    shell.sh("c", "rm -r node-2/data && cp -RP node-3/data node-2/");
+    assert_does_not_start(&shell, "c/node-2", "archive is another store's");
+}
+
+#[test]
+fn an_archive_changes_nothing_in_another_chains_history_that_it_refuses() {
+    let options = "--voters 1 --archives 1 --history-blocks 2";
+    let [shell, other] = [1..=6, 11..=16].map(|blocks| {
+        let shell = Shell::with_cluster(options);
+        shell.commit_blocks(CLUSTER, blocks);
+        let status = || shell.json(&format!("status {CLUSTER} --json"));
+        eventually("it has folded", || status()["servers"][1]["folded"] == 5);
+        shell.ok("cluster down --dir c");
+        shell
+    });
+    let history = "c/node-2/data/archive";
+    fs::remove_dir_all(shell.path(history)).unwrap();
+    fs::rename(other.path(history), shell.path(history)).unwrap();
+    let before = files(&shell, history);
+    shell.fails("serve --config c/node-2/server.toml", &["blocks of another chain"]);
+    assert!(files(&shell, history) == before);
 }
 
 #[test]

@@ -102,6 +102,8 @@ impl Archive {
         Self::check_has_no_strangers(data_dir)?;
         if !disk.is_read_only() {
             disk.create_dir(&archive.dir)?;
+            // Opening and comparing write, so the refusal must come from a pass that cannot.
+            Self::open(&disk.reader(), data_dir, state)?;
             disk.remove_all(&archive.dir.join(frozen::UNFINISHED))?;
             archive.install_all_renewed()?;
         }

@@ -191,6 +191,11 @@ impl DirectoryLock {
         let lock = Self::new(dir, disk, held)?;
         let found = lock.inspect()?;
         found.check_has_store()?;
+        if !disk.is_read_only() {
+            lock.anchor
+                .take_inner()
+                .map_err(|why| Code::InvalidArgument.because(why.to_string()))?;
+        }
         Ok((lock, found))
     }
 }
