@@ -78,4 +78,5 @@ is spared one round trip to a majority and one sync there.
 | `catch_up::an_operator_can_end_the_wait_for_a_voter_that_is_gone` | `a_running_leader_is_fenced_too_and_the_numbers_go_on`. A needless repeat now succeeds, and does nothing |
 | `catch_up::after_a_majority_of_disks_is_lost_only_an_operator_can_go_on` | `catch_up::…_the_voters_wait_and_name_restore` |
 | `catch_up::servers_with_blocks_that_an_override_dropped_never_contradict_the_cluster` | Its faults are refused, as in the first row. `servers_with_blocks_that_a_majority_has_lost_stop_when_they_hear_of_it` has its second half |
+| `cli::directories::a_voter_does_not_write_over_another_clusters_voters_file` | The same name. The file's own voter is stopped, since it now rewrites the file after its election, which the test took for the stranger's write |
 | `cli::hosts::a_voter_that_cannot_be_sure_waits_for_the_override` | `cli::lost_voters::after_a_power_cut_with_one_voter_dead…` |

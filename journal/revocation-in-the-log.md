@@ -42,4 +42,5 @@ To have `upgrade` move the list was rejected, since it runs on a stopped server,
 | `a_revoked_client_loses_its_connection_...` | It uses `admin revoke`, and demands the refusal at once and not eventually |
 | `a_revoked_server_gets_no_block_...` | The voter is revoked by a follower's config at its start. It waits for the revocation in place of a sleep. The demands are the same |
 | `a_growth_keeps_what_was_revoked_...` | It demands that all four running servers refuse both names, where it compared their configs |
+| `a_donor_that_restarts_behind_the_voters_...` | A restarted donor now lends nothing, since its caller may be revoked, so the copy never began. It begins on a donor that was paused, and resumes after the restart. Both must end `unavailable` |
 | The scripts `revocation-is-per-server`, `revoked-voter-keeps-replicating` and `revoked-letter-case` | They edit the configs of running servers, which no longer revokes. They are replaced by `server::revocation`, by the second test above, and by `a_copy_of_the_state_has_the_revocations` with `an_entry_is_one_whole_name` |

@@ -242,19 +242,27 @@ async fn a_donor_that_restarts_behind_the_voters_does_not_end_a_backup() {
     let shell = Shell::with_cluster("--voters 1 --followers 1");
     let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
     let client = Client::connect(&config).await.unwrap();
-    shell.kill("c/node-2/pid");
+    let (to, options) = (shell.path("b"), Options::default());
+    let back_up = async || {
+        let peers = Arc::new(Donor(client.clone()));
+        let copied = back_up_state(&to, &options, peers, ServerId(2), |_| ()).await;
+        copied.map(|it| it.tip.number).map_err(|it| it.code)
+    };
+    shell.sh("c/node-2", "kill -STOP $(cat pid)");
     shell.commit_blocks(CLUSTER, 1..=3);
     shell.kill("c/node-1/pid");
+    shell.sh("c/node-2", "kill -CONT $(cat pid)");
+    // While it runs it lends its base, but not its chain. After a restart it lends nothing.
+    assert_eq!(back_up().await, Err(Code::Unavailable));
+    assert!(to.join("incoming/progress").exists(), "the copy never began");
+
+    shell.kill("c/node-2/pid");
     let mut donor = shell.serve("c/node-2");
     eventually("it listens", || shell.read("c/node-2/log").contains("listening"));
     while client.status_of(2).await.is_err() {
         assert!(donor.try_wait().unwrap().is_none());
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
     }
-
-    let (to, options, peers) = (shell.path("b"), Options::default(), Arc::new(Donor(client)));
-    let copied = back_up_state(&to, &options, peers, ServerId(2), |_| ()).await;
-    assert_eq!(copied.map(|it| it.tip.number).map_err(|it| it.code), Err(Code::Unavailable));
-    assert!(to.join("incoming/progress").exists(), "the copy never began");
+    assert_eq!(back_up().await, Err(Code::Unavailable));
     assert!(donor.wait().unwrap().success());
 }

@@ -221,8 +221,6 @@ fn a_voter_does_not_write_over_another_clusters_voters_file() {
     }
     let main = forkwood_server::ServerConfig::load(shell.path("main/node-1/server.toml"));
     let file = main.unwrap().voters_file.unwrap();
-    shell.ok("cluster up --dir main");
-    eventually("it is written", || file.exists());
     let (before, config) = (fs::read(&file).unwrap(), "test/node-1/server.toml");
     shell.write(config, format!("voters_file = {file:?}\n{}", shell.read(config)));
     fs::remove_dir_all(shell.path("test/node-1/data")).unwrap();
