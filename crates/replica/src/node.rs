@@ -301,7 +301,6 @@ impl Node {
             relay: relay.filter(|_| self.me.role == Role::Follower),
             peer_bytes_sent: self.links.sent_bytes.load(Ordering::Relaxed),
             copied_bytes,
-            skip_attempt: None,
         }
     }
 

@@ -55,8 +55,6 @@ pub struct ReplicaStatus {
     pub peer_bytes_sent: u64,
     /// Payload received for state copies since the start.
     pub copied_bytes: u64,
-    /// Always `None`.
-    pub skip_attempt: Option<AttemptId>,
 }
 
 /// Any server takes all but `Lost`, and they get one verdict in the log.

@@ -48,7 +48,6 @@ impl Node {
             hash_kernel: format!("{:?}", forkwood_trees::HashKernel::in_use()),
             version: self.config.build.unwrap_or(env!("CARGO_PKG_VERSION")).into(),
             pid: std::process::id(),
-            skip_attempt: replica.skip_attempt.iter().flat_map(|it| it.0.to_be_bytes()).collect(),
             revoked: self.gate.iter().flat_map(|gate| gate.revoked()).collect(),
             ..ServerStatus::default()
         };

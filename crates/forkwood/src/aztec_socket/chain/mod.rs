@@ -165,7 +165,7 @@ impl Chain {
             && self.backend.is_lost(tip).await?
         {
             // Only its header would say which blocks came before it.
-            tracing::warn!("an override has lost block {tip}, so this node syncs anew");
+            tracing::warn!("a restore has lost block {tip}, so this node syncs anew");
             marks = None;
         }
         let tip = marks.as_ref().map_or(BlockNumber(0), |marks| marks.tip);
@@ -295,7 +295,7 @@ impl Chain {
         }
     }
 
-    /// If an override has lost the node's tip, goes back to its last block that is left, and
+    /// If a restore has lost the node's tip, goes back to its last block that is left, and
     /// refuses. Only the source has the others, and it gives them again.
     pub async fn give_up_lost_blocks(&self) -> Result<()> {
         let tip = self.own.read().tip();
@@ -313,7 +313,7 @@ impl Chain {
         self.own.write().truncate(kept.height);
         self.save()?;
         Err(invalid(format!(
-            "An override has lost block {}, so this node goes on from block {}",
+            "A restore has lost block {}, so this node goes on from block {}",
             tip.height, kept.height
         )))
     }
