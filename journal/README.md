@@ -26,6 +26,11 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [chain-archive](chain-archive.md) | Where headers and verdicts are kept for good |
 | Replication | [delivering-blocks](delivering-blocks.md) | How a block's hashes reach every server |
 | | [catching-up](catching-up.md) | When a restarted voter may vote |
+| | [lost-voters](lost-voters.md) | How a sound majority goes on without the voters that it waits for |
+| | [earlier-voters](earlier-voters.md) | How no minority can lead a second chain |
+| | [restoring-from-survivors](restoring-from-survivors.md) | How a lost cluster's servers found a new one |
+| | [last-copies](last-copies.md) | When a server that has data may be removed |
+| | [revocation-in-the-log](revocation-in-the-log.md) | How a revocation reaches a server that was down |
 | | [operators-commands](operators-commands.md) | How an operator's command takes effect once |
 | | [replica-self-checks](replica-self-checks.md) | How a replica finds that it has diverged, is damaged, is full or cannot be called |
 | | [archive](archive.md) | How every old block stays readable, at no cost in memory |
@@ -38,6 +43,9 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [sliced-delivery](sliced-delivery.md) | How a published block reaches 48 servers, and what those without validators skip |
 | | [validators-before-the-block](validators-before-the-block.md) | Why validators asked the holders, and uploaded what was published |
 | | [lazy-layers](lazy-layers.md) | How a new follower serves before it has the layers |
+| Extents | [extents](extents.md), [slices](slices.md) | How to cut a base so that growth moves nothing, and what a holder gets of a block |
+| | [holders](holders.md) | How a store with no chain proves what it holds |
+| | [planner](planner.md) | Who decides where a spread state's data is |
 | Clients | [transport](transport.md), [typescript-transport](typescript-transport.md) | How forks travel over gRPC, and survive a broken connection |
 | | [client-failover](client-failover.md) | How a client rides out a silent server |
 | | [saying-what-is-meant](saying-what-is-meant.md) | How no request is misread, and Aztec nodes share a chain |
@@ -45,6 +53,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [executor-view](executor-view.md) | How an executor's dependent reads take two round trips a block |
 | | [lone-requests](lone-requests.md) | What the client spends on a request that comes alone |
 | | [aztec-socket](aztec-socket.md) | How Aztec's own node and VM run on Forkwood |
+| | [aztec-held-heads](aztec-held-heads.md) | How no Aztec node drops another's blocks, or lands a change late |
 | | [write-digests](write-digests.md) | How validators avoid uploading the same block |
 | | [placement](placement.md) | Which server takes a fork |
 | Format 2 | [fresh-pages](fresh-pages.md) | How a read knows that a page is not stale, and mapping against reading |
@@ -56,6 +65,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [chaos](chaos.md) | Whether the guarantees hold under faults, and the bugs found |
 | | [library-assumptions](library-assumptions.md) | Whether the libraries do what we assume |
 | | [local-clusters](local-clusters.md) | How tests start and stop real servers |
+| | [quick-ci](quick-ci.md) | How the checks share the cores |
 | Code | [one-way-imports](one-way-imports.md) | How the modules were untangled and renamed |
 | Measuring | [load-generator](load-generator.md) | How to load a cluster and check its answers |
 | | [live-servers](live-servers.md) | Whether a slot waits for a server that is still copying |
@@ -65,5 +75,6 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | Bugs | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.3.0 cost the default slot |
 | | [last-check-of-0.3.0](last-check-of-0.3.0.md) | What the last check of 0.3.0 covered, and the leads that it left |
 | | [tests-and-pages-of-0.2.0](tests-and-pages-of-0.2.0.md) | Five fixes that had no test, and where the documents disagreed |
-| | [bugs/](bugs/) | One file for each bug that testers found in 0.2.0 or in its fixes: how it showed, its cause, its fix and what that cost |
+| | [bugs/](bugs/) | One file for each bug that testers found since 0.2.0: how it showed, its cause, its fix and what that cost |
 | | [what-a-directory-is](what-a-directory-is.md) | How every command decides what it may create, resume or replace |
+| | [whose-files](whose-files.md) | How a store keeps off other stores' files |
