@@ -46,6 +46,7 @@ pub const SKIP_TIMEOUT: Duration = Duration::from_secs(2);
 const TROUBLE_CHECK_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Incarnation {
+    /// Below 2^53, since a status has it, and JavaScript can read no larger number.
     pub id: u64,
     pub files: Files,
     pub log: Log,
@@ -111,7 +112,7 @@ impl Incarnation {
         });
         let has_record = recorded.is_ok();
         Ok(Self {
-            id: rand::random(),
+            id: rand::random_range(0..1 << 53),
             log: files.open_log()?,
             intact: files.is_intact() && has_record,
             files,
