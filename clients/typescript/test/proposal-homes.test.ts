@@ -39,6 +39,18 @@ test('a publish that may have arrived is not told that the proposal is lost', as
   await assert.rejects(network.client.publishProposal(id), { code: 'outcome_unknown' });
 });
 
+test('a commit that cannot reach its unpublished proposal is not told that it is lost', async () => {
+  await using network = await Network.before(cluster, { resumeMs: 500, retryMs: 3000 });
+  const { id, address } = await sealOn(network.client, 1);
+  network.unreachable = address;
+  network.cut();
+  await assert.rejects(network.client.commitProposal(id), {
+    code: /^(unavailable|outcome_unknown)$/,
+  });
+  const tip = await client.tip();
+  assert.equal((await client.commitProposal(id)).parent, tip.number);
+});
+
 test('a commit gets its own verdict, and not that of an earlier call in flight', async () => {
   await using network = await Network.before(cluster, { retryMs: 30_000, livenessMs: 2000 });
   await using fork = await network.client.fork({ server: 1 });

@@ -7,6 +7,7 @@ use crate::{
     node::{Caller, Node},
 };
 use forkwood_proto::{proto, wire::id_from_bytes};
+use forkwood_replica::Member;
 use forkwood_store::{Owner, ProposalHandle, ProposalUse, Verdict};
 use forkwood_trees::{AttemptId, ChainVersion, Code, ProposalId, Result};
 use std::time::Instant;
@@ -40,7 +41,19 @@ impl Node {
         caller: &Caller,
         max_lag: MaxLag,
     ) -> Result<ProposalHandle> {
+        // The search asks the members that this server knows, so a loss stands only if those are all.
+        let asked = self.replica.members();
+        let check_all_were_asked = async || {
+            let store = self.current(max_lag).await?;
+            match self.replica.members().iter().find(|member| !asked.contains(member)) {
+                Some(Member { id: server, .. }) => Err(Code::Unavailable.because(format!(
+                    "server {server} has just joined, and may have proposal {id}"
+                ))),
+                None => Ok(store),
+            }
+        };
         let give_up = async |command| {
+            check_all_were_asked().await?;
             if matches!(caller.owner(), Owner::Reader(_)) {
                 self.readers_entries.take(Instant::now())?;
             }
@@ -54,7 +67,7 @@ impl Node {
             self.replica.store()?.load(block).await;
         }
         if found.as_ref().is_err_and(|error| error.code == Code::ForkNotFound) {
-            let store = self.current(max_lag).await?;
+            let store = check_all_were_asked().await?;
             if store.block_of(id).await?.is_some() {
                 return store.proposal_for(id, caller.owner(), &caller.cpu).await;
             }

@@ -1,9 +1,10 @@
 //! Whose fork it is, which decides who may share its work.
 
 use crate::trail::Audience;
+use serde::{Deserialize, Serialize};
 
 /// Whose a fork is, which decides which other forks may share its work.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Owner {
     /// The program that embeds the store. It keeps no secrets from itself or from readers.
     #[default]

@@ -2,12 +2,13 @@
 
 use crate::proxy::Proxy;
 use crate::support::{Cluster, RawFork, note_count, notes, raw_notes, until};
-use forkwood_client::{AdminCommand, Client, ReplayableFork};
+use forkwood_client::{AdminCommand, Client, ClientConfig, ReplayableFork};
 use forkwood_proto::proto::{self, sealed::Sealed};
 use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::{
     Answer, BlockNumber, Code, ExpectedRoots, Field, Parent, ProposalId, Read, TreeId, Write,
 };
+use std::time::Duration;
 
 fn is_lost(error: forkwood_trees::Error) -> bool {
     error.code == Code::ForkNotFound
@@ -135,17 +136,22 @@ async fn a_proposal_is_in_doubt_until_its_silent_server_has_been_so_for_a_lease(
     drop(silent.unwrap());
 }
 
+/// From its next start, server `from` reaches server `to` through this proxy.
+async fn proxy_link(cluster: &mut Cluster, from: usize, to: usize) -> Proxy {
+    let config = &mut cluster.configs[from - 1];
+    let address = &config.members[to - 1].address;
+    // A peer checks the certificate against the host that it dials.
+    let link = Proxy::on(address.rsplit_once(':').unwrap().0, address).await;
+    config.dial.insert(config.members[to - 1].id, link.address());
+    link
+}
+
 /// A voter and two followers, with the links from 1 and 2 to 3, and then those from 3 to them.
 async fn cluster_with_links_to_cut() -> (Cluster, Vec<Proxy>, Client) {
     let mut cluster = Cluster::configured(1, 2, |config| config.limits.lease_ms = Some(8000)).await;
     let mut links = Vec::new();
     for (from, to) in [(1, 3), (2, 3), (3, 1), (3, 2)] {
-        let config = &mut cluster.configs[from - 1];
-        let address = &config.members[to - 1].address;
-        // A peer checks the certificate against the host that it dials.
-        let link = Proxy::on(address.rsplit_once(':').unwrap().0, address).await;
-        config.dial.insert(config.members[to - 1].id, link.address());
-        links.push(link);
+        links.push(proxy_link(&mut cluster, from, to).await);
     }
     for id in 1..=3 {
         cluster.stop(id).await;
@@ -191,6 +197,60 @@ async fn a_removed_server_commits_no_proposal_since_the_others_no_longer_ask_it(
     let refusal = at_home.commit_proposal(id, vec![]).await.expect_err("it was called lost");
     assert!(refusal.message.contains("removed"), "{refusal}");
     assert_eq!(client.on(1).tip().await.unwrap().number, BlockNumber(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_maker_that_is_cut_off_from_its_unpublished_proposal_is_not_told_that_it_is_lost() {
+    let cluster = Cluster::of(3).await;
+    let builder = cluster.client("builder", Access::Committer).await;
+    let id = builder.on(3).fork(None).await.unwrap().seal().await.unwrap().id;
+    let config = cluster.client_config("builder", Access::Committer);
+    let hasty = ClientConfig { retry_ms: 3000, resume_ms: 500, liveness_ms: 1000, ..config };
+    let standby = Client::connect(&hasty).await.unwrap();
+
+    cluster.proxy(3).set_paused(true);
+    let (landed, told) = tokio::join!(builder.commit_proposal(id, vec![]), async {
+        let told = standby.commit_proposal(id, vec![]).await.unwrap_err();
+        cluster.proxy(3).set_paused(false);
+        told
+    });
+    assert_eq!(landed.unwrap().number, BlockNumber(1));
+    assert!(matches!(told.code, Code::Unavailable | Code::OutcomeUnknown), "{told}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_has_not_heard_of_a_proposals_home_does_not_give_the_proposal_up() {
+    let mut cluster = Cluster::configured(1, 2, |_| {}).await;
+    let client = cluster.direct_client().await;
+    let (stale, home) = (client.on(2), cluster.configs[2].members[2].address.clone());
+    // Server 3 is made a stranger to the others, so that it can join while server 2 hears nothing.
+    cluster.stop(3).await;
+    client.on(1).administer(AdminCommand::RemoveServer(3)).await.unwrap();
+    stale.tip().await.unwrap();
+    let mut links = Vec::new();
+    for (from, to) in [(1, 2), (2, 1), (3, 2)] {
+        links.push(proxy_link(&mut cluster, from, to).await);
+    }
+    for id in [1, 2] {
+        cluster.stop(id).await;
+        cluster.configs[id as usize - 1].members.pop();
+        cluster.start(id);
+    }
+    until(async || stale.tip().await.is_ok()).await;
+
+    links.iter().for_each(|link| link.set_paused(true));
+    cluster.start(3);
+    until(async || client.status_at(&home).await.is_ok_and(|status| status.ready)).await;
+    let config = cluster.client_config("builder", Access::Committer);
+    let builder = Client::connect(&ClientConfig { servers: vec![home], ..config }).await.unwrap();
+    let builder = builder.on(3);
+    let id = builder.fork(None).await.unwrap().seal().await.unwrap().id;
+    let (told, ()) = tokio::join!(stale.commit_proposal(id, vec![]), async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        links.iter().for_each(|link| link.set_paused(false));
+    });
+    assert!(told.is_err(), "a stranger has committed a secret");
+    assert_eq!(builder.commit_proposal(id, vec![]).await.unwrap().number, BlockNumber(1));
 }
 
 /// `worsen` adds to a partition in which every link is silent.

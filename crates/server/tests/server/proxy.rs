@@ -14,6 +14,7 @@ use tokio::{
 struct State {
     accepted: u64,
     is_closed: bool,
+    is_paused: bool,
     /// These count connections in the order of their coming.
     cut_below: u64,
     tripwire_below: u64,
@@ -113,6 +114,12 @@ impl Proxy {
         self.state.send_modify(|state| state.requests_held_below = u64::MAX);
     }
 
+    /// While it is paused, it keeps what either side sends, and delivers that afterwards.
+    #[allow(dead_code, reason = "`call_rules` does not use it")]
+    pub fn set_paused(&self, is_paused: bool) {
+        self.state.send_modify(|state| state.is_paused = is_paused);
+    }
+
     /// Ends [`Self::isolate`] and [`Self::freeze`].
     #[allow(dead_code, reason = "`call_rules` does not use it")]
     pub fn rejoin(&self) {
@@ -137,14 +144,15 @@ async fn relay(client: TcpStream, server: String, state: Arc<watch::Sender<State
     };
     tokio::select! {
         _ = changes.wait_for(|state| number < state.cut_below) => {}
-        _ = copy(from_client, to_server, is_request_held, || state.borrow().uplink_bytes_per_s) => {}
-        _ = copy(from_server, to_client, || number < state.borrow().replies_held_below, || None) => {}
+        _ = copy(from_client, to_server, &state, is_request_held, || state.borrow().uplink_bytes_per_s) => {}
+        _ = copy(from_server, to_client, &state, || number < state.borrow().replies_held_below, || None) => {}
     }
 }
 
 async fn copy(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
+    state: &watch::Sender<State>,
     is_held: impl Fn() -> bool,
     bytes_per_s: impl Fn() -> Option<u32>,
 ) {
@@ -153,6 +161,7 @@ async fn copy(
         if let Some(rate) = bytes_per_s() {
             tokio::time::sleep(Duration::from_secs(count as u64) / rate).await;
         }
+        state.subscribe().wait_for(|state| !state.is_paused).await.unwrap();
         if !is_held() && to.write_all(&buffer[..count]).await.is_err() {
             return;
         }

@@ -124,6 +124,11 @@ impl Sealed {
         self.maker.lock().is_none()
     }
 
+    /// Its maker, until it is published.
+    pub fn secret_of(&self) -> Option<Owner> {
+        self.maker.lock().clone()
+    }
+
     pub fn is_open_to(&self, owner: &Owner) -> bool {
         self.maker.lock().as_ref().is_none_or(|maker| owner.may_see_work_of(maker))
     }

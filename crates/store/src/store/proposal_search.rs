@@ -2,6 +2,7 @@
 
 use crate::command::Command;
 use crate::fork::Cost;
+use crate::owner::Owner;
 use crate::peers::{Link, Request};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Proposal, ProposalId, Result, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -18,8 +19,9 @@ pub(super) enum Whereabouts {
     Unknown,
     Published(Proposal, Cost),
     Committed(BlockNumber),
-    /// No client may be able to tell this from `Unknown`, not even by how long the search takes.
-    Secret,
+    /// No client but this maker may be able to tell it from `Unknown`, not even by how long the
+    /// search takes.
+    Secret(Owner),
 }
 
 pub(super) enum Located {
@@ -35,8 +37,8 @@ pub(super) struct Absence {
     pub id: ProposalId,
     /// Set if a server that could have it is away.
     pub doubt: Option<Error>,
-    /// A server that answers has it, for its maker alone.
-    pub is_secret: bool,
+    /// A server that answers has it, for this maker alone.
+    pub secret_of: Option<Owner>,
 }
 
 impl Absence {
@@ -45,7 +47,8 @@ impl Absence {
     pub fn to_give_up(&self) -> Option<ProposalId> {
         let id = self.id;
         Command::check_is_free(AttemptId(id.0)).ok()?;
-        Some(if self.is_secret { ProposalId(Command::attempt_to_give_up(id).0) } else { id })
+        let stand_in = ProposalId(Command::attempt_to_give_up(id).0);
+        Some(if self.secret_of.is_some() { stand_in } else { id })
     }
 }
 
@@ -62,11 +65,11 @@ pub(super) async fn locate(link: &Link, id: ProposalId, lease: Duration) -> Resu
         (peer, reply.unwrap_or_else(|_| Err(Code::Unavailable.because("this server has stopped"))))
     };
     let mut replies: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
-    let (mut is_secret, mut away, mut awaited) = (false, None, None);
+    let (mut secret_of, mut away, mut awaited) = (None, None, None);
     while let Some((peer, reply)) = replies.next().await {
         match reply {
             Ok(Whereabouts::Unknown) => {}
-            Ok(Whereabouts::Secret) => is_secret = true,
+            Ok(Whereabouts::Secret(maker)) => secret_of = Some(maker),
             Ok(Whereabouts::Committed(block)) => return Ok(Located::Committed(block)),
             Ok(Whereabouts::Published(proposal, cost)) => {
                 return Ok(Located::Published(peer, proposal, cost));
@@ -78,7 +81,7 @@ pub(super) async fn locate(link: &Link, id: ProposalId, lease: Duration) -> Resu
             Err(failure) => awaited = Some(in_doubt(id, peer, &failure)),
         }
     }
-    awaited.map_or(Ok(Located::Absent(Absence { id, doubt: away, is_secret })), Err)
+    awaited.map_or(Ok(Located::Absent(Absence { id, doubt: away, secret_of })), Err)
 }
 
 fn in_doubt(id: ProposalId, peer: ServerId, failure: &Error) -> Error {

@@ -111,7 +111,9 @@ impl Inner {
             if let Some(found) = self.proposal_here(id, &Owner::anyone()).await? {
                 return Ok(found);
             }
-            let link = self.link.get().ok_or_else(|| unknown(id))?;
+            let Some(link) = self.link.get() else {
+                return self.unless_here(Absence { id, doubt: None, secret_of: None }).await;
+            };
             fetches_left -= 1;
             match locate(link, id, self.storage.options.lease).await? {
                 Located::Published(holder, proposal, cost) => {
@@ -128,13 +130,18 @@ impl Inner {
                     self.wait_for_block(block).await?;
                 }
                 Located::Committed(block) => return Err(lacks(block).into()),
-                Located::Absent(mut absence) => {
-                    let here = self.proposal_here(id, &Owner::Local).await;
-                    absence.is_secret |= matches!(here, Ok(Some(_)));
-                    return Err(Missing::Absent(absence));
-                }
+                Located::Absent(absence) => return self.unless_here(absence).await,
             }
         }
+    }
+
+    /// Adds this server's word to that of its peers.
+    async fn unless_here(&self, mut absence: Absence) -> Fetched {
+        if let Whereabouts::Secret(maker) = self.whereabouts(absence.id).await? {
+            absence.secret_of = Some(maker);
+        }
+        // It may have been published or committed during the search.
+        self.proposal_here(absence.id, &Owner::anyone()).await?.ok_or(Missing::Absent(absence))
     }
 
     async fn copy_from(
@@ -222,11 +229,13 @@ impl Inner {
     pub(super) async fn whereabouts(&self, id: ProposalId) -> Result<Whereabouts> {
         match self.proposal_here(id, &Owner::Local).await {
             Ok(Some(Found::Committed(block))) => Ok(Whereabouts::Committed(block.number)),
-            Ok(Some(Found::Sealed(sealed))) if sealed.is_published() => {
+            Ok(Some(Found::Sealed(sealed))) => {
+                if let Some(maker) = sealed.secret_of() {
+                    return Ok(Whereabouts::Secret(maker));
+                }
                 let cost = sealed.writes().map(|(view, _)| Cost::of_copying(&view));
                 Ok(Whereabouts::Published(sealed.describe(), cost.unwrap_or_default()))
             }
-            Ok(Some(Found::Sealed(_))) => Ok(Whereabouts::Secret),
             Err(error) if error.code != Code::ForkNotFound => Err(error),
             Ok(None) | Err(_) => Ok(Whereabouts::Unknown),
         }

@@ -1,5 +1,6 @@
 //! Using a proposal by its id: forking, publishing and committing it.
 
+use super::proposal_search::Absence;
 use super::proposal_transfer::{Fetched, Missing, unknown};
 use super::{Inner, Store};
 use crate::command::{Command, Verdict};
@@ -75,26 +76,48 @@ impl Store {
         share: &Share,
         submit: impl AsyncFnOnce(Command) -> Verdict,
     ) -> Result<ProposalHandle> {
+        let is_commit = purpose == ProposalUse::Commit;
         let found = match self.inner.find_proposal(id, &owner, share).await {
+            // It is not given up, since a client comes here after the briefest silence of its home.
             Err(Missing::Absent(absence))
-                if absence.doubt.is_some() || purpose == ProposalUse::Commit =>
+                if is_commit && absence.secret_of.as_ref() == Some(&owner) =>
             {
-                let proposal = absence.to_give_up().ok_or_else(|| unknown(id))?;
-                let is_lost = |refusal: Error| refusal.code == Code::ForkNotFound;
-                if self.inner.look_up(|chain| chain.is_given_up(proposal)).fetch().await?
-                    || submit(Command::GiveUp { proposal }).await.is_err_and(is_lost)
-                {
-                    return Err(unknown(id));
-                }
-                // Its commit may have come first.
-                let block = self.block_of(id).await?;
-                Found::Committed(
-                    block.ok_or_else(|| absence.doubt.unwrap_or_else(|| undecided(id)))?,
-                )
+                return Err(Code::Unavailable.because(format!(
+                    "proposal {id} is not published, so only the server that sealed it can commit \
+                     it; that server still has it"
+                )));
+            }
+            Err(Missing::Absent(absence)) if is_commit || absence.doubt.is_some() => {
+                self.give_up(absence, submit).await?.ok_or_else(|| unknown(id))?
+            }
+            // This server has dropped its only copy, but may have sent a commit of it before.
+            Err(Missing::Failed(loss)) if is_commit && loss.code == Code::ForkNotFound => {
+                let absence = Absence { id, doubt: None, secret_of: None };
+                self.give_up(absence, submit).await?.ok_or(loss)?
             }
             found => found?,
         };
         Ok(ProposalHandle { store: self.clone(), owner, id, found })
+    }
+
+    /// Has the log decide. `None` if the proposal can never become a block.
+    async fn give_up(
+        &self,
+        absence: Absence,
+        submit: impl AsyncFnOnce(Command) -> Verdict,
+    ) -> Result<Option<Found>> {
+        let Some(proposal) = absence.to_give_up() else { return Ok(None) };
+        let is_lost = |refusal: Error| refusal.code == Code::ForkNotFound;
+        if self.inner.look_up(|chain| chain.is_given_up(proposal)).fetch().await?
+            || submit(Command::GiveUp { proposal }).await.is_err_and(is_lost)
+        {
+            return Ok(None);
+        }
+        // Its commit may have come first.
+        match self.block_of(absence.id).await? {
+            Some(block) => Ok(Some(Found::Committed(block))),
+            None => Err(absence.doubt.unwrap_or_else(|| undecided(absence.id))),
+        }
     }
 
     /// The block that a proposal became, if this store has applied its commit.
@@ -200,7 +223,13 @@ impl ProposalHandle {
         let Some(mut fork) = fork else {
             return Ok(Command::Recommit { attempt, proposal: self.id });
         };
-        fork.command_as(Some(self.id), attempt, metadata).await
+        let has_peers = self.store.inner.link.get().is_some();
+        let undecided_if_lost = |error: Error| match error.code {
+            // Only this copy is known to be lost. A repeat looks for others, and then asks the log.
+            Code::ForkNotFound if has_peers => undecided(self.id),
+            _ => error,
+        };
+        fork.command_as(Some(self.id), attempt, metadata).await.map_err(undecided_if_lost)
     }
 
     /// Makes the proposal the next block of a store that stands alone, if its parent is the tip. If

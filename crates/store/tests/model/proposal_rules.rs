@@ -260,6 +260,35 @@ async fn a_commit_is_told_that_a_proposal_is_lost_only_once_no_earlier_commit_ca
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_makers_commit_of_a_secret_is_told_that_it_is_lost_only_once_it_cannot_win() {
+    let (worlds, net) = ([0, 1].map(|_| World::new(&Genesis::default(), 8)), Net::default());
+    (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
+    let [home, other] = worlds.each_ref().map(World::store);
+    let mut pair = worlds[0].fork_tip();
+    pair.fork.set_owner(committer("maker")).unwrap();
+    let id = seal(&mut pair, 1..9).await;
+    let held = home.proposal(id).await.unwrap();
+    let in_flight = held.commit_command(AttemptId(1), vec![]).await.unwrap();
+    let submit = async |command: Command| {
+        let _same_verdict = other.apply(vec![], &command, &NoPeers).await?;
+        home.apply(vec![], &command, &NoPeers).await?
+    };
+    let share = Share::default();
+    let code = async |store: &Store| {
+        let found = store.proposal_or_give_up(id, Commit, committer("maker"), &share, &submit);
+        found.await.err().map(|error| error.code)
+    };
+
+    assert_eq!(code(other).await, Some(Code::Unavailable));
+    assert_eq!(code(home).await, None, "to ask another server has ended it");
+    home.end_proposals("its server has dropped it");
+    assert_eq!(code(home).await, Some(Code::ForkNotFound));
+    let verdict = submit(in_flight).await.map(|block| block.number);
+    assert_eq!(verdict.map_err(|error| error.code), Err(Code::ForkNotFound));
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_committers_copy_does_not_wait_with_a_reader_that_has_no_memory() {
     let reader_waits = Arc::new(tokio::sync::Notify::new());
     let told = reader_waits.clone();
