@@ -203,9 +203,11 @@ impl Forkwood for Service {
     async fn publish_proposal(&self, request: Request<proto::ProposalId>) -> Reply<Empty> {
         let caller = caller(&request);
         reply(async {
-            // Its layer takes as much memory again as its writes.
-            caller.account.check_may_grow()?;
-            self.proposal(&request).await?.publish(&caller.cpu).await.map(|()| Empty {})
+            let proposal = self.proposal(&request).await?;
+            // A layer takes as much memory again as its writes. This admits what publishing the
+            // ancestors one by one would, so no block is too large to be published by itself.
+            caller.account.check_may_grow(proposal.secret_ancestors_layer_bytes())?;
+            proposal.publish(&caller.cpu).await.map(|()| Empty {})
         })
         .await
     }

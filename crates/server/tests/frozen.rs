@@ -163,9 +163,7 @@ async fn readers(cluster: &Cluster, name: &str, count: usize) -> Vec<(Reader, Sl
 }
 
 async fn waiters(cluster: &Cluster) -> usize {
-    let metrics = monitor_page(cluster, "metrics").await;
-    let line = metrics.lines().find(|line| line.starts_with("forkwood_memory_waiters"));
-    line.unwrap().rsplit_once(' ').unwrap().1.parse::<f64>().unwrap() as usize
+    gauge(cluster, "memory_waiters").await as usize
 }
 
 /// Readers whose requests would fill the memory several times over.

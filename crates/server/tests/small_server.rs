@@ -125,3 +125,26 @@ async fn a_committer_whose_share_is_full_is_refused_a_publish_and_can_still_comm
     }
     client.commit_proposal(proposals[0], Vec::new()).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pipeline_whose_layers_would_pass_the_share_is_refused_a_publish_and_stays() {
+    let share = Limits { client_share_percent: Some(1), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, Limits { memory_bytes: Some(12 << 30), ..share }).await;
+    let client = cluster.admin().await;
+    let (fork, mut pipeline) = (client.fork(None).await.unwrap(), Vec::new());
+    // Four fifths of the share. The layers take half as much again.
+    let most_bytes = gauge(&cluster, "fork_limit_bytes").await / 100 * 4 / 5;
+    while client.status_of(1).await.unwrap().fork_bytes < most_bytes {
+        let first = 1 + 4000 * pipeline.len() as u64;
+        fork.write(notes(first..first + 4000)).await.unwrap();
+        pipeline.push(fork.seal().await.unwrap().id);
+    }
+    until(async || gauge(&cluster, "clients_bytes").await >= most_bytes).await;
+    let refusal = client.publish_proposal(*pipeline.last().unwrap()).await.unwrap_err();
+    assert_eq!(refusal.code, Code::Overloaded, "{refusal}");
+    for id in pipeline {
+        client.publish_proposal(id).await.unwrap();
+        client.commit_proposal(id, Vec::new()).await.unwrap();
+    }
+    fork.commit(Vec::new()).await.unwrap();
+}

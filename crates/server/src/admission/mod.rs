@@ -127,11 +127,12 @@ impl Account {
         })
     }
 
-    /// For a call that makes the client hold more. One whose share is full is let in only to commit
-    /// or end what it has.
-    pub fn check_may_grow(&self) -> Result<()> {
-        let has_room = self.admission.ledger.lock().lacking_bytes(self.id, CALL_BYTES) == 0;
-        let why = "this client's share of memory is full; commit or release some of its proposals";
+    /// For a call that makes the client hold more, after it has grown by `bytes`. One whose share is
+    /// full is let in only to commit or end what it has.
+    pub fn check_may_grow(&self, bytes: u64) -> Result<()> {
+        let has_room = self.admission.ledger.lock().lacking_bytes(self.id, bytes + CALL_BYTES) == 0;
+        let why =
+            "this client's share of memory has no room; commit or release some of its proposals";
         has_room.then_some(()).ok_or_else(|| Code::Overloaded.because(why))
     }
 

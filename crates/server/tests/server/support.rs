@@ -227,3 +227,11 @@ pub async fn monitor_page(cluster: &Cluster, path: &str) -> String {
     socket.read_to_string(&mut text).await.unwrap();
     text
 }
+
+/// One of the first server's metrics.
+#[allow(dead_code, reason = "only the tests of memory use it")]
+pub async fn gauge(cluster: &Cluster, name: &str) -> u64 {
+    let metrics = monitor_page(cluster, "metrics").await;
+    let line = metrics.lines().find(|line| line.starts_with(&format!("forkwood_{name}")));
+    line.unwrap().rsplit_once(' ').unwrap().1.parse::<f64>().unwrap() as u64
+}

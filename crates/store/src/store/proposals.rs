@@ -203,6 +203,13 @@ impl ProposalHandle {
         self.store.inner.have_peers_keep(sealed, publisher).await
     }
 
+    /// About how much memory the layers of the ancestors take that a publish would open with it.
+    pub fn secret_ancestors_layer_bytes(&self) -> u64 {
+        let Found::Sealed(sealed) = &self.found else { return 0 };
+        let secret = sealed.uncommitted().skip(1).filter(|ancestor| !ancestor.is_published());
+        secret.filter_map(|it| it.writes()).map(|(view, _)| view.change_counts().proof_bytes).sum()
+    }
+
     /// How large a block the proposal would make. Nothing, if it is committed.
     pub fn change_counts(&self) -> ChangeCounts {
         let Found::Sealed(sealed) = &self.found else { return ChangeCounts::default() };
