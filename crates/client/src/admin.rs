@@ -57,8 +57,12 @@ impl Client {
 
     /// One server's forks, with their owners and the blocks that they pin.
     pub async fn forks_on(&self, server_id: u64) -> Result<Vec<ForkInfo>> {
-        let list: proto::ForkList = self.on(server_id).ask("ListForks", &proto::Empty {}).await?;
-        Ok(list.forks)
+        Ok(self.pins_on(server_id).await?.forks)
+    }
+
+    /// All that pins blocks on one server: its forks, and the leases on its proposals.
+    pub async fn pins_on(&self, server_id: u64) -> Result<proto::ForkList> {
+        self.on(server_id).ask("ListForks", &proto::Empty {}).await
     }
 
     /// The cluster's name, as a server describes it.

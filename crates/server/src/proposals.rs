@@ -8,7 +8,7 @@ use crate::{
 };
 use forkwood_proto::{proto, wire::id_from_bytes};
 use forkwood_replica::Member;
-use forkwood_store::{Owner, ProposalHandle, ProposalUse, Verdict};
+use forkwood_store::{Owner, ProposalHandle, ProposalLease, ProposalUse, Verdict};
 use forkwood_trees::{AttemptId, ChainVersion, Code, ProposalId, Result};
 use std::time::Instant;
 
@@ -24,6 +24,25 @@ impl Caller {
 }
 
 impl Node {
+    pub fn proposal_leases(&self) -> Vec<ProposalLease> {
+        self.replica.store().map(|store| store.proposal_leases()).unwrap_or_default()
+    }
+
+    pub fn list_proposals(&self) -> Vec<proto::ForkInfo> {
+        let info = |lease: ProposalLease| proto::ForkInfo {
+            id: lease.id.to_string(),
+            owner: match lease.owner {
+                Owner::Reader(name) | Owner::Committer(name) => name,
+                Owner::Local => "(this server)".into(),
+            },
+            base: lease.base.number.0,
+            bytes: lease.holdings.iter().map(|holding| holding.bytes).sum(),
+            idle_ms: lease.idle.as_millis() as u64,
+            age_ms: lease.age.as_millis() as u64,
+        };
+        self.proposal_leases().into_iter().map(info).collect()
+    }
+
     /// Finds a proposal here or on a peer. One whose commit was acknowledged is never denied.
     pub async fn proposal(
         &self,

@@ -292,7 +292,8 @@ impl Forkwood for Service {
     }
 
     async fn list_forks(&self, _: Request<Empty>) -> Reply<proto::ForkList> {
-        Ok(Response::new(proto::ForkList { forks: self.0.forks.list() }))
+        let (forks, proposals) = (self.0.forks.list(), self.0.list_proposals());
+        Ok(Response::new(proto::ForkList { forks, proposals }))
     }
 
     async fn administer(&self, request: Request<proto::AdminRequest>) -> Reply<Empty> {

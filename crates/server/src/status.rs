@@ -15,7 +15,8 @@ impl Node {
 
     pub fn status(&self) -> ServerStatus {
         let (replica, forks) = (self.replica.status(), self.forks.all());
-        let pins: HashSet<_> = forks.iter().map(|fork| fork.watcher.base().number).collect();
+        let mut pins: HashSet<_> = forks.iter().map(|fork| fork.watcher.base().number).collect();
+        pins.extend(self.proposal_leases().iter().map(|lease| lease.base.number));
         let leads = replica.leader == Some(replica.id);
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         let counters = self.own_counters(&replica);

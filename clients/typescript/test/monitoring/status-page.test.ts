@@ -53,7 +53,7 @@ test('it follows a reorg, and shows the forks that pin the dropped branch but no
   assert.deepEqual(await blocks('final'), ['0', '1']);
   assert.deepEqual(await blocks('pending'), ['2']);
   assert.deepEqual(await blocks('dropped'), ['3', '4']);
-  await shows('#pins tbody', /^4dropped2[\d.]+ m?s$/);
+  await shows('#pins tbody', /^4dropped20[\d.]+ m?s$/);
   assert.equal(await page.locator('#forks tbody tr').count(), 2);
   await shows('#slots .figure', /last [\d.]+ m?s/);
   await shows('#latency .figure', /p99 [\d.]+ m?s/);

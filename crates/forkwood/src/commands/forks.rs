@@ -30,18 +30,21 @@ struct Row {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let client = self.cluster.connect().await?;
-        let ask = async |server: u64| (server, client.forks_on(server).await);
-        let (mut rows, mut unlisted) = (Vec::new(), Vec::new());
-        for (server, forks) in join_all(client.members().await.iter().map(|s| ask(s.id))).await {
-            match forks {
-                Ok(forks) => rows.extend(forks.into_iter().map(|fork| Row { server, fork })),
+        let ask = async |server: u64| (server, client.pins_on(server).await);
+        let (mut rows, mut proposals, mut unlisted) = (Vec::new(), Vec::new(), Vec::new());
+        for (server, pins) in join_all(client.members().await.iter().map(|s| ask(s.id))).await {
+            match pins {
+                Ok(pins) => {
+                    rows.extend(pins.forks.into_iter().map(|fork| Row { server, fork }));
+                    proposals.extend(pins.proposals);
+                }
                 Err(error) => unlisted.push(format!("server {server}: {error}")),
             }
         }
         rows.sort_by_key(|row| (row.fork.base, row.server));
         match (self.json, self.pins) {
             (true, _) => output::json(&rows)?,
-            (_, true) => show_pins(&rows)?,
+            (_, true) => show_pins(&rows, &proposals)?,
             _ => show_forks(rows)?,
         }
         ensure!(unlisted.is_empty(), "the list is not complete: {}", unlisted.join("; "));
@@ -60,16 +63,19 @@ fn show_forks(rows: Vec<Row>) -> Result<()> {
     output::table(&columns, rows.into_iter().map(cells))
 }
 
-fn show_pins(rows: &[Row]) -> Result<()> {
-    let mut pins = BTreeMap::<_, (u64, u64)>::new();
-    for Row { fork, .. } in rows {
-        let (forks, oldest_ms) = pins.entry((fork.base, &fork.owner)).or_default();
-        (*forks, *oldest_ms) = (*forks + 1, fork.age_ms.max(*oldest_ms));
+fn show_pins(rows: &[Row], proposals: &[ForkInfo]) -> Result<()> {
+    let mut pins = BTreeMap::<_, (u64, u64, u64)>::new();
+    let forks = rows.iter().map(|row| (&row.fork, true));
+    for (held, is_fork) in forks.chain(proposals.iter().map(|lease| (lease, false))) {
+        let (forks, proposals, oldest_ms) = pins.entry((held.base, &held.owner)).or_default();
+        *if is_fork { forks } else { proposals } += 1;
+        *oldest_ms = held.age_ms.max(*oldest_ms);
     }
-    let rows = pins.into_iter().map(|((block, owner), (forks, oldest_ms))| {
-        vec![block.to_string(), owner.clone(), forks.to_string(), seconds(oldest_ms)]
+    let rows = pins.into_iter().map(|((block, owner), (forks, proposals, oldest_ms))| {
+        let [block, forks, proposals] = [block, forks, proposals].map(|count| count.to_string());
+        vec![block, owner.clone(), forks, proposals, seconds(oldest_ms)]
     });
-    output::table(&["BLOCK", "OWNER", "FORKS", "OLDEST"], rows)
+    output::table(&["BLOCK", "OWNER", "FORKS", "PROPOSALS", "OLDEST"], rows)
 }
 
 fn seconds(ms: u64) -> String {

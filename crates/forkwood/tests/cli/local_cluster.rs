@@ -78,6 +78,19 @@ fn a_stopped_servers_chain_can_be_read_but_not_changed() {
 }
 
 #[test]
+fn a_proposal_that_outlives_its_fork_is_listed_among_the_pins() {
+    let shell = Shell::with_cluster("--voters 1");
+    let seal = [json!({"op": "fork", "name": "f"}), json!({"op": "seal", "fork": "f"})];
+    shell.script(CLUSTER, &[&seal[..], &[json!({"op": "close", "fork": "f"})]].concat());
+    shell.commit_blocks(CLUSTER, 1..=2);
+    eventually("no fork is left", || shell.json(&format!("forks {CLUSTER} --json")) == json!([]));
+    let pins = shell.ok(&format!("forks {CLUSTER} --pins"));
+    let cells: Vec<_> = pins.split_whitespace().collect();
+    assert!(cells.windows(4).any(|row| row == ["0", "admin", "0", "1"]), "{pins}");
+    assert!(shell.ok(&format!("status {CLUSTER} --json")).contains(r#""pins":1,"#));
+}
+
+#[test]
 fn a_script_keeps_an_idle_fork_past_its_lease() {
     let shell = Shell::with_cluster("--voters 1");
     shell.ok("cluster down --dir c");

@@ -149,7 +149,7 @@ impl Scrape {
         self.gauge("finalized_block", "The number of the last final block", s.finalized);
         self.gauge("history_blocks", "How many blocks stay readable", s.history_blocks);
         self.gauge("forks", "Live forks", s.forks);
-        self.gauge("pins", "Distinct blocks that its forks hold", s.pins);
+        self.gauge("pins", "Distinct blocks that its forks and proposals hold", s.pins);
         self.gauge("fork_bytes", "Memory for forks' changes", s.fork_bytes);
         self.gauge("memory_bytes", "Memory in use, without mapped files", s.memory_bytes);
         self.gauge("disk_bytes", "The base and the layers on disk", s.disk_bytes);

@@ -54,6 +54,7 @@ struct Pin {
     block: u64,
     standing: Standing,
     forks: usize,
+    proposals: usize,
     oldest_ms: u128,
 }
 
@@ -131,17 +132,25 @@ impl Monitor {
             .collect();
 
         let mut pins = BTreeMap::new();
-        for fork in self.node.forks.all() {
-            let base = fork.watcher.base();
-            let age_ms = fork.opened.elapsed().as_millis();
+        let mut pin = |base: &Header, age_ms, forks, proposals| {
             let pin = pins.entry(base.number).or_insert_with(|| Pin {
                 block: base.number.0,
                 standing: standing(base),
                 forks: 0,
+                proposals: 0,
                 oldest_ms: 0,
             });
-            pin.forks += 1;
+            pin.forks += forks;
+            pin.proposals += proposals;
             pin.oldest_ms = pin.oldest_ms.max(age_ms);
+        };
+        for lease in store.proposal_leases() {
+            pin(&lease.base, lease.age.as_millis(), 0, 1);
+        }
+        for fork in self.node.forks.all() {
+            let base = fork.watcher.base();
+            let age_ms = fork.opened.elapsed().as_millis();
+            pin(base, age_ms, 1, 0);
             let idle_ms = fork.watcher.idle().as_millis();
             let bytes = fork.watcher.bytes();
             report.forks.push(Fork { base: base.number.0, age_ms, idle_ms, bytes });

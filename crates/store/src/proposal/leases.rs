@@ -6,7 +6,7 @@
 use super::Sealed;
 use crate::owner::Owner;
 use crate::trail::{Holding, Trail};
-use forkwood_trees::{BlockNumber, ProposalId, ServerId};
+use forkwood_trees::{BlockNumber, Header, ProposalId, ServerId};
 use parking_lot::Mutex;
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, OnceLock, Weak};
@@ -29,6 +29,7 @@ pub(crate) struct Proposals {
 #[derive(Clone)]
 struct Lease {
     sealed: Arc<Sealed>,
+    first_use: Instant,
     last_use: Instant,
 }
 
@@ -39,6 +40,10 @@ pub struct ProposalLease {
     pub owner: Owner,
     /// The proposal.
     pub id: ProposalId,
+    /// The committed block that the proposal pins.
+    pub base: Arc<Header>,
+    /// The time since that identity took the lease.
+    pub age: Duration,
     /// The time since that identity last used it.
     pub idle: Duration,
     /// Whether the chain has gone on without the proposal, which only a rewind could let win.
@@ -83,11 +88,12 @@ impl Proposals {
         if sealed.is_committed() {
             return;
         }
-        let lease = Lease { sealed: sealed.clone(), last_use: Instant::now() };
+        let last_use = Instant::now();
         let mut ended = None;
         let mut leases = self.leases.lock();
         let own = leases.entry(owner.clone()).or_default();
-        own.insert(sealed.id(), lease);
+        let first_use = own.get(&sealed.id()).map_or(last_use, |lease| lease.first_use);
+        own.insert(sealed.id(), Lease { sealed: sealed.clone(), first_use, last_use });
         if own.len() > MAX_LEASES_PER_OWNER {
             let oldest = own.iter().min_by_key(|(_, lease)| lease.last_use).map(|(id, _)| *id);
             ended = oldest.and_then(|id| own.remove(&id));
@@ -104,9 +110,11 @@ impl Proposals {
     pub fn leases(&self, tip: BlockNumber) -> Vec<ProposalLease> {
         let leases = self.leases.lock().clone();
         let of_owner = |(owner, own): (Owner, HashMap<ProposalId, Lease>)| {
-            own.into_iter().map(move |(id, Lease { sealed, last_use })| ProposalLease {
+            own.into_iter().map(move |(id, Lease { sealed, first_use, last_use })| ProposalLease {
                 owner: owner.clone(),
                 id,
+                base: sealed.block.ground().header.clone(),
+                age: first_use.elapsed(),
                 idle: last_use.elapsed(),
                 is_outrun: sealed.committed_base().is_some_and(|base| base < tip),
                 holdings: sealed.holdings(),
@@ -141,7 +149,7 @@ impl Proposals {
         }
         // `all` outlives this, so nothing is freed under the lock.
         self.leases.lock().retain(|_, own| {
-            own.retain(|_, Lease { sealed, last_use }| {
+            own.retain(|_, Lease { sealed, last_use, .. }| {
                 last_use.elapsed() <= lease_time
                     && !sealed.is_committed()
                     && sealed.block.revoked().is_none()

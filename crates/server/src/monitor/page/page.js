@@ -146,8 +146,14 @@ function show(report) {
     );
   fillTable(
     '#pins',
-    ['block', 'state', 'forks', 'held for'],
-    pins.map((pin) => [pin.block, standing(pin.standing), pin.forks, time(pin.oldest_ms)]),
+    ['block', 'state', 'forks', 'proposals', 'held for'],
+    pins.map((pin) => [
+      pin.block,
+      standing(pin.standing),
+      pin.forks,
+      pin.proposals,
+      time(pin.oldest_ms),
+    ]),
   );
   const live = servers.find(({ id }) => id === server)?.status?.forks ?? 0;
   find('#forks-note').textContent =
