@@ -3,7 +3,7 @@
 use crate::{
     AdminCommand, Client, ForkInfo, Server, ServerStatus,
     client::unary,
-    proto,
+    proto::{self, ClusterOverview, ServerRow},
     servers::{Link, Purpose},
     turns::{Failed, first_answer},
 };
@@ -11,10 +11,18 @@ use bytes::Bytes;
 use forkwood_trees::{Code, Result};
 use futures::future::join_all;
 use prost::Message;
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use rand::seq::IndexedRandom;
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+const POLL_PAUSE: Duration = Duration::from_millis(250);
 
 impl Client {
-    /// Asks every member at once about itself.
+    /// Asks every fork server at once about itself.
     ///
     /// The server that this client first asked may be behind, or removed. So the members are those
     /// that the server with the most entries lists, and the client keeps that list.
@@ -36,6 +44,77 @@ impl Client {
             if let Some(all) = links.iter().map(answer_of).collect() {
                 return with_lags(all);
             }
+        }
+    }
+
+    /// Every server, holders included, with the settings and the state of a spread base.
+    ///
+    /// It asks one server. Only if that reaches no leader, or the leader misses a fork server, does
+    /// it ask each fork server as [`Client::status`] does.
+    pub async fn overview(&self) -> ClusterOverview {
+        let mut overview = overview_from(self.known_links()).await.unwrap_or_default();
+        let is_known = |row: &ServerRow| row.only_holds || row.status.is_some();
+        if overview.leader.is_some() && overview.servers.iter().all(is_known) {
+            return overview;
+        }
+        let answers = self.status().await;
+        // A leader that is cut off goes on claiming the role, but in an old term.
+        let known = answers.iter().filter_map(|(_, status)| status.as_ref().ok());
+        let leader = known.filter(|s| s.role == "leader").max_by_key(|s| s.term).map(|s| s.id);
+        if let Some(leader) = leader.filter(|_| overview.leader.is_none()) {
+            overview = overview_from(self.on(leader).known_links()).await.unwrap_or(overview);
+        }
+        overview.leader = overview.leader.or(leader);
+        let row = |(Server { id, address, voter }, status): (_, Result<ServerStatus>)| {
+            let holder = overview.server(id).and_then(|row| row.holder.clone());
+            let error = status.as_ref().err().map(ToString::to_string).unwrap_or_default();
+            ServerRow { id, address, voter, status: status.ok(), error, holder, only_holds: false }
+        };
+        let holders = overview.servers.iter().filter(|row| row.only_holds).cloned();
+        let rows = holders.chain(answers.into_iter().map(row)).map(|row| (row.id, row));
+        overview.servers = BTreeMap::from_iter(rows).into_values().collect();
+        overview
+    }
+
+    /// An overview that a leader made. It waits for one for the config's `retry_ms`.
+    pub async fn leaders_overview(&self) -> Result<ClusterOverview> {
+        let patience = Duration::from_millis(self.cluster.dialer.config.retry_ms);
+        let (start, mut links) = (Instant::now(), self.known_links());
+        loop {
+            match overview_from(links).await {
+                Ok(overview) if overview.leader.is_some() => return Ok(overview),
+                Err(error) if error.code == Code::PermissionDenied => return Err(error),
+                _ if start.elapsed() > patience => {
+                    let why = "no server reaches a leader; `forkwood status` says what to do";
+                    return Err(Code::Unavailable.because(why));
+                }
+                _ => tokio::time::sleep(POLL_PAUSE).await,
+            }
+            // The favourite may answer, and be the only one that is cut off.
+            links = Vec::from_iter(self.links().choose(&mut rand::rng()).cloned());
+        }
+    }
+
+    /// Moves a server's extents to others, and returns once it has none. `progress` is told how
+    /// many are left. The move goes on if this is dropped, and to call it again does no harm.
+    pub async fn retire(&self, id: u64, mut progress: impl FnMut(u64)) -> Result<()> {
+        let mut has_begun = false;
+        loop {
+            let overview = self.leaders_overview().await?;
+            let Some(holder) = overview.server(id).and_then(|row| row.holder.as_ref()) else {
+                return Ok(());
+            };
+            if has_begun && !holder.retiring {
+                let why = format!("the removal of server {id} has been cancelled");
+                return Err(Code::InvalidArgument.because(why));
+            }
+            // If the move is stuck for more than a moment, the refusal says why.
+            if !has_begun || holder.stranded > 0 {
+                self.administer(AdminCommand::Retire(id)).await?;
+                has_begun = true;
+            }
+            progress(holder.extents);
+            tokio::time::sleep(POLL_PAUSE).await;
         }
     }
 
@@ -99,7 +178,7 @@ impl Client {
         self.administer_accepting(command, proto::Losses::default()).await
     }
 
-    /// [`Client::administer`] of a removal or a replacement that may shed data.
+    /// [`Client::administer`] of a command that may shed data.
     pub async fn administer_accepting(
         &self,
         command: AdminCommand,
@@ -116,9 +195,17 @@ impl Client {
     }
 }
 
+async fn overview_from(links: Vec<Arc<Link>>) -> Result<ClusterOverview> {
+    ask_first(links, "Overview").await
+}
+
 async fn ask_once<T: Message + Default>(link: &Arc<Link>, method: &str) -> Result<T> {
+    ask_first(vec![link.clone()], method).await
+}
+
+async fn ask_first<T: Message + Default>(links: Vec<Arc<Link>>, method: &str) -> Result<T> {
     let ask = |turn| unary(turn, method, &proto::Empty {});
-    let answer = first_answer(|_| vec![link.clone()], Purpose::Call, Duration::ZERO, ask).await;
+    let answer = first_answer(|_| links.clone(), Purpose::Call, Duration::ZERO, ask).await;
     answer.map_err(|failed| failed.error)
 }
 
@@ -137,9 +224,6 @@ async fn describe_at_furthest(
 }
 
 fn with_lags(mut all: Vec<(Server, Result<ServerStatus>)>) -> Vec<(Server, Result<ServerStatus>)> {
-    let applied = all.iter().flat_map(|(_, status)| status).map(|s| s.applied_entries).max();
-    for status in all.iter_mut().flat_map(|(_, status)| status) {
-        status.lag = applied.unwrap_or(0) - status.applied_entries;
-    }
+    ServerStatus::fill_in_lags(all.iter_mut().flat_map(|(_, status)| status).collect());
     all
 }

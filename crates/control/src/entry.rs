@@ -22,6 +22,8 @@ pub enum Entry {
     Retire(ServerId),
     /// Sets the size of the extents, unless the map has ever had a holder.
     SetLevel(ExtentLevel),
+    /// The operator takes back an [`Entry::Retire`].
+    Reinstate(ServerId),
 }
 
 /// One decision of the planner.
@@ -56,8 +58,9 @@ impl Map {
             Entry::Set(settings) => self.set(settings),
             Entry::SetLevel(_) if self.has_floor() || !self.extents.is_empty() => {}
             Entry::SetLevel(level) => self.level = *level,
-            Entry::Retire(id) => {
-                self.holders.entry(*id).and_modify(|holder| holder.is_retiring = true);
+            Entry::Retire(id) => self.retire(*id),
+            Entry::Reinstate(id) => {
+                self.holders.entry(*id).and_modify(|holder| holder.is_retiring = false);
             }
         }
         true
@@ -75,6 +78,15 @@ impl Map {
         settings.iter().for_each(|&setting| self.settings.set(setting));
         for holding in self.extents.values_mut().flatten() {
             holding.copy.take_if(|copy| copy.0 >= self.settings.copies);
+        }
+    }
+
+    fn retire(&mut self, id: ServerId) {
+        self.holders.entry(id).and_modify(|holder| holder.is_retiring = true);
+        // Beside whole bases its extents need no successor.
+        if !self.is_spread() {
+            let holdings = self.extents.values_mut().flatten();
+            holdings.filter(|it| it.holder == id).for_each(|it| it.copy = None);
         }
     }
 

@@ -3,7 +3,7 @@
 use crate::heartbeat::Capacity;
 use crate::map::Stage;
 use crate::situation::Situation;
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_trees::{ServerId, TreeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -11,17 +11,21 @@ use std::fmt;
 /// Past this width, a slot of dependent requests takes over 6 s, since each asks a whole copy.
 const WIDEST: usize = 30;
 
-/// A summary whose size does not grow with the holders or the extents.
+/// A summary that takes a byte for each extent, and nothing for most holders.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
     /// Of the extents that have leaves at the floor.
     pub extents: ExtentCounts,
+    /// Each of those, by its number in its tree.
+    pub states: BTreeMap<TreeId, Vec<ExtentState>>,
     /// By name.
     pub zones: BTreeMap<String, ZoneHealth>,
     /// The most holders that share one copy.
     pub width: usize,
     /// How many extents each retiring holder still has. At 0 it can be stopped.
     pub retiring: BTreeMap<ServerId, usize>,
+    /// How many of those have nowhere to go, or no copy to be fetched from, if any.
+    pub stranded: BTreeMap<ServerId, usize>,
     /// What needs an operator.
     pub warnings: Vec<Warning>,
 }
@@ -39,7 +43,22 @@ pub struct ExtentCounts {
     pub moving: usize,
 }
 
-/// The holders of one zone.
+/// How one extent stands, in the terms of [`ExtentCounts`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExtentState {
+    /// Neither short nor moving.
+    Sound,
+    /// Moving, and not short.
+    Moving,
+    /// Short and moving.
+    Healing,
+    /// Short, and not moving.
+    Short,
+    /// No copy answers.
+    Unreadable,
+}
+
+/// The holders of one zone, without those whose removal is finished.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ZoneHealth {
     /// All of them.
@@ -87,11 +106,12 @@ impl fmt::Display for Warning {
 impl Situation<'_> {
     /// Sums the holders up. With none, there is nothing to tell.
     pub fn health(self) -> Health {
-        if self.map.holders.is_empty() {
+        if !self.map.is_in_use() {
             return Health::default();
         }
         let mut health =
-            Health { extents: self.extent_counts(), width: self.width(), ..Health::default() };
+            Health { width: self.width(), stranded: self.stranded(), ..Health::default() };
+        self.sum_up_extents(&mut health);
         let wanted = self.wanted_extents();
         let sizes = || wanted.iter().map(|extent| self.extent_bytes(extent.tree));
         let largest_bytes = sizes().max().unwrap_or(1);
@@ -108,40 +128,28 @@ impl Situation<'_> {
         health
     }
 
-    /// Refuses if the chain would halt without this holder.
-    pub fn check_may_stop(self, holder: ServerId) -> Result<()> {
-        if !self.heartbeats.is_complete() {
-            return Err(Code::Unavailable.because("the leader has yet to hear from the holders"));
-        }
-        let quorum = usize::from(self.map.floor.quorum);
-        for extent in self.extents_at(self.map.floor.fold_to) {
-            let mut holdings = self.map.holdings(extent).iter();
-            let others = self.ready(extent).filter(|it| it.holder != holder).count();
-            if others < quorum && holdings.any(|it| it.holder == holder) {
-                return Err(Code::InvalidArgument.because(format!(
-                    "without server {holder}, {extent} has {others} of the {quorum} copies that the \
-                     chain needs; wait until no extent is short, or move its data off with \
-                     `admin remove {holder}`"
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    fn extent_counts(self) -> ExtentCounts {
-        let mut counts = ExtentCounts::default();
+    fn sum_up_extents(self, health: &mut Health) {
         for extent in self.extents_at(self.map.floor.fold_to) {
             let ready = self.ready(extent).count();
             let mut changing = self.map.holdings(extent).iter().filter(|it| match it.stage {
                 Stage::Filling => it.copy.is_some(),
                 stage => stage == Stage::Leaving,
             });
-            counts.total += 1;
-            counts.short += usize::from(ready < self.map.settings.copies.into());
-            counts.unreadable += usize::from(ready == 0 && self.map.is_spread());
-            counts.moving += usize::from(changing.any(|it| self.report(it.holder).is_some()));
+            let is_short = ready < self.map.settings.copies.into();
+            let is_unreadable = ready == 0 && self.map.is_spread();
+            let is_moving = changing.any(|it| self.report(it.holder).is_some());
+            health.extents.total += 1;
+            health.extents.short += usize::from(is_short);
+            health.extents.unreadable += usize::from(is_unreadable);
+            health.extents.moving += usize::from(is_moving);
+            health.states.entry(extent.tree).or_default().push(match (is_short, is_moving) {
+                _ if is_unreadable => ExtentState::Unreadable,
+                (true, false) => ExtentState::Short,
+                (true, true) => ExtentState::Healing,
+                (false, true) => ExtentState::Moving,
+                (false, false) => ExtentState::Sound,
+            });
         }
-        counts
     }
 
     fn width(self) -> usize {
@@ -163,14 +171,16 @@ impl Situation<'_> {
         let mut usable_bytes = Vec::new();
         for (&id, holder) in &self.map.holders {
             let (count, used_bytes) = loads.get(&id).copied().unwrap_or_default();
+            health.retiring.extend(holder.is_retiring.then_some((id, count)));
+            if !self.map.counts_on(id) {
+                continue;
+            }
             let is_down = self.report(id).is_none() || self.has_failed(id);
             let zone = health.zones.entry(holder.site.zone.clone()).or_default();
             zone.holders += 1;
             zone.down += usize::from(is_down);
             zone.used_bytes += used_bytes;
-            if holder.is_retiring {
-                health.retiring.insert(id, count);
-            } else if !self.has_failed(id) {
+            if !holder.is_retiring && !self.has_failed(id) {
                 // A holder that only restarts must not raise the warning.
                 let report = self.heartbeats.last(id).and_then(|it| it.holder.as_ref());
                 let capacity = report.map(|it| it.capacity).unwrap_or_default();

@@ -22,13 +22,15 @@ mod entry;
 mod heartbeat;
 mod situation;
 
-mod health;
 mod orders;
 mod plan;
 
+mod departures;
+mod health;
+
 pub use chain::{Chain, leaf_bytes};
 pub use entry::{Change, Entry};
-pub use health::{ExtentCounts, Health, Warning, ZoneHealth};
+pub use health::{ExtentCounts, ExtentState, Health, Warning, ZoneHealth};
 pub use heartbeat::{Capacity, ForkServerReport, Have, Heartbeat, Heartbeats, HolderReport};
 pub use map::{CopyId, Floor, Holder, Holding, Map, Site, Stage, Version};
 pub use orders::{Fetch, Orders};

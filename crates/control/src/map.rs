@@ -115,6 +115,22 @@ impl Map {
         self.extents.iter().flat_map(|(&extent, all)| all.iter().map(move |it| (extent, it)))
     }
 
+    /// The extents that a server has, or is to have.
+    pub fn extents_of(&self, id: ServerId) -> impl Iterator<Item = ExtentId> {
+        self.all_holdings().filter(move |(_, it)| it.holder == id).map(|(extent, _)| extent)
+    }
+
+    /// Whether a server has extents, or may be given some. If not, its disk can be destroyed.
+    pub fn counts_on(&self, id: ServerId) -> bool {
+        let holder = self.holders.get(&id);
+        holder.is_some_and(|it| !it.is_retiring || self.extents_of(id).next().is_some())
+    }
+
+    /// Whether the base is spread, or there is a holder to spread it over.
+    pub fn is_in_use(&self) -> bool {
+        self.is_spread() || self.holders.keys().any(|&id| self.counts_on(id))
+    }
+
     /// The first map of a cluster that is restored from a survivor with this one. The survivor may
     /// have lagged, so what it knows as leaving may be an extent's last copy by now.
     pub fn refounded(mut self) -> Self {

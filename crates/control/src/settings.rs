@@ -22,6 +22,12 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// Each key with its value, as a [`Setting`] parses from them.
+    pub fn pairs(self) -> [(&'static str, u64); 3] {
+        let Self { copies, width, dead_after_ms } = self;
+        [("copies", copies.into()), ("width", width.into()), ("dead_after_ms", dead_after_ms)]
+    }
+
     /// Changes one of them.
     pub fn set(&mut self, setting: Setting) {
         match setting {
@@ -32,7 +38,7 @@ impl Settings {
     }
 }
 
-/// A new value for one of the [`Settings`]. It parses from `KEY=VALUE`.
+/// A new value for one of the [`Settings`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setting {
     /// [`Settings::copies`].
@@ -43,12 +49,10 @@ pub enum Setting {
     DeadAfterMs(u64),
 }
 
-impl FromStr for Setting {
-    type Err = BadSetting;
-
-    fn from_str(text: &str) -> Result<Self, BadSetting> {
+impl Setting {
+    /// Refuses an unknown key, or a value out of its range.
+    pub fn parse(key: &str, value: &str) -> Result<Self, BadSetting> {
         const WEEK_MS: u64 = 7 * 24 * 3_600_000;
-        let (key, value) = text.split_once('=').unwrap_or((text, ""));
         match key.trim() {
             key @ "copies" => number(key, value, 1..=64).map(Self::Copies),
             key @ "width" => number(key, value, 1..=4096).map(Self::Width),
@@ -73,10 +77,10 @@ where
 
 #[test]
 fn a_bad_setting_is_refused_by_its_key() {
-    assert_eq!(" width = 13".parse(), Ok(Setting::Width(13)));
-    let refusal = |text: &str| text.parse::<Setting>().unwrap_err().to_string();
-    for text in ["copies", "copies=", "copies=0", "copies=300", "copies=2.5"] {
-        assert_eq!(refusal(text), "`copies` must be a whole number from 1 to 64");
+    assert_eq!(Setting::parse(" width ", " 13"), Ok(Setting::Width(13)));
+    let refusal = |key, value| Setting::parse(key, value).unwrap_err().to_string();
+    for value in ["", "0", "300", "2.5"] {
+        assert_eq!(refusal("copies", value), "`copies` must be a whole number from 1 to 64");
     }
-    assert!(refusal("copy=3").starts_with("`copy` is not a setting"));
+    assert!(refusal("copy", "3").starts_with("`copy` is not a setting"));
 }

@@ -72,6 +72,11 @@ impl<'a> Situation<'a> {
         servers
     }
 
+    /// Whether a holder retires while the fork servers still have all that it has.
+    pub(crate) fn may_just_leave(self, holder: ServerId) -> bool {
+        self.map.holders[&holder].is_retiring && !self.whole_bases().is_empty()
+    }
+
     /// The extents that have leaves at a block.
     pub(crate) fn extents_at(self, block: BlockNumber) -> BTreeSet<ExtentId> {
         self.extents_with(block, 0)

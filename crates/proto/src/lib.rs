@@ -3,6 +3,7 @@
 
 #![warn(missing_docs)]
 
+mod overview;
 mod reloading;
 mod settings;
 mod timing;

@@ -80,5 +80,5 @@ pub use peer::{ENTRY_BYTES_HEADER, PeerService, RPC_MARK};
 pub use raft::verify_log;
 pub use replica::Replica;
 pub use revoked::{KnownRevocations, Revocations, Revoked};
-pub use status::{AdminCommand, Losses, Phase, ReplicaStatus};
+pub use status::{AdminCommand, Losses, Phase, ReplicaStatus, StatusSource};
 pub use survivors::{Renumbered, Survivors};

@@ -1,7 +1,7 @@
 //! What the tasks of one replica share.
 
 use crate::{
-    Member, Phase, ReplicaConfig, ReplicaStatus, Role,
+    Member, Phase, ReplicaConfig, ReplicaStatus, Role, StatusSource,
     applier::Applier,
     consensus::Leadership,
     load_reports::LoadReports,
@@ -39,6 +39,9 @@ pub struct Node {
     pub roster: HeardRoster,
     pub oversight: Mutex<Oversight>,
     pub strangers: Strangers,
+    /// The last overview that it made as the leader, and when it began to.
+    pub overview: tokio::sync::Mutex<Option<(Instant, bytes::Bytes)>>,
+    pub process: Mutex<StatusSource>,
     /// On a voter: the newest voters in its own log or a peer's. Its state may lack them.
     pub surveyed_voters: Mutex<BTreeSet<ServerId>>,
     /// A hint: the newest leader heard of.
@@ -99,6 +102,8 @@ impl Node {
             roster: HeardRoster::default(),
             oversight: Mutex::default(),
             strangers: Strangers::default(),
+            overview: tokio::sync::Mutex::default(),
+            process: Mutex::default(),
             surveyed_voters: Mutex::default(),
             leader: watch::Sender::default(),
             log: Mutex::default(),

@@ -1,6 +1,6 @@
 //! What a fork server keeps in order to plan for the holders, should it lead.
 
-use crate::peer::{Briefing, LOG_HOLD};
+use crate::peer::{Briefing, HolderFigures, LOG_HOLD};
 use forkwood_control::Heartbeats;
 use forkwood_trees::{BlockNumber, ServerId};
 use std::{
@@ -11,6 +11,8 @@ use std::{
 #[derive(Default)]
 pub struct Oversight {
     pub heartbeats: Heartbeats,
+    /// Of each holder's last heartbeat to this server.
+    pub figures: BTreeMap<ServerId, HolderFigures>,
     /// For each holder, as of the last plan.
     pub briefings: BTreeMap<ServerId, Briefing>,
     /// The holders that did not answer then.

@@ -266,6 +266,13 @@ impl Position {
         self.members().map(|member| member.id).filter(|id| !self.archives.contains(id))
     }
 
+    /// Whether `id` is a holder, and no fork server.
+    pub fn only_holds(&self, id: ServerId) -> bool {
+        self.map.holders.contains_key(&id)
+            && self.voters.get_node(&id).is_none()
+            && !self.followers.contains_key(&id)
+    }
+
     /// Whether `id` is a member, and no command has asked for its removal.
     pub fn keeps(&self, id: ServerId) -> bool {
         self.followers.contains_key(&id)

@@ -1,19 +1,23 @@
 //! The handle through which a server uses its replica.
 
 use crate::{
-    AdminCommand, LoadReport, Losses, Member, ReplicaConfig, ReplicaStatus, Revoked, Role, admin,
+    AdminCommand, LoadReport, Losses, Member, ReplicaConfig, ReplicaStatus, Revoked, Role,
+    StatusSource, admin,
     consensus::Action,
-    control::obeying::ask_leader,
+    control::{obeying::ask_leader, overview},
     lifecycle,
     node::{Node, joined},
     peer::{PeerService, ToLeader},
     raft::{Host, lost},
     revoke, submit,
 };
+use bytes::Bytes;
 use forkwood_control::{Entry, Health, Map};
+use forkwood_proto::proto::ClusterOverview;
 use forkwood_store::{Claim, Command, Store, Verdict};
 use forkwood_trees::{AttemptId, BlockNumber, ChainMarks, Code, Error, HeadHold, Result, ServerId};
 use parking_lot::Mutex;
+use prost::Message;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     runtime::{Handle, Runtime},
@@ -243,9 +247,16 @@ impl Replica {
         ask_leader(&self.node, ToLeader::Health).await
     }
 
-    /// Fails if the chain would halt without this holder.
-    pub async fn check_holder_may_stop(&self, id: ServerId) -> Result<()> {
-        ask_leader(&self.node, ToLeader::MayStop(id)).await
+    /// The cluster as the leader sees it, or else as far as this server's log tells.
+    pub async fn overview(&self) -> ClusterOverview {
+        let answer = ask_leader::<Bytes>(&self.node, ToLeader::Overview).await.ok();
+        let decoded = answer.and_then(|answer| ClusterOverview::decode(answer).ok());
+        decoded.unwrap_or_else(|| overview::outline(&self.node))
+    }
+
+    /// Says where the status comes from that the leader asks this server for.
+    pub fn set_status_source(&self, source: StatusSource) {
+        *self.node.process.lock() = source;
     }
 
     /// Waits until the replica has stopped, by [`Replica::shutdown`] or because its disk failed.

@@ -3,7 +3,7 @@
 use crate::{Revocations, Revoked, consensus::Action, raft::Host, submit::submit};
 use forkwood_trees::{Code, Result, ServerId};
 use futures::future::join_all;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,7 +38,9 @@ async fn member_named(node: &Host, name: &Revoked, name_in: NameIn) -> Option<Se
         let shown = node.links.certificate_of(id, HANDSHAKE_TIMEOUT).await;
         name.names(&shown.map_or(format!("node-{id}"), |it| name_in(&it))).then_some(id)
     };
-    let ids = Vec::from_iter(node.applier.position().members().map(|member| member.id));
+    let position = node.applier.position();
+    let holders = position.map.holders.keys().copied().filter(|&id| position.map.counts_on(id));
+    let ids = BTreeSet::from_iter(position.members().map(|member| member.id).chain(holders));
     join_all(ids.into_iter().map(if_named)).await.into_iter().flatten().next()
 }
 

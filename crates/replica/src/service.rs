@@ -9,7 +9,7 @@ use crate::{
     submit, voter,
 };
 use bytes::Bytes;
-use forkwood_trees::{Result, ServerId};
+use forkwood_trees::{Code, Result, ServerId};
 use std::sync::Arc;
 use tokio_util::sync::CancellationToken;
 
@@ -70,6 +70,10 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::Holdings => encode(&voter::Holdings::of(node)?),
         Request::ToLeader { question, leader_only } => {
             return Box::pin(control::leading::answer(node, question, leader_only)).await;
+        }
+        Request::Status => return control::overview::own_status(node).await,
+        Request::Drain { .. } => {
+            return Err(Code::InvalidArgument.because("a fork server is drained by its client"));
         }
         Request::Ping => encode(&node.health()),
         Request::HoldLog => {

@@ -1,9 +1,31 @@
 //! What a replica tells operators, and what they can tell it.
 
 use crate::{Member, Role};
-use forkwood_trees::{AttemptId, ServerId};
+use forkwood_control::{Entry, Setting};
+use forkwood_proto::proto::ServerStatus;
+use forkwood_trees::{AttemptId, Result, ServerId};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
+
+/// Gives what only a server's process knows of it, such as its CPU time. It may block.
+#[derive(Clone)]
+pub struct StatusSource(pub Arc<dyn Fn() -> ServerStatus + Send + Sync>);
+
+impl Default for StatusSource {
+    fn default() -> Self {
+        Self(Arc::new(ServerStatus::default))
+    }
+}
+
+impl fmt::Debug for StatusSource {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("StatusSource")
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -62,7 +84,7 @@ pub struct ReplicaStatus {
 pub enum AdminCommand {
     /// Makes a running server a voter, once it has caught up.
     AddVoter { id: ServerId, address: String },
-    /// Takes a voter or a follower out of the cluster.
+    /// Takes a server out of the cluster.
     Remove { id: ServerId },
     /// Adds one voter and removes another in a single change.
     ReplaceVoter { old: ServerId, new: Member },
@@ -71,12 +93,34 @@ pub enum AdminCommand {
     /// Has the other members stop waiting for these `voters`. Any voter takes it, with no leader.
     /// It is refused if one of the others is in none of the [`runs`](crate::Replica::runs).
     Lost { voters: BTreeSet<ServerId>, runs: BTreeSet<u64> },
+    /// Changes the settings, or retires or reinstates a holder.
+    ChangeMap(Entry),
+    /// Fails if the chain would halt without this server. One that only holds is then draining.
+    PrepareStop { id: ServerId },
+    /// Ends the draining of a server that only holds.
+    CancelStop { id: ServerId },
 }
 
-/// What an operator lets go with a server that is removed or replaced.
+impl AdminCommand {
+    /// Refuses a bad key or value by the key.
+    pub fn set(values: &BTreeMap<String, String>) -> Result<Self> {
+        let settings = values.iter().map(|(key, value)| Setting::parse(key, value));
+        Ok(Self::ChangeMap(Entry::Set(settings.collect::<Result<_, _>>()?)))
+    }
+
+    pub fn retire(id: ServerId) -> Self {
+        Self::ChangeMap(Entry::Retire(id))
+    }
+
+    pub fn reinstate(id: ServerId) -> Self {
+        Self::ChangeMap(Entry::Reinstate(id))
+    }
+}
+
+/// What an operator lets a command shed.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Losses {
-    /// One copy of each of its parts.
+    /// Copies of a spread base.
     pub parts: bool,
     /// The old blocks that no other archive has.
     pub history: bool,

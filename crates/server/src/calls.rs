@@ -53,7 +53,7 @@ fn role_for(path: &str) -> Access {
             Access::Committer
         }
         Some("Describe" | "Fork" | "Read" | "Tip" | "GetHeader" | "CanonicalAt") => Access::Reader,
-        Some("WatchTip" | "Events" | "Changes" | "Status") => Access::Reader,
+        Some("WatchTip" | "Events" | "Changes" | "Status" | "Overview") => Access::Reader,
         Some("GetProposal" | "ReleaseProposal") => Access::Reader,
         Some(_) => Access::Admin,
         None if path.starts_with("/grpc.health.") || path.starts_with(REFLECTION_PATH) => {
@@ -67,7 +67,7 @@ fn role_for(path: &str) -> Access {
 /// client, and without them no operator could see why a cluster waits, or end that wait.
 fn serves_recovery(path: &str) -> bool {
     let method = path.strip_prefix(SERVICE_PATH);
-    matches!(method, None | Some("Describe" | "Status" | "ListForks" | "Administer"))
+    matches!(method, None | Some("Describe" | "Status" | "Overview" | "ListForks" | "Administer"))
 }
 
 /// Whether a call may run beside the forks. Whatever is not listed may not.

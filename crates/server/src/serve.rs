@@ -93,6 +93,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
         monitor.address,
     );
     crate::load_reports::report_load(&node);
+    node.share_status();
     let (router, health) = Router::new(node.clone());
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
     node.spawn(upkeep::run(node.clone(), health));

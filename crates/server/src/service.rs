@@ -81,6 +81,11 @@ impl Service {
                 voters: voters.into_iter().map(ServerId).collect(),
                 runs: runs.into_iter().collect(),
             },
+            Some(Asked::Set(settings)) => AdminCommand::set(&settings.values)?,
+            Some(Asked::Retire(id)) => AdminCommand::retire(ServerId(id)),
+            Some(Asked::Reinstate(id)) => AdminCommand::reinstate(ServerId(id)),
+            Some(Asked::PrepareStop(id)) => AdminCommand::PrepareStop { id: ServerId(id) },
+            Some(Asked::CancelStop(id)) => AdminCommand::CancelStop { id: ServerId(id) },
             Some(Asked::SetHistoryBlocks(blocks)) => {
                 let command = Command::Administer { attempt, setting: Setting::History(blocks) };
                 return self.0.submit(command, caller, MaxLag::default()).await.map(drop);
@@ -274,7 +279,11 @@ impl Forkwood for Service {
     }
 
     async fn status(&self, _: Request<Empty>) -> Reply<proto::ServerStatus> {
-        Ok(Response::new(proto::ServerStatus { runs: self.0.replica.runs(), ..self.0.status() }))
+        Ok(Response::new(self.0.status()))
+    }
+
+    async fn overview(&self, _: Request<Empty>) -> Reply<proto::ClusterOverview> {
+        Ok(Response::new(self.0.replica.overview().await))
     }
 
     async fn back_up(&self, request: Request<proto::BackupMessage>) -> Reply<proto::BackupMessage> {

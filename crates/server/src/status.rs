@@ -2,15 +2,26 @@
 
 use crate::node::Node;
 use forkwood_proto::proto::{BlockRange, ServerStatus};
-use forkwood_replica::{Phase, ReplicaStatus};
+use forkwood_replica::{Phase, ReplicaStatus, StatusSource};
 use forkwood_store::{ArchiveSummary, Store};
 use forkwood_trees::{BlockNumber, Code, Error};
 use rustix::time::{ClockId, clock_gettime};
-use std::{collections::HashSet, ops::RangeInclusive, sync::atomic::Ordering::Relaxed};
+use std::{
+    collections::HashSet,
+    ops::RangeInclusive,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 impl Node {
     pub fn is_ready(&self) -> bool {
         self.replica.status().phase == Phase::Serving && !self.draining.load(Relaxed)
+    }
+
+    /// Lets the leader ask for [`Self::status`]. The pointer is weak, as this owns the replica.
+    pub fn share_status(self: &Arc<Self>) {
+        let node = Arc::downgrade(self);
+        let status = move || node.upgrade().map(|node| node.status()).unwrap_or_default();
+        self.replica.set_status_source(StatusSource(Arc::new(status)));
     }
 
     pub fn status(&self) -> ServerStatus {
@@ -50,6 +61,7 @@ impl Node {
             version: self.config.build.unwrap_or(env!("CARGO_PKG_VERSION")).into(),
             pid: std::process::id(),
             revoked: self.gate.iter().flat_map(|gate| gate.revoked()).collect(),
+            runs: self.replica.runs(),
             ..ServerStatus::default()
         };
         add_counters(&mut status, counters);

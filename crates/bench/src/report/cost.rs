@@ -3,23 +3,32 @@
 use forkwood_client::{Client, ServerStatus};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The status of each server that answered, by id.
 #[derive(Clone, Debug, Default)]
-pub struct Reading(pub BTreeMap<u64, ServerStatus>);
+pub struct Reading {
+    /// Of each server that answered, by id. A holder's is up to a heartbeat old.
+    pub statuses: BTreeMap<u64, ServerStatus>,
+    /// The size of one copy of the base, if holders have it.
+    copy_bytes: Option<u64>,
+}
 
 impl Reading {
     pub async fn take(client: Client) -> Self {
-        let statuses = client.status().await.into_iter().flat_map(|(_, status)| status);
-        Self(statuses.map(|status| (status.id, status)).collect())
+        let overview = client.overview().await;
+        let statuses = overview.servers.into_iter().filter_map(|row| Some((row.id, row.status?)));
+        let spread = overview.spread.filter(|it| it.floor.is_some_and(|floor| floor.quorum > 0));
+        Self { statuses: statuses.collect(), copy_bytes: spread.map(|it| it.copy_bytes) }
     }
 
     pub fn sum(&self, of: impl Fn(&ServerStatus) -> u64) -> u64 {
-        self.0.values().map(of).sum()
+        self.statuses.values().map(of).sum()
     }
 
     /// The size of one copy of the base, which may be spread over several servers.
     pub fn bytes_of_one_base(&self) -> f64 {
-        let holders = || self.0.values().filter(|status| !status.parts.is_empty());
+        if let Some(bytes) = self.copy_bytes {
+            return bytes as f64;
+        }
+        let holders = || self.statuses.values().filter(|status| !status.parts.is_empty());
         let held: Vec<_> = holders().flat_map(|status| &status.parts).collect();
         let parts = held.iter().collect::<BTreeSet<_>>().len();
         let bytes: u64 = holders().map(|status| status.base_bytes).sum();
@@ -27,7 +36,7 @@ impl Reading {
     }
 
     pub fn max(&self, of: impl Fn(&ServerStatus) -> u64) -> u64 {
-        self.0.values().map(of).max().unwrap_or(0)
+        self.statuses.values().map(of).max().unwrap_or(0)
     }
 }
 
@@ -40,7 +49,7 @@ pub fn growth(readings: &[Reading], counter: impl Fn(&ServerStatus) -> f64) -> V
     let mut grown = Vec::new();
     for reading in readings {
         let mut sum = 0.0;
-        for (id, now) in &reading.0 {
+        for (id, now) in &reading.statuses {
             sum += match last.insert(*id, now) {
                 Some(then) if then.uptime_s <= now.uptime_s => {
                     (counter(now) - counter(then)).max(0.0)

@@ -174,7 +174,7 @@ impl Report {
         };
         let mean = |values: Vec<f64>| rounded(values.iter().sum::<f64>() / slots);
 
-        let last = run.readings.iter().rfind(|reading| !reading.0.is_empty());
+        let last = run.readings.iter().rfind(|reading| !reading.statuses.is_empty());
         let last = last.cloned().unwrap_or_default();
         let most = |of: fn(&Reading) -> u64| run.readings.iter().map(of).max().unwrap_or(0);
         let tip = client.tip().await.unwrap_or(run.first_tip.clone());
@@ -219,7 +219,7 @@ impl Report {
             refusal_examples: total.refusal_examples,
             servers: client.servers().len() as u64,
             server_cores: most(|reading| reading.sum(|status| status.cores.into())),
-            hash_kernels: last.0.values().map(|status| status.hash_kernel.clone()).collect(),
+            hash_kernels: last.statuses.values().map(|status| status.hash_kernel.clone()).collect(),
             server_cpu_s_per_slot: mean(growth(&run.readings, |status| status.cpu_s)),
             server_bytes_sent_per_slot: mean(growth(&run.readings, |s| s.bytes_sent as f64)),
             server_bytes_received_per_slot: mean(growth(&run.readings, |s| {
@@ -370,5 +370,5 @@ fn counters_grown(readings: &[Reading], last: &Reading) -> BTreeMap<String, u64>
         };
         (name.clone(), growth(readings, count).iter().sum::<f64>() as u64)
     };
-    last.0.values().flat_map(|status| status.counters.keys()).map(grown).collect()
+    last.statuses.values().flat_map(|status| status.counters.keys()).map(grown).collect()
 }

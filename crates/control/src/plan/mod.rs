@@ -5,6 +5,8 @@ mod moves;
 mod placement;
 mod stages;
 
+pub(crate) use moves::unplaceable;
+
 use crate::chain::Chain;
 use crate::entry::{Change, Entry};
 use crate::heartbeat::{Capacity, Heartbeat, Heartbeats, HolderReport};

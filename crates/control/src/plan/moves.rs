@@ -45,6 +45,18 @@ pub(super) fn seed(now: Situation) -> Vec<Change> {
     moves.into_changes()
 }
 
+/// The extents of which some copy would have no holder that stays, however long the planner went on.
+pub(crate) fn unplaceable(now: Situation) -> BTreeSet<ExtentId> {
+    let mut wanted = now.wanted_extents();
+    let mut moves = Moves::new(now, &wanted, now.extents_at(now.map.floor.drop_to));
+    moves.most_takers = usize::MAX;
+    wanted.retain(|&extent| {
+        moves.fill_seats(extent);
+        moves.seats(extent).any(|seat| moves.placement.holder_of(seat).is_none_or(|it| it.is_going))
+    });
+    wanted
+}
+
 struct Moves<'a> {
     now: Situation<'a>,
     placement: Placement<'a>,

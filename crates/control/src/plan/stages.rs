@@ -13,11 +13,8 @@ pub(super) fn holders(now: Situation) -> Vec<Change> {
         let is_known = now.map.holders.get(&id).is_some_and(|it| it.site == report.site);
         (!is_known).then(|| Change::Join(id, report.site.clone()))
     });
-    let is_empty = |id| now.map.all_holdings().all(|(_, holding)| holding.holder != id);
-    let retiring = now.map.holders.iter().filter(|(_, it)| it.is_retiring).map(|(&id, _)| id);
-    joins
-        .chain(retiring.filter(|&id| now.is_dead(id) && is_empty(id)).map(Change::Remove))
-        .collect()
+    let retired = now.map.holders.keys().copied().filter(|&id| !now.map.counts_on(id));
+    joins.chain(retired.filter(|&id| now.is_dead(id)).map(Change::Remove)).collect()
 }
 
 /// Enters what a holder has and the map omits, so that it is used if needed and else released.
@@ -44,7 +41,8 @@ pub(super) fn holdings(now: Situation) -> Vec<Change> {
 
 /// `None` if the holding leaves the map.
 fn next_stage(now: Situation, extent: ExtentId, holding: &Holding) -> Option<Stage> {
-    let is_unneeded = holding.copy.is_none() && now.is_settled(extent);
+    let is_unneeded =
+        holding.copy.is_none() && (now.is_settled(extent) || now.may_just_leave(holding.holder));
     // An order to release may be on its way, so it is withdrawn only by forgetting the holding. If
     // the extent survives, it comes back as a stray, under a version that outdates that order.
     if holding.stage == Stage::Leaving && !is_unneeded {

@@ -192,16 +192,49 @@ fn a_retiring_holder_keeps_its_extents_until_its_zone_has_them_elsewhere() {
 }
 
 #[test]
+fn a_retirement_is_allowed_only_if_it_can_end() {
+    let mut world = World::new(Layout::roomy(3, 1), 0);
+    let id = first_in_use(&world);
+    let refusal = |world: &World, id| world.situation().check_may_retire(id).unwrap_err().message;
+    assert!(refusal(&world, id).contains("start another holder in zone \"0\""));
+    world.add_holder(0);
+    world.run(MINUTE);
+    world.situation().check_may_retire(id).unwrap();
+    world.commit(&Entry::Retire(id));
+
+    let successor = *world.holders.keys().last().unwrap();
+    assert!(refusal(&world, successor).contains("which are being removed"));
+    assert!(world.health().stranded.is_empty());
+    world.stop(successor, u64::MAX);
+    world.run(HOUR);
+    assert_eq!(world.health().stranded[&id], world.health().retiring[&id]);
+    world.commit(&Entry::Reinstate(id));
+    world.run_until(HOUR, |world| world.is_healed());
+}
+
+#[test]
+fn a_holder_that_was_started_by_mistake_can_leave_a_cluster_of_whole_bases() {
+    let mut world = World::new(Layout { is_dealt: false, ..Layout::roomy(1, 1) }, 0);
+    world.run(HOUR);
+    let id = first_in_use(&world);
+    world.situation().check_may_retire(id).unwrap();
+    world.commit(&Entry::Retire(id));
+    world.run_until(HOUR, |world| !world.map.is_in_use());
+    assert_eq!((world.health().warnings.len(), world.refused_commits), (0, 0));
+}
+
+#[test]
 fn a_holder_may_not_stop_while_a_twin_is_down() {
     let mut world = World::new(Layout::roomy(4, 1), 0);
     let used = Vec::from_iter(world.in_use());
     let spare = *world.holders.keys().find(|id| !used.contains(id)).unwrap();
-    world.situation().check_may_stop(used[0]).unwrap();
+    world.situation().check_may_stop(used[0], &[].into()).unwrap();
+    world.situation().check_may_stop(used[0], &[used[1]].into()).unwrap_err();
     world.stop(used[1], 5 * MINUTE);
     world.run(MINUTE);
-    let refusal = world.situation().check_may_stop(used[0]).unwrap_err();
+    let refusal = world.situation().check_may_stop(used[0], &[].into()).unwrap_err();
     assert!(refusal.message.contains("has 1 of the 2 copies"));
-    world.situation().check_may_stop(spare).unwrap();
+    world.situation().check_may_stop(spare, &[].into()).unwrap();
 }
 
 #[test]

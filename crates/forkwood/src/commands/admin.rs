@@ -3,10 +3,10 @@
 use super::init::Address;
 use crate::arguments::{ClusterArg, Confirmation, history_blocks};
 use crate::{output, progress};
-use anyhow::Result;
-use forkwood_client::proto::{Losses, Replacement};
+use anyhow::{Context, Result, ensure};
+use forkwood_client::proto::{Losses, Replacement, Settings};
 use forkwood_client::{AdminCommand, Client, Server};
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -24,21 +24,24 @@ pub enum Command {
         new_id: u64,
         /// The new server's HOST or HOST:PORT
         address: Address,
-        /// Go on though the old voter's parts are left with one copy fewer
+        /// Do not move the old voter's data off first, which leaves it with one copy fewer
         #[arg(long)]
         drop_parts: bool,
         #[command(flatten)]
         cluster: ClusterArg,
     },
-    /// Take a voter or a follower out of the cluster
+    /// Take a server out of the cluster, once its extents have moved to others
     Remove {
         id: u64,
-        /// Go on though its parts are left with one copy fewer
+        /// Do not move its data off first, which leaves it with one copy fewer
         #[arg(long)]
         drop_parts: bool,
         /// Go on though no other archive has its old blocks, which are then lost
         #[arg(long)]
         drop_history: bool,
+        /// Take back a removal whose extents are still moving
+        #[arg(long, conflicts_with_all = ["drop_parts", "drop_history"])]
+        cancel: bool,
         #[command(flatten)]
         cluster: ClusterArg,
     },
@@ -49,20 +52,32 @@ pub enum Command {
         #[command(flatten)]
         cluster: ClusterArg,
     },
-    /// Have a server take no new forks, and wait until it has none
+    /// Check that the chain can do without a server, and wait until its forks have ended
     Drain {
         id: u64,
         /// Return at once
         #[arg(long)]
         no_wait: bool,
+        /// Go on though the chain halts while the server is stopped
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         cluster: ClusterArg,
     },
-    /// Have a drained server take forks again
+    /// Put a drained server back in service
     Undrain {
         id: u64,
         #[command(flatten)]
         cluster: ClusterArg,
+    },
+    /// Change settings everywhere: copies, width or dead_after_ms. `status` shows them
+    Set {
+        #[arg(required = true, value_name = "KEY=VALUE", value_parser = key_and_value)]
+        settings: Vec<(String, String)>,
+        #[command(flatten)]
+        cluster: ClusterArg,
+        #[command(flatten)]
+        confirmation: Confirmation,
     },
     /// Have every server refuse an identity, for good
     Revoke {
@@ -102,17 +117,17 @@ impl Command {
             Self::ReplaceVoter { old_id, new_id, address, drop_parts, cluster } => {
                 let change = Replacement { old: old_id, new: Some(voter(new_id, address)) };
                 let losses = Losses { parts: drop_parts, history: false };
-                send_accepting(
-                    &cluster.connect().await?,
-                    AdminCommand::ReplaceVoter(change),
-                    losses,
-                )
-                .await?;
+                let command = AdminCommand::ReplaceVoter(change);
+                take_out(&cluster.connect().await?, old_id, command, losses).await?;
                 format!("Server {new_id} has replaced server {old_id}.")
             }
-            Self::Remove { id, drop_parts, drop_history, cluster } => {
+            Self::Remove { id, cancel: true, cluster, .. } => {
+                send(&cluster.connect().await?, AdminCommand::Reinstate(id)).await?;
+                format!("Server {id} stays a holder.")
+            }
+            Self::Remove { id, drop_parts, drop_history, cluster, .. } => {
                 let losses = Losses { parts: drop_parts, history: drop_history };
-                send_accepting(&cluster.connect().await?, AdminCommand::RemoveServer(id), losses)
+                take_out(&cluster.connect().await?, id, AdminCommand::RemoveServer(id), losses)
                     .await?;
                 format!("Server {id} is out of the cluster, and can be stopped.")
             }
@@ -120,19 +135,19 @@ impl Command {
                 send(&cluster.connect().await?, AdminCommand::HandOver(id.unwrap_or(0))).await?;
                 "The leadership has been handed over.".to_owned()
             }
-            Self::Drain { id, no_wait, cluster } => {
-                let server = cluster.connect().await?.on(id);
-                send(&server, AdminCommand::Drain(true)).await?;
-                let forks = if no_wait {
-                    server.status_of(id).await?.forks
-                } else {
-                    drained(&server, id).await?
-                };
-                format!("Server {id} takes no new forks, and has {forks} left.")
+            Self::Drain { id, no_wait, force, cluster } => {
+                drain(&cluster.connect().await?, id, no_wait, force).await?
             }
             Self::Undrain { id, cluster } => {
-                send(&cluster.connect().await?.on(id), AdminCommand::Drain(false)).await?;
-                format!("Server {id} takes forks again.")
+                let client = cluster.connect().await?;
+                match takes_forks(&client, id) {
+                    true => send(&client.on(id), AdminCommand::Drain(false)).await?,
+                    false => send(&client, AdminCommand::CancelStop(id)).await?,
+                }
+                format!("Server {id} is in service again.")
+            }
+            Self::Set { settings, cluster, confirmation } => {
+                set(&cluster.connect().await?, settings, &confirmation).await?
             }
             Self::Revoke { name, cluster } => {
                 send(&cluster.connect().await?, AdminCommand::Revoke(name.clone())).await?;
@@ -163,6 +178,92 @@ impl Command {
         };
         output::line(done)
     }
+}
+
+fn key_and_value(text: &str) -> Result<(String, String)> {
+    let (key, value) = text.split_once('=').with_context(|| format!("write `{text}=VALUE`"))?;
+    Ok((key.trim().into(), value.trim().into()))
+}
+
+async fn set(
+    client: &Client,
+    settings: Vec<(String, String)>,
+    confirmation: &Confirmation,
+) -> Result<String> {
+    let listed = Vec::from_iter(settings.iter().map(|(key, value)| format!("{key}={value}")));
+    let mut values = BTreeMap::new();
+    for (key, value) in settings {
+        ensure!(values.insert(key.clone(), value).is_none(), "`{key}` is given twice");
+    }
+    let overview = client.leaders_overview().await?;
+    let copies = |values: &BTreeMap<String, String>| values.get("copies")?.parse::<u8>().ok();
+    let mut losses = Losses::default();
+    if let (Some(from), Some(to @ 1..)) = (copies(&overview.settings), copies(&values))
+        && to < from
+        && overview.spread.is_some()
+    {
+        let consequence =
+            format!("Each extent goes from {from} copies to {to}. The others are deleted.");
+        confirmation.ask(&consequence, "delete")?;
+        losses.parts = true;
+    }
+    send_accepting(client, AdminCommand::Set(Settings { values }), losses).await?;
+    Ok(format!("The cluster has {}.", listed.join(" ")))
+}
+
+/// Sends a command by which `leaver` goes, once its extents have moved to others.
+pub async fn take_out(
+    client: &Client,
+    leaver: u64,
+    command: AdminCommand,
+    losses: Losses,
+) -> Result<()> {
+    if !losses.parts {
+        let mut told = None;
+        let progress = |left| {
+            if told.is_none() {
+                eprintln!("The move goes on if this is interrupted. Repeat the command to finish.");
+            }
+            if told.replace(left) != Some(left) {
+                eprintln!("Server {leaver} has {left} extent(s) left.");
+            }
+        };
+        client.retire(leaver, progress).await?;
+    }
+    send_accepting(client, command, losses).await
+}
+
+fn takes_forks(client: &Client, id: u64) -> bool {
+    client.servers().iter().any(|server| server.id == id)
+}
+
+async fn drain(client: &Client, id: u64, no_wait: bool, force: bool) -> Result<String> {
+    let overview = client.overview().await;
+    let row = overview.server(id).with_context(|| format!("server {id} is not a member"))?;
+    let prepare = async || {
+        if force || !row.voter && row.holder.is_none() {
+            return Ok(());
+        }
+        let prepared = async {
+            client.leaders_overview().await?;
+            send(client, AdminCommand::PrepareStop(id)).await
+        };
+        prepared.await.with_context(|| format!("server {id} must not stop (--force overrides)"))
+    };
+    prepare().await?;
+    if row.only_holds {
+        return Ok(format!("Server {id} can be stopped."));
+    }
+    let server = client.on(id);
+    send(&server, AdminCommand::Drain(true)).await?;
+    // Of two drains at once, at least one now sees the other.
+    if let Err(refusal) = prepare().await {
+        send(&server, AdminCommand::Drain(false)).await?;
+        return Err(refusal);
+    }
+    let forks =
+        if no_wait { server.status_of(id).await?.forks } else { drained(&server, id).await? };
+    Ok(format!("Server {id} takes no new forks, and has {forks} left."))
 }
 
 async fn send(client: &Client, command: AdminCommand) -> Result<()> {

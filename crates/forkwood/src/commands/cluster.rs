@@ -164,7 +164,8 @@ async fn add(dir: &Path, voter: bool, replace: Option<u64>, holding: HoldingArgs
     cluster.start(id)?;
     let new = Server { id: id.0, address: member.address, voter };
     if let Some(old) = replace {
-        client.administer(AdminCommand::ReplaceVoter(Replacement { old, new: Some(new) })).await?;
+        let command = AdminCommand::ReplaceVoter(Replacement { old, new: Some(new) });
+        super::admin::take_out(&client, old, command, <_>::default()).await?;
         let members = client.refresh_servers().await?.into_iter().map(|it| ServerId(it.id));
         cluster.keep_reachable(&Vec::from_iter(members.filter(|id| id.0 != old)))?;
         cluster.stop(ServerId(old)).await?;

@@ -1,24 +1,34 @@
 //! The chain as the planner sees it.
 
-use crate::position::Position;
-use forkwood_control::{Chain, Heartbeats, Situation};
+use crate::{
+    node::{Node, blocking},
+    position::Position,
+};
+use forkwood_control::{Chain, Situation};
 use forkwood_store::{ChainSummary, Store};
 use forkwood_trees::{BlockNumber, Error, Result, ServerId, TreeId};
 use std::cell::OnceCell;
 
-/// Asks `decide` about the situation. It blocks. `expired` is the window's oldest block as it was
-/// one deadline for pins ago.
-pub fn consider<T>(
-    store: &Store,
-    position: &Position,
-    (heartbeats, expired, is_being_copied): (&Heartbeats, BlockNumber, bool),
-    decide: impl FnOnce(Situation) -> T,
+/// Asks `decide` about the situation, on a thread that may block.
+pub async fn consider<T: Send + 'static>(
+    node: &Node,
+    decide: impl FnOnce(Situation) -> T + Send + 'static,
 ) -> Result<T> {
-    let overdue = expired.max(store.over_pin_budget());
-    let (summary, failure) = (store.chain(), OnceCell::new());
-    let chain = Applied { store, position, overdue, is_being_copied, summary, failure };
-    let decided = decide(Situation { map: &position.map, heartbeats, chain: &chain });
-    chain.failure.into_inner().map_or(Ok(decided), Err)
+    let (position, store) = (node.applier.position(), node.applier.store()?);
+    let (heartbeats, expired, is_being_copied) = {
+        let oversight = node.oversight.lock();
+        (oversight.heartbeats.clone(), oversight.expired, oversight.is_being_copied())
+    };
+    blocking(move || {
+        let (store, position) = (&store, &*position);
+        let overdue = expired.max(store.over_pin_budget());
+        let (summary, failure) = (store.chain(), OnceCell::new());
+        let chain = Applied { store, position, overdue, is_being_copied, summary, failure };
+        let decided =
+            decide(Situation { map: &position.map, heartbeats: &heartbeats, chain: &chain });
+        chain.failure.into_inner().map_or(Ok(decided), Err)
+    })
+    .await?
 }
 
 struct Applied<'a> {

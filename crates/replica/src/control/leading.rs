@@ -1,11 +1,11 @@
 //! The leader's side: it hears the heartbeats, logs the planner's entries and gives the orders.
 
-use super::chain;
+use super::{chain::consider, overview};
 use crate::{
     codec::encode,
     consensus::{Action, Leadership, Submission},
-    node::{Node, blocking},
-    peer::{Briefing, Charter, HEARTBEAT_PERIOD, Request, ToLeader},
+    node::Node,
+    peer::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, Request, ToLeader},
     raft::Host,
     roster::Roster,
     watched,
@@ -89,19 +89,6 @@ fn silent(now: Situation) -> BTreeSet<ServerId> {
     now.map.holders.keys().copied().filter(is_silent).collect()
 }
 
-async fn consider<T: Send + 'static>(
-    node: &Node,
-    decide: impl FnOnce(Situation) -> T + Send + 'static,
-) -> Result<T> {
-    let (position, store) = (node.applier.position(), node.applier.store()?);
-    let (heartbeats, expired, is_copied) = {
-        let oversight = node.oversight.lock();
-        (oversight.heartbeats.clone(), oversight.expired, oversight.is_being_copied())
-    };
-    blocking(move || chain::consider(&store, &position, (&heartbeats, expired, is_copied), decide))
-        .await?
-}
-
 /// Answers as the leader, or passes the question on to it unless `leader_only` is set.
 pub async fn answer(node: &Node, question: ToLeader, leader_only: bool) -> Result<Bytes> {
     let no_leader =
@@ -121,7 +108,9 @@ pub async fn answer(node: &Node, question: ToLeader, leader_only: bool) -> Resul
 
 async fn answer_as_leader(node: &Node, question: ToLeader) -> Result<Vec<u8>> {
     Ok(match question {
-        ToLeader::Heartbeat(from, heartbeat) => encode(&hear(node, from, heartbeat)?),
+        ToLeader::Heartbeat(from, heartbeat, figures) => {
+            encode(&hear(node, from, heartbeat, figures)?)
+        }
         ToLeader::Heartbeats => encode(&node.oversight.lock().heartbeats),
         ToLeader::Charter => {
             let (position, genesis) =
@@ -133,15 +122,21 @@ async fn answer_as_leader(node: &Node, question: ToLeader) -> Result<Vec<u8>> {
             })
         }
         ToLeader::Health => encode(&consider(node, |now| now.health()).await?),
-        ToLeader::MayStop(id) => encode(&consider(node, move |now| now.check_may_stop(id)).await??),
+        ToLeader::Overview => encode(&overview::as_leader(node).await?),
     })
 }
 
-fn hear(node: &Node, from: ServerId, heartbeat: Heartbeat) -> Result<Briefing> {
+fn hear(
+    node: &Node,
+    from: ServerId,
+    heartbeat: Heartbeat,
+    figures: Option<HolderFigures>,
+) -> Result<Briefing> {
     if heartbeat.fork_server.is_none() {
         check_may_hold(node, from)?;
     }
     let mut oversight = node.oversight.lock();
+    oversight.figures.extend(figures.map(|it| (from, it)));
     let mut briefing = oversight.briefings.get(&from).cloned().unwrap_or_default();
     briefing.leader = node.me.id;
     if heartbeat.fork_server.is_some() {

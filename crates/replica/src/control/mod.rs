@@ -3,4 +3,7 @@
 mod chain;
 pub mod leading;
 pub mod obeying;
+pub mod overview;
 mod routes;
+
+pub use chain::consider;

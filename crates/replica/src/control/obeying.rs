@@ -45,7 +45,7 @@ async fn beat(node: &Node, silent: &watch::Sender<BTreeSet<ServerId>>) {
         let Ok(report) = report(node) else { continue };
         let heartbeat = Heartbeat { fork_server: Some(report), holder: None };
         let briefing =
-            ask_leader::<Briefing>(node, ToLeader::Heartbeat(node.me.id, heartbeat)).await;
+            ask_leader::<Briefing>(node, ToLeader::Heartbeat(node.me.id, heartbeat, None)).await;
         let Ok(Briefing { leader, silent: now, .. }) = briefing else { continue };
         silent.send_if_modified(|before| std::mem::replace(before, now) != *before);
         if node.me.role == Role::Voter

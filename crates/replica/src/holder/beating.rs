@@ -1,6 +1,6 @@
 //! A holder's heartbeat: what it reports, and what it learns from the reply.
 
-use super::{duties::have, node::HolderNode};
+use super::{duties::have, node::HolderNode, status::figures};
 use crate::{
     codec,
     node::blocking,
@@ -12,7 +12,7 @@ use forkwood_control::{Capacity, Heartbeat, HolderReport, Orders};
 use forkwood_store::{Condition, Holder};
 use forkwood_trees::{Code, Genesis, Result, ServerId};
 use serde::de::DeserializeOwned;
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 use tokio::time::{sleep, timeout};
 
 /// A key index takes 12.5 bytes a leaf.
@@ -37,10 +37,10 @@ pub async fn run(node: Arc<HolderNode>) {
 
 async fn beat(node: &Arc<HolderNode>, via: ServerId, known: &mut Option<[u8; 32]>) -> Result<()> {
     let reporter = node.clone();
-    let heartbeat =
-        Heartbeat { fork_server: None, holder: blocking(move || report(&reporter)).await?? };
-    let briefing =
-        ask(node, via, to_leader(ToLeader::Heartbeat(node.config.id, heartbeat))).await?;
+    let (holder, figures) = blocking(move || (report(&reporter), figures(&reporter))).await?;
+    let heartbeat = Heartbeat { fork_server: None, holder: holder? };
+    let heartbeat = ToLeader::Heartbeat(node.config.id, heartbeat, Some(figures));
+    let briefing = ask(node, via, to_leader(heartbeat)).await?;
     let Briefing { leader, orders, twins, roster_digest, .. } = briefing;
     *node.leader.lock() = Some(leader);
     // The size of the extents is fixed only once a holder is in the map.
@@ -57,6 +57,7 @@ async fn beat(node: &Arc<HolderNode>, via: ServerId, known: &mut Option<[u8; 32]
     twins.iter().for_each(|(id, address)| node.links.learn_address(*id, address));
     node.store()?.set_twins(twins.into_keys().collect());
     take(node, orders);
+    *node.briefed.lock() = Some(Instant::now());
     let revoked = node.config.revocations.borrow().revoked.clone();
     node.save(|stamp| stamp.revoked = revoked).await
 }

@@ -3,7 +3,9 @@
 mod beating;
 mod duties;
 mod node;
+mod service;
 mod stall;
+mod status;
 
 pub use node::HolderConfig;
 
@@ -12,6 +14,7 @@ use crate::{
     node::blocking,
     peer::{HEARTBEAT_PERIOD, PeerService},
 };
+use forkwood_proto::proto::ServerStatus;
 use forkwood_store::{Holder, HolderStats};
 use forkwood_trees::{Code, Error, Result};
 use node::HolderNode;
@@ -53,6 +56,11 @@ impl HolderServer {
     /// `None` until a new holder has joined.
     pub fn stats(&self) -> Option<HolderStats> {
         self.0.store().ok().map(|store| store.stats())
+    }
+
+    /// As its heartbeats carry it. It blocks.
+    pub fn status(&self) -> ServerStatus {
+        status::status(&self.0)
     }
 
     /// Waits until it cannot go on, as after a failed sync.

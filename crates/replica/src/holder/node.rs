@@ -1,9 +1,9 @@
-//! What a holder's tasks share, and how it answers its peers.
+//! What a holder's tasks share.
 
 use super::stall::Stall;
 use crate::{
-    ReplicaConfig, codec,
-    peer::{Answerer, Links, Request},
+    ReplicaConfig, StatusSource, codec,
+    peer::Links,
     position::Position,
     revoked::{KnownRevocations, Revocations},
     roster::HeardRoster,
@@ -14,11 +14,15 @@ use forkwood_store::{
     Holder,
     peers::{Lane, Peers},
 };
-use forkwood_trees::{Code, Error, Result, ServerId};
+use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::sync::{Arc, OnceLock, Weak};
+use std::{
+    collections::HashSet,
+    sync::{Arc, OnceLock, Weak},
+    time::Instant,
+};
 use tokio::{runtime::Handle, sync::watch};
 use tokio_util::sync::CancellationToken;
 
@@ -30,6 +34,16 @@ pub struct HolderConfig {
     pub disk_bytes: Option<u64>,
     /// The memory in which its key indexes must fit.
     pub index_memory_bytes: u64,
+    /// The figures of its process, to which it adds those of its extents.
+    pub process: StatusSource,
+}
+
+/// Whether the operator is about to stop the holder.
+#[derive(Default)]
+pub struct Drains {
+    pub is_draining: bool,
+    /// The commands that have said so or taken it back. A late copy of one does nothing.
+    pub attempts: HashSet<AttemptId>,
 }
 
 /// What is saved with the extents.
@@ -58,12 +72,15 @@ pub struct HolderNode {
     pub stamp: Mutex<Stamp>,
     /// The newest.
     pub orders: watch::Sender<Option<Orders>>,
+    /// When a leader last gave it orders.
+    pub briefed: Mutex<Option<Instant>>,
+    pub drains: Mutex<Drains>,
     pub folding: Mutex<Stall>,
     pub fetching: Mutex<Stall>,
     /// Empty but for the founding, which the links put on each message.
     position: watch::Sender<Arc<Position>>,
     saving: tokio::sync::Mutex<()>,
-    stop: CancellationToken,
+    pub stop: CancellationToken,
     stopped_by: OnceLock<Error>,
 }
 
@@ -80,6 +97,8 @@ impl HolderNode {
             store: watch::Sender::default(),
             stamp: Mutex::new(stamp),
             orders: watch::Sender::default(),
+            briefed: Mutex::default(),
+            drains: Mutex::default(),
             folding: Mutex::default(),
             fetching: Mutex::default(),
             position,
@@ -156,31 +175,6 @@ impl HolderNode {
     pub async fn stopped(&self) -> Error {
         self.stop.cancelled().await;
         self.stopped_by.get().cloned().expect("it stops only by `halt`, which gives a reason")
-    }
-}
-
-#[tonic::async_trait]
-impl Answerer for HolderNode {
-    fn links(&self) -> &Links {
-        &self.links
-    }
-
-    fn stop(&self) -> &CancellationToken {
-        &self.stop
-    }
-
-    async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
-        match request {
-            Request::Store(request) => self.store()?.answer(request).await,
-            Request::Hail { address } => {
-                self.links.learn_address(from, &address);
-                *self.leader.lock() = Some(from);
-                Ok(Bytes::new())
-            }
-            _ => {
-                Err(Code::InvalidArgument.because(format!("server {} only holds", self.config.id)))
-            }
-        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! What servers ask the leader about the holders. Any fork server passes it on.
 
 use forkwood_control::{Heartbeat, Orders};
-use forkwood_trees::{ExtentLevel, ServerId};
+use forkwood_trees::{ExtentId, ExtentLevel, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,15 +15,24 @@ pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ToLeader {
     /// [`Briefing`].
-    Heartbeat(ServerId, Heartbeat),
+    Heartbeat(ServerId, Heartbeat, Option<HolderFigures>),
     /// The leader's table, for a voter that may succeed it: `Heartbeats`.
     Heartbeats,
     /// [`Charter`].
     Charter,
     /// `Health`.
     Health,
-    /// Fails if the chain would halt without this holder: `()`.
-    MayStop(ServerId),
+    /// `Bytes`: a `ClusterOverview` in protobuf.
+    Overview,
+}
+
+/// What a holder's heartbeat carries for the operator. No decision rests on it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HolderFigures {
+    /// A `ServerStatus` in protobuf.
+    pub status: bytes::Bytes,
+    /// The disk that each extent takes, with its share of the indexes.
+    pub extent_bytes: Vec<(ExtentId, u64)>,
 }
 
 /// The reply to a heartbeat.

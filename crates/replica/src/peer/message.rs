@@ -100,6 +100,10 @@ pub enum Request {
     ToLeader { question: super::ToLeader, leader_only: bool },
     /// A client's hold, for the leader: `ChainMarks`.
     HoldHead { identity: String, hold: HeadHold, leader_only: bool },
+    /// The receiver's `ServerStatus`, in protobuf.
+    Status,
+    /// Tells a server that only holds whether it is about to be stopped: `()`.
+    Drain { attempt: AttemptId, is_draining: bool },
 }
 
 /// Of a spread base. Both are empty with a whole one.

@@ -7,7 +7,7 @@ mod message;
 mod rpc;
 mod serving;
 
-pub use control::{Briefing, Charter, HEARTBEAT_PERIOD, ToLeader};
+pub use control::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, ToLeader};
 pub use dial::Socket;
 pub use links::{Incoming, Lane, Links};
 pub use message::{Abridged, Ballot, Feed, Health, LOG_HOLD, LackedParts, Request};

@@ -1,6 +1,7 @@
 //! The leader's side of an operator's command: it checks the command, and logs its one verdict.
 
 use super::{
+    departures,
     handover::{hand_over_to, is_fit},
     hang, last_copies,
     reconfigure::{check_majority_keeps_up, check_witnesses, dismiss, want},
@@ -17,6 +18,7 @@ use crate::{
     status::Order,
     submit::submit,
 };
+use forkwood_control::Entry;
 use forkwood_store::{Command, Setting, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
 use futures::future::select_ok;
@@ -56,6 +58,10 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
     let (run, attempt) = (node.run()?, order.attempt);
     let (add, remove) = match order.command {
         AdminCommand::AddVoter { id, address } => (Some((id, address)), None),
+        AdminCommand::Remove { id } if node.applier.position().only_holds(id) => {
+            let check = || departures::check_is_emptied(node, id, order.accepted);
+            return change_map(node, &run, attempt, Entry::Retire(id), check).await;
+        }
         AdminCommand::Remove { id } => (None, Some(id)),
         AdminCommand::ReplaceVoter { old, new } if old == new.id || new.role != Role::Voter => {
             return Err(invalid("the replacement must be a voter with an id of its own"));
@@ -64,6 +70,18 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
         AdminCommand::HandOver { to } => {
             move_leadership(node, &run, attempt, to, order.leader_before).await?;
             return Ok(node.applier.applied());
+        }
+        AdminCommand::ChangeMap(entry) => {
+            let check = || departures::check_entry(node, entry.clone(), order.accepted);
+            return change_map(node, &run, attempt, entry.clone(), check).await;
+        }
+        AdminCommand::PrepareStop { id } => {
+            let _turn = run.change_turn.lock().await;
+            until_allowed(node, &run, || departures::check_may_stop(node, id)).await?;
+            return departures::mark(node, id, attempt, true).await.map(|()| 0);
+        }
+        AdminCommand::CancelStop { id } => {
+            return departures::mark(node, id, attempt, false).await.map(|()| 0);
         }
         AdminCommand::Lost { .. } => return Err(invalid("that command is not for the leader")),
     };
@@ -209,14 +227,52 @@ async fn decide(
         return refuse(node, attempt, error).await;
     }
     let _turn = run.change_turn.lock().await;
-    let start = Instant::now();
-    while let Err(error) = in_time(NOT_APPLIED, check(node, run, change, accepted)).await? {
-        if error.code != Code::InvalidArgument || start.elapsed() > FITNESS_TIMEOUT {
-            return refuse(node, attempt, error).await;
-        }
-        tokio::time::sleep(CHECK_EVERY).await;
+    if let Err(error) = until_allowed(node, run, || check(node, run, change, accepted)).await {
+        return refuse(node, attempt, error).await;
+    }
+    if let Some(id) = change.remove.filter(|&id| node.applier.position().map.counts_on(id)) {
+        submit(node, Action::Control { attempt: None, entry: Entry::Retire(id) }).await?;
     }
     submit(node, Action::ChangeMembers { attempt, change: change.clone() }).await
+}
+
+/// Logs an operator's entry or its refusal, and returns the count of entries with it.
+async fn change_map<F: Future<Output = Result<()>>>(
+    node: &Host,
+    run: &Incarnation,
+    attempt: AttemptId,
+    entry: Entry,
+    check: impl Fn() -> F,
+) -> Result<u64> {
+    let _turn = run.change_turn.lock().await;
+    match until_allowed(node, run, check).await {
+        Ok(()) => submit(node, Action::Control { attempt: Some(attempt), entry }).await?,
+        Err(error) => refuse(node, attempt, error).await?,
+    };
+    Ok(node.applier.applied())
+}
+
+/// Checks a command after all those before it, and gives a passing obstacle time to go.
+async fn until_allowed<F: Future<Output = Result<()>>>(
+    node: &Host,
+    run: &Incarnation,
+    check: impl Fn() -> F,
+) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        let checked = async {
+            // A command whose sender has gone gives up its turn, though its entry may be in the log.
+            let logged = run.log.index().last().next_index();
+            node.applier.reach(logged).await;
+            check().await
+        };
+        match in_time(NOT_APPLIED, checked).await? {
+            Err(why) if why.code == Code::InvalidArgument && start.elapsed() < FITNESS_TIMEOUT => {
+                tokio::time::sleep(CHECK_EVERY).await;
+            }
+            checked => return checked,
+        }
+    }
 }
 
 /// Checks whom a change names, and brings its new voter up to date.
@@ -236,18 +292,16 @@ async fn prepare(node: &Host, run: &Incarnation, change: &MemberChange) -> Resul
     }
 }
 
-/// Whether the voters can make the change, after all those before it.
+/// Whether the voters can make the change.
 async fn check(
     node: &Host,
     run: &Incarnation,
     change: &MemberChange,
     accepted: Losses,
 ) -> Result<()> {
-    // A command whose sender has gone gives up its turn, though its entry may be in the log.
-    let logged = run.log.index().last().next_index();
-    node.applier.reach(logged).await;
     let position = node.applier.position();
     if let Some(leaver) = change.remove {
+        departures::check_is_emptied(node, leaver, accepted).await?;
         last_copies::check(node, leaver, members_after(&position, change), accepted).await?;
     }
     if removes_follower(&position, change) {

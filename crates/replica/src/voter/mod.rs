@@ -1,6 +1,7 @@
 //! A voter: learns what it may have forgotten, then runs Raft until something breaks.
 
 mod admin;
+mod departures;
 mod handover;
 mod hang;
 mod last_copies;

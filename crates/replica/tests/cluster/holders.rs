@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, HISTORY_BLOCKS, copy_dir, member, sample};
 use forkwood_control::{Entry, Map, Setting, Site, Stage};
-use forkwood_replica::{HolderConfig, HolderServer, Role};
+use forkwood_replica::{AdminCommand, HolderConfig, HolderServer, Losses, Role};
 use forkwood_trees::{AttemptId, ExtentLevel, Header, ServerId};
 use std::{collections::BTreeSet, sync::Arc};
 use tokio::runtime::Runtime;
@@ -20,7 +20,12 @@ impl Drop for Running {
 
 async fn try_start(cluster: &Cluster, id: u64) -> forkwood_trees::Result<Running> {
     let site = Site { zone: (id % 3).to_string(), address: format!("holder-{id}.invalid:1") };
-    let own = HolderConfig { site, disk_bytes: None, index_memory_bytes: 1 << 30 };
+    let own = HolderConfig {
+        site,
+        disk_bytes: None,
+        index_memory_bytes: 1 << 30,
+        process: <_>::default(),
+    };
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
     let runtime = runtime.unwrap();
@@ -49,6 +54,12 @@ async fn kill(cluster: &Cluster, id: u64, holder: Running) {
 
 async fn change_map(cluster: &Cluster, entry: Entry) {
     cluster.replica(FIRST).change_map(AttemptId(rand::random()), entry).await.unwrap();
+}
+
+async fn admin(cluster: &Cluster, command: AdminCommand, parts: bool) -> Result<(), String> {
+    let (attempt, losses) = (AttemptId(rand::random()), Losses { parts, history: false });
+    let done = cluster.replica(FIRST).admin_accepting(attempt, command, losses).await;
+    done.map_err(|error| error.message)
 }
 
 /// Three voters with whole bases of several extents.
@@ -217,4 +228,26 @@ async fn a_follower_joins_by_one_copy_while_the_floor_rises_and_can_be_made_an_a
     let tip = cluster.under_load(FIRST, cluster.start_all([new])).await;
     cluster.assert_all_at(&tip).await;
     assert!(cluster.current(new).await.floor_needs().has_base);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_command_sheds_a_copy_that_the_operator_has_not_given_up() {
+    let cluster = whole().await;
+    let _holders = spread(&cluster).await;
+    let remove = |id| AdminCommand::Remove { id: ServerId(id) };
+    let refusals = [
+        (AdminCommand::ChangeMap(Entry::Set(vec![Setting::Copies(2)])), "must be confirmed"),
+        (AdminCommand::retire(ServerId(4)), "no room for 3 copies"),
+        (remove(4), "is still a holder"),
+    ];
+    for (command, why) in refusals {
+        let refusal = admin(&cluster, command, false).await.unwrap_err();
+        assert!(refusal.contains(why), "{refusal}");
+    }
+    let map = cluster.replica(FIRST).map();
+    assert!(map.settings.copies == 3 && map.holders.values().all(|it| !it.is_retiring));
+
+    admin(&cluster, remove(4), true).await.unwrap();
+    let refusal = admin(&cluster, remove(5), true).await.unwrap_err();
+    assert!(refusal.contains("has 1 of the 2 copies"), "{refusal}");
 }

@@ -28,7 +28,7 @@ pub(crate) fn lacked<B>(replica: &Replica, request: &Request<B>) -> Result<Optio
     })?;
     let own = match request.uri().path().rsplit('/').next() {
         // An operator must reach a server that waits, or that has been removed.
-        Some("Status" | "Administer") => return Ok(None),
+        Some("Status" | "Overview" | "Administer") => return Ok(None),
         Some("Describe") => replica.listed_membership(),
         _ => replica.membership(),
     };

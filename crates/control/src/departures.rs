@@ -1,0 +1,76 @@
+//! Whether the operator may stop or retire a holder.
+
+use crate::entry::Entry;
+use crate::plan::unplaceable;
+use crate::situation::Situation;
+use forkwood_trees::{Code, Result, ServerId};
+use std::collections::{BTreeMap, BTreeSet};
+
+impl Situation<'_> {
+    /// Refuses if the chain would halt without this holder and those that are `stopping` too.
+    pub fn check_may_stop(self, holder: ServerId, stopping: &BTreeSet<ServerId>) -> Result<()> {
+        let (quorum, needed) = (self.map.floor.quorum, self.extents_at(self.map.floor.fold_to));
+        for extent in self.map.extents_of(holder).filter(|it| needed.contains(it)) {
+            let others = self.ready(extent).filter(|it| it.holder != holder);
+            let others = others.filter(|it| !stopping.contains(&it.holder)).count();
+            if others < quorum.into() {
+                return self.refuse(format!(
+                    "without server {holder}, {extent} has {others} of the {quorum} copies that the \
+                     chain needs; wait until its other holders are ready, or move the data off \
+                     with `admin remove {holder}`"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a retirement that could not end, or that takes the room which another one needs. A
+    /// retiring holder gets no new extents, so these would start with a copy too few.
+    pub fn check_may_retire(self, holder: ServerId) -> Result<()> {
+        let mut map = self.map.clone();
+        map.apply(&Entry::Retire(holder), self.chain.oldest());
+        let after = Situation { map: &map, ..self }.stranded();
+        let zone = &map.holders[&holder].site.zone;
+        if let Some(count) = after.get(&holder) {
+            let filled = self.extents_at(self.map.floor.drop_to);
+            let mut own = self.map.extents_of(holder).filter(|it| filled.contains(it));
+            return self.refuse(match own.find(|&it| self.ready(it).next().is_none()) {
+                Some(extent) => {
+                    format!("no copy of {extent} answers; start server {holder} or another of its holders")
+                }
+                None => format!(
+                    "without server {holder} there is no room for {} copies of {count} of its \
+                     extents; start another holder in zone {zone:?}, and repeat this",
+                    map.settings.copies
+                ),
+            });
+        }
+        if after.values().sum::<usize>() > self.stranded().values().sum() {
+            return self.refuse(format!(
+                "without server {holder} there is no room for the extents of servers {:?}, which \
+                 are being removed",
+                Vec::from_iter(after.keys())
+            ));
+        }
+        Ok(())
+    }
+
+    /// For each retiring holder that has any, how many of its extents it will never be rid of.
+    pub(crate) fn stranded(self) -> BTreeMap<ServerId, usize> {
+        let waits = |id| self.map.holders[&id].is_retiring && !self.may_just_leave(id);
+        let mut counts = BTreeMap::new();
+        if self.map.holders.keys().any(|&id| waits(id)) {
+            let holdings = unplaceable(self).into_iter().flat_map(|it| self.map.holdings(it));
+            for holding in holdings.filter(|it| waits(it.holder)) {
+                *counts.entry(holding.holder).or_default() += 1;
+            }
+        }
+        counts
+    }
+
+    /// A new leader's refusal is not final, since it may have yet to hear of a holder.
+    fn refuse(self, why: String) -> Result<()> {
+        let is_final = self.heartbeats.is_complete();
+        Err(if is_final { Code::InvalidArgument } else { Code::Unavailable }.because(why))
+    }
+}

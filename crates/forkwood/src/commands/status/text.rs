@@ -1,0 +1,185 @@
+//! The status for people.
+
+use crate::output;
+use anyhow::Result;
+use forkwood_client::ServerStatus;
+use forkwood_client::proto::{
+    ClusterOverview, ExtentCounts, Floor, HolderRole, ServerRow, Spread, TreeExtents, Zone,
+    tree_extents::State,
+};
+use indicatif::HumanBytes;
+
+/// With more holders than this, only that many are listed, and only those that need a look.
+const HOLDERS_LISTED: usize = 24;
+/// A tree with more extents than this gets one mark for several.
+const MARKS: usize = 64;
+
+pub fn print(overview: &ClusterOverview, all: bool) -> Result<()> {
+    let columns = [
+        "SERVER", "ADDRESS", "ROLE", "TIP", "FINAL", "LAG", "FORKS", "PINS", "MEMORY", "DISK",
+        "STATE",
+    ];
+    output::table(&columns, overview.servers.iter().filter(|it| !it.only_holds).map(fork_server))?;
+    if let Some(spread) = &overview.spread {
+        print_holders(&overview.servers, all)?;
+        print_spread(spread)?;
+    }
+    let settings = overview.settings.iter().map(|(key, value)| format!(" {key}={value}"));
+    output::line(format_args!("\nSettings:{}", String::from_iter(settings)))?;
+    let mut warnings = overview.spread.iter().flat_map(|spread| &spread.warnings);
+    warnings.try_for_each(|warning| output::line(format_args!("Warning: {warning}.")))
+}
+
+fn fork_server(row: &ServerRow) -> Vec<String> {
+    let mut cells = vec![row.id.to_string(), row.address.clone()];
+    if let Some(status) = &row.status {
+        let counts = [status.tip, status.finalized, status.lag, status.forks, status.pins];
+        cells.push(status.role.clone());
+        cells.extend(counts.map(|count| count.to_string()));
+    } else {
+        cells.push(if row.voter { "voter" } else { "follower" }.into());
+        cells.extend(["-"; 5].map(String::from));
+    }
+    cells.extend(sizes_and_state(row));
+    cells
+}
+
+fn holder((row, role): (&ServerRow, &HolderRole)) -> Vec<String> {
+    let cells =
+        [row.id.to_string(), row.address.clone(), role.zone.clone(), role.extents.to_string()];
+    cells.into_iter().chain(sizes_and_state(row)).collect()
+}
+
+fn sizes_and_state(row: &ServerRow) -> [String; 3] {
+    let size = |bytes| HumanBytes(bytes).to_string();
+    let [memory, disk, state] = match &row.status {
+        Some(status) => [size(status.memory_bytes), size(status.disk_bytes), state(status)],
+        None => ["-".into(), "-".into(), row.error.clone()],
+    };
+    let removal = match &row.holder {
+        Some(HolderRole { stranded: count @ 1.., .. }) => {
+            &format!("; being removed, but {count} extent(s) have nowhere to go")
+        }
+        Some(HolderRole { retiring: true, .. }) => "; being removed",
+        _ => "",
+    };
+    [memory, disk, state + removal]
+}
+
+fn state(status: &ServerStatus) -> String {
+    let ready = match (status.archived.first(), status.takes_clients) {
+        (Some(blocks), _) => &format!("ready (an archive from block {})", blocks.first),
+        (None, Some(false)) => "ready (takes no clients)",
+        (None, _) => "ready",
+    };
+    match (status.draining, status.ready, status.waiting_for.as_str()) {
+        (true, ..) => "draining".into(),
+        (_, true, "") => ready.into(),
+        (_, true, fault) => format!("{ready}, but {fault}"),
+        (_, false, reason) => format!("not ready: {reason}"),
+    }
+}
+
+fn print_holders(servers: &[ServerRow], all: bool) -> Result<()> {
+    let (listed, left_out) = holders_to_list(servers, all);
+    if !listed.is_empty() {
+        output::line("")?;
+        let columns = ["HOLDER", "ADDRESS", "ZONE", "EXTENTS", "MEMORY", "DISK", "STATE"];
+        output::table(&columns, listed.into_iter().map(holder))?;
+    }
+    match left_out {
+        0 => Ok(()),
+        _ => output::line(format_args!("\n{left_out} holder(s) are listed only with --all.")),
+    }
+}
+
+/// Also how many are left out.
+fn holders_to_list(servers: &[ServerRow], all: bool) -> (Vec<(&ServerRow, &HolderRole)>, usize) {
+    let mut listed =
+        Vec::from_iter(servers.iter().filter_map(|it| Some((it, it.holder.as_ref()?))));
+    let count = listed.len();
+    if count > HOLDERS_LISTED && !all {
+        let is_well = |status: &ServerStatus| status.ready && status.waiting_for.is_empty();
+        listed.retain(|(row, role)| role.retiring || !row.status.as_ref().is_some_and(is_well));
+        listed.truncate(HOLDERS_LISTED);
+    }
+    let left_out = count - listed.len();
+    (listed, left_out)
+}
+
+fn print_spread(spread: &Spread) -> Result<()> {
+    output::line("")?;
+    if let Some(ExtentCounts { total, short, unreadable, moving }) = spread.extents {
+        let columns = ["ZONE", "HOLDERS", "DOWN", "SPARES", "ASSIGNED", "ROOM"];
+        output::table(&columns, spread.zones.iter().map(zone))?;
+        output::line("")?;
+        let columns =
+            ["TREE", "EXTENTS", ". sound  > moving  + short, healing  - short  X unreadable"];
+        output::table(&columns, spread.trees.iter().map(tree))?;
+        output::line(format_args!(
+            "\nExtents: {total}, of which {short} short, {unreadable} unreadable and {moving} \
+             moving. A copy takes {} on {} holder(s).",
+            HumanBytes(spread.copy_bytes),
+            spread.width
+        ))?;
+    }
+    let Floor { fold_to, drop_to, quorum } = spread.floor.unwrap_or_default();
+    let needs = match quorum {
+        0 => "The fork servers keep whole bases until no extent is short",
+        _ => &format!("The chain needs {quorum} holder(s) of each extent"),
+    };
+    output::line(format_args!(
+        "Floor: holders fold up to block {fold_to}, and layers go up to block {drop_to}. {needs}."
+    ))
+}
+
+fn zone(zone: &Zone) -> Vec<String> {
+    let counts = [zone.holders, zone.down, zone.spares].map(|count| count.to_string());
+    let sizes = [zone.used_bytes, zone.room_bytes].map(|bytes| HumanBytes(bytes).to_string());
+    [zone.name.clone()].into_iter().chain(counts).chain(sizes).collect()
+}
+
+/// A mark shows the worst of its extents.
+fn tree(tree: &TreeExtents) -> Vec<String> {
+    let mark = |states: &[State]| match states.iter().max() {
+        None | Some(State::Sound) => '.',
+        Some(State::Moving) => '>',
+        Some(State::Healing) => '+',
+        Some(State::Short) => '-',
+        Some(State::Unreadable) => 'X',
+    };
+    let states = Vec::from_iter(tree.states());
+    let marks = states.chunks(states.len().div_ceil(MARKS).max(1)).map(mark).collect();
+    vec![tree.name.clone(), states.len().to_string(), marks]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_unreadable_extent_shows_among_thousands() {
+        let mut states = vec![State::Sound.into(); 6400];
+        (states[150], states[151]) = (State::Unreadable.into(), State::Moving.into());
+        states[6399] = State::Healing.into();
+        let marks = tree(&TreeExtents { name: "notes".into(), states }).remove(2);
+        assert_eq!(marks, format!(".X{}+", ".".repeat(61)));
+    }
+
+    #[test]
+    fn of_many_holders_only_those_that_need_a_look_are_listed() {
+        let row = |id| ServerRow {
+            id,
+            status: (id != 700).then(|| ServerStatus { ready: true, ..ServerStatus::default() }),
+            holder: Some(HolderRole { retiring: id == 9, ..HolderRole::default() }),
+            ..ServerRow::default()
+        };
+        let rows = Vec::from_iter((0..1000).map(row));
+        let (listed, left_out) = holders_to_list(&rows, false);
+        assert_eq!(
+            (Vec::from_iter(listed.iter().map(|it| it.0.id)), left_out),
+            (vec![9, 700], 998)
+        );
+        assert_eq!(holders_to_list(&rows, true).1, 0);
+    }
+}

@@ -1,0 +1,71 @@
+//! What a holder tells the operator of itself.
+
+use super::node::HolderNode;
+use crate::peer::{HEARTBEAT_PERIOD, HolderFigures};
+use forkwood_proto::proto::ServerStatus;
+use forkwood_store::{Condition, ExtentReport, HolderStats};
+use prost::Message;
+
+/// It is no longer ready when the leader has taken none of this many heartbeats.
+const MISSED_BEATS: u32 = 5;
+
+/// It blocks.
+pub fn status(node: &HolderNode) -> ServerStatus {
+    let (extents, stats) = contents(node);
+    let is_heard =
+        node.briefed.lock().is_some_and(|at| at.elapsed() < MISSED_BEATS * HEARTBEAT_PERIOD);
+    let obstacle = (node.store().err().map(|error| error.message))
+        .or_else(|| (!is_heard).then(|| "no leader takes its heartbeats".into()))
+        .or_else(|| {
+            let is_in_doubt = extents.iter().any(|it| it.condition == Condition::Unconfirmed);
+            is_in_doubt.then(|| "it has yet to check its extents against the chain".into())
+        });
+    let draining = node.drains.lock().is_draining;
+    let disk_bytes = extents.iter().map(|it| it.bytes).sum::<u64>() + stats.index_bytes;
+    let served = extents.iter().filter(|it| it.condition == Condition::Serving);
+    let counters = [
+        ("extents", served.clone().count() as u64),
+        ("slice_bytes", stats.slice_bytes),
+        ("fetched_extent_bytes", stats.piece_bytes),
+        ("folded_bytes", stats.folded_bytes),
+        ("slices_refused", stats.slices_refused),
+        ("repairs", stats.repairs),
+        ("scrubs", stats.scrubs),
+        ("keys_searched", stats.keys_searched),
+        ("leaves_suggested", stats.leaves_suggested),
+    ];
+    ServerStatus {
+        id: node.config.id.0,
+        role: "holder".into(),
+        ready: obstacle.is_none() && !draining,
+        waiting_for: obstacle.or_else(|| extents.iter().find_map(fault)).unwrap_or_default(),
+        draining,
+        folded: served.map(|it| it.block.0).min().unwrap_or(0),
+        disk_bytes,
+        base_bytes: disk_bytes,
+        counters: counters.map(|(name, count)| (name.into(), count)).into(),
+        ..node.own.process.0()
+    }
+}
+
+/// It blocks.
+pub fn figures(node: &HolderNode) -> HolderFigures {
+    let (mut extents, stats) = contents(node);
+    extents.retain(|it| it.condition == Condition::Serving);
+    let all_bytes: u64 = extents.iter().map(|it| it.bytes).sum();
+    let with_index = 1.0 + stats.index_bytes as f64 / all_bytes.max(1) as f64;
+    let sizes = extents.iter().map(|it| (it.extent, (it.bytes as f64 * with_index) as u64));
+    HolderFigures { status: status(node).encode_to_vec().into(), extent_bytes: sizes.collect() }
+}
+
+fn contents(node: &HolderNode) -> (Vec<ExtentReport>, HolderStats) {
+    node.store().map(|store| (store.extents(), store.stats())).unwrap_or_default()
+}
+
+fn fault(ExtentReport { extent, condition, damage, .. }: &ExtentReport) -> Option<String> {
+    match condition {
+        Condition::Foreign => Some(format!("its {extent} is of another chain, and is not used")),
+        Condition::Unusable(_) => Some(format!("its {extent} is unusable")),
+        _ => damage.as_ref().map(|_| format!("its {extent} is damaged")),
+    }
+}
