@@ -8,6 +8,6 @@
 
 **Fix.** A server that copies reports no window, and is no laggard until it has kept pace once.
 
-**Test.** `holders_wait_for_a_slow_copy_beyond_the_budget` in the store's `faults/spread/moves.rs`, and `a_peer_that_copies_the_state_…` in `spread/laggards.rs`.
+**What stood.** A copy that hung again held back the folds for 11 minutes, with no bound in bytes. [The floor](../planner.md) ended that: it waits for any one server only within the budget for pins.
 
-**What stands.** A copy that hangs again holds back the folds for `pin_deadline_ms` plus `lease_ms`, with no bound in bytes. To tell it from a slow one, a copy would have to report its progress. `holders_pass_over_a_laggard_whose_copy_hangs_…` is expected to fail.
+**Test.** `a_new_servers_copy_is_waited_for_and_one_that_hangs_only_within_the_budget` in the replica's `cluster/floor.rs`.

@@ -109,9 +109,7 @@ fn measure(node: &Node, mut before: Volumes, promised: u64, kept: u64) -> Volume
     *node.room.lock() = Some(room);
     if let Ok(store) = node.applier.store() {
         // As with the log, a peer gets at most half of the room that there would be without it.
-        let spare_bytes = spare_under(&data_dir.join(LAYERS));
-        store.limit_lending(spare_bytes);
-        store.limit_staging(spare_bytes);
+        store.limit_to_spare_room(spare_under(&data_dir.join(LAYERS)));
     }
     volumes
 }

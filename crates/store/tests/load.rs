@@ -1,9 +1,9 @@
 //! The bulk loader writes the trees that plain hashing of the same leaves gives.
 
 use forkwood_disk::Disk;
-use forkwood_store::load::{Seeded, StripeRoots, load_spread};
+use forkwood_store::base::Base;
+use forkwood_store::load::{Seeded, StripeRoots, load_top};
 use forkwood_store::record::{NodeAt, group_level, top_level};
-use forkwood_store::{Spread, base::Base};
 use forkwood_trees::{Genesis, LeafIndex, Seed, TreeHasher, TreeId, seed::SeededTree};
 use tempfile::tempdir;
 
@@ -58,18 +58,14 @@ async fn a_seeded_base_holds_every_leaf_node_and_key() {
 }
 
 #[test]
-fn each_holder_of_a_spread_base_gets_the_roots_of_the_whole() {
+fn a_top_alone_gets_the_roots_of_the_whole() {
     let (disk, dir) = (Disk::default(), tempdir().unwrap());
     let genesis = Genesis { seed: Some(Seed { seed: 5, leaves: 55_001 }), ..Genesis::default() };
     let whole = Base::create(&disk, dir.path(), &genesis, &|_| ()).unwrap();
     let plain = Seeded::new(&genesis).unwrap();
     let told =
         Seeded::new(&genesis).unwrap().knowing(StripeRoots::of_seed(&genesis, &|_| ()).unwrap());
-    for (id, source) in [(1, &plain), (2, &told), (3, &told)] {
-        let spread = Spread::dealt(id, 1, 2);
-        assert_eq!(
-            load_spread(&disk, dir.path(), &genesis, source, Some(&spread), &|_| ()).unwrap(),
-            whole
-        );
+    for source in [&plain, &told] {
+        assert_eq!(load_top(&disk, dir.path(), &genesis, source, &|_| ()).unwrap(), whole);
     }
 }

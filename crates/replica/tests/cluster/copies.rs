@@ -1,9 +1,7 @@
 //! A server that is empty, or further behind than the log reaches, copies the state once.
 
-use crate::disks::simulate;
-use crate::harness::{Cluster, HISTORY_BLOCKS, dir_bytes};
-use forkwood_replica::{AdminCommand, LoadReport, Phase};
-use forkwood_store::Spread;
+use crate::harness::{Cluster, dir_bytes};
+use forkwood_replica::{LoadReport, Phase};
 use forkwood_trees::ServerId;
 use std::{cell::Cell, time::Duration};
 
@@ -141,33 +139,4 @@ async fn the_log_is_kept_for_a_follower_that_lags_until_it_falls_silent() {
         () = lags => {}
     }
     cluster.until("the log is trimmed in full", || blocks_in_log() == 0).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_full_server_of_a_spread_base_holds_back_no_fold_and_catches_up_once_it_has_room() {
-    for full in [3, 4].map(ServerId) {
-        let cluster = Cluster::founded(3, 1, |config| {
-            config.store.spread = Some(Spread::dealt(config.id.0, 3, 1));
-            config.store.lease = Duration::from_secs(10);
-        })
-        .await;
-        std::fs::create_dir_all(cluster.data_dir(full)).unwrap();
-        let (via, disk) = (ServerId(1), simulate(&cluster, full));
-        cluster.start_all(1..=4).await;
-        cluster.assert_all_at(&*cluster.commit(via).await).await;
-        cluster.admin(via, AdminCommand::HandOver { to: Some(via) }).await.unwrap();
-        disk.set_full_under(Some(&cluster.data_dir(full)));
-        for _ in 0..2 * HISTORY_BLOCKS {
-            cluster.commit(via).await;
-        }
-        let store = cluster.current(via).await;
-        let is_folded = || store.stats().folded == store.chain().oldest.number;
-        cluster.until("the others have folded", is_folded).await;
-
-        disk.set_full_under(None);
-        let applied = |id| cluster.status(id).applied_entries;
-        cluster.until("it has caught up", || applied(full) >= applied(via)).await;
-        cluster.until_serving(full).await;
-        cluster.assert_all_at(&*cluster.commit(via).await).await;
-    }
 }

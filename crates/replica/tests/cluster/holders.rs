@@ -10,7 +10,7 @@ use tokio::runtime::Runtime;
 const FIRST: ServerId = ServerId(1);
 
 /// A holder with a runtime of its own. Dropping it kills it.
-struct Running(Option<(HolderServer, Runtime)>);
+pub struct Running(Option<(HolderServer, Runtime)>);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -79,7 +79,7 @@ async fn fill_window(cluster: &Cluster) -> Arc<Header> {
 }
 
 /// Starts holders 4, 5 and 6, and waits until the voters have deleted their bases.
-async fn spread(cluster: &Cluster) -> [Running; 3] {
+pub async fn spread(cluster: &Cluster) -> [Running; 3] {
     let holders = [start(cluster, 4).await, start(cluster, 5).await, start(cluster, 6).await];
     let has_base = |id| cluster.replica(id).store().unwrap().floor_needs().has_base;
     cluster.until("the bases are deleted", || !cluster.ids().into_iter().any(has_base)).await;

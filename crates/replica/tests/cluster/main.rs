@@ -8,6 +8,7 @@ mod commits;
 mod copies;
 mod disks;
 mod failover;
+mod floor;
 mod followers;
 mod former_voters;
 mod handover;

@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, HISTORY_BLOCKS, genesis};
 use forkwood_replica::{Phase, Replica};
-use forkwood_store::{NoPeers, Spread, Store};
+use forkwood_store::{NoPeers, Store};
 use forkwood_trees::{Code, Genesis, ServerId};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -65,10 +65,4 @@ async fn a_joiner_with_settings_that_cannot_work_stops_and_says_why() {
     config.members[1].id = config.id;
     let refusal = Replica::start(config).await.err().unwrap();
     assert!(refusal.message.contains("above the largest"), "{refusal}");
-
-    let spread = Spread { parts: 2, holds: Default::default(), ..Spread::dealt(1, 1, 1) };
-    cluster.edit(ServerId(2), |config| config.store.spread = Some(spread));
-    cluster.start(ServerId(2)).await;
-    let why = cluster.replica(ServerId(2)).stopped().await;
-    assert!(why.message.contains("the base is whole"), "{why}");
 }

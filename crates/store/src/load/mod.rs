@@ -65,7 +65,9 @@ pub fn load_top(
     load_parts(disk, dir, genesis, source, (Cut::TopOnly, &[]), progress)
 }
 
-fn load_parts(
+/// [`load`] for these parts of a base with any cut. Tests make the bases of earlier releases with it.
+#[doc(hidden)]
+pub fn load_parts(
     disk: &Disk,
     dir: &Path,
     genesis: &Genesis,

@@ -2,10 +2,11 @@
 
 use super::Store;
 use crate::base::{Cut, Floor};
+use crate::layer::Layer;
 use crate::sched;
 use crate::spread::Route;
 use forkwood_trees::{BlockNumber, Code, ExtentLevel, Result};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// What a store needs of the [`Floor`]. Both blocks are final, also after a crash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,14 +47,19 @@ impl Store {
         FloorNeeds { pinned: base.started(), synced, has_base: base.is_complete() }
     }
 
-    /// The final block up to which layers must go, if the rest are to fit the budget for pins.
+    /// The final block up to which layers must go, if the rest are to fit the budget for pins, and
+    /// to take no more than the disk has to spare.
     pub fn over_pin_budget(&self) -> BlockNumber {
         let chain = self.inner.chain.read();
         let kept = self.inner.layers_through(&chain, chain.oldest().number);
         drop(chain);
         let from = |block| &kept[kept.partition_point(|layer| layer.number() < block)..];
-        let over =
-            kept.partition_point(|it| self.inner.budget_passed_by(from(it.number())).is_some());
+        let spare_bytes = self.inner.storage.drafts.spare_bytes.load(Relaxed);
+        let is_too_much = |layers: &[Arc<Layer>]| {
+            self.inner.budget_passed_by(layers).is_some()
+                || layers.iter().map(|layer| layer.disk_bytes()).sum::<u64>() > spare_bytes
+        };
+        let over = kept.partition_point(|layer| is_too_much(from(layer.number())));
         kept[..over].last().map_or(BlockNumber(0), |layer| layer.number())
     }
 

@@ -19,15 +19,11 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 const PIECE_READS: usize = 8;
 
 impl Store {
-    /// Frees the disk that deleted layers take for a peer's copy, if it is more than `bytes`. That
-    /// copy starts again. The same goes for the layers that a whole base keeps for a new holder.
-    pub fn limit_lending(&self, bytes: u64) {
+    /// Says that the disk has `bytes` to spare. That bounds the layers that are written ahead of their
+    /// commits, those that are kept for a peer's copy, and those kept for servers that lag.
+    pub fn limit_to_spare_room(&self, bytes: u64) {
         self.inner.sessions.end_larger_than(bytes);
         self.inner.limit_layers_for_successors(bytes);
-    }
-
-    /// Layers are written ahead of their commits only while the disk has `bytes` to spare for them.
-    pub fn limit_staging(&self, bytes: u64) {
         self.inner.storage.drafts.spare_bytes.store(bytes, Relaxed);
     }
 }

@@ -2,17 +2,25 @@
 
 mod bad_disks;
 mod copies;
+mod dead_holder;
 mod fork_servers;
 mod moves;
+mod pins;
+mod publishing;
+mod reads;
+mod rounds;
 mod slices;
 
 use crate::fleet::Fleet;
 use crate::history::{History, applied, quick_options};
 use forkwood_store::{Condition, Floor, Holder, Options, Store, VerifiedHolder};
 use forkwood_trees::{BlockNumber, ExtentId, Field, ServerId, TreeId};
+use futures::future::{FutureExt, join_all};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::{sync::Arc, time::Duration};
 use tempfile::{TempDir, tempdir};
+use tokio::time::sleep;
 
 /// The fork server that has only the top, and the one that begins with a whole base.
 const BARE: u64 = 1;
@@ -41,12 +49,16 @@ async fn growing(seed: u64, commands: usize) -> History {
 
 impl Site {
     fn new(history: History, level: u8) -> Self {
+        Self::of(history, level, [(BARE, true), (WHOLE, false)])
+    }
+
+    fn of(history: History, level: u8, servers: impl IntoIterator<Item = (u64, bool)>) -> Self {
         let (fleet, stores, dirs) =
             (Fleet::new(&history.genesis, level), BTreeMap::new(), BTreeMap::new());
         let mut site = Self { history, fleet, stores, dirs };
-        for id in [BARE, WHOLE] {
+        for (id, top_only) in servers {
             site.dirs.insert(id, tempdir().unwrap());
-            let options = Options { top_only: id == BARE, ..site.options(id) };
+            let options = Options { top_only, ..site.options(id) };
             drop(site.history.create(site.dirs[&id].path(), &options).unwrap());
             site.start(id);
         }
@@ -63,14 +75,36 @@ impl Site {
         site
     }
 
+    /// Seven fork servers with no leaves of their own. Servers 1 to 3 also hold every other extent,
+    /// and 4 to 6 the rest.
+    async fn spread(history: History) -> Self {
+        let mut site = Self::of(history, 12, (1..=7).map(|id| (id, true)));
+        for id in 1..=6 {
+            let share = site.all_extents().into_iter().skip((id > 3).into()).step_by(2);
+            site.fleet.seed(id, &Vec::from_iter(share)).await;
+        }
+        site.run_to(0).await;
+        site
+    }
+
     fn options(&self, id: u64) -> Options {
         Options { floor: Some(Floor::default()), ..quick_options(self.dirs[&id].path()) }
     }
 
     fn start(&mut self, id: u64) {
-        let store = Store::open(self.dirs[&id].path(), self.options(id)).unwrap();
+        self.start_with(id, self.options(id));
+    }
+
+    fn start_with(&mut self, id: u64, options: Options) {
+        let store = Store::open(self.dirs[&id].path(), options).unwrap();
+        store.set_routes(self.fleet.level, self.fleet.routes());
         self.fleet.net.join(ServerId(id), &store);
         self.stores.insert(id, store);
+    }
+
+    async fn restart_with(&mut self, id: u64, options: Options) {
+        self.stop(id).await;
+        self.start_with(id, options);
     }
 
     async fn stop(&mut self, id: u64) {
@@ -102,6 +136,32 @@ impl Site {
         }
         self.fleet.floor.drop_to = self.fleet.floor.fold_to;
         self.tell_stores().await;
+    }
+
+    /// [`Site::run_to`], with each server working each block out from the holders' leaves.
+    async fn hash_to(&mut self, end: usize) {
+        for next in applied(&self.stores[&BARE]) + 1..=end {
+            let (fleet, history) = (&self.fleet, &self.history);
+            let steps =
+                self.stores.values().map(async |it| assert!(history.step(it).await.unwrap()));
+            let folds = fleet.up().into_iter().map(|id| fleet.follow(id));
+            tokio::join!(join_all(steps), join_all(folds));
+            self.fleet.floor.drop_to = self.fleet.floor.fold_to;
+            self.tell_stores().await;
+            self.commit_to(next).await;
+        }
+        self.run_to(end).await;
+    }
+
+    async fn check_all(&self) {
+        for store in self.stores.values() {
+            self.history.check(store, 211).await;
+        }
+    }
+
+    /// Has each request to a holder take this long.
+    fn slow_down(&self, delay: Duration) {
+        *self.fleet.net.hook.lock() = Some(Arc::new(move |_, _| sleep(delay).map(Ok).boxed()));
     }
 
     async fn tell_stores(&mut self) {

@@ -2,7 +2,6 @@
 
 use crate::history::{History, quick_options};
 use crate::net::Net;
-use forkwood_store::{Options, Spread};
 use forkwood_trees::{Field, ServerId};
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -12,10 +11,8 @@ use tempfile::tempdir;
 async fn random_requests_are_answered_or_refused() {
     let (history, dir, net) =
         (History::new(14, 500, 3, 5, Field::from_noise).await, tempdir().unwrap(), Net::default());
-    let options = Options { spread: Some(Spread::dealt(1, 1, 1)), ..quick_options(dir.path()) };
-    let store = history.create(dir.path(), &options).unwrap();
-    // Reports are trusted, so a well-formed one could take parts from a server with a lower id.
-    net.join(ServerId(u64::MAX), &store);
+    let store = history.create(dir.path(), &quick_options(dir.path())).unwrap();
+    net.join(ServerId(1), &store);
     history.run_to(&store, 3).await;
     let (mut random, mut answered) = (StdRng::seed_from_u64(14), 0);
     for _ in 0..300 {

@@ -4,9 +4,7 @@ use crate::history::{History, applied, falsify_first_note, flip, options, quick_
 use crate::net::{Hook, Net, eventually};
 use forkwood_disk::Simulator;
 use forkwood_store::peers::Lane;
-use forkwood_store::{
-    CopyError, Options, Spread, Store, back_up_state, copy_state, finish_copy, restore_state,
-};
+use forkwood_store::{CopyError, Options, Store, back_up_state, copy_state, finish_copy};
 use forkwood_trees::{Code, Field, Result, ServerId};
 use std::path::Path;
 use std::sync::Arc;
@@ -247,24 +245,6 @@ async fn a_base_and_layers_on_other_volumes_stay_there() {
     donors.copy(dir.path(), &options, 1).await.unwrap();
     assert!(dir.path().join("base").is_symlink() && dir.path().join("layers").is_symlink());
     assert_eq!(Store::verify(dir.path(), &|_, _| ()).unwrap().tip, donors.stores[0].tip().number);
-    donors.net.dissolve().await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_whole_state_is_restored_as_shares_that_each_take_only_their_part() {
-    let donors = Donors::new(17, 100_000, 5).await;
-    let (whole, mut leaves) = (donors.stores[0].stats(), 0);
-    for id in 1..=3 {
-        let dir = tempdir().unwrap();
-        let simulator = Simulator::new(dir.path()).unwrap();
-        let options =
-            Options { spread: Some(Spread::dealt(id, 1, 3)), ..options(simulator.disk()) };
-        restore_state(dir.path(), &options, donors.stores[..1].to_vec(), |_| ()).await.unwrap();
-        assert!(simulator.used_bytes() < whole.base_bytes / 2);
-        leaves += Store::verify(dir.path(), &|_, _| ()).unwrap().base_leaves;
-    }
-    let folded = donors.stores[0].header(whole.folded).unwrap();
-    assert_eq!(leaves, folded.trees.iter().map(|tree| tree.size).sum::<u64>());
     donors.net.dissolve().await;
 }
 

@@ -2,10 +2,11 @@
 
 use crate::history::{History, files, flip, options, quick_options};
 use forkwood_disk::Disk;
+use forkwood_store::Store;
+use forkwood_store::base::{Cut, PartId};
 use forkwood_store::base::{Record, layout::Layout};
-use forkwood_store::load::{LeafSource, Seeded, load, load_spread};
+use forkwood_store::load::{LeafSource, Seeded, load, load_parts};
 use forkwood_store::record::{NodeAt, encode_node};
-use forkwood_store::{Spread, Store};
 use forkwood_trees::{Code, Field, Genesis, Leaf, LeafIndex, Result, Seed, TreeId, TreeKind};
 use std::{fs, ops::Range, path::Path};
 use tempfile::{TempDir, tempdir};
@@ -100,21 +101,21 @@ async fn a_broken_list_is_found_though_every_hash_holds() {
 }
 
 #[tokio::test]
-async fn a_broken_list_is_found_in_a_spread_base_that_has_every_part() {
+async fn a_broken_list_is_found_in_a_strided_base_that_has_every_part() {
     let genesis = Genesis { seed: Some(Seed { seed: 1, leaves: 80_000 }), ..Genesis::default() };
     let (options, source) = (options(Disk::default()), Mislinked(Seeded::new(&genesis).unwrap()));
-    let verdict = |spread: Spread| {
+    let verdict = |held: &[PartId]| {
         let dir = tempdir().unwrap();
         let load = |base: &Path| {
-            load_spread(&options.disk, base, &genesis, &source, Some(&spread), &|_| ())
+            load_parts(&options.disk, base, &genesis, &source, (Cut::Strided(4), held), &|_| ())
         };
         Store::create_with(dir.path(), &genesis, 3, &options, load).unwrap();
         verify(dir.path())
     };
-    let every_part = Spread::dealt(1, 1, 1);
-    assert!(verdict(every_part).unwrap_err().message.contains("linked in key order"));
+    let every_part = [1, 2, 3, 4].map(PartId);
+    assert!(verdict(&every_part).unwrap_err().message.contains("linked in key order"));
     // The list runs through both shares, and so neither shows the fault.
-    (1..=2).for_each(|id| assert!(verdict(Spread::dealt(id, 1, 2)).is_ok()));
+    every_part.chunks(2).for_each(|share| assert!(verdict(share).is_ok()));
 }
 
 #[tokio::test]

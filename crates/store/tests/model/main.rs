@@ -23,7 +23,6 @@ mod random_histories;
 mod replicas;
 mod shared_keys;
 mod shared_work;
-mod spread_base;
 
 use std::ops::Range;
 

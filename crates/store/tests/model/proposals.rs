@@ -1,11 +1,12 @@
 //! Forks of proposals give the model's answers, and only a child of the tip's own proposal wins.
 
 use crate::draw::Draw;
+use crate::fleet::Fleet;
 use crate::naive::State;
-use crate::net::{Net, eventually};
+use crate::net::eventually;
 use crate::seeds;
 use crate::world::{Pair, World};
-use forkwood_store::{Command, NoPeers, Options, Owner, Share, Spread, Verdict};
+use forkwood_store::{Command, NoPeers, Options, Owner, Share, Verdict};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Op, Parent, ProposalId, ServerId};
 
 const MAX_FORKS: usize = 8;
@@ -239,9 +240,29 @@ impl Cluster {
     }
 }
 
+/// As far as the stores permit. Holder 1 begins each new extent.
+async fn raise_floor(fleet: &mut Fleet, worlds: &[World]) {
+    let stores = || worlds.iter().map(World::store);
+    let held = Vec::from_iter(fleet.routes().into_iter().flat_map(|route| route.extents));
+    for extent in fleet.extents_at(&worlds[0].store().tip()) {
+        if !held.contains(&extent) {
+            fleet.take(1, extent, &[]).await;
+        }
+    }
+    fleet.floor.fold_to = stores().map(|store| store.floor_needs().pinned).min().unwrap();
+    tokio::join!(fleet.follow(1), fleet.follow(2));
+    fleet.floor.drop_to = fleet.floor.fold_to;
+    for store in stores() {
+        store.set_routes(fleet.level, fleet.routes());
+        store.set_floor(Some(fleet.floor));
+    }
+}
+
 /// Gives how many blocks had a proposal as their parent.
 async fn live(draw: &mut Draw, options: &[Options], history: usize) -> usize {
-    let (genesis, net) = (draw.genesis(), Net::default());
+    let genesis = draw.genesis();
+    let mut fleet = Fleet::new(&genesis, 12);
+    let net = fleet.net.clone();
     let world = |options: &Options| World::with(&genesis, history, options.clone());
     let mut cluster = Cluster {
         worlds: options.iter().map(world).collect(),
@@ -251,7 +272,15 @@ async fn live(draw: &mut Draw, options: &[Options], history: usize) -> usize {
         children_committed: 0,
     };
     (1..).zip(&cluster.worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
+    let extents = fleet.extents_at(&cluster.worlds[0].store().tip());
+    for first in (0..2).filter(|_| options[0].top_only) {
+        let share = Vec::from_iter(extents.iter().copied().skip(first).step_by(2));
+        fleet.seed(first as u64 + 1, &share).await;
+    }
     for _ in 0..300 {
+        if options[0].top_only {
+            raise_floor(&mut fleet, &cluster.worlds).await;
+        }
         cluster.step(draw).await;
     }
     for mut open in cluster.forks.drain(..) {
@@ -287,7 +316,7 @@ async fn drawn_pipelines_on_whole_bases() {
 async fn drawn_pipelines_on_two_holders_and_a_follower() {
     let mut children_committed = 0;
     for seed in seeds(8..12) {
-        let placed = |id| Options { spread: Some(Spread::dealt(id, 1, 2)), ..Options::default() };
+        let placed = |_| Options { top_only: true, ..Options::default() };
         children_committed += live(&mut Draw::new(seed), &[1, 2, 3].map(placed), 3).await;
     }
     assert!(children_committed > 0);

@@ -97,8 +97,8 @@ impl Inner {
         }
     }
 
-    /// With a majority to fold it, a pile lasts only as long as a pin or a laggard is waited for, and
-    /// by other servers' budgets. Then only the kernel's limit on mappings is a reason to refuse.
+    /// No single server holds the floor past the budget for pins. So at twice that, a majority fails to
+    /// fold, even if it answers. On a whole base only the kernel's limit on mappings is a reason.
     fn check_pile(&self) -> Result<()> {
         let (base, oldest) = (&self.storage.base, self.chain.read().oldest().number);
         let short_part = base.reports.as_ref().and_then(|it| it.part_without_majority(base));
@@ -107,8 +107,13 @@ impl Inner {
         let most = self.storage.options.pin_budget_layers.saturating_mul(2).max(MIN_PILE_LAYERS);
         let passed = match short_part {
             Some(_) if pile.len() > MAX_FOLDS_BEHIND => self.budget_passed_by(&pile),
-            _ => (pile.len() as u64 > most).then(|| format!("the limit of {most}")),
+            None if base.floor().is_some() && pile.len() > 2 * MAX_FOLDS_BEHIND => {
+                let passed = self.budget_passed_by(&pile[..pile.len() / 2]);
+                passed.filter(|_| !base.searches_alone()).map(|budget| format!("twice {budget}"))
+            }
+            _ => None,
         };
+        let passed = passed.or((pile.len() as u64 > most).then(|| format!("the limit of {most}")));
         let Some(budget) = passed else { return Ok(()) };
         let cause = match (short_part, self.pruning_error.lock().clone()) {
             (Some(part), _) => format!(
@@ -117,9 +122,7 @@ impl Inner {
             ),
             (None, Some(error)) => format!("folding fails: {}", error.message),
             (None, None) => {
-                "some server lags or does not fold; `forkwood status` shows which, and \
-                             it must catch up or be stopped"
-                    .into()
+                "the holders do not fold, or lack room; `forkwood status` shows which".into()
             }
         };
         Err(Code::Storage.because(format!(

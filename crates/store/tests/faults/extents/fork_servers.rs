@@ -255,3 +255,48 @@ async fn blocks_are_refused_while_layers_pile_up_for_an_extent_whose_holders_are
     drop(store);
     site.end().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn blocks_are_refused_while_the_floor_stands_still_though_every_holder_answers() {
+    let mut history = History::new(78, 100, 0, 1, Field::from_noise).await;
+    for _ in 0..140 {
+        history.push_empty_block().await;
+    }
+    let mut site = Site::with_copies(history, 12, &[11]).await;
+    site.restart_with(BARE, Options { pin_budget_bytes: 1, ..site.options(BARE) }).await;
+    site.commit_to(140).await;
+    let refusal = |site: &Site| site.stores[&BARE].check_takes_blocks().err().map(|it| it.code);
+    eventually("blocks are refused", async || refusal(&site) == Some(Code::Storage)).await;
+    site.run_to(140).await;
+    eventually("blocks are taken", async || refusal(&site).is_none()).await;
+    site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn layers_are_overdue_past_the_budget_for_pins_or_the_spare_room() {
+    let mut site = Site::with_copies(growing(79, 0).await, 12, &[11]).await;
+    for _ in 0..12 {
+        site.history.push_empty_block().await;
+    }
+    site.restart_with(BARE, Options { pin_budget_layers: 3, ..site.options(BARE) }).await;
+    site.commit_to(12).await;
+    let overdue = |id: u64| site.stores[&id].over_pin_budget().0;
+    assert_eq!([overdue(BARE), overdue(WHOLE)], [7, 0]);
+    site.stores[&WHOLE].limit_to_spare_room(1);
+    assert_eq!(overdue(WHOLE), 10);
+    site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fork_server_turns_from_an_archive_to_another_donor() {
+    let mut site = Site::with_copies(growing(46, 10).await, 12, &[11]).await;
+    site.restart_with(WHOLE, Options { archive: true, ..site.options(WHOLE) }).await;
+    site.commit_to(10).await;
+    site.dirs.insert(3, tempdir().unwrap());
+    let (options, peers) =
+        (Options { top_only: true, ..site.options(3) }, site.fleet.net.peers_of(ServerId(3)));
+    let copy = |id| copy_state(site.dirs[&3].path(), &options, peers.clone(), ServerId(id), |_| ());
+    assert!(copy(WHOLE).await.unwrap_err().into_error().message.contains("archive"));
+    copy(BARE).await.unwrap();
+    site.end().await;
+}

@@ -1,7 +1,8 @@
 //! Extents are taken while everything folds, and no copy goes before its replacement is proved.
 
 use super::{BARE, PIECE, Site, WHOLE, extent, growing};
-use crate::history::{History, files, quick_options};
+use crate::history::{History, files, flip, quick_options};
+use crate::net::eventually;
 use forkwood_disk::Moment;
 use forkwood_store::{Condition, Holder, Options, Spread, Store};
 use forkwood_trees::{Code, Field, ServerId, TreeId};
@@ -190,6 +191,7 @@ async fn holders_and_a_fork_server_are_restored_from_one_whole_store() {
         let (dir, options) = (site.fleet.disks[&id].0.path(), site.fleet.options(id));
         let block = Holder::restore(dir, (site.fleet.level, &share), &backup, &options).await;
         assert_eq!(block, Ok(site.fleet.floor.fold_to));
+        assert!(site.fleet.disks[&id].1.used_bytes() < backup[0].stats().base_bytes * 3 / 4);
         site.fleet.start(id).await;
     }
     drop(backup);
@@ -239,4 +241,51 @@ async fn a_tree_may_have_more_extents_than_a_strided_base_has_parts() {
     assert_eq!(read(&site.stores[&BARE]).await, read(&site.history.reference).await);
     site.history.check(&site.stores[&BARE], 50_021).await;
     site.fleet.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_extent_that_does_not_open_stays_until_a_checked_one_has_replaced_it() {
+    let mut site = Site::with_copies(growing(30, 8).await, 13, &[11, 12, 13]).await;
+    site.run_to(8).await;
+    site.fleet.stop(11).await;
+    let broken = extent(TreeId::NULLIFIERS, 0);
+    let [own, others @ ..] = [11, 12, 13].map(|id| site.file(id, broken, "leaves"));
+    flip(&own.with_file_name("manifest"), 20);
+    let leaves = std::fs::read(&own).unwrap();
+    // The other copies have the same bit flipped, so neither can give that stripe.
+    others.iter().for_each(|other| flip(other, 5));
+    site.fleet.start(11).await;
+    let donors = vec![ServerId(12), ServerId(13)];
+    site.fleet.holder(11).take(broken, site.fleet.floor, donors).await.unwrap_err();
+    assert!(matches!(site.state(11, broken), Some((it, _)) if it != Condition::Serving));
+    assert!(std::fs::read(&own).unwrap() == leaves);
+
+    flip(&others[1], 5);
+    site.fleet.take(11, broken, &[12, 13]).await;
+    eventually("the donor is whole", async || site.fleet.holder(12).stats().repairs > 0).await;
+    site.run_to(8).await;
+    site.assert_serves_all(11);
+    site.check().await;
+    site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_replaces_all_its_extents_on_a_disk_that_cannot_hold_them_twice() {
+    let history = History::new(56, 150_000, 20, 50, Field::from_noise).await;
+    let mut site = Site::with_copies(history, 12, &[11, 12]).await;
+    site.run_to(4).await;
+    site.fleet.stop(11).await;
+    site.run_to(20).await;
+    let simulator = &site.fleet.disks[&11].1;
+    simulator.set_capacity(simulator.used_bytes() * 21 / 20);
+    site.fleet.start(11).await;
+    for extent in site.all_extents() {
+        site.fleet.follow(11).await;
+        site.fleet.take(11, extent, &[12]).await;
+    }
+    site.fleet.stop(12).await;
+    site.run_to(20).await;
+    site.assert_serves_all(11);
+    site.check().await;
+    site.end().await;
 }

@@ -1,6 +1,5 @@
-//! A holder's key index follows from its leaves, whatever is done to its files.
+//! A base's key index follows from its leaves, whatever is done to its files.
 
-use super::{Cluster, PATIENT};
 use crate::history::{History, files, quick_options};
 use forkwood_store::Store;
 use forkwood_trees::Field;
@@ -8,7 +7,7 @@ use std::fs;
 use std::path::Path;
 use tempfile::tempdir;
 
-fn replace(from: &Path, to: &Path) {
+pub fn replace(from: &Path, to: &Path) {
     let _may_be_absent = fs::remove_dir_all(to);
     for file in files(from) {
         let copy = to.join(file.strip_prefix(from).unwrap());
@@ -54,22 +53,4 @@ async fn an_index_that_is_older_newer_missing_or_another_trees_is_built_again() 
         &|| fs::remove_dir_all(&keys).unwrap(),
     ];
     harm_in_turn(&history, dir.path(), &harms).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn another_holders_index_is_not_believed() {
-    let history = History::new(51, 30_000, 10, 200, Field::from_noise).await;
-    let mut cluster = Cluster::new(history, PATIENT).await;
-    cluster.run_to(10).await;
-    cluster.folded().await;
-    for id in 1..=6 {
-        cluster.stop(id).await;
-    }
-    let keys = |id| cluster.disks[&id].0.path().join("base/keys");
-    replace(&keys(4), &keys(1));
-    // Copy 1 alone answers, so every key of server 1's parts must come from its own index.
-    cluster.start(1);
-    cluster.start(4);
-    cluster.history.check(&cluster.up[&1], 29).await;
-    cluster.stop_and_verify().await;
 }

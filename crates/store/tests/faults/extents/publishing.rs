@@ -1,10 +1,10 @@
 //! A published block spares its validators the holders, and costs the other servers only its layer.
 
-use super::{Cluster, PATIENT};
+use super::Site;
 use crate::history::History;
 use crate::net::eventually;
 use forkwood_store::peers::Lane;
-use forkwood_store::{Command, Fork, NoPeers, Owner, Store};
+use forkwood_store::{Command, Fork, NoPeers, Options, Owner, Store};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Field, Item, Op, Read, TreeId, Write};
 use futures::future::{FutureExt, join_all};
 use std::sync::Arc;
@@ -31,22 +31,22 @@ fn fork_as(store: &Store, name: &str) -> Fork {
     fork
 }
 
-impl Cluster {
+impl Site {
     /// Every server must have the block's layer without pulling it or hashing its steps again.
     async fn commit(&self, builder: &mut Fork, number: u64) {
         let candidate = builder.propose(AttemptId(number.into()), vec![]).await.unwrap();
         let commit = Command::Commit(candidate);
-        for store in self.up.values() {
+        for store in self.stores.values() {
             store.apply(vec![1], &commit, &NoPeers).await.unwrap().unwrap();
             assert_eq!(store.stats().blocks_adopted, number);
         }
         let layer = |store: &Store| store.layer_bytes(store.tip().number).unwrap();
-        assert!(self.up.values().all(|store| layer(store) == layer(&self.up[&1])));
+        assert!(self.stores.values().all(|store| layer(store) == layer(&self.stores[&1])));
     }
 
     async fn until_all_have_staged(&self) {
-        for id in self.up.keys() {
-            let layers = self.disks[id].0.path().join("layers");
+        for id in self.stores.keys() {
+            let layers = self.dirs[id].path().join("layers");
             let is_staged = |name: std::fs::DirEntry| name.path().extension().is_some();
             let has_staged = async || std::fs::read_dir(&layers).unwrap().flatten().any(is_staged);
             eventually("it has staged the layer", has_staged).await;
@@ -57,8 +57,8 @@ impl Cluster {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn validators_that_come_before_the_block_ask_no_holder_and_only_their_server_runs_it() {
     let history = History::new(70, 60_000, 0, 1, Field::from_noise).await;
-    let mut cluster = Cluster::new(history, PATIENT).await;
-    cluster.check().await;
+    let site = Site::spread(history).await;
+    site.check_all().await;
     let fetches = Arc::new(AtomicU64::new(0));
     let counter = fetches.clone();
     let delay = move |_, lane| {
@@ -66,11 +66,11 @@ async fn validators_that_come_before_the_block_ask_no_holder_and_only_their_serv
         let delay = Duration::from_millis(if lane == Lane::Reads { 0 } else { 50 });
         tokio::time::sleep(delay).map(Ok).boxed()
     };
-    *cluster.net.hook.lock() = Some(Arc::new(delay));
+    *site.fleet.net.hook.lock() = Some(Arc::new(delay));
     for number in 1..=2 {
-        let (mut builder, ops) = (fork_as(&cluster.up[&1], "builder"), block(number));
+        let (mut builder, ops) = (fork_as(&site.stores[&1], "builder"), block(number));
         let built = builder.run(&ops).await;
-        let store = &cluster.up[&7];
+        let store = &site.stores[&7];
         let rounds = store.stats().holder_rounds;
         fetches.store(0, Relaxed);
         builder.publish().await.unwrap();
@@ -85,21 +85,21 @@ async fn validators_that_come_before_the_block_ask_no_holder_and_only_their_serv
         };
         join_all((0..8).map(validate)).await;
         assert_eq!(store.stats().holder_rounds - rounds, 0);
-        cluster.until_all_have_staged().await;
+        site.until_all_have_staged().await;
         eventually("it has been run", async || store.stats().previews == number).await;
-        cluster.commit(&mut builder, number).await;
+        site.commit(&mut builder, number).await;
     }
-    let runs = Vec::from_iter(cluster.up.values().map(|store| store.stats().previews));
+    let runs = Vec::from_iter(site.stores.values().map(|store| store.stats().previews));
     assert_eq!(runs, [0, 0, 0, 0, 0, 0, 2]);
-    cluster.stop_and_verify().await;
+    site.end().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn validators_on_the_publisher_s_server_ask_no_holder_once_it_has_its_proof() {
     let history = History::new(72, 60_000, 0, 1, Field::from_noise).await;
-    let mut cluster = Cluster::new(history, PATIENT).await;
-    cluster.check().await;
-    let (store, ops) = (&cluster.up[&1], block(1));
+    let site = Site::spread(history).await;
+    site.check_all().await;
+    let (store, ops) = (&site.stores[&1], block(1));
     let mut builder = fork_as(store, "builder");
     builder.run(&ops).await;
     builder.publish().await.unwrap();
@@ -110,27 +110,27 @@ async fn validators_on_the_publisher_s_server_ask_no_holder_once_it_has_its_proo
     assert!(answers.iter().all(Result::is_ok));
     assert_eq!(store.stats().holder_rounds, rounds);
     drop((builder, validator));
-    cluster.stop_and_verify().await;
+    site.end().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_layer_reaches_every_server_though_its_relays_hang_or_refuse() {
     let history = History::new(71, 60_000, 0, 1, Field::from_noise).await;
-    let mut cluster = Cluster::new(history, PATIENT).await;
-    cluster.check().await;
-    *cluster.net.hook.lock() = Some(Arc::new(|to, lane| match (to.0, lane) {
+    let site = Site::spread(history).await;
+    site.check_all().await;
+    *site.fleet.net.hook.lock() = Some(Arc::new(|to, lane| match (to.0, lane) {
         (_, Lane::Reads) => async { Ok(()) }.boxed(),
         (2 | 3, _) => std::future::pending().boxed(),
         (4..=6, _) => async { Err(Code::Unavailable.because("it refuses")) }.boxed(),
         _ => async { Ok(()) }.boxed(),
     }));
-    let mut builder = fork_as(&cluster.up[&1], "builder");
+    let mut builder = fork_as(&site.stores[&1], "builder");
     builder.run(&block(1)).await;
     builder.publish().await.unwrap();
-    cluster.until_all_have_staged().await;
-    cluster.commit(&mut builder, 1).await;
+    site.until_all_have_staged().await;
+    site.commit(&mut builder, 1).await;
     drop(builder);
-    cluster.stop_and_verify().await;
+    site.end().await;
 }
 
 /// Eight validators that may commit, and so share nothing but the publication. Gives their rounds.
@@ -149,53 +149,51 @@ async fn validate(store: &Store, base: Option<BlockNumber>, ops: &[Op]) -> (u64,
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_server_that_is_short_of_memory_still_shares_a_block_and_its_proof() {
     let history = History::new(72, 60_000, 0, 1, Field::from_noise).await;
-    let mut cluster = Cluster::new(history, PATIENT).await;
+    let mut site = Site::spread(history).await;
     let spare_bytes = 64 << 20;
-    cluster.stop(7).await;
-    cluster.disks.get_mut(&7).unwrap().1.forks_spare_bytes = spare_bytes;
-    cluster.start(7);
-    cluster.check().await;
-    let (store, mut strays) = (&cluster.up[&7], Vec::new());
+    site.restart_with(7, Options { forks_spare_bytes: spare_bytes, ..site.options(7) }).await;
+    site.check_all().await;
+    let (store, mut strays) = (&site.stores[&7], Vec::new());
     while store.fork_bytes() <= spare_bytes {
         let mut stray = store.fork(None).unwrap();
         stray.run(&block(2 + strays.len() as u64)).await;
         strays.push(stray);
     }
-    let (mut builder, ops) = (fork_as(&cluster.up[&1], "builder"), &block(1)[3..]);
+    let (mut builder, ops) = (fork_as(&site.stores[&1], "builder"), &block(1)[3..]);
     builder.run(ops).await;
     builder.publish().await.unwrap();
-    cluster.until_all_have_staged().await;
+    site.until_all_have_staged().await;
     let (rounds, mut forks) = validate(store, None, ops).await;
     assert_eq!(rounds, 0);
 
     eventually("it has been run", async || store.stats().previews == 1).await;
     let rounds = store.stats().holder_rounds;
-    cluster.commit(&mut forks[0], 1).await;
+    site.commit(&mut forks[0], 1).await;
     assert_eq!(store.stats().holder_rounds, rounds, "a racer's commit was proved again");
     drop((strays, forks, builder));
-    cluster.stop_and_verify().await;
+    site.end().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn validators_wait_for_a_slow_publication_also_after_its_commit() {
     let history = History::new(73, 60_000, 0, 1, Field::from_noise).await;
-    let mut cluster = Cluster::new(history, PATIENT).await;
-    cluster.check().await;
-    let (mut builder, ops) = (fork_as(&cluster.up[&1], "builder"), &block(1)[3..]);
+    let site = Site::spread(history).await;
+    site.check_all().await;
+    let (mut builder, ops) = (fork_as(&site.stores[&1], "builder"), &block(1)[3..]);
     builder.run(ops).await;
     builder.publish().await.unwrap();
-    cluster.until_all_have_staged().await;
-    *cluster.net.hook.lock() = Some(Arc::new(|_, lane| {
+    site.until_all_have_staged().await;
+    *site.fleet.net.hook.lock() = Some(Arc::new(|_, lane| {
         let delay = Duration::from_millis(if lane == Lane::Reads { 0 } else { 2500 });
         tokio::time::sleep(delay).map(Ok).boxed()
     }));
     // A short write starts the run and does not wait for it, so the commit ends it.
     let Op::Write(write) = &ops[0] else { unreachable!() };
     let short = Write::default().with(TreeId::NULLIFIERS, write.trees[1].1[..10].to_vec());
-    cluster.up[&7].fork(None).unwrap().run_one(short).await.unwrap();
-    cluster.commit(&mut builder, 1).await;
+    site.stores[&7].fork(None).unwrap().run_one(short).await.unwrap();
+    site.commit(&mut builder, 1).await;
 
-    assert_eq!(validate(&cluster.up[&7], Some(BlockNumber(0)), ops).await.0, 0);
+    assert_eq!(validate(&site.stores[&7], Some(BlockNumber(0)), ops).await.0, 0);
     drop(builder);
-    cluster.stop_and_verify().await;
+    site.end().await;
 }

@@ -1,14 +1,26 @@
 //! A request waits for the holders once, and makes them read about one leaf for each key.
 
-use super::{Cluster, PATIENT};
+use super::Site;
 use crate::history::{History, KeyShape, ascending};
-use forkwood_store::{Stats, Store};
+use forkwood_store::{HolderStats, Options, Store};
 use forkwood_trees::{Answer, Field, LeafIndex, Op, Read, SharedKeys, TreeId, Write};
-use futures::future::{FutureExt, join_all};
-use std::sync::Arc;
+use futures::future::join_all;
 use std::time::Duration;
 
 const REQUESTS: u64 = 40;
+pub const SHAPES: [(&str, KeyShape); 5] = [
+    ("random", Field::from_noise),
+    ("ascending", ascending),
+    ("descending", |n| Field::from(u64::MAX - n)),
+    ("clustered", |n| with_prefix(n % 4, 24, n)),
+    ("twins", |n| with_prefix(n / 2, 30, n)),
+];
+
+impl Site {
+    fn sum(&self, of: fn(HolderStats) -> u64) -> u64 {
+        self.fleet.up().into_iter().map(|id| of(self.fleet.holder(id).stats())).sum()
+    }
+}
 
 fn with_prefix(prefix: u64, shared: usize, n: u64) -> Field {
     let mut bytes = Field::from_noise(prefix).to_bytes();
@@ -52,53 +64,42 @@ async fn request(reference: &Store, shape: KeyShape, number: u64) -> Vec<Op> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_key_shape_takes_one_round_a_request_and_few_leaves_a_key() {
-    let shapes: [(&str, KeyShape); 5] = [
-        ("random", Field::from_noise),
-        ("ascending", ascending),
-        ("descending", |n| Field::from(u64::MAX - n)),
-        ("clustered", |n| with_prefix(n % 4, 24, n)),
-        ("twins", |n| with_prefix(n / 2, 30, n)),
-    ];
-    for (name, shape) in shapes {
+    for (name, shape) in SHAPES {
         let history = History::new(60, 30_000, 24, 1500, shape).await;
-        let mut cluster = Cluster::new(history, PATIENT).await;
-        cluster.run_to(24).await;
-        cluster.folded().await;
-        let reference = &cluster.history.reference;
-        let sum = |of: fn(Stats) -> u64| cluster.up.values().map(|it| of(it.stats())).sum::<u64>();
+        let mut site = Site::spread(history).await;
+        site.run_to(24).await;
+        let reference = &site.history.reference;
         // One server holds half of the parts, and the other none.
         for id in [1, 7] {
-            let store = &cluster.up[&id];
+            let store = &site.stores[&id];
             let (mut fork, mut expected) =
                 (store.fork(None).unwrap(), reference.fork(None).unwrap());
-            let (searched, read) = (sum(|it| it.keys_searched), sum(|it| it.leaves_suggested));
+            let (searched, read) =
+                (site.sum(|it| it.keys_searched), site.sum(|it| it.leaves_suggested));
             for number in 0..REQUESTS {
                 let (ops, rounds) =
                     (request(reference, shape, number).await, store.stats().holder_rounds);
                 assert_eq!(fork.run(&ops).await, expected.run(&ops).await, "{name}");
                 assert_eq!(store.stats().holder_rounds - rounds, 1, "{name}, request {number}");
             }
-            let searched = sum(|it| it.keys_searched) - searched;
-            let read = sum(|it| it.leaves_suggested) - read;
+            let searched = site.sum(|it| it.keys_searched) - searched;
+            let read = site.sum(|it| it.leaves_suggested) - read;
             // Both holders of a copy search for each key, and without a reach both would read.
             assert!(searched > 0 && read * 10 < searched * 7, "{name}: {read} for {searched}");
         }
-        cluster.stop_and_verify().await;
+        site.end().await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn forks_share_one_look_up_of_a_long_list_though_the_holders_are_slow() {
     let history = History::new(61, 30_000, 8, 500, Field::from_noise).await;
-    let mut cluster = Cluster::new(history, PATIENT).await;
+    let mut site = Site::spread(history).await;
     // Shared lists are kept in a share of this cache.
-    cluster.stop(7).await;
-    cluster.disks.get_mut(&7).unwrap().1.hash_cache_bytes = 16 << 20;
-    cluster.start(7);
-    cluster.run_to(8).await;
-    cluster.folded().await;
-    slow_down(&cluster, Duration::from_millis(250));
-    let (store, reference) = (&cluster.up[&7], &cluster.history.reference);
+    site.restart_with(7, Options { hash_cache_bytes: 16 << 20, ..site.options(7) }).await;
+    site.run_to(8).await;
+    site.slow_down(Duration::from_millis(250));
+    let (store, reference) = (&site.stores[&7], &site.history.reference);
     let tree = TreeId::NULLIFIERS;
     let mut keys: Vec<Field> = (2_000_000..2_024_000).map(Field::from_noise).collect();
     keys.push(key_at(reference, tree, 3_000).await);
@@ -111,39 +112,32 @@ async fn forks_share_one_look_up_of_a_long_list_though_the_holders_are_slow() {
     join_all((0..8).map(ask)).await;
     let rounds = store.stats().holder_rounds - before;
     assert!((steps..2 * steps).contains(&rounds), "{rounds} rounds for {steps} steps");
-    cluster.stop_and_verify().await;
+    site.end().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_request_that_repeats_many_known_writes_sends_no_keys() {
     let history = History::new(62, 30_000, 8, 500, Field::from_noise).await;
-    let mut cluster = Cluster::new(history, PATIENT).await;
-    cluster.run_to(8).await;
-    cluster.folded().await;
+    let mut site = Site::spread(history).await;
+    site.run_to(8).await;
     // With one copy left, no hedged search can end late and be counted.
     for id in [2, 3, 5, 6] {
-        cluster.stop(id).await;
+        site.stop(id).await;
     }
     let keys = |n: u64| (0..50).map(move |at| Field::from_noise(3_000_000 + 50 * n + at));
     let write = |n| Op::from(Write::default().with(TreeId::NULLIFIERS, keys(n)));
     let ops: Vec<Op> = (0..10).map(write).chain([Read::Roots.into()]).collect();
-    let searched = || cluster.up.values().map(|it| it.stats().keys_searched).sum::<u64>();
-    let expected = cluster.history.reference.fork(None).unwrap().run(&ops).await;
+    let searched = || site.sum(|it| it.keys_searched);
+    let expected = site.history.reference.fork(None).unwrap().run(&ops).await;
 
-    let mut first = cluster.up[&7].fork(None).unwrap();
+    let mut first = site.stores[&7].fork(None).unwrap();
     assert_eq!(first.run(&ops).await, expected);
     let before = searched();
     assert!(before >= 500);
-    assert_eq!(cluster.up[&7].fork(None).unwrap().run(&ops).await, expected);
+    assert_eq!(site.stores[&7].fork(None).unwrap().run(&ops).await, expected);
     assert_eq!(searched(), before);
     drop(first);
-    cluster.stop_and_verify().await;
-}
-
-/// Holders that take this long over each request.
-fn slow_down(cluster: &Cluster, delay: Duration) {
-    *cluster.net.hook.lock() =
-        Some(Arc::new(move |_, _| tokio::time::sleep(delay).map(Ok).boxed()));
+    site.end().await;
 }
 
 fn nullifiers(keys: std::ops::Range<u64>) -> Op {
@@ -153,44 +147,44 @@ fn nullifiers(keys: std::ops::Range<u64>) -> Op {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn forks_that_make_the_same_write_share_its_round_though_the_holders_are_slow() {
     let history = History::new(63, 30_000, 0, 1, Field::from_noise).await;
-    let mut cluster = Cluster::new(history, PATIENT).await;
-    cluster.check().await;
-    let store = &cluster.up[&7];
+    let site = Site::spread(history).await;
+    site.check_all().await;
+    let store = &site.stores[&7];
     let mut forks = Vec::from_iter((0..8).map(|_| store.fork(None).unwrap()));
     for fork in &mut forks {
         fork.run_one(nullifiers(0..10)).await.unwrap();
     }
-    slow_down(&cluster, Duration::from_millis(100));
+    site.slow_down(Duration::from_millis(100));
     let before = store.stats().holder_rounds;
     let written = join_all(forks.iter_mut().map(|fork| fork.run_one(nullifiers(10..100)))).await;
     assert!(written.iter().all(Result::is_ok));
     // Each fork also fetches the nodes beside the tree's end.
     assert_eq!(store.stats().holder_rounds - before, 8 + 1);
     drop(forks);
-    cluster.stop_and_verify().await;
+    site.end().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_request_of_many_long_writes_asks_for_each_key_once_in_full_rounds() {
     let history = History::new(64, 30_000, 0, 1, Field::from_noise).await;
-    let mut cluster = Cluster::new(history, PATIENT).await;
-    cluster.check().await;
+    let site = Site::spread(history).await;
+    site.check_all().await;
     let ops = Vec::from_iter((0..12).map(|n| nullifiers(2000 * n..2000 * (n + 1))));
-    let store = &cluster.up[&7];
+    let store = &site.stores[&7];
     let before = store.stats().holder_rounds;
     assert!(store.fork(None).unwrap().run(&ops).await.iter().all(Result::is_ok));
     // Three stretches of 8,000 keys.
     assert_eq!(store.stats().holder_rounds - before, 3 * 8000_u64.div_ceil(512));
-    cluster.stop_and_verify().await;
+    site.end().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn holders_that_are_overloaded_are_asked_for_nothing_twice() {
     let history = History::new(65, 30_000, 0, 1, Field::from_noise).await;
-    let mut cluster = Cluster::new(history, PATIENT).await;
-    cluster.check().await;
-    slow_down(&cluster, Duration::from_millis(60));
-    let (store, before) = (&cluster.up[&7], cluster.up[&7].stats().holder_rounds);
+    let site = Site::spread(history).await;
+    site.check_all().await;
+    site.slow_down(Duration::from_millis(60));
+    let (store, before) = (&site.stores[&7], site.stores[&7].stats().holder_rounds);
     // 256 rounds go 8 at a time, so the last ones queue for about two seconds.
     let write = async |n: u64| {
         let write = nullifiers(4000 * n..4000 * (n + 1));
@@ -198,5 +192,5 @@ async fn holders_that_are_overloaded_are_asked_for_nothing_twice() {
     };
     join_all((0..32).map(write)).await;
     assert_eq!(store.stats().holder_rounds - before, 32 * 8);
-    cluster.stop_and_verify().await;
+    site.end().await;
 }

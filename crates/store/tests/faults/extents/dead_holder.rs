@@ -1,36 +1,31 @@
 //! A holder that is gone fails the work that needs it, and no other.
 
-use crate::history::{History, quick_options};
-use crate::net::Net;
-use forkwood_store::{Options, Spread, Store};
+use super::{BARE, Site};
+use crate::history::History;
 use forkwood_trees::{
     BlockNumber, Code, Field, LeafIndex, Op, Read, ServerId, TreeId, WitnessKind, Write,
 };
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use std::{sync::Arc, time::Duration};
-use tempfile::{TempDir, tempdir};
 use tokio::time::{Instant, sleep_until};
 
-/// One copy on two servers.
-async fn pair(history: &History) -> (Net, Store, Vec<TempDir>) {
-    let (net, mut stores, mut dirs) = (Net::default(), Vec::new(), Vec::new());
-    for id in [1, 2] {
-        let dir = tempdir().unwrap();
-        let spread = Some(Spread::dealt(id, 1, 2));
-        let options = Options { spread, ..quick_options(dir.path()) };
-        stores.push(history.create(dir.path(), &options).unwrap());
-        net.join(ServerId(id), stores.last().unwrap());
-        dirs.push(dir);
+/// One copy on holders 11 and 12.
+async fn pair(seed: u64) -> Site {
+    let mut site = Site::new(History::new(seed, 60_000, 0, 1, Field::from_noise).await, 12);
+    for (id, first) in [(11, 0), (12, 1)] {
+        let share = Vec::from_iter(site.all_extents().into_iter().skip(first).step_by(2));
+        site.fleet.seed(id, &share).await;
     }
-    history.check(&stores[0], 4001).await;
-    (net, stores.remove(0), dirs)
+    site.run_to(0).await;
+    site.history.check(&site.stores[&BARE], 4001).await;
+    site
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_read_that_fails_leaves_the_others_of_its_request_answered() {
-    let history = History::new(40, 60_000, 0, 1, Field::from_noise).await;
-    let (net, store, _dirs) = pair(&history).await;
-    net.leave(ServerId(2)).await;
+    let site = pair(40).await;
+    let (history, net, store) = (&site.history, &site.fleet.net, &site.stores[&BARE]);
+    net.leave(ServerId(12)).await;
     let [local, remote] =
         [1, 4097].map(|index| Read::Leaf { tree: TreeId::NOTES, index: LeafIndex(index) });
     let reads = [local.clone(), remote.clone(), Read::Roots, remote, local];
@@ -47,8 +42,8 @@ async fn a_read_that_fails_leaves_the_others_of_its_request_answered() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_fork_does_not_wait_for_a_look_up_that_only_another_needs() {
-    let history = History::new(41, 60_000, 0, 1, Field::from_noise).await;
-    let (net, store, _dirs) = pair(&history).await;
+    let site = pair(41).await;
+    let (net, store) = (&site.fleet.net, &site.stores[&BARE]);
     *net.hook.lock() = Some(Arc::new(|_, _| Box::pin(std::future::pending())));
     // Padding is a step that needs no holder.
     let write = |keys: std::ops::Range<u64>| {
@@ -65,8 +60,8 @@ async fn a_fork_does_not_wait_for_a_look_up_that_only_another_needs() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_fork_outlives_a_break_of_five_seconds_between_its_server_and_a_holder() {
-    let history = History::new(42, 60_000, 0, 1, Field::from_noise).await;
-    let (net, store, _dirs) = pair(&history).await;
+    let site = pair(42).await;
+    let (history, net, store) = (&site.history, &site.fleet.net, &site.stores[&BARE]);
     // A lost request for a new connection is sent again after a second.
     let mended = Instant::now() + Duration::from_secs(6);
     *net.hook.lock() = Some(Arc::new(move |_, _| Box::pin(sleep_until(mended).map(Ok))));

@@ -1,0 +1,116 @@
+//! Whom the floor of a spread base waits for, and for how long.
+
+use crate::disks::simulate;
+use crate::harness::{Cluster, HISTORY_BLOCKS, sample};
+use crate::holders::{Running, spread};
+use forkwood_control::Entry;
+use forkwood_disk::Simulator;
+use forkwood_replica::{Phase, ReplicaConfig};
+use forkwood_trees::{AttemptId, BlockNumber, ExtentLevel, ServerId};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const VOTER: ServerId = ServerId(1);
+const FOLLOWER: ServerId = ServerId(2);
+/// Long enough for several heartbeats and plans.
+const A_WHILE: Duration = Duration::from_secs(6);
+
+/// A voter with three holders, and the disk of a follower that has yet to start.
+async fn founded(edit: impl Fn(&mut ReplicaConfig)) -> (Cluster, Simulator, [Running; 3]) {
+    let cluster = Cluster::founded(1, 1, edit).await;
+    cluster.start_all([VOTER]).await;
+    let small = Entry::SetLevel(ExtentLevel::MIN);
+    cluster.replica(VOTER).change_map(AttemptId(1), small).await.unwrap();
+    commit(&cluster, 2 * HISTORY_BLOCKS).await;
+    std::fs::create_dir_all(cluster.data_dir(FOLLOWER)).unwrap();
+    let (disk, holders) = (simulate(&cluster, FOLLOWER), spread(&cluster).await);
+    (cluster, disk, holders)
+}
+
+async fn commit(cluster: &Cluster, blocks: u64) {
+    for _ in 0..blocks {
+        cluster.commit(VOTER).await;
+    }
+}
+
+fn folded(cluster: &Cluster) -> BlockNumber {
+    cluster.replica(VOTER).store().unwrap().stats().folded
+}
+
+/// The floor rises by batches of 8 blocks.
+async fn until_folded_but_for(cluster: &Cluster, layers: u64) {
+    let oldest = cluster.current(VOTER).await.chain().oldest.number;
+    cluster.until("the layers go", || folded(cluster).0 + layers >= oldest.0).await;
+}
+
+async fn start_a_copy_that_hangs(cluster: &Cluster) {
+    cluster.commit_leaves(VOTER, 4000).await;
+    cluster.wire.throttle_calls_of(FOLLOWER, 20_000);
+    cluster.start(FOLLOWER).await;
+    cluster.until("it copies", || cluster.status(FOLLOWER).phase == Phase::Copying).await;
+    sleep(A_WHILE).await;
+}
+
+async fn assert_catches_up(cluster: &Cluster, disk: &Simulator) {
+    disk.set_full_under(None);
+    let applied = |id| cluster.status(id).applied_entries;
+    cluster.until("it has caught up", || applied(FOLLOWER) >= applied(VOTER)).await;
+    cluster.until_serving(FOLLOWER).await;
+    cluster.assert_all_at(&*cluster.commit(VOTER).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pin_on_one_server_holds_back_the_others() {
+    let (cluster, _disk, _holders) = founded(|_| {}).await;
+    cluster.start_all([FOLLOWER]).await;
+    commit(&cluster, 8).await;
+    let store = cluster.current(FOLLOWER).await;
+    let (pinned, reads) = (store.snapshot(store.tip().number).unwrap(), sample(&store.tip()));
+    let (block, expected) = (pinned.header().number, pinned.read(&reads).await);
+    commit(&cluster, 24).await;
+    until_folded_but_for(&cluster, 24 + 7).await;
+    sleep(A_WHILE).await;
+    assert!(folded(&cluster) <= block && expected.iter().all(Result::is_ok));
+    assert_eq!(pinned.read(&reads).await, expected);
+    drop(pinned);
+    until_folded_but_for(&cluster, 7).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_servers_copy_is_waited_for_and_one_that_hangs_only_within_the_budget() {
+    let (cluster, disk, _holders) = founded(|config| config.store.pin_budget_layers = 24).await;
+    start_a_copy_that_hangs(&cluster).await;
+    let before = folded(&cluster);
+    commit(&cluster, 20).await;
+    sleep(A_WHILE).await;
+    assert_eq!(folded(&cluster), before, "the layers that it will need are gone");
+    commit(&cluster, 20).await;
+    until_folded_but_for(&cluster, 24).await;
+    assert_eq!(cluster.status(FOLLOWER).phase, Phase::Copying);
+    cluster.wire.heal();
+    assert_catches_up(&cluster, &disk).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_server_is_passed_over_by_the_budget_or_the_time_and_catches_up_once_it_has_room() {
+    let by_budget = |config: &mut ReplicaConfig| config.store.pin_budget_layers = 2;
+    let by_time = |config: &mut ReplicaConfig| config.store.pin_deadline = Duration::from_secs(5);
+    let run = async |edit: fn(&mut ReplicaConfig), kept| {
+        let (cluster, disk, _holders) = founded(edit).await;
+        cluster.start_all([FOLLOWER]).await;
+        disk.set_full_under(Some(&cluster.data_dir(FOLLOWER)));
+        commit(&cluster, 16).await;
+        until_folded_but_for(&cluster, kept).await;
+        assert_catches_up(&cluster, &disk).await;
+    };
+    tokio::join!(run(by_budget, 2), run(by_time, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_archive_holds_back_no_fold() {
+    let (cluster, _disk, _holders) = founded(|it| it.store.archive = it.id == FOLLOWER).await;
+    cluster.start_all([FOLLOWER]).await;
+    cluster.kill(FOLLOWER).await;
+    commit(&cluster, 24).await;
+    until_folded_but_for(&cluster, 7).await;
+}
