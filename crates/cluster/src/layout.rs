@@ -7,21 +7,24 @@
 //! client.toml    an admin's client config, with its certificate beside it
 //! ```
 
-use crate::{Authority, DEFAULT_DAYS};
+use crate::{Authority, DEFAULT_DAYS, dealing::USUAL_ZONES};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::ClientConfig;
+use forkwood_control::FirstHolders;
 use forkwood_disk::{Disk, Scratch};
 use forkwood_server::credentials::{Access, Revoked};
-use forkwood_server::{Member, Role, ServerConfig};
+use forkwood_server::{HolderSettings, Member, Role, ServerConfig};
 use forkwood_store::{Spread, base::PartId, load::StripeRoots};
 use forkwood_trees::{Genesis, ServerId};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 pub const CLIENT_FILE: &str = "client.toml";
 pub const SERVER_FILE: &str = "server.toml";
 pub const GENESIS_FILE: &str = "genesis.toml";
+/// Beside the genesis, unless the cluster begins with whole bases and the default settings.
+pub const HOLDERS_FILE: &str = "first-holders.toml";
 /// Beside the genesis of a seeded, spread base: it spares a server hashing the others' parts.
 pub const ROOTS_FILE: &str = "seed-roots";
 
@@ -30,6 +33,8 @@ const LAST_ID_FILE: &str = "authority/last-id";
 /// What a server that joins is to hold. By default, nothing of a spread base.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holding {
+    /// Makes it a holder in this zone.
+    pub zone: Option<String>,
     pub copy: Option<u16>,
     pub parts: Vec<u16>,
     /// A whole base, and every block from now on.
@@ -135,6 +140,7 @@ impl Layout {
         &self,
         members: &[Member],
         spreading: Spreading,
+        first: &FirstHolders,
         genesis: &Genesis,
         mut adjust: impl FnMut(&mut ServerConfig) -> Result<()>,
     ) -> Result<()> {
@@ -151,10 +157,16 @@ impl Layout {
             let mut config =
                 ServerConfig::new(cluster.clone(), own.id, "data".into(), known.cloned().collect());
             config.spread = spreading.place(place, voters)?;
+            let zone = first.holders.get(&own.id).map(|site| site.zone.clone());
+            config.holder = zone.map(|zone| HolderSettings { zone, disk_bytes: None });
             config.revoked = revoked.clone();
             adjust(&mut config)?;
+            // An archive joins, and is not founded.
+            let is_founder = !config.archive;
             self.write_server(&self.dir, &authority, config)?;
-            write(&self.server_dir(own.id).join(GENESIS_FILE), &genesis.to_toml())?;
+            if is_founder {
+                write(&self.server_dir(own.id).join(GENESIS_FILE), &genesis.to_toml())?;
+            }
         }
         Ok(())
     }
@@ -169,6 +181,25 @@ impl Layout {
         let write =
             |id| Disk::default().write_atomic(&self.server_dir(id).join(ROOTS_FILE), &roots);
         Ok(self.server_ids()?.into_iter().try_for_each(write)?)
+    }
+
+    /// Tells each founder of all the holders, so that it can work out its own share.
+    pub fn write_first_holders(&self, first: &FirstHolders, ids: &[ServerId]) -> Result<()> {
+        let text = toml::to_string(first)?;
+        ids.iter().try_for_each(|&id| write(&self.server_dir(id).join(HOLDERS_FILE), &text))
+    }
+
+    /// Where one more holder is most use: in the zone that has fewest of the configs here.
+    pub fn emptiest_zone(&self) -> Result<String> {
+        let mut counts = BTreeMap::<String, usize>::new();
+        for id in self.server_ids()? {
+            if let Some(holder) = self.server_config(id)?.holder {
+                *counts.entry(holder.zone).or_default() += 1;
+            }
+        }
+        let unused = (1..).map(|it: u32| it.to_string()).find(|it| !counts.contains_key(it));
+        counts.extend(unused.filter(|_| counts.len() < USUAL_ZONES.into()).map(|it| (it, 0)));
+        Ok(counts.into_iter().min_by_key(|(_, count)| *count).expect("there is a zone").0)
     }
 
     /// The identities that any config here revokes.
@@ -206,12 +237,14 @@ impl Layout {
         holding: &Holding,
         adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
     ) -> Result<Member> {
-        let (id, mut config) = (self.next_id()?, self.template(holding)?);
+        let (id, mut config) = (self.next_id()?, self.template(role, holding)?);
         let member = Member { id, address, role };
         config.members.retain(|other| other.role == Role::Voter && other.address != member.address);
         config.members.push(member.clone());
         (config.id, config.listen) = (member.id, None);
         config.dial.clear();
+        let disk_bytes = config.holder.and_then(|it| it.disk_bytes);
+        config.holder = holding.zone.clone().map(|zone| HolderSettings { zone, disk_bytes });
         config.revoked = self.revoked()?;
         match &mut config.spread {
             // Its disk is for old blocks, and so is its time.
@@ -223,7 +256,7 @@ impl Layout {
                 spread.copy = holding.copy.unwrap_or(by_id);
                 spread.holds = holding.parts.iter().copied().map(PartId::from).collect();
             }
-            None => ensure!(*holding == Holding::default(), "this cluster's base is not spread"),
+            None => ensure!(holding.copy.is_none(), "this cluster's base is not spread"),
         }
         adjust(&mut config)?;
         config.validate()?;
@@ -233,7 +266,7 @@ impl Layout {
 
     /// The newest config that is no archive's, and keeps the base as the voters do. An ended
     /// archive's no longer says that it was one, but still has a whole base and takes no clients.
-    fn template(&self, holding: &Holding) -> Result<ServerConfig> {
+    fn template(&self, role: Role, holding: &Holding) -> Result<ServerConfig> {
         let configs = self.server_ids()?.into_iter().map(|id| self.server_config(id));
         let configs = configs.collect::<Result<Vec<_>>>()?;
         // The holders of a growth may never start. Once they have every part, it spreads the voters.
@@ -241,9 +274,14 @@ impl Layout {
             let is_a_voter = it.member().is_ok_and(|member| member.role == Role::Voter);
             it.spread.as_ref().is_some_and(|spread| is_a_voter || !spread.from_whole_base)
         };
-        let is_spread = *holding != Holding::default() || configs.iter().any(shows_spread);
+        let is_spread = holding.copy.is_some() || configs.iter().any(shows_spread);
         let rank = |it: &ServerConfig| {
-            (it.spread.is_some() == is_spread, it.spread.is_some() || it.takes_clients)
+            let only_holds = it.member().is_ok_and(|member| member.role == Role::Holder);
+            (
+                only_holds == (role == Role::Holder),
+                it.spread.is_some() == is_spread,
+                it.spread.is_some() || it.takes_clients,
+            )
         };
         let template = configs.into_iter().filter(|it| !it.archive).max_by_key(rank);
         template.context("the directory has only archives")

@@ -104,11 +104,13 @@ pub struct Heartbeats {
     now_ms: u64,
     led_since_ms: u64,
     last: BTreeMap<ServerId, (u64, Heartbeat)>,
+    /// When each server last reported as a holder. One with both roles may give that one up.
+    held_ms: BTreeMap<ServerId, u64>,
 }
 
 impl Heartbeats {
     /// A server that has been silent for this long no longer *answers*.
-    const ANSWER_MS: u64 = 5_000;
+    pub(crate) const ANSWER_MS: u64 = 5_000;
 
     /// Call it when this server begins to lead.
     pub fn take_over(&mut self) {
@@ -122,12 +124,18 @@ impl Heartbeats {
 
     /// Takes a heartbeat that has just come.
     pub fn hear(&mut self, server: ServerId, heartbeat: Heartbeat) {
+        self.held_ms.extend(heartbeat.holder.is_some().then_some((server, self.now_ms)));
         self.last.insert(server, (self.now_ms, heartbeat));
     }
 
     /// How long leaders have listened in vain for this server.
     pub fn silent_ms(&self, server: ServerId) -> u64 {
         self.now_ms - self.last.get(&server).map_or(0, |(at_ms, _)| *at_ms)
+    }
+
+    /// [`Heartbeats::silent_ms`] of a server as a holder.
+    pub(crate) fn holder_silent_ms(&self, server: ServerId) -> u64 {
+        self.now_ms - self.held_ms.get(&server).unwrap_or(&0)
     }
 
     /// The last heartbeat of a server, if it answers.

@@ -26,10 +26,12 @@ mod orders;
 mod plan;
 
 mod departures;
+mod first_holders;
 mod health;
 
 pub use chain::{Chain, leaf_bytes};
 pub use entry::{Change, Entry};
+pub use first_holders::FirstHolders;
 pub use health::{ExtentCounts, ExtentState, Health, Warning, ZoneHealth};
 pub use heartbeat::{Capacity, ForkServerReport, Have, Heartbeat, Heartbeats, HolderReport};
 pub use map::{CopyId, Floor, Holder, Holding, Map, Site, Stage, Version};

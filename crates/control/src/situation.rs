@@ -29,11 +29,17 @@ impl<'a> Situation<'a> {
             && self.heartbeats.fresh(server).is_none()
     }
 
+    /// [`Situation::is_dead`] as a holder. It may live on as a fork server.
+    pub(crate) fn is_dead_holder(self, holder: ServerId) -> bool {
+        let limit_ms = self.map.settings.dead_after_ms.max(Heartbeats::ANSWER_MS);
+        self.heartbeats.holder_silent_ms(holder) >= limit_ms
+    }
+
     /// Whether a holder is dead, or answers but has got nothing done for as long.
     pub(crate) fn has_failed(self, holder: ServerId) -> bool {
         match self.report(holder) {
             Some(report) => report.stalled_ms >= self.map.settings.dead_after_ms,
-            None => self.is_dead(holder),
+            None => self.is_dead_holder(holder),
         }
     }
 

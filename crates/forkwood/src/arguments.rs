@@ -3,8 +3,9 @@
 use anyhow::{Context, Result, bail, ensure};
 use forkwood_client::{Client, ClientConfig, read_settings};
 use forkwood_cluster::layout::Holding;
+use forkwood_server::Role;
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
-use forkwood_trees::{Genesis, Seed};
+use forkwood_trees::{ExtentLevel, Genesis, Seed};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -138,6 +139,12 @@ impl Confirmation {
 /// What a server that joins is to hold.
 #[derive(clap::Args)]
 pub struct HoldingArgs {
+    /// Make it a holder, which keeps extents of the base and takes no clients
+    #[arg(long, conflicts_with_all = ["voter", "archive"])]
+    pub holder: bool,
+    /// A holder's failure zone. Without --holder, the server is a holder besides its other role
+    #[arg(long, value_name = "NAME", conflicts_with = "archive")]
+    pub zone: Option<String>,
     /// Its failure zone, which is the copy of a spread base that it belongs to, from 1
     #[arg(long, value_name = "N")]
     copy: Option<u16>,
@@ -149,8 +156,22 @@ pub struct HoldingArgs {
     archive: bool,
 }
 
+impl HoldingArgs {
+    pub fn role(&self, is_voter: bool) -> Role {
+        match (is_voter, self.holder) {
+            (true, _) => Role::Voter,
+            (_, true) => Role::Holder,
+            _ => Role::Follower,
+        }
+    }
+}
+
+pub fn extent_level(text: &str) -> Result<ExtentLevel> {
+    Ok(text.parse::<u8>()?.try_into()?)
+}
+
 impl From<HoldingArgs> for Holding {
-    fn from(HoldingArgs { copy, holds, archive }: HoldingArgs) -> Self {
-        Self { copy, parts: holds, archive }
+    fn from(HoldingArgs { zone, copy, holds, archive, .. }: HoldingArgs) -> Self {
+        Self { zone, copy, parts: holds, archive }
     }
 }

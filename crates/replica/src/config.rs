@@ -1,12 +1,15 @@
 //! What a replica is told when it starts.
 
 use crate::revoked::KnownRevocations;
+use forkwood_control::{FirstHolders, Site};
+use forkwood_proto::proto::ServerStatus;
 use forkwood_trees::{Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt, io,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 use tokio::sync::watch;
@@ -23,6 +26,8 @@ pub enum Role {
     Voter,
     /// Serves forks and reads and forwards commits, but has no say.
     Follower,
+    /// Only keeps extents of the base. It is in the map, and is no member that clients hear of.
+    Holder,
 }
 
 impl fmt::Display for Role {
@@ -43,17 +48,45 @@ pub struct Member {
 
 /// Is shown the certificate of a peer that was dialled. It refuses the connection, or gives a
 /// future that says when, and why, the connection must end.
-pub type AdmitPeer = std::sync::Arc<dyn Fn(&[u8]) -> std::io::Result<Expulsion> + Send + Sync>;
+pub type AdmitPeer = Arc<dyn Fn(&[u8]) -> std::io::Result<Expulsion> + Send + Sync>;
 pub type Expulsion = futures::future::BoxFuture<'static, &'static str>;
 
 pub type TuneSocket = fn(&tokio::net::TcpStream) -> std::io::Result<()>;
+
+/// Gives what only a server's process knows of it, such as its CPU time. It may block.
+#[derive(Clone)]
+pub struct StatusSource(pub Arc<dyn Fn() -> ServerStatus + Send + Sync>);
+
+impl Default for StatusSource {
+    fn default() -> Self {
+        Self(Arc::new(ServerStatus::default))
+    }
+}
+
+impl fmt::Debug for StatusSource {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("StatusSource")
+    }
+}
+
+/// What a holder is told about itself.
+#[derive(Clone, Debug)]
+pub struct HolderConfig {
+    pub site: Site,
+    /// The most disk that it offers, if not all that is free.
+    pub disk_bytes: Option<u64>,
+    /// The memory in which its key indexes must fit.
+    pub index_memory_bytes: u64,
+    /// The figures of its process, to which it adds those of its extents.
+    pub process: StatusSource,
+}
 
 #[derive(Clone)]
 pub struct ReplicaConfig {
     /// A name that no other cluster has. Peers and data directories with another are refused.
     pub cluster: String,
     pub id: ServerId,
-    /// The store lies in this directory itself, and the log in `raft/` within it.
+    /// The store lies in this directory itself, the log in `raft/`, and extents in `extents/`.
     pub data_dir: PathBuf,
     /// Where a voter records the newest voters. It must not go back in time with `data_dir`.
     pub voters_file: PathBuf,
@@ -63,7 +96,7 @@ pub struct ReplicaConfig {
     /// Where this server dials a peer, if not at its address. Clients are not told.
     pub dial: BTreeMap<ServerId, String>,
     /// `None` dials without TLS.
-    pub tls: Option<std::sync::Arc<rustls::ClientConfig>>,
+    pub tls: Option<Arc<rustls::ClientConfig>>,
     /// `None` admits every peer that TLS does.
     pub admit_peer: Option<AdmitPeer>,
     /// The replica adds each revocation that it learns of, and logs those that are here at its start.
@@ -71,6 +104,10 @@ pub struct ReplicaConfig {
     /// Whether no cluster before this one had its certificate authority. If one may have, a founder
     /// keeps the revocations of the cluster that its data was restored from.
     pub has_new_authority: bool,
+    /// For a founder.
+    pub first_holders: FirstHolders,
+    /// If it keeps extents, as a voter or a follower may too.
+    pub holder: Option<HolderConfig>,
     /// Sets the options of each connection that this server dials.
     pub tune_socket: TuneSocket,
     pub store: forkwood_store::Options,
@@ -103,6 +140,8 @@ impl ReplicaConfig {
             admit_peer: None,
             revocations: watch::Sender::default(),
             has_new_authority: false,
+            first_holders: FirstHolders::default(),
+            holder: None,
             tune_socket: |tcp| tcp.set_nodelay(true),
             store: Default::default(),
             leader_lease: Duration::from_millis(500),
@@ -141,6 +180,10 @@ impl ReplicaConfig {
 
     fn has_voters_file_in_data_dir(&self) -> io::Result<bool> {
         Ok(resolved(&self.voters_file)?.starts_with(resolved(&self.data_dir)?))
+    }
+
+    pub(crate) fn extents_dir(&self) -> PathBuf {
+        self.data_dir.join(forkwood_store::EXTENTS)
     }
 
     pub(crate) fn voter_ids(&self) -> impl Iterator<Item = ServerId> {

@@ -7,7 +7,7 @@ use crate::{
     raft::{Files, voters_file},
     succession,
 };
-use forkwood_store::{Contents, NoPeers, Options, Store, Work};
+use forkwood_store::{Contents, Holder, NoPeers, Options, Store, Work};
 use forkwood_trees::{Code, Error, Genesis, Result};
 
 /// Creates a founding server's data. It blocks. A store that is there already is kept, and must be
@@ -48,13 +48,24 @@ pub fn found_with(
         ));
     }
     check_has_not_run(config)?;
-    if found.contents != Contents::Store {
-        found.check_is_vacant()?;
+    let has_data = match role {
+        Role::Holder => Holder::exists(&config.extents_dir()),
+        _ => found.contents == Contents::Store,
+    };
+    if !has_data {
+        // Nothing but the marker shows a holder's files to be those of a cut creation.
+        if !(is_resumed && role == Role::Holder) {
+            found.check_is_vacant()?;
+        }
         claim.begin(Work::Found, "")?;
         if let Err(error) = create(&options) {
             claim.clear()?;
             return claim.finish().and(Err(error));
         }
+    }
+    if role == Role::Holder {
+        claim.begin(Work::Found, "")?;
+        return mark_as_own(config).and_then(|()| claim.finish());
     }
     // Earlier releases left nothing else to know a follower by.
     let had = Position::of_stamp(&Store::stamp_in(dir, &options)?, config);

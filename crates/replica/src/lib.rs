@@ -72,13 +72,15 @@ mod voter;
 mod voter_sets;
 mod watched;
 
-pub use config::{AdmitPeer, Member, ReplicaConfig, Role, default_voters_file};
+pub use config::{
+    AdmitPeer, HolderConfig, Member, ReplicaConfig, Role, StatusSource, default_voters_file,
+};
 pub use founding::{found, found_with};
-pub use holder::{HolderConfig, HolderServer};
+pub use holder::HolderServer;
 pub use load_reports::LoadReport;
 pub use peer::{ENTRY_BYTES_HEADER, PeerService, RPC_MARK};
 pub use raft::verify_log;
 pub use replica::Replica;
 pub use revoked::{KnownRevocations, Revocations, Revoked};
-pub use status::{AdminCommand, Losses, Phase, ReplicaStatus, StatusSource};
+pub use status::{AdminCommand, Losses, Phase, ReplicaStatus};
 pub use survivors::{Renumbered, Survivors};

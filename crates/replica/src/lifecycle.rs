@@ -1,9 +1,11 @@
 //! Starts a replica's tasks, and stops them.
 
 use crate::{
-    Role, agreement, confirm, control, copy, directory, disk_watch,
+    ReplicaConfig, Role, agreement, confirm, control, copy, directory, disk_watch,
     enlist::{declare_archive, enlist},
-    feed, gossip, holders,
+    feed, gossip,
+    holder::Holding,
+    holders,
     node::{Node, blocking},
     raft::Host,
     relay, reserve, revoke, scrub,
@@ -20,7 +22,8 @@ const SYNC_EVERY: Duration = Duration::from_millis(500);
 const DISK_CHECK_EVERY: Duration = Duration::from_millis(100);
 const LAST_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub async fn start(node: Arc<Host>) -> Result<()> {
+/// Returns its other role, if it has both. `unclaimed` is its config, without its directory's claim.
+pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<Holding>> {
     agreement::check_not_diverged(&node)?;
     let config = node.config.clone();
     blocking(move || {
@@ -39,6 +42,11 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
             opened => opened.map_err(OpenError::into_error)?,
         }
     }
+    let holding = Holding::start(unclaimed).await?;
+    let holder = holding.as_ref().map(|it| it.0.clone());
+    if let (node, Some(holder)) = (node.clone(), holder.clone()) {
+        node.clone().spawn(async move { node.halt(holder.stopped().await) });
+    }
     match node.me.role {
         Role::Voter => {
             node.progress.lock().waiting = Some("it is reading its log".into());
@@ -51,6 +59,7 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
             node.spawn(relay::recheck_suspects(node.shared.clone()));
             node.spawn(sync_store(node.shared.clone()));
         }
+        Role::Holder => return Err(Code::InvalidArgument.because("a holder has no replica")),
     }
     node.tasks.spawn(agreement::stop_when_diverged(node.shared.clone()));
     node.spawn(scrub::scrub_chain(node.shared.clone()));
@@ -64,8 +73,8 @@ pub async fn start(node: Arc<Host>) -> Result<()> {
     node.spawn(reserve::run(node.shared.clone()));
     node.spawn(watch_disk(node.shared.clone()));
     node.spawn(control::leading::run(node.clone()));
-    node.spawn(control::obeying::run(node.shared.clone()));
-    Ok(())
+    node.spawn(control::obeying::run(node.shared.clone(), holder));
+    Ok(holding)
 }
 
 /// Hands over the leadership, stops every task, and closes the store.

@@ -56,7 +56,7 @@ struct Changes {
 
 impl Position {
     /// Where every founder starts: past one entry that names the voters.
-    pub fn founding(config: &ReplicaConfig, store: &Store) -> Self {
+    pub fn founding(config: &ReplicaConfig, store: &Store) -> Result<Self> {
         let voters: BTreeMap<_, _> = config
             .members
             .iter()
@@ -66,19 +66,25 @@ impl Position {
         let chain = store.chain();
         let state = (store.genesis().to_toml(), chain.tip, chain.finalized, chain.next_number);
         let agreed = (state, chain.history_blocks, voters.keys().collect::<Vec<_>>());
+        let mut agreed = codec::encode(&agreed);
+        let sizes = Vec::from_iter(chain.oldest.trees.iter().map(|tree| tree.size));
+        let map = config.first_holders.map(store.genesis(), chain.oldest.number, &sizes)?;
+        if map != Map::default() {
+            agreed.extend(codec::encode(&map));
+        }
         let last = Some(LogId::new(Leadership { term: 0, node_id: ServerId(0) }, 0));
-        Self {
+        Ok(Self {
             last,
             cluster: config.cluster.clone(),
-            founding: blake3::hash(&codec::encode(&agreed)).as_bytes()[..16].to_vec(),
+            founding: blake3::hash(&agreed).as_bytes()[..16].to_vec(),
             leaps: Vec::new(),
             voters: Voters::new(last, voters.into()),
             followers: BTreeMap::new(),
             changes: Changes::default(),
             archives: BTreeSet::new(),
             registry: Registry::default(),
-            map: Arc::default(),
-        }
+            map: map.into(),
+        })
     }
 
     /// Reads a store's stamp, and refuses a store that is not of this cluster.

@@ -5,11 +5,14 @@ use crate::{
     StatusSource, admin,
     consensus::Action,
     control::{obeying::ask_leader, overview},
+    holder::Holding,
     lifecycle,
     node::{Node, joined},
     peer::{PeerService, ToLeader},
     raft::{Host, lost},
-    revoke, submit,
+    revoke,
+    service::Roles,
+    submit,
 };
 use bytes::Bytes;
 use forkwood_control::{Entry, Health, Map};
@@ -40,6 +43,8 @@ pub struct Replica {
 /// Replication has threads of its own, so that busy forks cannot delay a heartbeat or a commit.
 struct Owner {
     node: Arc<Host>,
+    roles: Option<Arc<Roles>>,
+    holding: Mutex<Option<Holding>>,
     runtime: Option<Runtime>,
     /// Held from before the first look at the directory until nothing more is done there.
     claim: Mutex<Option<Arc<Claim>>>,
@@ -50,6 +55,7 @@ impl Drop for Owner {
         self.node.halt(Code::Unavailable.because("it was dropped"));
         self.node.replace_run(None).inspect(|run| run.log.abandon());
         self.node.applier.discard();
+        self.holding.get_mut().take();
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
@@ -59,6 +65,7 @@ impl Replica {
     /// served. On an empty directory it joins the cluster, and never founds one.
     pub async fn start(mut config: ReplicaConfig) -> Result<Self> {
         config.me()?;
+        let unclaimed = config.clone();
         let claim = Mutex::new(Some(config.store.claim(&config.data_dir)?));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -67,9 +74,12 @@ impl Replica {
             .enable_all()
             .build()?;
         let node = Arc::new(Host::new(Node::new(config, runtime.handle().clone())?));
-        let owner = Arc::new(Owner { node: node.clone(), runtime: Some(runtime), claim });
-        joined(node.runtime.spawn(lifecycle::start(node.clone())).await)??;
-        Ok(Self { node, owner, client: None })
+        let (runtime, holding) = (Some(runtime), Mutex::default());
+        let mut owner = Owner { node: node.clone(), roles: None, holding, runtime, claim };
+        let holding = joined(node.runtime.spawn(lifecycle::start(node.clone(), unclaimed)).await)??;
+        owner.roles = holding.as_ref().map(|holding| Roles::join(&node, &holding.0));
+        owner.holding = holding.into();
+        Ok(Self { node, owner: owner.into(), client: None })
     }
 
     /// A handle whose commands fail once `identity` is revoked, however far behind this server is.
@@ -85,7 +95,10 @@ impl Replica {
 
     /// For peers only: whoever reaches it can rewrite the log.
     pub fn peer_service(&self) -> PeerService {
-        PeerService::new(self.node.clone())
+        match &self.owner.roles {
+            Some(both) => PeerService::new(both.clone()),
+            None => PeerService::new(self.node.clone()),
+        }
     }
 
     /// Where peers' connections should be served, out of the way of forks.
@@ -268,6 +281,7 @@ impl Replica {
     /// Hands over the leadership and closes the store. Serve the peer routes until it returns.
     pub async fn shutdown(&self) {
         lifecycle::shut_down(&self.node).await;
+        self.owner.holding.lock().take();
         self.owner.claim.lock().take();
     }
 }

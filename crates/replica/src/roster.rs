@@ -53,10 +53,14 @@ impl HeardRoster {
     /// `links` learns the addresses, since a server without a state knows no follower's.
     pub fn note(&self, roster: Roster, links: &Links) {
         let mut known = self.0.lock();
-        if known.as_ref().is_none_or(|known| known.applied < roster.applied) {
+        if known.as_ref().is_none_or(|known| known.applied <= roster.applied) {
             roster.members.iter().for_each(|it| links.learn_address(it.id, &it.address));
             *known = Some(Arc::new(roster));
         }
+    }
+
+    pub fn digest(&self) -> Option<[u8; 32]> {
+        self.0.lock().as_ref().map(|roster| roster.digest())
     }
 
     /// By this roster or by `position`, whichever is newer. With neither, by the config.

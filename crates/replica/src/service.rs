@@ -2,6 +2,7 @@
 
 use crate::{
     Role, abridge, codec, confirm, control, feed, gossip,
+    holder::HolderNode,
     node::blocking,
     peer::{Answerer, LackedParts, Links, Request},
     raft::{Floor, Host, lost, tail, tenure, to_leader},
@@ -28,6 +29,48 @@ impl Answerer for Host {
             self.strangers.admit(&self.applier.position(), from, &request)?;
         }
         answer(&self, from, request).await
+    }
+}
+
+/// A fork server that is a holder too.
+pub struct Roles {
+    host: Arc<Host>,
+    holder: Arc<HolderNode>,
+}
+
+impl Roles {
+    /// While this lives, each role's store asks the other's with no connection.
+    pub fn join(host: &Arc<Host>, holder: &Arc<HolderNode>) -> Arc<Self> {
+        let both = Arc::new(Self { host: host.clone(), holder: holder.clone() });
+        for links in [&host.links, &holder.links] {
+            links.own.get_or_init(|| Arc::downgrade(&both) as _);
+        }
+        both
+    }
+}
+
+#[tonic::async_trait]
+impl Answerer for Roles {
+    fn links(&self) -> &Links {
+        &self.host.links
+    }
+
+    fn stop(&self) -> &CancellationToken {
+        &self.host.stop
+    }
+
+    async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
+        match (request, self.holder.store()) {
+            (Request::Store(request), Ok(holder)) => match self.host.applier.store() {
+                Ok(store) => holder.answer_beside(&store, request).await,
+                // What a holder cannot answer was meant for the store.
+                Err(no_store) => holder.answer(request).await.map_err(|error| match error.code {
+                    Code::InvalidArgument => no_store,
+                    _ => error,
+                }),
+            },
+            (request, _) => answer(&self.host, from, request).await,
+        }
     }
 }
 

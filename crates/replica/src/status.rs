@@ -2,30 +2,10 @@
 
 use crate::{Member, Role};
 use forkwood_control::{Entry, Setting};
-use forkwood_proto::proto::ServerStatus;
 use forkwood_trees::{AttemptId, Result, ServerId};
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-    sync::Arc,
-};
-
-/// Gives what only a server's process knows of it, such as its CPU time. It may block.
-#[derive(Clone)]
-pub struct StatusSource(pub Arc<dyn Fn() -> ServerStatus + Send + Sync>);
-
-impl Default for StatusSource {
-    fn default() -> Self {
-        Self(Arc::new(ServerStatus::default))
-    }
-}
-
-impl fmt::Debug for StatusSource {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("StatusSource")
-    }
-}
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -15,7 +15,7 @@ const SHARE: u32 = 8;
 
 /// A founder's first position, and the command that it is saved with.
 pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Command)> {
-    let mut position = Position::founding(config, store);
+    let mut position = Position::founding(config, store)?;
     if store.stamp().is_empty() {
         return Ok((position, Command::Nothing));
     }

@@ -61,12 +61,13 @@ mod session;
 mod tips;
 
 // Listening, reporting health, and starting all the rest.
+mod holder;
 mod listener;
 mod serve;
 mod upkeep;
 
 pub use authority::authority_name;
-pub use config::{Limits, ServerConfig};
+pub use config::{HolderSettings, Limits, ServerConfig};
 pub use config_upgrade::upgrade_config;
 pub use forkwood_replica::{Member, Role};
 pub use serve::{found, found_with, serve};

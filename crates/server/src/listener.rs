@@ -4,6 +4,7 @@ use crate::{
     ServerConfig,
     admission::{Holder, Pulse, Use},
     calls::Router,
+    config::Sizes,
     cork::Corked,
     credentials::{Access, Identity},
     gate::{Gate, Pass},
@@ -34,6 +35,7 @@ use std::{
 use tokio::{
     io::{AsyncBufReadExt, BufReader, Interest},
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     time::{sleep, timeout},
 };
 
@@ -43,7 +45,7 @@ const ACCEPTS_PER_ROUND: usize = 16;
 /// The first byte of a TLS record of the handshake.
 const TLS_HANDSHAKE: u8 = 22;
 /// Peers move whole layers, and are trusted with the memory.
-const PEER_STREAM_WINDOW_BYTES: u32 = 8 << 20;
+pub(crate) const PEER_STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// HTTP/2's own bookkeeping for the small frames of one poll, after which the intake takes them.
 const SMALL_FRAMES_BYTES: usize = 16 << 20;
 /// What TLS may hold for a client that does not read.
@@ -54,31 +56,55 @@ const PING_PERIOD: Duration = Duration::from_secs(60);
 /// While claims wait for memory, it is pinged this often.
 const SHORTEST_PING_PERIOD: Duration = Duration::from_millis(500);
 
-type Failure = Box<dyn Error + Send + Sync>;
+pub(crate) type Failure = Box<dyn Error + Send + Sync>;
+
+/// What a server does with its connections.
+pub(crate) trait Entrance: Send + Sync + 'static {
+    /// The task ends with the server.
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static);
+
+    /// Shakes hands, and leaves the connection to a task of its own.
+    fn admit(
+        self: Arc<Self>,
+        tls: Option<Arc<Gate>>,
+        tcp: TcpStream,
+    ) -> impl Future<Output = Result<(), Failure>> + Send;
+}
+
+impl Entrance for Router {
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.node.spawn(task);
+    }
+
+    async fn admit(self: Arc<Self>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> Result<(), Failure> {
+        admit(self, tls, tcp).await
+    }
+}
 
 pub(crate) struct Listener {
     tcp: TcpListener,
     tls: Option<Arc<Gate>>,
+    sizes: Sizes,
 }
 
 impl Listener {
     pub async fn bind(config: &ServerConfig, tls: Option<Arc<Gate>>) -> Result<Self> {
         let address = config.listen.as_ref().unwrap_or(&config.member()?.address);
-        Ok(Self { tcp: bind(address, config).await?, tls })
+        Ok(Self { tcp: bind(address, config).await?, tls, sizes: config.sizes() })
     }
 
-    pub async fn run(self, router: Arc<Router>) {
-        let sizes = &router.node.admission.sizes;
+    pub async fn run(self, entrance: Arc<impl Entrance>) {
+        let sizes = &self.sizes;
         let lobby = Lobby::new(sizes.lobby_places as usize, sizes.handshakes as usize);
-        let round = ACCEPTS_PER_ROUND * router.node.runtime.metrics().num_workers();
+        let round = ACCEPTS_PER_ROUND * Handle::current().metrics().num_workers();
         for accepted in (0..round).cycle() {
             if accepted == 0 {
                 tokio::task::yield_now().await;
             }
             let (tcp, from) = accept(&self.tcp).await;
             let guest = lobby.enter(from.ip()).await;
-            let (tls, shared) = (self.tls.clone(), router.clone());
-            router.node.spawn(async move {
+            let (tls, shared) = (self.tls.clone(), entrance.clone());
+            entrance.spawn(async move {
                 let admitted = tokio::select! {
                     biased;
                     admitted = wait_and_admit(shared, tls, tcp, &guest) => admitted,
@@ -93,7 +119,7 @@ impl Listener {
 }
 
 async fn wait_and_admit(
-    router: Arc<Router>,
+    entrance: Arc<impl Entrance>,
     tls: Option<Arc<Gate>>,
     tcp: TcpStream,
     guest: &Guest,
@@ -101,7 +127,13 @@ async fn wait_and_admit(
     // Tokio takes an accepted socket for ready without asking the kernel, so it is registered afresh.
     let tcp = TcpStream::from_std(tcp.into_std()?)?;
     timeout(HANDSHAKE_TIMEOUT, until_it_has_spoken(&tcp)).await??;
-    let admitted = guest.in_its_turn(move || admit(router, tls, tcp)).await;
+    let admit = move || async move {
+        // After a rush, the line is full of callers who have given up. To spend a handshake on each
+        // would keep those behind them waiting until they give up too.
+        until_it_has_spoken(&tcp).await?;
+        entrance.admit(tls, tcp).await
+    };
+    let admitted = guest.in_its_turn(admit).await;
     admitted.ok_or("its handshake took too long")?.inspect(|()| guest.note_entry())
 }
 
@@ -128,9 +160,6 @@ async fn until_it_has_spoken(tcp: &TcpStream) -> Result<(), Failure> {
 }
 
 async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> Result<(), Failure> {
-    // After a rush, the line is full of callers who have given up. To spend a handshake on each
-    // would keep those behind them waiting until they give up too.
-    until_it_has_spoken(&tcp).await?;
     let node = router.node.clone();
     let tcp = Counted::new(tcp, node.traffic.clone())?;
     let Some(tls) = tls else {
@@ -239,7 +268,7 @@ async fn serve_connection(
     }
 }
 
-async fn until_void(pass: Option<Pass>) -> Failure {
+pub(crate) async fn until_void(pass: Option<Pass>) -> Failure {
     match pass {
         Some(pass) => pass.until_void().await.into(),
         None => std::future::pending().await,

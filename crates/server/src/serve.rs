@@ -7,14 +7,16 @@ use crate::{
     calls::Router,
     forks::LiveFork,
     gate::Gate,
+    holder,
     listener::Listener,
     monitor,
     node::Node,
     tasks::{ControlThreads, Tasks},
     upkeep,
 };
+use forkwood_control::FirstHolders;
 use forkwood_proto::TlsFiles;
-use forkwood_replica::{Replica, ReplicaConfig};
+use forkwood_replica::{Replica, ReplicaConfig, Role};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{Code, Genesis, HashKernel, Result};
 use std::{
@@ -40,10 +42,12 @@ pub fn found(
 /// [`found`] with a store of the caller's making, as in [`forkwood_replica::found_with`].
 pub fn found_with(
     config: &ServerConfig,
+    first_holders: FirstHolders,
     create: impl FnOnce(&Options) -> Result<()>,
     check: impl FnOnce(&Store) -> Result<()>,
 ) -> Result<()> {
-    forkwood_replica::found_with(&of_founder(config)?, create, check)
+    let config = ReplicaConfig { first_holders, ..of_founder(config)? };
+    forkwood_replica::found_with(&config, create, check)
 }
 
 fn of_founder(config: &ServerConfig) -> Result<ReplicaConfig> {
@@ -65,15 +69,22 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     config.validate()?;
     check_hash_kernel()?;
     let mut replica_config = config.replica_config()?;
-    let gate_for = |protocol| Gate::new(&config, protocol, replica_config.revocations.subscribe());
+    let revocations = replica_config.revocations.clone();
+    let gate_for = |protocol| Gate::new(&config, protocol, revocations.subscribe());
     let gate = gate_for("h2")?;
+    replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
+    if config.member()?.role == Role::Holder {
+        return tokio::select! {
+            ended = holder::serve(&config, replica_config, gate) => ended,
+            () = shutdown => Ok(()),
+        };
+    }
     let listener = Listener::bind(&config, gate.clone()).await?;
     let monitor = monitor::Listener::bind(&config, gate_for("http/1.1")?).await?;
     let (sender, published_writes) = mpsc::channel(PUBLISHED_BLOCKS_QUEUED);
     replica_config.store.published_writes = Some(sender);
     let admission = Admission::new(config.sizes());
     replica_config.store.admit_copy = Some(admission.clone().admit_copy());
-    replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
     let mut shutdown = std::pin::pin!(shutdown);
     // Opening may upgrade the store or build its indexes, and can be cut short at any point.
     let replica = tokio::select! {

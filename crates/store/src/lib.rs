@@ -76,7 +76,7 @@ pub use copy::{
     CopyError, abandon_copy, back_up_state, copy_archive, copy_state, finish_copy, is_being_copied,
     lacks_archive, mend_store,
 };
-pub use directory::{Claim, Contents, HOW_TO_EMPTY, Inspected, RAFT, RAFT_LOG, Work};
+pub use directory::{Claim, Contents, EXTENTS, HOW_TO_EMPTY, Inspected, RAFT, RAFT_LOG, Work};
 pub use fork::{Fork, ForkWatcher};
 pub use holder::{Condition, ExtentReport, Holder, HolderStats, VerifiedHolder};
 pub use layer::files::LAYERS;

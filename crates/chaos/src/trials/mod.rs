@@ -112,6 +112,7 @@ fn layout_of(series: u64) -> LocalOptions {
         parts,
         genesis: Genesis { seed: Some(Seed { seed: series, leaves }), ..Genesis::default() },
         history_blocks: HISTORY_BLOCKS,
+        ..LocalOptions::default()
     }
 }
 

@@ -1,17 +1,26 @@
 //! Creates a local cluster's files: one seeded store, its copies, and the configs.
 
 use super::{LocalCluster, ports};
-use crate::layout::{GENESIS_FILE, Holding, Layout, Spreading};
+use crate::layout::{GENESIS_FILE, HOLDERS_FILE, Layout, Spreading};
+use crate::{Dealing, Seeding};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::read_settings;
+use forkwood_control::FirstHolders;
 use forkwood_server::{Member, Role, ServerConfig};
-use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
-use forkwood_trees::{Genesis, ServerId};
+use forkwood_store::load::{Seeded, StripeRoots};
+use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options};
+use forkwood_trees::{ExtentLevel, Genesis, ServerId};
 use rayon::prelude::*;
+use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+
+/// A seed is cut into at least this many extents, and this many for each holder, if it can be.
+const FEWEST_EXTENTS: (u64, u64) = (32, 2);
+/// It also bounds a holder's threads, of which a thousand holders would else have too many.
+const LEAST_HOLDER_MEMORY_BYTES: u64 = 1 << 30;
 
 #[derive(Clone)]
 pub struct LocalOptions {
@@ -22,6 +31,12 @@ pub struct LocalOptions {
     pub archives: u64,
     /// How many servers share one copy of the base.
     pub parts: u64,
+    /// Further servers, numbered last, that only hold.
+    pub holders: u64,
+    /// How many holders keep each extent. By default, three.
+    pub copies: Option<u8>,
+    /// By default, low enough to spread the seed.
+    pub extent_level: Option<ExtentLevel>,
     pub genesis: Genesis,
     pub history_blocks: u64,
 }
@@ -33,9 +48,22 @@ impl Default for LocalOptions {
             followers: 0,
             archives: 0,
             parts: 1,
+            holders: 0,
+            copies: None,
+            extent_level: None,
             genesis: Genesis::default(),
             history_blocks: DEFAULT_HISTORY_BLOCKS,
         }
+    }
+}
+
+impl LocalOptions {
+    fn extent_level(&self) -> ExtentLevel {
+        let holders = self.holders + self.voters * self.parts;
+        let extents = FEWEST_EXTENTS.0.max(FEWEST_EXTENTS.1 * holders);
+        let leaves = self.genesis.seed.map_or(0, |seed| seed.leaves) / extents;
+        let level = leaves.clamp(ExtentLevel::MIN.leaves(), ExtentLevel::MAX.leaves()).ilog2();
+        self.extent_level.unwrap_or((level as u8).try_into().expect("it is clamped"))
     }
 }
 
@@ -48,7 +76,8 @@ impl LocalCluster {
         options: &LocalOptions,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Self> {
-        let LocalOptions { voters, followers, archives, parts, genesis, history_blocks } = options;
+        let LocalOptions { voters, followers, archives, parts, genesis, history_blocks, .. } =
+            options;
         ensure!(*voters > 0, "a cluster needs a voter");
         let spreading = Spreading { parts: *parts };
         spreading.check(*voters, voters * parts.saturating_sub(1) + followers)?;
@@ -56,50 +85,62 @@ impl LocalCluster {
         layout.check_unused()?;
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
 
+        let (forkers, holders) = (voters * parts + followers, options.holders);
+        let member = |id: u64| {
+            let role = match id {
+                id if id <= *voters => Role::Voter,
+                id if id <= forkers + archives => Role::Follower,
+                _ => Role::Holder,
+            };
+            Ok(Member { id: ServerId(id), address: ports::free_address()?.to_string(), role })
+        };
+        let members = (1..=forkers + archives + holders).map(member).collect::<Result<Vec<_>>>()?;
+        let is_archive = |id: ServerId| (forkers + 1..=forkers + archives).contains(&id.0);
+        let founders = Vec::from_iter(members.iter().filter(|it| !is_archive(it.id)));
+        let dealing =
+            Dealing { copies: options.copies, zones: None, extent_level: options.extent_level() };
+        let first = dealing.deal(members.iter().filter(|it| it.role == Role::Holder))?;
+
         // The slow work comes first and aside, so a failure leaves no cluster half made.
         let staging = forkwood_disk::Scratch::new(dir, "cluster")?;
-        let staged = |id: u64| staging.path().join(id.to_string());
-        let (holders, ids) = (voters * parts, 1..=voters * parts + followers);
-        // The first server with each share of the base seeds it, and the others copy its files.
-        let seeder = |id: u64| match id {
-            _ if *parts == 1 => 1,
-            id if id > holders => holders + 1,
-            id => id - (id - 1) % voters,
-        };
-        let seeders: Vec<u64> = ids.clone().filter(|&id| seeder(id) == id).collect();
-        seeders.par_iter().try_for_each(|&id| -> Result<()> {
-            let options =
-                Options { spread: spreading.place(ServerId(id), *voters)?, ..Options::default() };
-            let progress = if id == 1 { progress } else { &|_| () };
-            Ok(Store::create(&staged(id), genesis, *history_blocks, &options, progress)?)
-        })?;
-        let copiers = ids.clone().into_par_iter().filter(|id| !seeders.contains(id));
-        copiers.try_for_each(|id| copy_tree(&staged(seeder(id)), &staged(id)))?;
-
-        let member = |id: u64| {
-            let address = ports::free_address()?.to_string();
-            Ok(Member {
-                id: ServerId(id),
-                address,
-                role: if id <= *voters { Role::Voter } else { Role::Follower },
-            })
-        };
-        let members = ids.clone().map(member).collect::<Result<Vec<_>>>()?;
-        layout.write_servers(&members, spreading, genesis, localize)?;
-        let cluster = Self::open(dir, program)?;
-        ids.into_par_iter().try_for_each(|id| -> Result<()> {
-            fs::rename(staged(id), cluster.data_dir(ServerId(id)))?;
-            File::open(layout.server_dir(ServerId(id)))?.sync_all()?;
-            Ok(forkwood_server::found(
-                &cluster.config(ServerId(id))?,
-                genesis,
-                *history_blocks,
-                &|_| (),
-            )?)
-        })?;
-        for _ in 0..*archives {
-            cluster.add(Role::Follower, &Holding { archive: true, ..Holding::default() })?;
+        let staged = |id: ServerId| staging.path().join(id.to_string());
+        let mut source = Seeded::new(genesis)?;
+        if holders > 0 {
+            source = source.knowing(StripeRoots::of_seed(genesis, progress)?);
         }
+        let seeding = Seeding::new(genesis, *history_blocks, source, &first)?;
+        let mut sharers = BTreeMap::<_, Vec<_>>::new();
+        for member in &founders {
+            let holds = spreading.place(member.id, *voters)?.map(|it| it.holds);
+            sharers.entry((seeding.share_of(member), holds)).or_default().push(member.id);
+        }
+        // The first server with each share seeds it, and the others copy its files.
+        sharers.par_iter().try_for_each(|((share, _), ids)| {
+            let options =
+                Options { spread: spreading.place(ids[0], *voters)?, ..Options::default() };
+            let progress = if ids[0].0 == 1 && holders == 0 { progress } else { &|_| () };
+            seeding.create(share, (&staged(ids[0]), &options), progress)?;
+            ids[1..].par_iter().try_for_each(|&id| copy_tree(&staged(ids[0]), &staged(id)))
+        })?;
+
+        layout.write_servers(&members, spreading, &first, genesis, |config| {
+            if is_archive(config.id) {
+                (config.archive, config.spread, config.takes_clients) = (true, None, false);
+            }
+            if config.member()?.role == Role::Holder {
+                let share_bytes = forkwood_store::memory_bytes() / holders;
+                config.limits.memory_bytes = Some(share_bytes.max(LEAST_HOLDER_MEMORY_BYTES));
+            }
+            localize(config)
+        })?;
+        layout.write_first_holders(&first, &Vec::from_iter((1..=forkers).map(ServerId)))?;
+        let cluster = Self::open(dir, program)?;
+        founders.into_par_iter().try_for_each(|&Member { id, .. }| -> Result<()> {
+            fs::rename(staged(id), cluster.data_dir(id))?;
+            File::open(layout.server_dir(id))?.sync_all()?;
+            let config = cluster.config(id)?;
+            Ok(forkwood_server::found_with(&config, first.clone(), |_| Ok(()), |_| Ok(()))?)
+        })?;
         layout.write_admin()?;
         Ok(cluster)
     }
@@ -117,8 +158,15 @@ impl LocalCluster {
                 Role::Voter => options.voters += 1,
                 Role::Follower if config.archive => options.archives += 1,
                 Role::Follower => options.followers += 1,
+                Role::Holder => options.holders += 1,
             }
         }
+        // Earlier releases wrote no such file.
+        let path = self.layout.server_dir(ServerId(1)).join(HOLDERS_FILE);
+        let first = path.exists().then(|| read_settings::<FirstHolders>(&path, |_| Ok(())));
+        let first = first.transpose()?.unwrap_or_default();
+        options.copies = Some(first.settings.copies);
+        options.extent_level = Some(first.extent_level);
         if let Some(spread) = self.config(ServerId(1))?.spread {
             options.parts = spread.first_holders().into();
             let holders = u64::from(spread.copies) * (options.parts - 1);

@@ -56,6 +56,15 @@ impl LocalCluster {
         self.layout.server_ids().unwrap_or_default()
     }
 
+    /// Those of [`Self::servers`] that clients can call.
+    pub fn fork_servers(&self) -> Vec<ServerId> {
+        self.servers().into_iter().filter(|&id| !self.only_holds(id)).collect()
+    }
+
+    pub fn only_holds(&self, id: ServerId) -> bool {
+        self.config(id).is_ok_and(|it| it.member().is_ok_and(|it| it.role == Role::Holder))
+    }
+
     pub fn client_config_path(&self) -> PathBuf {
         self.layout.dir().join(CLIENT_FILE)
     }
@@ -93,6 +102,12 @@ impl LocalCluster {
         self.add_in(self.layout.dir(), role, holding)
     }
 
+    /// [`Self::add`] of a spare holder, in the zone that has fewest.
+    pub fn add_holder(&self) -> Result<Member> {
+        let zone = Some(self.layout.emptiest_zone()?);
+        self.add(Role::Holder, &Holding { zone, ..Holding::default() })
+    }
+
     /// [`Self::add`], as in [`Layout::add_server_in`].
     pub fn add_in(&self, parent: &Path, role: Role, holding: &Holding) -> Result<Member> {
         let address = ports::free_address()?.to_string();
@@ -104,13 +119,13 @@ impl LocalCluster {
     pub async fn up(&self) -> Result<Vec<ServerId>> {
         let ids = self.servers();
         ids.iter().try_for_each(|&id| self.start(id))?;
-        let serving = |&id| Box::pin(async move { self.serving(id).await.map(|()| id) });
-        let first = select_all(ids.iter().map(serving)).await.0?;
+        let serving = |&id: &ServerId| Box::pin(async move { self.serving(id).await.map(|()| id) });
+        let first = select_all(self.fork_servers().iter().map(serving)).await.0?;
         let listed = Client::connect(&self.direct_config(first)?).await?.servers();
         let mut members = Vec::new();
         for id in ids {
-            // A follower joins by itself.
-            let joins = self.config(id)?.member()?.role == Role::Follower;
+            // All but a voter join by themselves.
+            let joins = self.config(id)?.member()?.role != Role::Voter;
             if joins || listed.iter().any(|server| server.id == id.0) {
                 members.push(id);
             } else {
@@ -133,7 +148,8 @@ impl LocalCluster {
             }
         }
         let address = |&id| Ok(self.config(id)?.member()?.address.clone());
-        config.servers = members.iter().map(address).collect::<Result<_>>()?;
+        let members = members.iter().filter(|&&id| !self.only_holds(id));
+        config.servers = members.map(address).collect::<Result<_>>()?;
         layout::write(&path, &config.to_toml()?)
     }
 
@@ -213,6 +229,10 @@ impl LocalCluster {
     }
 
     async fn probe(&self, config: &ClientConfig, id: ServerId) -> Result<()> {
+        if self.only_holds(id) {
+            // It listens only once its extents are open.
+            return Ok(tokio::net::TcpStream::connect(&config.servers[0]).await.map(drop)?);
+        }
         let server = Client::connect(config).await?.on(id.0);
         let status = server.status_of(id.0).await?;
         // A copy of the cluster's directory has the same addresses and certificates.

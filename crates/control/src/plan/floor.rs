@@ -62,7 +62,7 @@ fn drop_to(now: Situation, quorum: usize, fold_to: BlockNumber) -> BlockNumber {
     let from = now.map.floor.drop_to;
     let holders_need = now.map.all_holdings().filter_map(|(extent, holding)| {
         let is_wanted = holding.stage == Stage::Serving || holding.copy.is_some();
-        if !is_wanted || now.is_dead(holding.holder) {
+        if !is_wanted || now.is_dead_holder(holding.holder) {
             return None;
         }
         now.last_word(holding).map_or(Some(from), |it| it.extents.get(&extent)?.reached())

@@ -118,7 +118,8 @@ impl<'a> Moves<'a> {
     fn successor(&self, seat: Seat, is_rescue: bool) -> Option<ServerId> {
         let from = self.placement.holder_of(seat);
         let is_given_up = |load: &Load| {
-            load.is_going || is_rescue && self.now.heartbeats.silent_ms(load.id) >= RESCUE_AFTER_MS
+            load.is_going
+                || is_rescue && self.now.heartbeats.holder_silent_ms(load.id) >= RESCUE_AFTER_MS
         };
         if !from.is_none_or(is_given_up) {
             return None;

@@ -14,7 +14,7 @@ pub(super) fn holders(now: Situation) -> Vec<Change> {
         (!is_known).then(|| Change::Join(id, report.site.clone()))
     });
     let retired = now.map.holders.keys().copied().filter(|&id| !now.map.counts_on(id));
-    joins.chain(retired.filter(|&id| now.is_dead(id)).map(Change::Remove)).collect()
+    joins.chain(retired.filter(|&id| now.is_dead_holder(id)).map(Change::Remove)).collect()
 }
 
 /// Enters what a holder has and the map omits, so that it is used if needed and else released.

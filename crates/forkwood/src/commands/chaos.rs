@@ -172,6 +172,7 @@ impl Args {
             parts: local.parts.unwrap_or(drawn.parts),
             history_blocks: local.history_blocks.unwrap_or(drawn.history_blocks),
             genesis: Genesis { seed, ..Genesis::default() },
+            ..LocalOptions::default()
         };
         let LocalOptions { voters, followers, archives, parts, history_blocks, .. } = cluster;
         ensure!(voters >= 3, "faults need at least three voters");

@@ -1,13 +1,14 @@
 //! `forkwood cluster`: a cluster of processes on this machine.
 
-use crate::arguments::{GenesisArgs, HoldingArgs, connect, default_history_blocks, history_blocks};
+use crate::arguments::{
+    GenesisArgs, HoldingArgs, connect, default_history_blocks, extent_level, history_blocks,
+};
 use crate::stopped::{first_lacking, history_of};
 use crate::{output, progress, setup};
 use anyhow::{Result, ensure};
 use forkwood_client::{AdminCommand, Client, Server, ServerStatus, proto::Replacement};
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
-use forkwood_server::Role;
-use forkwood_trees::ServerId;
+use forkwood_trees::{ExtentLevel, ServerId};
 use std::env::current_exe;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -67,6 +68,15 @@ pub struct Up {
     /// Servers that share one copy of the base [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=256))]
     parts: Option<u64>,
+    /// Further servers that only hold. The base is spread over all of them [default: 0]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=2000))]
+    holders: Option<u64>,
+    /// How many holders keep each extent, until `admin set` changes that [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
+    copies: Option<u8>,
+    /// An extent has 2 to this power leaves, from 12 to 24 [default: low enough to spread the seed]
+    #[arg(long, value_name = "N", value_parser = extent_level)]
+    extent_level: Option<ExtentLevel>,
     #[command(flatten)]
     genesis: GenesisArgs,
     /// Seed block 0 with this many generated leaves
@@ -118,6 +128,9 @@ impl Up {
             followers: self.followers.unwrap_or(default.followers),
             archives: self.archives.unwrap_or(default.archives),
             parts: self.parts.unwrap_or(default.parts),
+            holders: self.holders.unwrap_or(default.holders),
+            copies: self.copies,
+            extent_level: self.extent_level,
             history_blocks: self.history_blocks.unwrap_or(default_history_blocks(&genesis)),
             genesis,
         })
@@ -127,11 +140,15 @@ impl Up {
         let cluster = LocalCluster::open(&self.dir, &current_exe()?)?;
         let existing = cluster.options()?;
         self.genesis.check(&existing.genesis)?;
+        let level = |level: Option<ExtentLevel>| level.map(|it| u64::from(it.get()));
         let settings = [
             ("--voters", self.voters, existing.voters),
             ("--followers", self.followers, existing.followers),
             ("--archives", self.archives, existing.archives),
             ("--parts", self.parts, existing.parts),
+            ("--holders", self.holders, existing.holders),
+            ("--copies", self.copies.map(u64::from), existing.copies.map_or(0, u64::from)),
+            ("--extent-level", level(self.extent_level), level(existing.extent_level).unwrap_or(0)),
             ("--leaves", self.leaves, existing.genesis.seed.map_or(0, |seed| seed.leaves)),
         ];
         let dir = self.dir.display();
@@ -157,7 +174,10 @@ async fn add(dir: &Path, voter: bool, replace: Option<u64>, holding: HoldingArgs
     let mut cluster = LocalCluster::open(dir, &current_exe()?)?;
     cluster.detach();
     let client = connect(&cluster.client_config_path()).await?;
-    let member = cluster.add(if voter { Role::Voter } else { Role::Follower }, &holding.into())?;
+    let member = match holding.holder && holding.zone.is_none() {
+        true => cluster.add_holder()?,
+        false => cluster.add(holding.role(voter), &holding.into())?,
+    };
     let id = member.id;
     let role = member.role;
     let joining = progress::spinner("Joining");

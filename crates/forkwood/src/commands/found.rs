@@ -2,11 +2,13 @@
 
 use crate::arguments::{default_history_blocks, history_blocks, read_genesis};
 use crate::{output, progress};
-use anyhow::Result;
-use forkwood_cluster::layout;
+use anyhow::{Result, ensure};
+use forkwood_client::read_settings;
+use forkwood_cluster::{Seeding, layout};
+use forkwood_control::FirstHolders;
 use forkwood_disk::Disk;
 use forkwood_server::ServerConfig;
-use forkwood_store::load::{Seeded, StripeRoots, load_spread};
+use forkwood_store::load::{Seeded, StripeRoots};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{Code, Genesis};
 use std::path::{Path, PathBuf};
@@ -34,14 +36,20 @@ impl Args {
         let genesis = read_genesis(&self.genesis.unwrap_or_else(beside_config))?;
         let (id, dir) = (config.id, config.data_dir.display());
         let history_blocks = self.history_blocks.unwrap_or(default_history_blocks(&genesis));
+        let (path, member) = (self.config.with_file_name(layout::HOLDERS_FILE), config.member()?);
+        let first = path.try_exists()?.then(|| read_settings::<FirstHolders>(&path, |_| Ok(())));
+        let first = first.transpose()?.unwrap_or_default();
+        ensure!(
+            first.holders.contains_key(&id) == config.holder.is_some(),
+            "a founder has `[holder]` if and only if {} lists it. A later holder is only started",
+            path.display()
+        );
         let bar = progress::seeding(&genesis);
         let progress = |leaves| bar.set_position(leaves);
         let create = |options: &Options| {
             let source = source(&genesis, &self.config.with_file_name(layout::ROOTS_FILE))?;
-            Store::create_with(&config.data_dir, &genesis, history_blocks, options, |base| {
-                let spread = options.spread.as_ref();
-                load_spread(&options.disk, base, &genesis, &source, spread, &progress)
-            })
+            let seeding = Seeding::new(&genesis, history_blocks, source, &first)?;
+            seeding.create(&seeding.share_of(member), (&config.data_dir, options), &progress)
         };
         // A restored or imported store is founded as it is.
         let check = |store: &Store| {
@@ -55,7 +63,7 @@ impl Args {
             };
             Err(Code::InvalidArgument.because(why))
         };
-        forkwood_server::found_with(&config, create, check)?;
+        forkwood_server::found_with(&config, first.clone(), create, check)?;
         drop(bar);
         output::line(format_args!(
             "Server {id} is founded in {dir}. Start it with `forkwood serve`."

@@ -1,11 +1,13 @@
 //! `forkwood init`: configs and certificates for real hosts.
 
-use crate::arguments::GenesisArgs;
+use crate::arguments::{GenesisArgs, extent_level};
 use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
+use forkwood_cluster::Dealing;
 use forkwood_cluster::layout::{Layout, Spreading};
+use forkwood_control::FirstHolders;
 use forkwood_server::{Member, Role, ServerConfig};
-use forkwood_trees::ServerId;
+use forkwood_trees::{ExtentLevel, ServerId};
 use std::collections::HashSet;
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -28,6 +30,19 @@ pub struct Args {
     /// the voters' copies in turn, so list them zone by zone as the voters are: a, b, c, a, b, c
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=256))]
     parts: u64,
+    /// Servers that only hold. The base is spread over all of them. They go to the zones in turn, so
+    /// list them as a, b, c, a, b, c
+    #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
+    holders: Vec<Address>,
+    /// How many holders keep each extent, until `admin set` changes that [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
+    copies: Option<u8>,
+    /// The holders' failure zones [default: 3 if that divides the copies, and else one a copy]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    zones: Option<u8>,
+    /// An extent has 2 to this power leaves, for good. Lower it only to spread a small test state
+    #[arg(long, value_name = "N", value_parser = extent_level, default_value = "24")]
+    extent_level: ExtentLevel,
     #[command(flatten)]
     genesis: GenesisArgs,
     /// Seed block 0 with this many generated leaves, for load tests
@@ -52,8 +67,12 @@ impl Args {
         if let Some(old) = &self.keep_authority {
             layout = layout.succeeding(Layout::new(old)?);
         }
-        let voters = self.voters.into_iter().map(|address| (address, Role::Voter));
-        let all = voters.chain(self.followers.into_iter().map(|address| (address, Role::Follower)));
+        let all = [
+            (self.voters, Role::Voter),
+            (self.followers, Role::Follower),
+            (self.holders, Role::Holder),
+        ];
+        let all = all.into_iter().flat_map(|(all, role)| all.into_iter().map(move |it| (it, role)));
         let member = |(id, (Address(address), role))| Member { id, address, role };
         let members: Vec<_> = (layout.first_id()?.0..).map(ServerId).zip(all).map(member).collect();
         let mut seen = HashSet::new();
@@ -61,11 +80,23 @@ impl Args {
             ensure!(seen.insert(address), "{address} is given twice");
         }
         let genesis = self.genesis.seeded(self.leaves)?;
-        layout.write_servers(&members, Spreading { parts: self.parts }, &genesis, |config| {
-            config.data_dir = self.data_dir.clone();
-            listen_where_reachable(config)
-        })?;
-        if self.parts > 1 && genesis.seed.is_some() {
+        let dealing =
+            Dealing { copies: self.copies, zones: self.zones, extent_level: self.extent_level };
+        let first = dealing.deal(members.iter().filter(|it| it.role == Role::Holder))?;
+        layout.write_servers(
+            &members,
+            Spreading { parts: self.parts },
+            &first,
+            &genesis,
+            |config| {
+                config.data_dir = self.data_dir.clone();
+                listen_where_reachable(config)
+            },
+        )?;
+        if first != FirstHolders::default() {
+            layout.write_first_holders(&first, &layout.server_ids()?)?;
+        }
+        if (self.parts > 1 || !first.holders.is_empty()) && genesis.seed.is_some() {
             let bar = progress::seeding(&genesis);
             layout.write_seed_roots(&genesis, &|leaves| bar.set_position(leaves))?;
         }

@@ -8,8 +8,8 @@ use clap::builder::FalseyValueParser;
 use forkwood_client::{Client, ClientConfig};
 use forkwood_cluster::DEFAULT_DAYS;
 use forkwood_cluster::layout::Layout;
+use forkwood_server::Member;
 use forkwood_server::credentials::{Access, Identity, Revocations, Revoked};
-use forkwood_server::{Member, Role};
 use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
@@ -123,7 +123,8 @@ impl Command {
                 dir,
                 inquiry,
             } => {
-                let role = if voter { Role::Voter } else { Role::Follower };
+                ensure!(!holding.holder || holding.zone.is_some(), "a holder needs its --zone");
+                let role = holding.role(voter);
                 let layout = Layout::new(&dir)?;
                 if !reuse_address && let Some(id) = layout.server_at(&address)? {
                     bail!(

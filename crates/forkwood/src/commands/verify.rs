@@ -2,9 +2,9 @@
 
 use crate::{output, progress, share::Share};
 use anyhow::{Context, Result};
-use forkwood_store::{Store, Verified};
+use forkwood_store::{Contents, EXTENTS, Holder, Inspected, Store, Verified, VerifiedHolder};
 use indicatif::HumanCount;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
@@ -23,7 +23,15 @@ impl Args {
             Some(config) => Share::of_config(config)?,
             None => Share::in_dir(&self.data.context("one of the options is required")?),
         };
-        let dir = share.data_dir.display();
+        let (dir, extents) = (share.data_dir.display(), share.data_dir.join(EXTENTS));
+        if extents.try_exists()? {
+            let found = Inspected::of(&share.data_dir)?;
+            found.check_is_finished()?;
+            verify_extents(&extents)?;
+            if found.contents == Contents::Remains(vec![EXTENTS]) {
+                return Ok(());
+            }
+        }
         let verified = verify(&share).with_context(|| format!("{dir} does not verify"))?;
         forkwood_replica::verify_log(&share.data_dir)
             .with_context(|| format!("{dir} does not verify"))?;
@@ -56,4 +64,23 @@ fn verify(share: &Share) -> Result<Verified> {
         bar.set_length(total);
         bar.set_position(done);
     })?)
+}
+
+fn verify_extents(dir: &Path) -> Result<()> {
+    let (bar, name) = (progress::bar("Verifying", 0), dir.display());
+    let verified = Holder::verify(dir, &|done, total| {
+        bar.set_length(total);
+        bar.set_position(done);
+    });
+    drop(bar);
+    let VerifiedHolder { extents, leaves, unfinished } =
+        verified.with_context(|| format!("{name} does not verify"))?;
+    output::line(format_args!(
+        "{name} is sound: {} leaves in {} extent(s), and {} more being fetched. It is one holder's \
+         share, and no backup.\nNot checked: that its roots are the chain's, which it asks at each \
+         start, and that an indexed tree's leaves are one list. Verify a backup for that.",
+        HumanCount(leaves),
+        extents.len(),
+        unfinished.len()
+    ))
 }

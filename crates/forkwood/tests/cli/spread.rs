@@ -286,3 +286,30 @@ fn a_removed_voter_that_is_left_running_holds_back_no_fold() {
         status["servers"].as_array().unwrap().iter().filter(has_folded).count() == 5
     });
 }
+
+#[test]
+fn holders_that_are_founded_on_hosts_answer_as_a_whole_base_does() {
+    let (shell, [voter, holders @ ..]) = (Shell::new(), free_addresses::<5>());
+    let hosts = format!("--voters {voter} --holders {} --leaves 60000", holders.join(","));
+    shell.fails(&format!("init --dir c {hosts} --copies 5"), &["5 copies need 5 holders"]);
+    shell.ok(&format!("init --dir c {hosts} --copies 2 --extent-level 12"));
+    let mut servers = [1, 2, 3, 4, 5].map(|id| {
+        shell.ok(&format!("found --config c/node-{id}/server.toml --history-blocks 2"));
+        shell.serve(&format!("c/node-{id}"))
+    });
+    let whole = "--cluster w/client.toml";
+    shell.ok(&format!("cluster up --dir w --voters 1 {GENESIS}"));
+    for target in [CLUSTER, whole] {
+        shell.commit_blocks(target, 1..=20);
+    }
+    eventually("the first layer is deleted", || !shell.path("c/node-1/data/layers/1").exists());
+    assert_eq!(answers(&shell, CLUSTER), answers(&shell, whole));
+    assert!(!shell.path("c/node-1/data/base/part-1").exists());
+
+    servers.iter_mut().for_each(|server| assert!(server.wait().unwrap().success()));
+    shell.fails("found --config c/node-2/server.toml", &["must not be founded again"]);
+    for id in 2..=5 {
+        let report = shell.ok(&format!("verify --data c/node-{id}/data"));
+        assert!(report.contains("no backup") && !report.contains(" 0 extent"), "{report}");
+    }
+}

@@ -132,8 +132,8 @@ fn hear(
     heartbeat: Heartbeat,
     figures: Option<HolderFigures>,
 ) -> Result<Briefing> {
-    if heartbeat.fork_server.is_none() {
-        check_may_hold(node, from)?;
+    if let Heartbeat { fork_server: None, holder: Some(report) } = &heartbeat {
+        check_may_hold(node, from, &report.site.address)?;
     }
     let mut oversight = node.oversight.lock();
     oversight.figures.extend(figures.map(|it| (from, it)));
@@ -149,10 +149,14 @@ fn hear(
     Ok(briefing)
 }
 
-fn check_may_hold(node: &Node, id: ServerId) -> Result<()> {
-    let position = node.applier.position();
-    let why = if position.voters.get_node(&id).is_some() || position.followers.contains_key(&id) {
-        format!("a fork server has the id {id}, so a holder needs another")
+/// Two servers with one id would each undo what the other reports.
+fn check_may_hold(node: &Node, id: ServerId, address: &String) -> Result<()> {
+    let member = node.applier.position().members().find(|it| it.id == id);
+    let oversight = node.oversight.lock();
+    let holder = oversight.heartbeats.fresh(id).and_then(|it| it.holder.as_ref());
+    let known = holder.map(|it| &it.site.address).or(member.as_ref().map(|it| &it.address));
+    let why = if let Some(other) = known.filter(|it| *it != address) {
+        format!("the server at {other} has id {id} too; `forkwood issue server` gives another")
     } else if node.config.store.spread.is_some() {
         "this cluster's base is cut into parts, and cannot be given to holders".into()
     } else {

@@ -3,6 +3,7 @@
 use super::{leading, routes};
 use crate::{
     Role, codec,
+    holder::{HolderNode, beating},
     node::Node,
     peer::{Briefing, HEARTBEAT_PERIOD, Request, ToLeader},
     relay,
@@ -20,11 +21,13 @@ use tokio::{
 /// A voter copies the leader's table once in this many heartbeats.
 const BEATS_PER_COPY: u64 = 10;
 
-pub async fn run(node: Arc<Node>) {
+/// `holder` is the server's other role, if it has both.
+pub async fn run(node: Arc<Node>, holder: Option<Arc<HolderNode>>) {
     // An archive keeps a whole base, and folds by itself.
     if !node.config.store.archive {
         let silent = watch::Sender::default();
-        tokio::join!(beat(&node, &silent), follow_map(&node, silent.subscribe()), shed_base(&node));
+        let beating = beat(&node, holder.as_ref(), &silent);
+        tokio::join!(beating, follow_map(&node, silent.subscribe()), shed_base(&node));
     }
 }
 
@@ -39,14 +42,25 @@ pub async fn ask_leader<T: DeserializeOwned>(node: &Node, question: ToLeader) ->
     codec::decode("the leader's reply", &reply?)
 }
 
-async fn beat(node: &Node, silent: &watch::Sender<BTreeSet<ServerId>>) {
+async fn beat(
+    node: &Node,
+    holder: Option<&Arc<HolderNode>>,
+    silent: &watch::Sender<BTreeSet<ServerId>>,
+) {
     for count in 0_u64.. {
         sleep(HEARTBEAT_PERIOD).await;
-        let Ok(report) = report(node) else { continue };
-        let heartbeat = Heartbeat { fork_server: Some(report), holder: None };
-        let briefing =
-            ask_leader::<Briefing>(node, ToLeader::Heartbeat(node.me.id, heartbeat, None)).await;
-        let Ok(Briefing { leader, silent: now, .. }) = briefing else { continue };
+        let mut heartbeat = Heartbeat { fork_server: report(node).ok(), holder: None };
+        if let Some(holder) = holder {
+            heartbeat.holder = beating::report(holder).await.unwrap_or(None);
+        }
+        let question = ToLeader::Heartbeat(node.me.id, heartbeat, None);
+        let Ok(mut briefing) = ask_leader::<Briefing>(node, question).await else { continue };
+        let (leader, now) = (briefing.leader, std::mem::take(&mut briefing.silent));
+        if let Some(holder) = holder
+            && let Err(error) = beating::obey(holder, leader, briefing).await
+        {
+            tracing::info!(%error, "the leader's orders could not be taken");
+        }
         silent.send_if_modified(|before| std::mem::replace(before, now) != *before);
         if node.me.role == Role::Voter
             && leader != node.me.id

@@ -18,15 +18,16 @@ use tokio::time::{sleep, timeout};
 /// A key index takes 12.5 bytes a leaf.
 const INDEX_BYTES_PER_TWO_LEAVES: u64 = 25;
 
+/// For a server that only holds.
 pub async fn run(node: Arc<HolderNode>) {
-    let (mut roster_digest, mut last_failure) = (None, None);
+    let mut last_failure = None;
     for turn in 0_usize.. {
         let servers = node.fork_servers();
         let next = servers.get(turn % servers.len().max(1)).copied();
         let Some(via) = node.leader.lock().take().or(next) else {
             return node.halt(Code::InvalidArgument.because("the members include no voter"));
         };
-        let failure = beat(&node, via, &mut roster_digest).await.err();
+        let failure = beat(&node, via).await.err();
         if let Some(error) = failure.as_ref().filter(|it| last_failure != Some(it.code)) {
             tracing::warn!(%error, "the leader does not take this holder's heartbeat");
         }
@@ -35,12 +36,16 @@ pub async fn run(node: Arc<HolderNode>) {
     }
 }
 
-async fn beat(node: &Arc<HolderNode>, via: ServerId, known: &mut Option<[u8; 32]>) -> Result<()> {
+async fn beat(node: &Arc<HolderNode>, via: ServerId) -> Result<()> {
+    let heartbeat = Heartbeat { fork_server: None, holder: report(node).await? };
     let reporter = node.clone();
-    let (holder, figures) = blocking(move || (report(&reporter), figures(&reporter))).await?;
-    let heartbeat = Heartbeat { fork_server: None, holder: holder? };
-    let heartbeat = ToLeader::Heartbeat(node.config.id, heartbeat, Some(figures));
-    let briefing = ask(node, via, to_leader(heartbeat)).await?;
+    let figures = Some(blocking(move || figures(&reporter)).await?);
+    let question = to_leader(ToLeader::Heartbeat(node.config.id, heartbeat, figures));
+    obey(node, via, ask(node, via, question).await?).await
+}
+
+/// Takes in the reply to a heartbeat. Whatever else it needs, it asks of the server `via`.
+pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> Result<()> {
     let Briefing { leader, orders, twins, roster_digest, .. } = briefing;
     *node.leader.lock() = Some(leader);
     // The size of the extents is fixed only once a holder is in the map.
@@ -48,9 +53,8 @@ async fn beat(node: &Arc<HolderNode>, via: ServerId, known: &mut Option<[u8; 32]
     if node.stamp.lock().founding.is_empty() {
         create(node, ask(node, via, to_leader(ToLeader::Charter)).await?).await?;
     }
-    if *known != Some(roster_digest) {
+    if node.roster.digest() != Some(roster_digest) {
         let roster: Roster = ask(node, via, Request::Roster).await?;
-        *known = Some(roster.digest());
         KnownRevocations::learn(&node.config.revocations, &roster.revoked);
         node.roster.note(roster, &node.links);
     }
@@ -82,16 +86,21 @@ async fn create(node: &Arc<HolderNode>, charter: Charter) -> Result<()> {
     if node.store().is_err() {
         let made = blocking(move || {
             let genesis = Genesis::from_toml(&String::from_utf8_lossy(&genesis))?;
-            Holder::create(&config.data_dir, &genesis, level, &config.store)?;
-            Holder::open(&config.data_dir, config.store.clone())
+            Holder::create(&config.extents_dir(), &genesis, level, &config.store)?;
+            Holder::open(&config.extents_dir(), config.store.clone())
         });
         node.install(made.await?.inspect_err(|error| node.halt(error.clone()))?)?;
     }
     node.save(|stamp| stamp.founding = founding).await
 }
 
-/// It blocks. There is nothing to report until a fork server has said whose chain the extents are of.
-fn report(node: &HolderNode) -> Result<Option<HolderReport>> {
+/// There is nothing to report until a fork server has said whose chain the extents are of.
+pub async fn report(node: &Arc<HolderNode>) -> Result<Option<HolderReport>> {
+    let node = node.clone();
+    blocking(move || take_stock(&node)).await?
+}
+
+fn take_stock(node: &HolderNode) -> Result<Option<HolderReport>> {
     // The version comes first, so that no extent which it releases is listed under it.
     let (site, version) = (node.own.site.clone(), node.stamp.lock().version);
     let Ok(store) = node.store() else {

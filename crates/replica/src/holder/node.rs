@@ -2,14 +2,14 @@
 
 use super::stall::Stall;
 use crate::{
-    ReplicaConfig, StatusSource, codec,
+    HolderConfig, ReplicaConfig, Role, codec,
     peer::Links,
     position::Position,
     revoked::{KnownRevocations, Revocations},
     roster::HeardRoster,
 };
 use bytes::Bytes;
-use forkwood_control::{Orders, Site, Version};
+use forkwood_control::{Orders, Version};
 use forkwood_store::{
     Holder,
     peers::{Lane, Peers},
@@ -25,18 +25,6 @@ use std::{
 };
 use tokio::{runtime::Handle, sync::watch};
 use tokio_util::sync::CancellationToken;
-
-/// What a holder is told besides its [`ReplicaConfig`].
-#[derive(Clone, Debug)]
-pub struct HolderConfig {
-    pub site: Site,
-    /// The most disk that it offers, if not all that is free.
-    pub disk_bytes: Option<u64>,
-    /// The memory in which its key indexes must fit.
-    pub index_memory_bytes: u64,
-    /// The figures of its process, to which it adds those of its extents.
-    pub process: StatusSource,
-}
 
 /// Whether the operator is about to stop the holder.
 #[derive(Default)]
@@ -151,16 +139,17 @@ impl HolderNode {
         *self.stamp.lock() = stamp;
     }
 
-    /// Each holder starts at another, which shares out the cutting of slices.
+    /// Each holder starts at its own process or else at another, which shares out the cutting of
+    /// slices.
     pub fn fork_servers(&self) -> Vec<ServerId> {
-        let position = self.position.borrow().clone();
+        let (position, me) = (self.position.borrow().clone(), self.config.id);
         let archives = self.roster.archives(&position);
-        let members = self.roster.members(&position, &self.config).into_iter().map(|it| it.id);
-        let mut ids =
-            Vec::from_iter(members.filter(|id| *id != self.config.id && !archives.contains(id)));
-        let first = (self.config.id.0 as usize).checked_rem(ids.len()).unwrap_or(0);
-        ids.rotate_left(first);
-        ids
+        let mut members = self.roster.members(&position, &self.config);
+        members.retain(|it| it.role != Role::Holder && !archives.contains(&it.id));
+        let own = members.iter().position(|it| it.id == me);
+        let first = own.or((me.0 as usize).checked_rem(members.len())).unwrap_or(0);
+        members.rotate_left(first);
+        members.into_iter().map(|it| it.id).collect()
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {

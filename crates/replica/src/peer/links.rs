@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use std::{
     collections::{BTreeMap, HashMap},
     sync::{
-        Arc,
+        Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -47,6 +47,16 @@ struct Link {
     cut: CancellationToken,
 }
 
+/// A server of either role or of both, as its peers see it.
+#[tonic::async_trait]
+pub trait Answerer: Send + Sync {
+    fn links(&self) -> &Links;
+
+    fn stop(&self) -> &CancellationToken;
+
+    async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes>;
+}
+
 pub struct Links {
     pub(super) config: Arc<ReplicaConfig>,
     pub(super) position: watch::Receiver<Arc<Position>>,
@@ -57,6 +67,8 @@ pub struct Links {
     /// Peers to route around, with the reason.
     suspects: Mutex<BTreeMap<ServerId, String>>,
     pub sent_bytes: AtomicU64,
+    /// This server, if it has both roles.
+    pub own: OnceLock<Weak<dyn Answerer>>,
 }
 
 impl Links {
@@ -65,8 +77,8 @@ impl Links {
         position: watch::Receiver<Arc<Position>>,
         runtime: Handle,
     ) -> Self {
-        let (heard_of, links, suspects, sent_bytes) = Default::default();
-        Self { config, position, runtime, heard_of, links, suspects, sent_bytes }
+        let (heard_of, links, suspects, sent_bytes, own) = Default::default();
+        Self { config, position, runtime, heard_of, links, suspects, sent_bytes, own }
     }
 
     pub fn learn(&self, voters: &Voters) {
@@ -161,6 +173,9 @@ impl Links {
     /// Carries one store's request to another's.
     pub async fn ask_store(&self, to: ServerId, lane: peers::Lane, body: Bytes) -> Result<Bytes> {
         let request = Request::Store(body);
+        if let Some(own) = self.own.get().filter(|_| to == self.config.id).and_then(Weak::upgrade) {
+            return own.answer(to, request).await;
+        }
         match lane {
             peers::Lane::Reads => self.ask(to, &request).await,
             peers::Lane::Bulk => self.call_raw(to, Lane::Copies, &request, STORE_TIMEOUT).await,

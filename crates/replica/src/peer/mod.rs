@@ -9,10 +9,10 @@ mod serving;
 
 pub use control::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, ToLeader};
 pub use dial::Socket;
-pub use links::{Incoming, Lane, Links};
+pub use links::{Answerer, Incoming, Lane, Links};
 pub use message::{Abridged, Ballot, Feed, Health, LOG_HOLD, LackedParts, Request};
 pub use rpc::RPC_MARK;
-pub use serving::{Answerer, PeerService};
+pub use serving::PeerService;
 
 #[allow(clippy::all)]
 pub mod proto {

@@ -1,7 +1,7 @@
 //! Takes peers' requests off the wire, and refuses strangers.
 
 use super::{
-    Links, MAX_MESSAGE_BYTES, PIECE_BYTES, Request, Socket, VERSION, pieces,
+    Answerer, Links, MAX_MESSAGE_BYTES, PIECE_BYTES, Socket, VERSION, pieces,
     proto::{
         Envelope, Piece,
         peer_server::{Peer, PeerServer},
@@ -13,18 +13,7 @@ use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use std::sync::{Arc, atomic::Ordering};
-use tokio_util::sync::CancellationToken;
 use tonic::{Response, Status, Streaming, service::Routes};
-
-/// A server of either role, as its peers see it.
-#[tonic::async_trait]
-pub trait Answerer: Send + Sync {
-    fn links(&self) -> &Links;
-
-    fn stop(&self) -> &CancellationToken;
-
-    async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes>;
-}
 
 /// Answers the other servers of the cluster.
 #[derive(Clone)]

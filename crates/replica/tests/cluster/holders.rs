@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, HISTORY_BLOCKS, copy_dir, member, sample};
 use forkwood_control::{Entry, Map, Setting, Site, Stage};
-use forkwood_replica::{AdminCommand, HolderConfig, HolderServer, Losses, Role};
+use forkwood_replica::{AdminCommand, HolderConfig, HolderServer, Losses, ReplicaConfig, Role};
 use forkwood_trees::{AttemptId, ExtentLevel, Header, ServerId};
 use std::{collections::BTreeSet, sync::Arc};
 use tokio::runtime::Runtime;
@@ -26,10 +26,11 @@ async fn try_start(cluster: &Cluster, id: u64) -> forkwood_trees::Result<Running
         index_memory_bytes: 1 << 30,
         process: <_>::default(),
     };
+    let config = ReplicaConfig { holder: Some(own), ..cluster.config(id.into()) };
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
     let runtime = runtime.unwrap();
-    match runtime.spawn(HolderServer::start(cluster.config(id.into()), own)).await.unwrap() {
+    match runtime.spawn(HolderServer::start(config)).await.unwrap() {
         Ok(server) => {
             let entered = runtime.enter();
             cluster.listen(id.into(), server.peer_service());
@@ -137,7 +138,8 @@ async fn a_lost_holder_is_made_up_for_and_releases_its_extents_when_it_returns()
     assert_right(&cluster, &witness).await;
 
     let extents = || {
-        let names = std::fs::read_dir(cluster.data_dir(4.into())).unwrap().flatten();
+        let names =
+            std::fs::read_dir(cluster.data_dir(4.into()).join("extents")).unwrap().flatten();
         names.filter(|it| it.file_name().to_string_lossy().starts_with("extent-")).count()
     };
     assert!(extents() > 0);

@@ -5,9 +5,10 @@ mod sizes;
 pub(crate) use sizes::{CONNECTION_BYTES, Sizes};
 
 use crate::credentials::Revoked;
+use forkwood_control::Site;
 use forkwood_disk::Disk;
 use forkwood_proto::{TlsFiles, read_settings};
-use forkwood_replica::{Member, ReplicaConfig, Role, default_voters_file};
+use forkwood_replica::{HolderConfig, Member, ReplicaConfig, Role, default_voters_file};
 use forkwood_store::{Options, Spread};
 use forkwood_trees::{BadSetting, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
@@ -57,6 +58,8 @@ pub struct ServerConfig {
     /// The server puts these in the log at its start. They come from an earlier release or cluster.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<Revoked>,
+    /// With it the server keeps extents of the base. It may be a voter or a follower too.
+    pub holder: Option<HolderSettings>,
     /// Without it the server holds the whole base.
     pub spread: Option<Spread>,
     #[serde(default)]
@@ -73,6 +76,16 @@ pub struct ServerConfig {
     /// The program's version with its commit, for the status.
     #[serde(skip)]
     pub build: Option<&'static str>,
+}
+
+/// A holder's machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HolderSettings {
+    /// Names the machines that may fail together.
+    pub zone: String,
+    /// The most disk that its extents may count on, if not all that is free.
+    pub disk_bytes: Option<u64>,
 }
 
 /// All sizes follow from `memory_bytes`. The other keys override a part of that.
@@ -138,6 +151,7 @@ impl ServerConfig {
             dial: BTreeMap::new(),
             tls: None,
             revoked: BTreeSet::new(),
+            holder: None,
             spread: None,
             limits: Limits::default(),
             disk: Disk::default(),
@@ -179,6 +193,7 @@ impl ServerConfig {
         let positive = [
             ("id", Some(self.id.0)),
             ("leader_lease_ms", self.leader_lease_ms),
+            ("holder.disk_bytes", self.holder.as_ref().and_then(|it| it.disk_bytes)),
             ("limits.memory_bytes", self.limits.memory_bytes),
             ("limits.lease_ms", lease_ms),
             ("limits.forks", self.limits.forks),
@@ -210,8 +225,11 @@ impl ServerConfig {
         for Member { id, .. } in &self.members {
             BadSetting::unless(ids.insert(id), "members", format!("has id {id} twice"))?;
         }
-        let may_archive = self.member()?.role == Role::Follower && self.spread.is_none();
-        let why = "is for a follower without `[spread]`";
+        let (role, zone) = (self.member()?.role, self.holder.as_ref().map(|it| &it.zone));
+        let has_its_zone = zone.map_or(role != Role::Holder, |zone| !zone.is_empty());
+        BadSetting::unless(has_its_zone, "holder.zone", "must name this holder's zone")?;
+        let may_archive = role == Role::Follower && self.spread.is_none() && zone.is_none();
+        let why = "is for a follower without `[spread]` or `[holder]`";
         BadSetting::unless(may_archive || !self.archive, "archive", why)?;
         self.spread.as_ref().map_or(Ok(()), Spread::validate)
     }
@@ -266,6 +284,17 @@ impl ServerConfig {
         let mut config = ReplicaConfig::new(cluster, self.id, dir, self.members.clone());
         config.voters_file = self.voters_file.clone().unwrap_or(config.voters_file);
         config.dial = self.dial.clone();
+        let Member { address, role, .. } = self.member()?;
+        config.holder = self.holder.clone().map(|HolderSettings { zone, disk_bytes }| {
+            let quarters = if *role == Role::Holder { 3 } else { 2 };
+            let site = Site { zone, address: address.clone() };
+            HolderConfig {
+                site,
+                disk_bytes,
+                index_memory_bytes: self.memory_bytes() / 4 * quarters,
+                process: <_>::default(),
+            }
+        });
         config
             .revocations
             .send_modify(|known| known.revoked = self.revoked.iter().cloned().collect());

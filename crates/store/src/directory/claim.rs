@@ -2,7 +2,8 @@
 
 use super::volumes::{Volumes, not_written_here};
 use super::{
-    CHAIN, CHAIN_DRAFT, CHAIN_INDEX, HAS_HISTORY, INCOMING, Inspected, RAFT, VOLUMES, Work, entries,
+    CHAIN, CHAIN_DRAFT, CHAIN_INDEX, EXTENTS, HAS_HISTORY, INCOMING, Inspected, RAFT, VOLUMES,
+    Work, entries,
 };
 use crate::archive::ARCHIVE;
 use forkwood_disk::{Anchor, Disk, Scratch};
@@ -145,7 +146,8 @@ impl Claim {
             disk.sync_dir(&history)?;
         }
         volumes.empty(disk)?;
-        for name in [CHAIN_INDEX, INCOMING, HAS_HISTORY, &format!("unfinished-{SCRATCH}")] {
+        for name in [CHAIN_INDEX, EXTENTS, INCOMING, HAS_HISTORY, &format!("unfinished-{SCRATCH}")]
+        {
             disk.remove_all(&dir.join(name))?;
         }
         disk.sync_dir(dir)?;

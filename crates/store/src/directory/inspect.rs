@@ -2,8 +2,8 @@
 
 use super::volumes::{TIED, Volumes};
 use super::{
-    BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, HAS_HISTORY, HOW_TO_EMPTY, INCOMING, PROGRESS,
-    RAFT, RAFT_LOG, SERVER_MARKER, VOLUMES, entries,
+    BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, EXTENTS, HAS_HISTORY, HOW_TO_EMPTY, INCOMING,
+    PROGRESS, RAFT, RAFT_LOG, SERVER_MARKER, VOLUMES, entries,
 };
 use crate::archive::{ARCHIVE, Archive};
 use crate::base::{PartId, manifest};
@@ -94,7 +94,7 @@ impl Inspected {
             !empty_volumes.contains(&name.as_str()) && !is_half_written(name) && !is_tie(name)
         });
         let has = |name: &str| names.iter().any(|it| it == name);
-        remains.extend([CHAIN_INDEX, INCOMING, RAFT].into_iter().filter(|name| has(name)));
+        remains.extend([CHAIN_INDEX, EXTENTS, INCOMING, RAFT].into_iter().filter(|name| has(name)));
         let contents = match () {
             () if has(CHAIN) => Contents::Store,
             () if has(CHAIN_DRAFT) => Contents::CutCreation,
@@ -275,7 +275,9 @@ impl Inspected {
         match &self.contents {
             _ if has_log || self.has_a_cut_copy() => Ok(()),
             Contents::Empty | Contents::OtherFiles => Ok(()),
-            Contents::Remains(names) if names.iter().all(|it| [ARCHIVE, RAFT].contains(it)) => {
+            Contents::Remains(names)
+                if names.iter().all(|it| [ARCHIVE, EXTENTS, RAFT].contains(it)) =>
+            {
                 Ok(())
             }
             _ => Err(self.refusal(&format!(

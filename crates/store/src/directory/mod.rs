@@ -29,6 +29,8 @@ pub(crate) const CHAIN_INDEX: &str = "chain-index";
 pub(crate) const PROGRESS: &str = "progress";
 /// In [`INCOMING`]: the layers of the checked copy.
 pub(crate) const CHECKED: &str = "checked";
+/// A holder's own files.
+pub const EXTENTS: &str = "extents";
 /// A voter's own files.
 pub const RAFT: &str = "raft";
 /// In [`RAFT`]: the segments of the log.

@@ -43,7 +43,8 @@ static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// Has the stores of this process plan for fewer cores than it has. Call it before opening any.
 pub fn use_cores(cores: usize) {
-    CORES.get_or_init(|| cores.max(1));
+    let cores = *CORES.get_or_init(|| cores.max(1));
+    let _unless_it_has_begun = rayon::ThreadPoolBuilder::new().num_threads(cores).build_global();
 }
 
 fn cores() -> usize {
