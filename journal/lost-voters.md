@@ -80,3 +80,12 @@ is spared one round trip to a majority and one sync there.
 | `catch_up::servers_with_blocks_that_an_override_dropped_never_contradict_the_cluster` | Its faults are refused, as in the first row. `servers_with_blocks_that_a_majority_has_lost_stop_when_they_hear_of_it` has its second half |
 | `cli::directories::a_voter_does_not_write_over_another_clusters_voters_file` | The same name. The file's own voter is stopped, since it now rewrites the file after its election, which the test took for the stranger's write |
 | `cli::hosts::a_voter_that_cannot_be_sure_waits_for_the_override` | `cli::lost_voters::after_a_power_cut_with_one_voter_dead…` |
+
+Four scripts of testers use the override, and so give no verdict now.
+
+| Script | Its promise is held by |
+|---|---|
+| `two-overrides-share-numbers` | `cli::lost_voters::a_second_command_beside_…`, and for a lost majority `cli::survivors::no_number_and_no_cursor_is_shared_with_the_old_majority_or_with_another_restore`. A wrong `admin lost` beside a whole machine that was put back [cannot be checked](#what-cannot-be-checked) |
+| `override-reuses-number` | The two tests of a leader's doubtful entries |
+| `override-poisons-chain` | `catch_up::a_block_from_a_server_with_another_chain_is_not_logged` and `servers_with_blocks_that_a_majority_has_lost_stop_when_they_hear_of_it` |
+| `archive-after-override` | `after_a_restore_…` and `after_a_leap_…` in `store::faults::outlived_stores` |

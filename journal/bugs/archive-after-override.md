@@ -10,7 +10,7 @@ nothing more, and failed reads by key. Started a window later, it showed no faul
 **Fix.** The comparison of [archive-serves-the-lost-chain](archive-serves-the-lost-chain.md). A span whose end the chain has skipped, or has dropped by a rewind, ends at the last
 shared block, and grows over the rest. Unlike another chain's blocks, these are not kept: the operator gave them up, and an archive keeps no dropped block.
 
-**Test.** `after_an_override_it_gives_up_the_dropped_blocks_and_no_other` in `crates/store/tests/faults/outlived_stores.rs`, with the archive back before the override's entry,
+**Test.** `after_a_leap_it_gives_up_the_dropped_blocks_and_no_other` in `crates/store/tests/faults/outlived_stores.rs`, with the archive back before the override's entry,
 just after it, and over a window later.
 
 **Cost.** None beyond that comparison's.

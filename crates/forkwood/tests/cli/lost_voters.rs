@@ -48,8 +48,7 @@ fn a_second_command_beside_a_restored_data_directory_gives_no_number_twice() {
     shell.ok("cluster down --dir c");
     let (data, snapshot) = (shell.path("c/node-2/data"), shell.path("snapshot"));
     assert!(Command::new("cp").arg("-a").args([&data, &snapshot]).status().unwrap().success());
-    let mut files = std::fs::read_dir(shell.path("c/node-2")).unwrap().map(|it| it.unwrap().path());
-    let voters_file = files.find(|it| it.extension().is_some_and(|it| it == "voters")).unwrap();
+    let voters_file = shell.voters_file("c/node-2");
     let before = std::fs::read(&voters_file).unwrap();
 
     let servers = start_waiting(&shell, [1, 2], "`forkwood admin lost 3`");
