@@ -9,7 +9,9 @@ The refused connections alone did no harm.
 
 **Fix.** After a gap in its news from the leader, a server takes nobody for silent until it has swapped reports, or for 3 s.
 
-**Test.** `a_server_that_is_just_back_in_touch_…` in the replica's `store_peers.rs`.
+**Since then** [the leader judges the silence](../silence-of-a-proposals-server.md), and that timer is gone.
+
+**Test.** `a_home_that_refuses_the_asker_…` in the server's `proposals.rs`.
 
 **Cost.** After an election of more than 1.5 s, a proposal that is really lost is `unavailable` for up to a second longer.
 

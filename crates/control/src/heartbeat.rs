@@ -150,6 +150,13 @@ impl Heartbeats {
         self.now_ms - self.led_since_ms >= Self::ANSWER_MS
     }
 
+    /// [`Heartbeats::silent_ms`], as far as this leader can vouch for it. Its copy of the table may
+    /// lack the last heartbeats of a server that has yet to find it.
+    pub fn surely_silent_ms(&self, server: ServerId) -> u64 {
+        let led_ms = self.now_ms - self.led_since_ms;
+        self.silent_ms(server).min(if self.is_complete() { u64::MAX } else { led_ms })
+    }
+
     pub(crate) fn last(&self, server: ServerId) -> Option<&Heartbeat> {
         self.last.get(&server).map(|(_, heartbeat)| heartbeat)
     }
@@ -157,4 +164,15 @@ impl Heartbeats {
     pub(crate) fn fresh_holders(&self) -> impl Iterator<Item = (ServerId, &HolderReport)> {
         self.last.keys().filter_map(|&id| Some((id, self.fresh(id)?.holder.as_ref()?)))
     }
+}
+
+#[test]
+fn a_new_leader_counts_the_silence_before_it_only_once_the_live_have_had_time_to_find_it() {
+    let mut heartbeats = Heartbeats::default();
+    heartbeats.tick(100_000);
+    heartbeats.take_over();
+    heartbeats.tick(1000);
+    assert_eq!(heartbeats.surely_silent_ms(ServerId(1)), 1000);
+    heartbeats.tick(4000);
+    assert_eq!(heartbeats.surely_silent_ms(ServerId(1)), 105_000);
 }

@@ -15,10 +15,7 @@ use crate::{
 };
 use forkwood_trees::ServerId;
 use futures::future::join_all;
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 /// The pause between swaps starts short, so that a new cluster knows itself when clients come.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -27,12 +24,10 @@ const TIMEOUT: Duration = Duration::from_millis(500);
 
 pub async fn run(node: Arc<Node>) {
     let swap = async |peer| {
-        let began = Instant::now();
         let voters = node.applier.position().voters.clone();
         let request = Request::LoadReports { table: node.load_reports.gossip_table(), voters };
         if let Ok(heard) = node.links.call(peer, Lane::Control, &request, TIMEOUT).await {
             node.load_reports.merge(node.me.id, heard);
-            node.progress.lock().back_in_touch.take_if(|since| *since < began);
         }
         if !node.in_touch()
             && let Ok(roster) =

@@ -84,8 +84,6 @@ pub struct Progress {
     pub relay: Option<ServerId>,
     /// When news last came from the leader, directly or through relays.
     pub touched: Option<Instant>,
-    /// When such news came after a gap, until load reports have been swapped since.
-    pub back_in_touch: Option<Instant>,
 }
 
 impl Node {
@@ -167,12 +165,7 @@ impl Node {
     }
 
     pub fn touch(&self) {
-        let (was_out, now) = (!self.hears_leader(), Some(Instant::now()));
-        let mut progress = self.progress.lock();
-        progress.touched = now;
-        if was_out {
-            progress.back_in_touch = now;
-        }
+        self.progress.lock().touched = Some(Instant::now());
     }
 
     /// Takes in a peer's roster. A server that gets no entries learns of revocations only so.

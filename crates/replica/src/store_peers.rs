@@ -3,8 +3,9 @@
 use crate::{
     Member, Role,
     applier::Applier,
+    control::obeying::ask_leader,
     node::{Node, blocking},
-    peer::{Lane, Links, Request},
+    peer::{Lane, Links, Request, ToLeader},
     position::Position,
     relay,
     roster::Roster,
@@ -19,11 +20,11 @@ use futures::future::{BoxFuture, join_all};
 use std::{
     collections::BTreeSet,
     sync::{Arc, Weak},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 const ROSTER_TIMEOUT: Duration = Duration::from_secs(1);
-/// The longest that news of a server which is well takes to go round.
+/// The longest that a heartbeat of a server which is well takes to reach the leader.
 const NEWS_DELAY: Duration = Duration::from_secs(10);
 /// Long enough to tell a server that has stopped from a link that refuses connections, and short
 /// enough for a client's call to last.
@@ -65,12 +66,11 @@ pub async fn learn_members(node: &Node, from: impl IntoIterator<Item = ServerId>
 /// this.
 pub struct StorePeers {
     node: Weak<Node>,
-    since: Instant,
 }
 
 impl StorePeers {
     pub fn new(node: &Arc<Node>) -> Arc<Self> {
-        Arc::new(Self { node: Arc::downgrade(node), since: Instant::now() })
+        Arc::new(Self { node: Arc::downgrade(node) })
     }
 
     fn other_members(&self) -> impl Iterator<Item = Member> {
@@ -82,13 +82,15 @@ impl StorePeers {
 }
 
 impl Peers for StorePeers {
-    /// The nearest come first.
+    /// The fork servers, the nearest first.
     fn ids(&self) -> Vec<ServerId> {
         let Some(node) = self.node.upgrade() else { return Vec::new() };
         let mut ids = relay::upstream(&node);
-        let configured = node.config.members.iter().map(|member| member.id);
+        let configured = node.config.members.iter();
         let mut rest: BTreeSet<_> = node.applier.position().followers.keys().copied().collect();
-        rest.extend(configured);
+        rest.extend(
+            configured.filter(|it| matches!(it.role, Role::Voter | Role::Follower)).map(|it| it.id),
+        );
         rest.extend(node.roster.ids_ahead_of(&node.applier.position()));
         rest.retain(|id| *id != node.me.id && !ids.contains(id));
         ids.extend(rest);
@@ -127,42 +129,21 @@ impl Peers for StorePeers {
             || (*failure == Links::refused_by(peer) && !self.members().contains(&peer))
     }
 
-    /// Load reports come by way of any server, so one broken link is no silence. Nor is this
-    /// server's own being cut off, after which its reports are old until its next swap.
-    fn is_away(&self, peer: ServerId, failure: &Error, lease: Duration) -> bool {
+    /// The leader is asked each time, so this server's own deafness never passes for the peer's
+    /// silence. Nor does one broken link, since a heartbeat then goes by way of another server.
+    fn is_away(
+        &self,
+        peer: ServerId,
+        failure: &Error,
+        lease: Duration,
+    ) -> BoxFuture<'static, bool> {
         let has_stopped = *failure == Links::refused_by(peer);
-        let silence = if has_stopped { STOPPED_SILENCE } else { lease.saturating_add(NEWS_DELAY) };
-        let is_gone = |node: Arc<Node>| {
-            let is_silent = || {
-                let back_in_touch = node.progress.lock().back_in_touch;
-                back_in_touch.is_none_or(|since| since.elapsed() > STOPPED_SILENCE)
-                    && self.since.elapsed() > silence
-                    && node.load_reports.of(peer, silence).is_none()
-            };
-            node.in_touch() && (is_silent() || !self.members().contains(&peer))
-        };
-        self.node.upgrade().is_some_and(is_gone)
+        let limit = if has_stopped { STOPPED_SILENCE } else { lease.saturating_add(NEWS_DELAY) };
+        let (node, has_left) = (self.node.upgrade(), !self.members().contains(&peer));
+        Box::pin(async move {
+            let Some(node) = node.filter(|node| node.in_touch()) else { return false };
+            let silent_ms = node.unless_stopped(ask_leader(&node, ToLeader::Silence(peer)));
+            has_left || silent_ms.await.is_ok_and(|ms| Duration::from_millis(ms) > limit)
+        })
     }
-}
-
-#[tokio::test]
-async fn a_server_that_is_just_back_in_touch_takes_nobody_for_away() {
-    use crate::consensus::{Leadership, LogId};
-    let (me, peer) = (ServerId(1), ServerId(2));
-    let members = vec![Member { id: me, address: "a:1".into(), role: Role::Voter }];
-    let config = crate::ReplicaConfig::new("test".into(), me, "unused".into(), members);
-    let node = Arc::new(Node::new(config, tokio::runtime::Handle::current()).unwrap());
-    node.applier.position.send_modify(|position| {
-        let position = Arc::make_mut(position);
-        position.last = Some(LogId::new(Leadership { term: 1, node_id: me }, 1));
-        position.followers.insert(peer, "b:1".into());
-    });
-    let peers = StorePeers { node: Arc::downgrade(&node), since: Instant::now() - NEWS_DELAY };
-    let back = Instant::now();
-    while !peers.is_away(peer, &Links::refused_by(peer), Duration::MAX) {
-        assert!(back.elapsed() < Duration::from_secs(600), "it is never away");
-        tokio::time::sleep(Duration::from_millis(10)).await;
-        node.touch();
-    }
-    assert!(back.elapsed() > STOPPED_SILENCE, "it went by the reports from before the cut");
 }

@@ -112,6 +112,7 @@ async fn answer_as_leader(node: &Node, question: ToLeader) -> Result<Vec<u8>> {
             encode(&hear(node, from, heartbeat, figures)?)
         }
         ToLeader::Heartbeats => encode(&node.oversight.lock().heartbeats),
+        ToLeader::Silence(id) => encode(&node.oversight.lock().heartbeats.surely_silent_ms(id)),
         ToLeader::Charter => {
             let (position, genesis) =
                 (node.applier.position(), node.applier.store()?.genesis_toml().await);

@@ -11,8 +11,9 @@ use crate::{
 use forkwood_control::{ForkServerReport, Heartbeat};
 use forkwood_store::{Floor, FloorNeeds};
 use forkwood_trees::{Result, ServerId};
+use futures::FutureExt;
 use serde::de::DeserializeOwned;
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -23,12 +24,14 @@ const BEATS_PER_COPY: u64 = 10;
 
 /// `holder` is the server's other role, if it has both.
 pub async fn run(node: Arc<Node>, holder: Option<Arc<HolderNode>>) {
-    // An archive keeps a whole base, and folds by itself.
-    if !node.config.store.archive {
-        let silent = watch::Sender::default();
-        let beating = beat(&node, holder.as_ref(), &silent);
-        tokio::join!(beating, follow_map(&node, silent.subscribe()), shed_base(&node));
-    }
+    let silent = watch::Sender::default();
+    let obey = async {
+        // An archive keeps a whole base, and folds by itself.
+        if !node.config.store.archive {
+            tokio::join!(follow_map(&node, silent.subscribe()), shed_base(&node));
+        }
+    };
+    tokio::join!(beat(&node, holder.as_ref(), &silent), obey);
 }
 
 /// Asks the leader, by way of another voter if it cannot be reached from here.
@@ -47,8 +50,10 @@ async fn beat(
     holder: Option<&Arc<HolderNode>>,
     silent: &watch::Sender<BTreeSet<ServerId>>,
 ) {
+    // It must not pass for silent once it serves, or its first proposals could be given up.
+    let mut about_to_serve = pin!(node.applier.reach(1).then(|_| node.read_index.count()).fuse());
     for count in 0_u64.. {
-        sleep(HEARTBEAT_PERIOD).await;
+        let _or_it_is_time = timeout(HEARTBEAT_PERIOD, &mut about_to_serve).await;
         let mut heartbeat = Heartbeat { fork_server: report(node).ok(), holder: None };
         if let Some(holder) = holder {
             heartbeat.holder = beating::report(holder).await.unwrap_or(None);

@@ -1,4 +1,4 @@
-//! What servers ask the leader about the holders. Any fork server passes it on.
+//! What servers ask the leader about each other. Any fork server passes it on.
 
 use forkwood_control::{Heartbeat, Orders};
 use forkwood_trees::{ExtentId, ExtentLevel, ServerId};
@@ -18,6 +18,8 @@ pub enum ToLeader {
     Heartbeat(ServerId, Heartbeat, Option<HolderFigures>),
     /// The leader's table, for a voter that may succeed it: `Heartbeats`.
     Heartbeats,
+    /// For how many milliseconds this server has sent no heartbeat: `u64`.
+    Silence(ServerId),
     /// [`Charter`].
     Charter,
     /// `Health`.

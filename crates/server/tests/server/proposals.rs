@@ -253,6 +253,38 @@ async fn a_server_that_has_not_heard_of_a_proposals_home_does_not_give_the_propo
     assert_eq!(builder.commit_proposal(id, vec![]).await.unwrap().number, BlockNumber(1));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_home_that_refuses_the_asker_keeps_its_proposal_while_the_leader_hears_it() {
+    // An archive has no other reason to send heartbeats.
+    let mut cluster = Cluster::configured(1, 2, |config| config.archive = config.id.0 == 3).await;
+    let links = [proxy_link(&mut cluster, 1, 2).await, proxy_link(&mut cluster, 2, 1).await];
+    proxy_link(&mut cluster, 2, 3).await.close();
+    for id in [1, 2] {
+        cluster.stop(id).await;
+        cluster.start(id);
+    }
+    let client = cluster.direct_client().await;
+    let (asker, home) = (client.on(2), client.on(3));
+    until(async || asker.tip().await.and(home.tip().await).is_ok()).await;
+    let id = home.fork(None).await.unwrap().seal().await.unwrap().id;
+
+    // Longer than a server that refuses connections is waited for.
+    let cut_the_asker_off = async {
+        links.iter().for_each(|link| link.set_paused(true));
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        links.iter().for_each(|link| link.set_paused(false));
+        until(async || asker.tip().await.is_ok()).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    };
+    tokio::select! {
+        () = until(async || asker.proposal(id).await.is_err_and(is_lost)) => panic!("given up"),
+        () = cut_the_asker_off => {}
+    }
+    home.proposal(id).await.unwrap();
+    cluster.stop(3).await;
+    until(async || asker.proposal(id).await.is_err_and(is_lost)).await;
+}
+
 /// `worsen` adds to a partition in which every link is silent.
 async fn lost_is_for_good(worsen: impl Fn(&[Proxy])) {
     let (_cluster, links, client) = cluster_with_links_to_cut().await;

@@ -53,9 +53,14 @@ pub trait Peers: Send + Sync + 'static {
         false
     }
 
-    /// Whether a peer is waited for no longer: it has left the cluster, or has been heard by none
+    /// Whether a peer is waited for no longer: it has left the cluster, or has sent no heartbeat
     /// for longer than a `lease`, or less if `failure` suggests that it has stopped. It may still run.
-    fn is_away(&self, _peer: ServerId, _failure: &Error, _lease: Duration) -> bool {
-        false
+    fn is_away(
+        &self,
+        _peer: ServerId,
+        _failure: &Error,
+        _lease: Duration,
+    ) -> BoxFuture<'static, bool> {
+        Box::pin(async { false })
     }
 }

@@ -62,7 +62,17 @@ pub(super) async fn locate(link: &Link, id: ProposalId, lease: Duration) -> Resu
             sleep(HOME_TIMEOUT).await;
         }
         let reply = link.runtime.spawn(link.ask(peer, &Request::FindProposal(id))).await;
-        (peer, reply.unwrap_or_else(|_| Err(Code::Unavailable.because("this server has stopped"))))
+        let stopped = |_| Err(Code::Unavailable.because("this server has stopped"));
+        match reply.unwrap_or_else(stopped) {
+            Ok(whereabouts) => (peer, Ok(whereabouts)),
+            Err(failure) if link.peers.runs_no_store(peer, &failure) => {
+                (peer, Ok(Whereabouts::Unknown))
+            }
+            Err(failure) => {
+                let is_away = link.runtime.spawn(link.peers.is_away(peer, &failure, lease)).await;
+                (peer, Err((in_doubt(id, peer, &failure), is_away.unwrap_or(false))))
+            }
+        }
     };
     let mut replies: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
     let (mut secret_of, mut away, mut awaited) = (None, None, None);
@@ -74,11 +84,8 @@ pub(super) async fn locate(link: &Link, id: ProposalId, lease: Duration) -> Resu
             Ok(Whereabouts::Published(proposal, cost)) => {
                 return Ok(Located::Published(peer, proposal, cost));
             }
-            Err(failure) if link.peers.runs_no_store(peer, &failure) => {}
-            Err(failure) if link.peers.is_away(peer, &failure, lease) => {
-                away = Some(in_doubt(id, peer, &failure));
-            }
-            Err(failure) => awaited = Some(in_doubt(id, peer, &failure)),
+            Err((doubt, is_away)) if is_away => away = Some(doubt),
+            Err((doubt, _)) => awaited = Some(doubt),
         }
     }
     awaited.map_or(Ok(Located::Absent(Absence { id, doubt: away, secret_of })), Err)

@@ -101,8 +101,8 @@ impl Peers for Port {
         self.0.stores.read()[&peer].is_none()
     }
 
-    fn is_away(&self, peer: ServerId, _: &Error, _: Duration) -> bool {
-        *self.0.away.lock() == Some(peer)
+    fn is_away(&self, peer: ServerId, _: &Error, _: Duration) -> BoxFuture<'static, bool> {
+        Box::pin(std::future::ready(*self.0.away.lock() == Some(peer)))
     }
 }
 
