@@ -237,3 +237,36 @@ fn item_count(op: &Op) -> usize {
         _ => 0,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{Options, Owner, Store};
+    use forkwood_trees::{Field, Genesis, Op, Read, TreeId, Write};
+
+    #[tokio::test]
+    async fn a_run_of_reverts_hashes_only_a_few_of_the_points_that_it_passes() {
+        let dir = tempfile::tempdir().unwrap();
+        Store::create(dir.path(), &Genesis::default(), 2, &Options::default(), &|_| ()).unwrap();
+        let store = Store::open(dir.path(), Options::default()).unwrap();
+        let build = async |transactions: u64| {
+            let mut fork = store.fork(None).unwrap();
+            fork.set_owner(Owner::Committer(transactions.to_string())).unwrap();
+            for number in 0..transactions {
+                let keys = (4 * number..4 * number + 4).map(Field::from_noise);
+                fork.run_one(Op::Checkpoint).await.unwrap();
+                fork.run_one(Write::default().with(TreeId::NULLIFIERS, keys)).await.unwrap();
+            }
+            (fork.run_one(Read::Roots).await.unwrap(), fork)
+        };
+        let ((_, mut fork), mut hashed_points) = (build(1000).await, 0);
+        for _ in 0..500 {
+            fork.run_one(Op::Revert).await.unwrap();
+            hashed_points += u32::from(fork.unhashed_changes() == 0);
+        }
+        assert!(hashed_points < 10, "{hashed_points} reverts have hashed");
+        // A try from here starts with the hashes of all before it.
+        fork.run_one(Op::Checkpoint).await.unwrap();
+        assert_eq!(fork.unhashed_changes(), 0);
+        assert_eq!(fork.run_one(Read::Roots).await.unwrap(), build(500).await.0);
+    }
+}

@@ -9,7 +9,7 @@ use crate::proposal::{Proposals, Sealed};
 use crate::publish::{Publications, WriteLog};
 use crate::sched::{Background, Share, TimeSlice};
 use crate::storage::charge::Charge;
-use crate::trail::{Cursor, Holding};
+use crate::trail::{Cursor, Holding, UndoneHashes};
 use crate::view::{Deferred, MAX_CHANGES, View};
 use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState, Write};
 use smallvec::SmallVec;
@@ -26,6 +26,8 @@ pub(super) struct State {
     parent: Option<Arc<Sealed>>,
     publications: Arc<Publications>,
     checkpoints: Vec<Checkpoint>,
+    /// One for each tree during a run of reverts. They fit no cursor that has moved on since.
+    undone_hashes: Vec<UndoneHashes>,
     /// Empty unless the owner can publish.
     writes: WriteLog,
     /// The memory of writes that were reverted or refused, and that the trails keep for as long as
@@ -81,6 +83,7 @@ impl State {
             parent,
             publications,
             checkpoints: Vec::new(),
+            undone_hashes: Vec::new(),
             writes: WriteLog::default(),
             undone_bytes: 0,
             owner: Owner::default(),
@@ -149,6 +152,9 @@ impl State {
         while answers.len() < ops.len() {
             time_slice.yield_if_due().await;
             let done = answers.len();
+            if !self.undone_hashes.is_empty() && !matches!(ops[done], Op::Revert | Op::Keep) {
+                Box::pin(self.end_run_of_reverts()).await;
+            }
             if done >= end_of_span {
                 let span = Span::at_start_of(&ops[done..]);
                 end_of_span = done + span.ops;
@@ -169,6 +175,12 @@ impl State {
             self.check_still_valid(&answers[done..]).inspect_err(|_| answers.truncate(done))?;
         }
         Ok(())
+    }
+
+    async fn end_run_of_reverts(&mut self) {
+        for (cursor, undone) in self.view.cursors.iter_mut().zip(self.undone_hashes.drain(..)) {
+            cursor.hash_back(undone, &self.view.block).await;
+        }
     }
 
     /// Runs the next change, or the next run of reads. After `unavailable` nothing has changed.
@@ -251,8 +263,10 @@ impl State {
                 let none = || Code::NoCheckpoint.because("the fork has no open checkpoint");
                 let mut saved = self.checkpoints.pop().ok_or_else(none)?;
                 if *op == Op::Revert {
-                    for (saved, tried) in saved.cursors.iter_mut().zip(&self.view.cursors) {
-                        Box::pin(saved.hash_back_from(tried, &self.view.block)).await;
+                    self.undone_hashes.resize_with(saved.cursors.len(), Default::default);
+                    let pairs = saved.cursors.iter_mut().zip(&self.view.cursors);
+                    for ((saved, tried), undone) in pairs.zip(&mut self.undone_hashes) {
+                        Box::pin(saved.revert_from(tried, undone, &self.view.block)).await;
                         tried.leave_for_others(saved, &self.view.block);
                     }
                     self.writes.truncate(saved.writes);
@@ -282,6 +296,7 @@ impl State {
 
     /// The fork's roots and its layer, once they are proved.
     pub async fn prove(&mut self) -> Result<(Vec<TreeState>, Arc<Draft>)> {
+        self.end_run_of_reverts().await;
         let trees = self.view.roots().await?;
         // Validators that race the proposer have only retraced what was proved.
         let View { block, cursors, .. } = &self.view;

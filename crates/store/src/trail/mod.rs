@@ -33,6 +33,7 @@ mod versions;
 
 pub(crate) use log::{Change, Effect, Logs};
 pub(crate) use moments::{Moments, Observed};
+pub(crate) use points::UndoneHashes;
 pub(crate) use published::Audience;
 pub(crate) use step_list::StepList;
 pub(crate) use trailed_block::{Beneath, Proposed, TrailedBlock};

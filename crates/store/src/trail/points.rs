@@ -26,6 +26,8 @@ use std::time::{Duration, Instant};
 pub(super) const NEAR: u32 = 768;
 /// Fewer changes are hashed again about as quickly as a point is made for them.
 const WORTH_KEEPING: u32 = 96;
+/// Nobody is charged for [`UndoneHashes`], so a fork must have this many changes for each undone one.
+const KEPT_PER_UNDONE: u32 = 8;
 /// After this a fork hashes its own way, since the one ahead may be stuck on a disk or a holder.
 const AHEAD_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -72,6 +74,14 @@ impl Hashed {
     pub fn overlay(&self) -> Option<&Overlay> {
         self.overlay.get()
     }
+}
+
+/// A hashed point that a fork has reverted past, most of whose nodes it can still use.
+#[derive(Default)]
+pub(crate) struct UndoneHashes {
+    point: Option<Arc<Hashed>>,
+    /// It covers at most this many.
+    changes: u32,
 }
 
 /// The hashed points of one segment.
@@ -161,19 +171,38 @@ impl Cursor {
         lanes.join(cursors.iter_mut().map(|cursor| cursor.state_in(block, &lanes))).await
     }
 
-    /// Hashes this point cheaply from the one that `later`, which went on from here, has hashed.
-    /// Otherwise every try that starts here and is reverted would hash all that came before again.
-    pub async fn hash_back_from(&mut self, later: &Self, block: &Arc<Block>) {
-        let Some(donor) = &later.hashed else { return };
-        if donor.count <= self.count {
-            self.hashed = Some(donor.clone());
-            return;
+    /// Takes over from `later`, which went on from here and is reverted. Its hashes may be left in
+    /// `undone` for [`Cursor::hash_back`], so that a run of reverts does not hash at each step.
+    pub async fn revert_from(
+        &mut self,
+        later: &Self,
+        undone: &mut UndoneHashes,
+        block: &Arc<Block>,
+    ) {
+        match later.hashed.clone() {
+            Some(point) if point.count <= self.count => self.hashed = Some(point),
+            Some(point) => {
+                *undone = UndoneHashes { point: Some(point), changes: later.change_count() }
+            }
+            None => {}
         }
+        let changes = self.change_count();
+        if self.unhashed_changes() < WORTH_KEEPING
+            || undone.changes > changes + changes / KEPT_PER_UNDONE
+        {
+            self.hash_back(std::mem::take(undone), block).await;
+        }
+    }
+
+    /// Hashes this point cheaply from a later one, before the cursor moves on. Otherwise every try
+    /// that starts here and is reverted would hash all that came before again.
+    pub async fn hash_back(&mut self, undone: UndoneHashes, block: &Arc<Block>) {
+        let Some(donor) = undone.point else { return };
         self.hashed = self.hashed_before();
         if self.count - self.hashed.as_ref().map_or(0, |point| point.count) >= WORTH_KEEPING {
             let point = self.segment.hashes.lock().point(self.count);
             let lanes = Lanes::alone(block);
-            let made = self.make_overlay(block, &lanes, &point, Some(donor.clone())).boxed();
+            let made = self.make_overlay(block, &lanes, &point, Some(donor)).boxed();
             // The fork meets any error again when it asks for a hash.
             if point.ensure(made).await.is_ok() {
                 self.hashed = Some(point);
