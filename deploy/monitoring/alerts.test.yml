@@ -11,8 +11,12 @@ tests:
       - { series: 'forkwood_applied_entries{job="forkwood",instance="a"}', values: 5+20x60 }
       - { series: 'forkwood_applied_entries{job="forkwood",instance="b"}', values: 0+20x60 }
       - { series: 'forkwood_tip_block{job="forkwood",instance="a"}', values: 0+10x60 }
+      - { series: 'forkwood_extents_short{job="forkwood"}', values: 0+0x30 9+0x30 }
+      - { series: 'forkwood_extents_unreadable{job="forkwood"}', values: 0+0x60 }
+      - { series: 'forkwood_holders_lacking_bytes{job="forkwood"}', values: 0+0x60 }
+      - { series: 'forkwood_width{job="forkwood"}', values: 30x60 }
     promql_expr_test:
-      - { expr: ALERTS, eval_time: 45m, exp_samples: [] }
+      - { expr: 'ALERTS unless ALERTS{alertname="ForkwoodExtentsShort",alertstate="pending"}', eval_time: 45m, exp_samples: [] }
 
   - name: a cluster that is wholly down has no leader
     interval: 1m
@@ -47,6 +51,12 @@ tests:
       - { series: forkwood_history_blocks, values: 256x60 }
       - { series: forkwood_fork_bytes, values: 90x60 }
       - { series: forkwood_fork_limit_bytes, values: 100x60 }
+      - { series: forkwood_extents_unreadable, values: 1x60 }
+      # The leader changes, and for a while there is none.
+      - { series: 'forkwood_extents_short{instance="a"}', values: 2+0x40 stale }
+      - { series: 'forkwood_extents_short{instance="b"}', values: _x42 2+0x20 }
+      - { series: forkwood_holders_lacking_bytes, values: 1000x60 }
+      - { series: forkwood_width, values: 31x60 }
       - { series: forkwood_disk_free_bytes, values: 1000x60 }
       - { series: forkwood_certificate_expiry_timestamp_seconds, values: 86400x60 }
     promql_expr_test:
@@ -64,5 +74,9 @@ tests:
           - { labels: '{alertname="ForkwoodDiskDamaged"}', value: 1 }
           - { labels: '{alertname="ForkwoodFoldingBehind"}', value: 1 }
           - { labels: '{alertname="ForkwoodMemoryShort"}', value: 1 }
+          - { labels: '{alertname="ForkwoodExtentsUnreadable"}', value: 1 }
+          - { labels: '{alertname="ForkwoodExtentsShort"}', value: 1 }
+          - { labels: '{alertname="ForkwoodHoldersLowOnRoom"}', value: 1 }
+          - { labels: '{alertname="ForkwoodCopiesTooWide"}', value: 1 }
           - { labels: '{alertname="ForkwoodDiskFilling"}', value: 1 }
           - { labels: '{alertname="ForkwoodCertificateExpiring"}', value: 1 }

@@ -33,7 +33,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} takes no forks"
+          summary: "{{ $labels.instance }} is not in service"
           action: Its /ready says why. Copying a large state can take longer than this.
       - alert: ForkwoodServerLagging
         # Servers are scraped at different moments, so a few entries mean nothing.
@@ -102,11 +102,42 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is close to refusing or ending forks"
           action: Add followers or memory. `forkwood forks` lists the largest forks' owners.
+      - alert: ForkwoodExtentsUnreadable
+        expr: max by (job) (forkwood_extents_unreadable) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.job }} has {{ $value }} extents with no copy that answers"
+          action: Start the holders that `forkwood status` lists as silent, and keep their disks.
+      - alert: ForkwoodExtentsShort
+        # By default a silent holder is made up for after 10 minutes.
+        expr: max by (job) (max_over_time(forkwood_extents_short[1m])) > 0
+        for: 20m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.job }} has {{ $value }} extents that lack a copy"
+          action: If `forkwood status` shows none moving, start the silent holders or new ones.
+      - alert: ForkwoodHoldersLowOnRoom
+        expr: max by (job) (forkwood_holders_lacking_bytes) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.job }} has no room for every copy of a state that is a tenth larger"
+          action: Start more holders before commits are refused. `forkwood status` says how much disk.
+      - alert: ForkwoodCopiesTooWide
+        expr: max by (job) (forkwood_width) > 30
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.job }} spreads a copy over {{ $value }} holders, which slows every request"
+          action: Start holders with larger disks, and keep `width` at 30 or less.
       - alert: ForkwoodDiskFilling
+        # A holder fills quickly up to three quarters, and then gets no more.
         expr: >
           forkwood_disk_free_bytes < 2e9
           or predict_linear(forkwood_disk_free_bytes[6h], 24 * 3600) < 0
           and forkwood_uptime_seconds > 6 * 3600
+          unless forkwood_held_extents
         for: 5m
         labels: { severity: critical }
         annotations:

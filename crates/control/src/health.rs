@@ -30,6 +30,17 @@ pub struct Health {
     pub warnings: Vec<Warning>,
 }
 
+impl Health {
+    /// That of [`Warning::LowOnRoom`], or 0.
+    pub fn lacking_bytes(&self) -> u64 {
+        let lacking = |warning: &Warning| match *warning {
+            Warning::LowOnRoom { lacking_bytes } => lacking_bytes,
+            Warning::Wide => 0,
+        };
+        self.warnings.iter().map(lacking).sum()
+    }
+}
+
 /// How many extents are in each state. One can be in several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExtentCounts {

@@ -2,7 +2,7 @@
 
 use crate::revoked::KnownRevocations;
 use forkwood_control::{FirstHolders, Site};
-use forkwood_proto::proto::ServerStatus;
+use forkwood_proto::{proto::ServerStatus, wire::Traffic};
 use forkwood_trees::{Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -50,8 +50,6 @@ pub struct Member {
 /// future that says when, and why, the connection must end.
 pub type AdmitPeer = Arc<dyn Fn(&[u8]) -> std::io::Result<Expulsion> + Send + Sync>;
 pub type Expulsion = futures::future::BoxFuture<'static, &'static str>;
-
-pub type TuneSocket = fn(&tokio::net::TcpStream) -> std::io::Result<()>;
 
 /// Gives what only a server's process knows of it, such as its CPU time. It may block.
 #[derive(Clone)]
@@ -108,8 +106,8 @@ pub struct ReplicaConfig {
     pub first_holders: FirstHolders,
     /// If it keeps extents, as a voter or a follower may too.
     pub holder: Option<HolderConfig>,
-    /// Sets the options of each connection that this server dials.
-    pub tune_socket: TuneSocket,
+    /// Counts the bytes on the connections that this server dials.
+    pub dialled_traffic: Arc<Traffic>,
     pub store: forkwood_store::Options,
     /// A silent leader is replaced after 1.5 to 2 times this.
     pub leader_lease: Duration,
@@ -142,7 +140,7 @@ impl ReplicaConfig {
             has_new_authority: false,
             first_holders: FirstHolders::default(),
             holder: None,
-            tune_socket: |tcp| tcp.set_nodelay(true),
+            dialled_traffic: Arc::default(),
             store: Default::default(),
             leader_lease: Duration::from_millis(500),
             log_keep_bytes: 512 << 20,

@@ -14,13 +14,11 @@ use crate::{
     service::Roles,
     submit,
 };
-use bytes::Bytes;
 use forkwood_control::{Entry, Health, Map};
-use forkwood_proto::proto::ClusterOverview;
+use forkwood_proto::proto::{ClusterOverview, ServerStatus};
 use forkwood_store::{Claim, Command, Store, Verdict};
 use forkwood_trees::{AttemptId, BlockNumber, ChainMarks, Code, Error, HeadHold, Result, ServerId};
 use parking_lot::Mutex;
-use prost::Message;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     runtime::{Handle, Runtime},
@@ -260,11 +258,17 @@ impl Replica {
         ask_leader(&self.node, ToLeader::Health).await
     }
 
-    /// The cluster as the leader sees it, or else as far as this server's log tells.
-    pub async fn overview(&self) -> ClusterOverview {
-        let answer = ask_leader::<Bytes>(&self.node, ToLeader::Overview).await.ok();
-        let decoded = answer.and_then(|answer| ClusterOverview::decode(answer).ok());
-        decoded.unwrap_or_else(|| overview::outline(&self.node))
+    /// The cluster as the leader sees it, or else as this server does.
+    pub async fn overview(&self) -> Result<ClusterOverview> {
+        match ask_leader(&self.node, ToLeader::Overview).await {
+            Ok(answer) => overview::decode(answer),
+            Err(_) => overview::decode(overview::shared(&self.node).await?),
+        }
+    }
+
+    /// That of its other role, if it has both, as of its last heartbeat.
+    pub fn holder_status(&self) -> Option<ServerStatus> {
+        Some(self.owner.holding.lock().as_ref()?.0.last_status.lock().clone())
     }
 
     /// Says where the status comes from that the leader asks this server for.

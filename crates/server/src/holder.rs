@@ -6,17 +6,27 @@ use crate::{
     gate::{Gate, Pass},
     listener::{Entrance, Failure, Listener, PEER_STREAM_WINDOW_BYTES, until_void},
     lobby::HANDSHAKE_TIMEOUT,
+    memory::Memory,
+    monitor::{self, HolderMonitor},
+    status,
     tasks::Tasks,
 };
-use forkwood_proto::wire::{self, Counted, Socket, Traffic};
-use forkwood_replica::{HolderServer, PeerService, RPC_MARK, ReplicaConfig};
+use forkwood_proto::{
+    proto::ServerStatus,
+    wire::{self, Counted, Socket, Traffic},
+};
+use forkwood_replica::{HolderServer, PeerService, RPC_MARK, ReplicaConfig, StatusSource};
 use forkwood_trees::Result;
 use hyper::server::conn::http2;
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use std::{sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     net::TcpStream,
@@ -35,19 +45,37 @@ struct PeersOnly {
 
 pub(crate) async fn serve(
     config: &ServerConfig,
-    replica_config: ReplicaConfig,
+    mut replica_config: ReplicaConfig,
     gate: Option<Arc<Gate>>,
+    monitor: monitor::Listener,
 ) -> Result<()> {
-    let holder = HolderServer::start(replica_config).await?;
+    // It pulls its slices and extents, so most of what it receives comes by what it dials.
+    let traffic = replica_config.dialled_traffic.clone();
+    if let Some(own) = &mut replica_config.holder {
+        own.process = status_source(config.clone(), traffic.clone(), monitor.address);
+    }
+    let holder = Arc::new(HolderServer::start(replica_config).await?);
     // Until now it refused connections, so that readers turned to another copy at once.
     let listener = Listener::bind(config, gate).await?;
     let (tasks, _owner) = Tasks::new();
-    let entrance = PeersOnly { service: holder.peer_service(), tasks, traffic: Arc::default() };
+    let pages = HolderMonitor { config: config.clone(), holder: holder.clone() };
+    let monitoring = monitor.run(Arc::new(pages), tasks.clone());
+    let entrance = PeersOnly { service: holder.peer_service(), tasks, traffic };
     tracing::info!(id = config.id.0, address = config.member()?.address, "holding");
     tokio::select! {
         failure = holder.stopped() => Err(failure),
         () = listener.run(Arc::new(entrance)) => Ok(()),
+        () = monitoring => Ok(()),
     }
+}
+
+fn status_source(config: ServerConfig, traffic: Arc<Traffic>, monitor: SocketAddr) -> StatusSource {
+    let memory = Memory::new(config.memory_bytes(), config.release_memory);
+    let (started, cores) = (Instant::now(), Handle::current().metrics().num_workers() as u32);
+    StatusSource(Arc::new(move || {
+        memory.measure();
+        ServerStatus { cores, ..status::of_process(&config, &memory, &traffic, started, monitor) }
+    }))
 }
 
 impl Entrance for PeersOnly {

@@ -38,7 +38,7 @@ impl Memory {
     }
 
     /// Stays at zero where there is no `/proc`.
-    fn measure(&self) {
+    pub fn measure(&self) {
         let bytes = kernel_bytes("/proc/self/status", "RssAnon:").unwrap_or(0);
         self.used_bytes.store(bytes, Relaxed);
         self.peak_bytes.fetch_max(bytes, Relaxed);

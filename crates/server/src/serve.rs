@@ -73,14 +73,16 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let gate_for = |protocol| Gate::new(&config, protocol, revocations.subscribe());
     let gate = gate_for("h2")?;
     replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
+    let bind_monitor = async || monitor::Listener::bind(&config, gate_for("http/1.1")?).await;
     if config.member()?.role == Role::Holder {
+        let monitor = bind_monitor().await?;
         return tokio::select! {
-            ended = holder::serve(&config, replica_config, gate) => ended,
+            ended = holder::serve(&config, replica_config, gate, monitor) => ended,
             () = shutdown => Ok(()),
         };
     }
     let listener = Listener::bind(&config, gate.clone()).await?;
-    let monitor = monitor::Listener::bind(&config, gate_for("http/1.1")?).await?;
+    let monitor = bind_monitor().await?;
     let (sender, published_writes) = mpsc::channel(PUBLISHED_BLOCKS_QUEUED);
     replica_config.store.published_writes = Some(sender);
     let admission = Admission::new(config.sizes());
@@ -99,7 +101,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
         replica,
         admission,
         gate,
-        tasks,
+        tasks.clone(),
         control.handle().clone(),
         monitor.address,
     );
@@ -113,7 +115,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     node.spawn(node.writes.clone().take_published(published_writes));
     node.spawn(crate::catching_up::run(node.clone()));
     node.spawn(listener.run(router));
-    node.spawn_on(&node.control, monitor.run(node.clone()));
+    node.spawn_on(&node.control, monitor.run(monitor::Monitor::start(node.clone()), tasks));
     let (id, address) = (node.config.id, &node.config.member()?.address);
     tracing::info!(id = id.0, address, monitor = %node.monitor_address, "listening");
 

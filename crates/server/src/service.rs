@@ -283,7 +283,7 @@ impl Forkwood for Service {
     }
 
     async fn overview(&self, _: Request<Empty>) -> Reply<proto::ClusterOverview> {
-        Ok(Response::new(self.0.replica.overview().await))
+        reply(self.0.replica.overview()).await
     }
 
     async fn back_up(&self, request: Request<proto::BackupMessage>) -> Reply<proto::BackupMessage> {

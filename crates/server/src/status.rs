@@ -1,16 +1,43 @@
 //! What a server counts and reports about itself.
 
-use crate::node::Node;
+use crate::{ServerConfig, memory::Memory, node::Node};
 use forkwood_proto::proto::{BlockRange, ServerStatus};
+use forkwood_proto::wire::Traffic;
 use forkwood_replica::{Phase, ReplicaStatus, StatusSource};
 use forkwood_store::{ArchiveSummary, Store};
 use forkwood_trees::{BlockNumber, Code, Error};
 use rustix::time::{ClockId, clock_gettime};
 use std::{
     collections::HashSet,
+    net::SocketAddr,
     ops::RangeInclusive,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
 };
+
+/// What a server of any role says of its process.
+pub(crate) fn of_process(
+    config: &ServerConfig,
+    memory: &Memory,
+    traffic: &Traffic,
+    started: Instant,
+    monitor: SocketAddr,
+) -> ServerStatus {
+    let cpu = clock_gettime(ClockId::ProcessCPUTime);
+    ServerStatus {
+        cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
+        memory_bytes: memory.used_bytes.load(Relaxed),
+        peak_memory_bytes: memory.peak_bytes.load(Relaxed),
+        bytes_sent: traffic.bytes_sent.load(Relaxed),
+        bytes_received: traffic.bytes_received.load(Relaxed),
+        uptime_s: started.elapsed().as_secs_f64(),
+        monitor: monitor.to_string(),
+        hash_kernel: format!("{:?}", forkwood_trees::HashKernel::in_use()),
+        version: config.build.unwrap_or(env!("CARGO_PKG_VERSION")).into(),
+        pid: std::process::id(),
+        ..ServerStatus::default()
+    }
+}
 
 impl Node {
     pub fn is_ready(&self) -> bool {
@@ -29,7 +56,6 @@ impl Node {
         let mut pins: HashSet<_> = forks.iter().map(|fork| fork.watcher.base().number).collect();
         pins.extend(self.proposal_leases().iter().map(|lease| lease.base.number));
         let leads = replica.leader == Some(replica.id);
-        let cpu = clock_gettime(ClockId::ProcessCPUTime);
         let counters = self.own_counters(&replica);
         let mut status = ServerStatus {
             id: replica.id.0,
@@ -48,21 +74,17 @@ impl Node {
             forks: forks.len() as u64,
             pins: pins.len() as u64,
             cores: self.forks.load.cores as u32,
-            cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
-            memory_bytes: self.memory.used_bytes.load(Relaxed),
-            peak_memory_bytes: self.memory.peak_bytes.load(Relaxed),
-            bytes_sent: self.traffic.bytes_sent.load(Relaxed),
-            bytes_received: self.traffic.bytes_received.load(Relaxed),
             draining: self.draining.load(Relaxed),
             takes_clients: Some(self.config.takes_clients),
-            uptime_s: self.started.elapsed().as_secs_f64(),
-            monitor: self.monitor_address.to_string(),
-            hash_kernel: format!("{:?}", forkwood_trees::HashKernel::in_use()),
-            version: self.config.build.unwrap_or(env!("CARGO_PKG_VERSION")).into(),
-            pid: std::process::id(),
             revoked: self.gate.iter().flat_map(|gate| gate.revoked()).collect(),
             runs: self.replica.runs(),
-            ..ServerStatus::default()
+            ..of_process(
+                &self.config,
+                &self.memory,
+                &self.traffic,
+                self.started,
+                self.monitor_address,
+            )
         };
         add_counters(&mut status, counters);
         if let Ok(store) = self.replica.store() {
@@ -70,6 +92,9 @@ impl Node {
         } else {
             let holds = self.config.spread.iter().flat_map(|spread| &spread.holds);
             status.missing_parts = holds.map(|part| part.number().into()).collect();
+        }
+        if let Some(holder) = self.replica.holder_status() {
+            add_holder(&mut status, holder);
         }
         status
     }
@@ -98,6 +123,18 @@ fn add_counters(
     counters: impl IntoIterator<Item = (&'static str, u64)>,
 ) {
     status.counters.extend(counters.into_iter().map(|(name, count)| (name.into(), count)));
+}
+
+fn add_holder(status: &mut ServerStatus, holder: ServerStatus) {
+    status.base_bytes += holder.base_bytes;
+    status.disk_bytes += holder.disk_bytes;
+    for (name, count) in holder.counters {
+        *status.counters.entry(name).or_default() += count;
+    }
+    // A holder that is not ready has only just started, or lacks a leader as the fork server does.
+    if status.waiting_for.is_empty() && holder.ready {
+        status.waiting_for = holder.waiting_for;
+    }
 }
 
 fn add_store(status: &mut ServerStatus, store: &Store) {

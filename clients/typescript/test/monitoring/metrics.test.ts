@@ -11,15 +11,17 @@ import { field } from '../../src/index.js';
 import { LocalCluster, REPOSITORY, until } from '../support/cluster.js';
 
 const DEPLOY = join(REPOSITORY, 'deploy/monitoring');
-const cluster = await LocalCluster.start();
+const cluster = await LocalCluster.start('--holders', '3');
 const client = await cluster.connect();
 after(async () => {
   await client.close();
   await cluster[Symbol.asyncDispose]();
 });
 
-async function scrape(server: number): Promise<Map<string, number>> {
-  const text = await (await fetch(`${await cluster.monitor(server)}/metrics`)).text();
+const scrape = async (server: number) => scrapeAt(await cluster.monitor(server));
+
+async function scrapeAt(monitor: string): Promise<Map<string, number>> {
+  const text = await (await fetch(`${monitor}/metrics`)).text();
   const samples = text.matchAll(/^(\w+)(?:\{.*\})? (\S+)$/gm);
   return new Map([...samples].map(([, name = '', value]) => [name, Number(value)]));
 }
@@ -54,7 +56,12 @@ test('the metrics count what a client did', async () => {
 });
 
 test('every metric that is named exists', async () => {
-  const exported = await scrape(1);
+  const { leader, servers } = await cluster.status();
+  const holder = servers.find(({ role }) => role === 'holder');
+  const exported = new Map([
+    ...(await scrape(leader)),
+    ...(await scrapeAt(`http://${holder?.monitor}`)),
+  ]);
   for (const file of ['dashboard.json', 'alerts.yml', 'alerts.test.yml']) {
     const named = (await readFile(join(DEPLOY, file), 'utf8')).match(/forkwood_\w+/g) ?? [];
     assert.ok(named.length > 10, file);

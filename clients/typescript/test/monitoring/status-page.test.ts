@@ -39,6 +39,7 @@ test('it lists the servers of a new cluster', async () => {
   const roles = await page.locator('#servers td:nth-child(3)').allTextContents();
   assert.deepEqual(roles.sort(), ['leader', 'voter', 'voter']);
   assert.deepEqual(await page.locator('#chain .block text').allTextContents(), ['0']);
+  assert.ok(await page.locator('#zones').isHidden());
 });
 
 test('it follows a reorg, and shows the forks that pin the dropped branch but not their ids', async () => {
@@ -76,4 +77,26 @@ test('it shows a dead peer, and admits when its own server is gone', async () =>
   await shows('#health', '2 of 3 servers ready');
   await cluster.signal(1, 'SIGKILL');
   await shows('#health', 'out of date');
+});
+
+test('it sums up the holders by zone, and draws the extents that a dead one leaves short', async () => {
+  await using spread = await LocalCluster.start(
+    '--voters',
+    '1',
+    '--holders',
+    '3',
+    '--leaves',
+    '20000',
+  );
+  await page.goto(await spread.monitor(1));
+  await shows('#extents-note', 'of which 0 short');
+  const total = await page.locator('#extents .sound').count();
+  assert.ok(total >= 3);
+  assert.equal(await page.locator('#holders .good').count(), 3);
+
+  await spread.signal(4, 'SIGKILL');
+  await shows('#health', `${total} extent(s) short`);
+  assert.equal(await page.locator('#extents .short').count(), total);
+  await shows('#holders .bad', 'no heartbeat');
+  assert.deepEqual(await page.locator('#zones .bad').allTextContents(), ['1']);
 });

@@ -140,6 +140,11 @@ export class LocalCluster implements AsyncDisposable {
     await forkwood(...words, '--yes', '--cluster', this.configPath);
   }
 
+  /** Part of what `forkwood status` gives, which has the holders too. */
+  async status(): Promise<{ leader: number; servers: { role: string; monitor: string }[] }> {
+    return JSON.parse(await forkwood('status', '--json', '--cluster', this.configPath));
+  }
+
   /** The URL of a server's status page, without the last slash. */
   async monitor(server: number): Promise<string> {
     await using client = await this.connect();

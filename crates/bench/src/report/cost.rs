@@ -1,14 +1,14 @@
 //! What the servers spent, from their own status at the edges of the slots.
 
-use forkwood_client::{Client, ServerStatus};
+use forkwood_client::{Client, ServerStatus, proto::Spread};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default)]
 pub struct Reading {
     /// Of each server that answered, by id. A holder's is up to a heartbeat old.
     pub statuses: BTreeMap<u64, ServerStatus>,
-    /// The size of one copy of the base, if holders have it.
-    copy_bytes: Option<u64>,
+    /// If holders have taken the base over.
+    spread: Option<Spread>,
 }
 
 impl Reading {
@@ -16,7 +16,7 @@ impl Reading {
         let overview = client.overview().await;
         let statuses = overview.servers.into_iter().filter_map(|row| Some((row.id, row.status?)));
         let spread = overview.spread.filter(|it| it.floor.is_some_and(|floor| floor.quorum > 0));
-        Self { statuses: statuses.collect(), copy_bytes: spread.map(|it| it.copy_bytes) }
+        Self { statuses: statuses.collect(), spread }
     }
 
     pub fn sum(&self, of: impl Fn(&ServerStatus) -> u64) -> u64 {
@@ -25,14 +25,20 @@ impl Reading {
 
     /// The size of one copy of the base, which may be spread over several servers.
     pub fn bytes_of_one_base(&self) -> f64 {
-        if let Some(bytes) = self.copy_bytes {
-            return bytes as f64;
+        if let Some(spread) = &self.spread {
+            return spread.copy_bytes as f64;
         }
         let holders = || self.statuses.values().filter(|status| !status.parts.is_empty());
         let held: Vec<_> = holders().flat_map(|status| &status.parts).collect();
         let parts = held.iter().collect::<BTreeSet<_>>().len();
         let bytes: u64 = holders().map(|status| status.base_bytes).sum();
         bytes as f64 * parts as f64 / held.len().max(1) as f64
+    }
+
+    /// The newest block whose leaves are in the base. A fork server's top may be folded further.
+    pub fn folded(&self) -> u64 {
+        let floor = self.spread.as_ref().and_then(|spread| spread.floor);
+        floor.map_or_else(|| self.max(|status| status.folded), |floor| floor.fold_to)
     }
 
     pub fn max(&self, of: impl Fn(&ServerStatus) -> u64) -> u64 {

@@ -179,7 +179,7 @@ impl Report {
         let most = |of: fn(&Reading) -> u64| run.readings.iter().map(of).max().unwrap_or(0);
         let tip = client.tip().await.unwrap_or(run.first_tip.clone());
         // The base holds the leaves up to the folded block; later ones are in layers.
-        let based = client.header(BlockNumber(last.max(|status| status.folded))).await;
+        let based = client.header(BlockNumber(last.folded())).await;
         let based_leaves = leaves_of(based.as_ref().unwrap_or(&tip));
         let history_blocks = last.max(|status| status.history_blocks);
 

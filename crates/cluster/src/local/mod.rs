@@ -9,8 +9,8 @@ pub use create::{LocalOptions, copy_tree};
 pub use ports::free_address;
 
 use crate::layout::{self, CLIENT_FILE, Holding, Layout};
-use anyhow::{Result, bail, ensure};
-use forkwood_client::{Client, ClientConfig, read_settings};
+use anyhow::{Context, Result, bail, ensure};
+use forkwood_client::{Client, ClientConfig, ServerStatus, proto::ClusterOverview, read_settings};
 use forkwood_server::{Member, Role, ServerConfig};
 use forkwood_trees::ServerId;
 use futures::future::{join_all, select_all, try_join_all};
@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 
 /// For how long a server may go on giving the same reason for not serving, if its data does not grow.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
 /// A cluster of local processes. Dropping it kills the servers that it started, unless it was
 /// detached. The files stay.
@@ -31,6 +32,8 @@ pub struct LocalCluster {
     layout: Layout,
     program: PathBuf,
     processes: Mutex<BTreeMap<ServerId, Arc<Process>>>,
+    /// The last one that a wait for a holder asked for, and when it came.
+    overview: tokio::sync::Mutex<Option<(Instant, Box<ClusterOverview>)>>,
     detached: bool,
 }
 
@@ -43,7 +46,13 @@ impl LocalCluster {
     pub fn open(dir: &Path, program: &Path) -> Result<Self> {
         let layout = Layout::new(dir)?;
         layout.server_ids()?;
-        Ok(Self { layout, program: program.into(), processes: Mutex::default(), detached: false })
+        Ok(Self {
+            layout,
+            program: program.into(),
+            processes: Mutex::default(),
+            overview: <_>::default(),
+            detached: false,
+        })
     }
 
     /// The servers that are started from now on outlive this value and this process.
@@ -195,7 +204,7 @@ impl LocalCluster {
                 (copied_bytes, since) = (bytes, Instant::now());
             }
             tokio::time::sleep(pause).await;
-            pause = (pause * 3 / 2).min(Duration::from_millis(200));
+            pause = (pause * 3 / 2).min(LONGEST_PAUSE);
         }
         Ok(())
     }
@@ -230,15 +239,37 @@ impl LocalCluster {
 
     async fn probe(&self, config: &ClientConfig, id: ServerId) -> Result<()> {
         if self.only_holds(id) {
-            // It listens only once its extents are open.
-            return Ok(tokio::net::TcpStream::connect(&config.servers[0]).await.map(drop)?);
+            return self.probe_holder(id).await;
         }
         let server = Client::connect(config).await?.on(id.0);
-        let status = server.status_of(id.0).await?;
+        self.check_serves(id, &server.status_of(id.0).await?)?;
+        server.tip().await?;
+        Ok(())
+    }
+
+    /// However many holders are awaited, they share one call.
+    async fn probe_holder(&self, id: ServerId) -> Result<()> {
+        let mut last = self.overview.lock().await;
+        if last.as_ref().is_none_or(|(at, _)| at.elapsed() > LONGEST_PAUSE) {
+            let config = ClientConfig { retry_ms: 0, ..self.client_config()? };
+            let overview = match Client::connect(&config).await {
+                Ok(client) => client.overview().await,
+                Err(_) => ClusterOverview::default(),
+            };
+            *last = Some((Instant::now(), overview.into()));
+        }
+        let (_, overview) = last.as_ref().expect("it has just been set");
+        match overview.server(id.0) {
+            Some(row) => self.check_serves(id, row.status.as_ref().context(row.error.clone())?),
+            None if overview.removed_holders.contains(&id.0) => Ok(()),
+            None => bail!("no fork server lists it"),
+        }
+    }
+
+    fn check_serves(&self, id: ServerId, status: &ServerStatus) -> Result<()> {
         // A copy of the cluster's directory has the same addresses and certificates.
         ensure!(self.pid(id) == Some(status.pid), "another process answers at its address");
         ensure!(status.ready, "{}", status.waiting_for);
-        server.tip().await?;
         Ok(())
     }
 

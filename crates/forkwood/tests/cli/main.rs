@@ -24,6 +24,7 @@ mod lost_voters;
 mod membership;
 mod old_data;
 mod one_off;
+mod operating_holders;
 mod scripts;
 mod server_ids;
 mod settings;

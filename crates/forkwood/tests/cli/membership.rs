@@ -1,8 +1,7 @@
 //! An operator adds, replaces, drains and removes the servers of a running cluster.
 
-use crate::support::{CLUSTER, Shell, eventually, free_addresses};
+use crate::support::{CLUSTER, Shell, eventually, free_addresses, http_get};
 use forkwood_client::{Client, ClientConfig};
-use std::{io::Write, net::TcpStream};
 
 #[test]
 fn voters_are_added_replaced_and_removed_and_the_leader_moved() {
@@ -79,9 +78,7 @@ fn a_removed_server_that_still_runs_lists_the_members_without_itself() {
 
         let ids = || connect().servers().iter().map(|server| server.id).collect::<Vec<_>>();
         eventually("it describes the cluster as it is", || ids() == left);
-        let mut page = TcpStream::connect(&status.as_ref().unwrap().monitor).unwrap();
-        page.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
-        let metrics = std::io::read_to_string(page).unwrap();
+        let metrics = http_get(&status.as_ref().unwrap().monitor, "/metrics");
         assert!(metrics.contains("role=\"non-member\""), "{metrics}");
     }
 }

@@ -31,6 +31,13 @@ pub fn give_up_roots_access() {
     }
 }
 
+/// The whole response of a server's monitor.
+pub fn http_get(monitor: &str, path: &str) -> String {
+    let mut page = std::net::TcpStream::connect(monitor).unwrap();
+    page.write_all(format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").as_bytes()).unwrap();
+    std::io::read_to_string(page).unwrap()
+}
+
 pub fn free_addresses<const N: usize>() -> [String; N] {
     [(); N].map(|()| forkwood_cluster::local::free_address().unwrap().to_string())
 }

@@ -123,7 +123,7 @@ async fn answer_as_leader(node: &Node, question: ToLeader) -> Result<Vec<u8>> {
             })
         }
         ToLeader::Health => encode(&consider(node, |now| now.health()).await?),
-        ToLeader::Overview => encode(&overview::as_leader(node).await?),
+        ToLeader::Overview => encode(&overview::shared(node).await?),
     })
 }
 

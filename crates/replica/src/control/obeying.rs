@@ -55,10 +55,12 @@ async fn beat(
     for count in 0_u64.. {
         let _or_it_is_time = timeout(HEARTBEAT_PERIOD, &mut about_to_serve).await;
         let mut heartbeat = Heartbeat { fork_server: report(node).ok(), holder: None };
+        let mut figures = None;
         if let Some(holder) = holder {
+            figures = beating::figures(holder).await.ok();
             heartbeat.holder = beating::report(holder).await.unwrap_or(None);
         }
-        let question = ToLeader::Heartbeat(node.me.id, heartbeat, None);
+        let question = ToLeader::Heartbeat(node.me.id, heartbeat, figures);
         let Ok(mut briefing) = ask_leader::<Briefing>(node, question).await else { continue };
         let (leader, now) = (briefing.leader, std::mem::take(&mut briefing.silent));
         if let Some(holder) = holder

@@ -24,13 +24,13 @@ use tokio::time::{sleep, timeout};
 
 /// With [`LEAST_PERIOD`], two of these fit in the time for which a server waits for the leader.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(800);
-/// However many readers ask, the leader makes overviews at most this often.
+/// However many readers ask, a server makes overviews at most this often.
 const LEAST_PERIOD: Duration = Duration::from_millis(50);
 
 type Statuses = BTreeMap<ServerId, Result<ServerStatus>>;
 
 /// All that this server's own log tells.
-pub fn outline(node: &Node) -> ClusterOverview {
+fn outline(node: &Node) -> ClusterOverview {
     let position = node.applier.position();
     let map = &position.map;
     let row = |Member { id, address, role }| {
@@ -49,7 +49,6 @@ pub fn outline(node: &Node) -> ClusterOverview {
             stranded: 0,
         });
     }
-    rows.values_mut().for_each(|row| row.error = "unknown without a leader".into());
     let floor = Some(proto::Floor {
         fold_to: map.floor.fold_to.0,
         drop_to: map.floor.drop_to.0,
@@ -57,6 +56,12 @@ pub fn outline(node: &Node) -> ClusterOverview {
     });
     ClusterOverview {
         leader: None,
+        removed_holders: map
+            .holders
+            .keys()
+            .filter(|&&id| !map.counts_on(id))
+            .map(|id| id.0)
+            .collect(),
         servers: rows.into_values().collect(),
         settings: map.settings.pairs().map(|(key, value)| (key.into(), value.to_string())).into(),
         spread: map.is_in_use().then(|| Spread { floor, ..Spread::default() }),
@@ -64,7 +69,7 @@ pub fn outline(node: &Node) -> ClusterOverview {
 }
 
 /// Callers share an overview, but only one that was begun after they came.
-pub async fn as_leader(node: &Node) -> Result<Bytes> {
+pub async fn shared(node: &Node) -> Result<Bytes> {
     let came = Instant::now();
     let mut last = node.overview.lock().await;
     match &*last {
@@ -79,23 +84,39 @@ pub async fn as_leader(node: &Node) -> Result<Bytes> {
 }
 
 async fn make(node: &Node) -> Result<ClusterOverview> {
-    let mut overview = ClusterOverview { leader: Some(node.me.id.0), ..outline(node) };
+    let mut overview = outline(node);
     let fork_servers = overview.servers.iter().filter(|row| !row.only_holds);
     let fork_servers = fork_servers.map(|row| ServerId(row.id)).collect();
     let mut asked = statuses(node, fork_servers).await;
+    for row in &mut overview.servers {
+        let unknown = || Err(Code::Unavailable.because("unknown without a leader"));
+        set_status(row, asked.remove(&ServerId(row.id)).unwrap_or_else(unknown));
+    }
+    overview.fill_in_lags();
+    let leads = node.leader_id() == Some(node.me.id) && node.in_touch();
+    if leads { with_holders(node, overview).await } else { Ok(overview) }
+}
+
+fn set_status(row: &mut ServerRow, status: Result<ServerStatus>) {
+    row.error = status.as_ref().err().map(|it| it.message.clone()).unwrap_or_default();
+    row.status = status.ok();
+}
+
+/// Adds what only the leader knows.
+async fn with_holders(node: &Node, mut overview: ClusterOverview) -> Result<ClusterOverview> {
+    overview.leader = Some(node.me.id.0);
     let (figures, store) = (node.oversight.lock().figures.clone(), node.applier.store()?);
     consider(node, move |now| {
         let health = now.health();
         for row in &mut overview.servers {
             let id = ServerId(row.id);
-            let status = asked.remove(&id).unwrap_or_else(|| last_heard(now, id, figures.get(&id)));
-            row.error = status.as_ref().err().map(|it| it.message.clone()).unwrap_or_default();
-            row.status = status.ok();
+            if row.only_holds {
+                set_status(row, last_heard(now, id, figures.get(&id)));
+            }
             if let (Some(holder), Some(&count)) = (&mut row.holder, health.stranded.get(&id)) {
                 holder.stranded = count as u64;
             }
         }
-        overview.fill_in_lags();
         if let Some(spread) = &mut overview.spread {
             add_health(spread, health, store.genesis());
             let sizes = figures.into_values().flat_map(|it| it.extent_bytes);
@@ -112,7 +133,8 @@ pub async fn statuses(node: &Node, ids: Vec<ServerId>) -> Statuses {
         if id == node.me.id {
             return decode(own_status(node).await?);
         }
-        let late = |_| Code::Unavailable.because("it does not answer the leader");
+        let late =
+            |_| Code::Unavailable.because(format!("it does not answer server {}", node.me.id));
         decode(timeout(STATUS_TIMEOUT, node.links.ask(id, &Request::Status)).await.map_err(late)??)
     };
     let answers = join_all(ids.iter().copied().map(ask)).await;
@@ -125,8 +147,8 @@ pub async fn own_status(node: &Node) -> Result<Bytes> {
     blocking(move || process().encode_to_vec().into()).await
 }
 
-fn decode(status: Bytes) -> Result<ServerStatus> {
-    ServerStatus::decode(status).map_err(|error| Code::Corrupt.because(error.to_string()))
+pub fn decode<M: Message + Default>(message: Bytes) -> Result<M> {
+    M::decode(message).map_err(|error| Code::Corrupt.because(error.to_string()))
 }
 
 fn last_heard(now: Situation, id: ServerId, last: Option<&HolderFigures>) -> Result<ServerStatus> {

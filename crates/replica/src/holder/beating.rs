@@ -1,10 +1,10 @@
 //! A holder's heartbeat: what it reports, and what it learns from the reply.
 
-use super::{duties::have, node::HolderNode, status::figures};
+use super::{duties::have, node::HolderNode, status};
 use crate::{
     codec,
     node::blocking,
-    peer::{Briefing, Charter, HEARTBEAT_PERIOD, Request, ToLeader},
+    peer::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, Request, ToLeader},
     revoked::KnownRevocations,
     roster::Roster,
 };
@@ -38,8 +38,7 @@ pub async fn run(node: Arc<HolderNode>) {
 
 async fn beat(node: &Arc<HolderNode>, via: ServerId) -> Result<()> {
     let heartbeat = Heartbeat { fork_server: None, holder: report(node).await? };
-    let reporter = node.clone();
-    let figures = Some(blocking(move || figures(&reporter)).await?);
+    let figures = Some(figures(node).await?);
     let question = to_leader(ToLeader::Heartbeat(node.config.id, heartbeat, figures));
     obey(node, via, ask(node, via, question).await?).await
 }
@@ -98,6 +97,11 @@ async fn create(node: &Arc<HolderNode>, charter: Charter) -> Result<()> {
 pub async fn report(node: &Arc<HolderNode>) -> Result<Option<HolderReport>> {
     let node = node.clone();
     blocking(move || take_stock(&node)).await?
+}
+
+pub async fn figures(node: &Arc<HolderNode>) -> Result<HolderFigures> {
+    let node = node.clone();
+    blocking(move || status::figures(&node)).await
 }
 
 fn take_stock(node: &HolderNode) -> Result<Option<HolderReport>> {

@@ -15,7 +15,7 @@ use crate::{
     peer::{HEARTBEAT_PERIOD, PeerService},
 };
 use forkwood_proto::proto::ServerStatus;
-use forkwood_store::{Claim, Holder, HolderStats};
+use forkwood_store::{Claim, Holder};
 use forkwood_trees::{Code, Error, Result};
 use std::sync::Arc;
 
@@ -70,11 +70,6 @@ impl HolderServer {
     /// For peers only: whoever reaches it can read the state.
     pub fn peer_service(&self) -> PeerService {
         PeerService::new(self.holding.0.clone())
-    }
-
-    /// `None` until a new holder has joined.
-    pub fn stats(&self) -> Option<HolderStats> {
-        self.holding.0.store().ok().map(|store| store.stats())
     }
 
     /// As its heartbeats carry it. It blocks.

@@ -10,6 +10,7 @@ use crate::{
 };
 use bytes::Bytes;
 use forkwood_control::{Orders, Version};
+use forkwood_proto::proto::ServerStatus;
 use forkwood_store::{
     Holder,
     peers::{Lane, Peers},
@@ -63,6 +64,8 @@ pub struct HolderNode {
     /// When a leader last gave it orders.
     pub briefed: Mutex<Option<Instant>>,
     pub drains: Mutex<Drains>,
+    /// That of its last heartbeat.
+    pub last_status: Mutex<ServerStatus>,
     pub folding: Mutex<Stall>,
     pub fetching: Mutex<Stall>,
     /// Empty but for the founding, which the links put on each message.
@@ -86,6 +89,7 @@ impl HolderNode {
             stamp: Mutex::new(stamp),
             orders: watch::Sender::default(),
             briefed: Mutex::default(),
+            last_status: Mutex::default(),
             drains: Mutex::default(),
             folding: Mutex::default(),
             fetching: Mutex::default(),

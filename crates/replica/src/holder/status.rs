@@ -24,7 +24,7 @@ pub fn status(node: &HolderNode) -> ServerStatus {
     let disk_bytes = extents.iter().map(|it| it.bytes).sum::<u64>() + stats.index_bytes;
     let served = extents.iter().filter(|it| it.condition == Condition::Serving);
     let counters = [
-        ("extents", served.clone().count() as u64),
+        ("held_extents", served.clone().count() as u64),
         ("slice_bytes", stats.slice_bytes),
         ("fetched_extent_bytes", stats.piece_bytes),
         ("folded_bytes", stats.folded_bytes),
@@ -55,7 +55,9 @@ pub fn figures(node: &HolderNode) -> HolderFigures {
     let all_bytes: u64 = extents.iter().map(|it| it.bytes).sum();
     let with_index = 1.0 + stats.index_bytes as f64 / all_bytes.max(1) as f64;
     let sizes = extents.iter().map(|it| (it.extent, (it.bytes as f64 * with_index) as u64));
-    HolderFigures { status: status(node).encode_to_vec().into(), extent_bytes: sizes.collect() }
+    let status = status(node);
+    node.last_status.lock().clone_from(&status);
+    HolderFigures { status: status.encode_to_vec().into(), extent_bytes: sizes.collect() }
 }
 
 fn contents(node: &HolderNode) -> (Vec<ExtentReport>, HolderStats) {

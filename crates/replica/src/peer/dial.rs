@@ -1,6 +1,7 @@
 //! Opening connections to one peer, bare or for gRPC.
 
-use crate::config::{AdmitPeer, Expulsion, TuneSocket};
+use crate::config::{AdmitPeer, Expulsion};
+use forkwood_proto::wire::{Counted, Traffic};
 use hyper_util::rt::TokioIo;
 use std::{
     io,
@@ -32,13 +33,13 @@ pub(super) struct Dialer {
     pub address: String,
     pub tls: Option<Arc<rustls::ClientConfig>>,
     pub admit: Option<AdmitPeer>,
-    pub tune: TuneSocket,
+    pub traffic: Arc<Traffic>,
 }
 
 impl Dialer {
     pub async fn connect(self) -> io::Result<Box<dyn Socket>> {
         let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
-        (self.tune)(&tcp)?;
+        let tcp = Counted::new(tcp, self.traffic)?;
         let Some(tls) = self.tls else { return Ok(Box::new(tcp)) };
         let host = self.address.rsplit_once(':').map_or("", |(host, _)| host);
         let name = host.trim_matches(['[', ']']).to_owned().try_into().map_err(io::Error::other)?;

@@ -189,7 +189,7 @@ impl Links {
 
     fn rpc_connection(&self, to: ServerId) -> Result<RpcConnection> {
         let mut link = self.link(to)?;
-        if let Some(open) = link.rpc_connection.as_ref().filter(|it| it.is_open()) {
+        if let Some(open) = link.rpc_connection.as_ref().filter(|it| it.renew()) {
             return Ok(open.clone());
         }
         let started = RpcConnection::start(self.dialer(&link), link.cut.clone(), &self.runtime);
@@ -243,7 +243,7 @@ impl Links {
             address: link.address.clone(),
             tls: self.config.tls.clone(),
             admit: self.config.admit_peer.clone(),
-            tune: self.config.tune_socket,
+            traffic: self.config.dialled_traffic.clone(),
         }
     }
 

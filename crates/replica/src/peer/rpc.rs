@@ -28,8 +28,11 @@ const CALLER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A caller sends an empty request this often, which is refused. It would otherwise hang up on a
 /// peer that is well, but has been asked nothing, or only what takes it long.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// A caller hangs up after this many of those with no request, or idle servers would keep calling
+/// every peer that they have ever asked.
+const MOST_UNUSED_TICKS: u32 = 60;
 
-/// The connection ends when it breaks, or when the last clone is dropped.
+/// The connection ends when it breaks, goes unused, or when the last clone is dropped.
 #[derive(Clone)]
 pub(super) struct RpcConnection {
     requests: mpsc::Sender<RpcRequest>,
@@ -40,7 +43,19 @@ pub(super) struct RpcConnection {
 struct Waiting {
     callers: HashMap<u64, oneshot::Sender<RpcResponse>>,
     last_number: u64,
+    unused_ticks: u32,
     ended: Option<Ended>,
+}
+
+impl Waiting {
+    /// Returns whether the connection is still wanted.
+    fn tick(&mut self) -> bool {
+        self.unused_ticks = if self.callers.is_empty() { self.unused_ticks + 1 } else { 0 };
+        if self.unused_ticks > MOST_UNUSED_TICKS {
+            self.ended = Some(Ended::Broken);
+        }
+        self.ended.is_none()
+    }
 }
 
 /// Why a connection takes no more requests.
@@ -79,8 +94,11 @@ impl RpcConnection {
         connection
     }
 
-    pub fn is_open(&self) -> bool {
-        self.waiting.lock().ended.is_none()
+    /// Returns whether it is open. If so, it does not end for want of use before the next call.
+    pub fn renew(&self) -> bool {
+        let mut waiting = self.waiting.lock();
+        waiting.unused_ticks = 0;
+        waiting.ended.is_none()
     }
 
     /// Sends a request and gives its response.
@@ -122,7 +140,7 @@ async fn drive(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let requests = stream::poll_fn(|cx| {
         if ticks.poll_tick(cx).is_ready() {
-            return Poll::Ready(Some(RpcRequest::default()));
+            return Poll::Ready(waiting.lock().tick().then(RpcRequest::default));
         }
         queue.poll_recv(cx)
     });
@@ -183,7 +201,7 @@ mod tests {
             address: peer.local_addr().unwrap().to_string(),
             tls: None,
             admit: None,
-            tune: |_| Ok(()),
+            traffic: Arc::default(),
         };
         let caller = RpcConnection::start(dialer, <_>::default(), &Handle::current());
         (caller, peer.accept().await.unwrap().0)
@@ -196,6 +214,14 @@ mod tests {
         let (_responses, requests) = frames::<RpcRequest>(socket, CALLER_TIMEOUT);
         let first = pin!(requests).try_next().await.unwrap();
         assert_eq!(first, Some(RpcRequest::default()), "it hung up on a peer that was well");
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_nobody_uses_is_closed() {
+        let (caller, socket) = connected().await;
+        caller.waiting.lock().unused_ticks = MOST_UNUSED_TICKS;
+        serve_rpc(socket, async |_| Ok(Bytes::new())).await.unwrap();
+        assert!(!caller.renew());
     }
 
     #[tokio::test]

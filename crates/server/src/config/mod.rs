@@ -298,7 +298,6 @@ impl ServerConfig {
         config
             .revocations
             .send_modify(|known| known.revoked = self.revoked.iter().cloned().collect());
-        config.tune_socket = forkwood_proto::wire::tune;
         config.store = self.store_options();
         config.tls = self.tls.as_ref().map(TlsFiles::for_client).transpose()?.map(Into::into);
         config.leader_lease = duration(self.leader_lease_ms, config.leader_lease);

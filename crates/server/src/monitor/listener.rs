@@ -1,16 +1,21 @@
 //! Accepting HTTP connections: plain ones from loopback, and mutual TLS from anywhere.
 
-use super::{Monitor, TEXT, response};
 use crate::{
     ServerConfig,
     credentials::Access,
     gate::Gate,
-    node::Node,
     sockets::{accept, bind},
+    tasks::Tasks,
 };
+use bytes::Bytes;
 use forkwood_proto::wire::Socket;
 use forkwood_trees::Result;
-use http::{Request, StatusCode, header::HOST, uri::Authority};
+use http::{
+    Method, Request, Response, StatusCode,
+    header::{self, HOST},
+    uri::Authority,
+};
+use http_body_util::Full;
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use std::{
@@ -22,6 +27,7 @@ use std::{
 };
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::Semaphore,
     time::timeout,
 };
@@ -32,6 +38,17 @@ const CONNECTIONS: usize = 256;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_BYTES: usize = 16 << 10;
 const TLS_FIRST_BYTE: u8 = 0x16;
+pub(super) const TEXT: &str = "text/plain; charset=utf-8";
+
+/// A content type, and the content.
+pub(crate) type Page = (&'static str, Bytes);
+
+/// What one kind of server shows.
+pub(crate) trait Pages: Send + Sync + 'static {
+    fn page(&self, path: &str) -> impl Future<Output = Option<Page>> + Send;
+
+    fn check_ready(&self) -> impl Future<Output = Result<(), String>> + Send;
+}
 
 pub(crate) struct Listener {
     tcp: TcpListener,
@@ -45,14 +62,13 @@ impl Listener {
         Ok(Self { address: tcp.local_addr()?, tcp, tls })
     }
 
-    pub async fn run(self, node: Arc<Node>) {
-        let monitor = Monitor::start(node.clone());
+    pub async fn run(self, pages: Arc<impl Pages>, tasks: Tasks) {
         let places = Arc::new(Semaphore::new(CONNECTIONS));
         loop {
             let place = places.clone().acquire_owned().await.expect("it is never closed");
             let (tcp, from) = accept(&self.tcp).await;
-            let serving = serve_connection(monitor.clone(), self.tls.clone(), tcp, from.ip());
-            node.spawn_on(&node.control, async move {
+            let serving = serve_connection(pages.clone(), self.tls.clone(), tcp, from.ip());
+            tasks.spawn_on(&Handle::current(), async move {
                 if let Ok(Err(error)) = timeout(TIMEOUT, serving).await {
                     tracing::debug!(%from, "monitor connection ended: {error}");
                 }
@@ -63,7 +79,7 @@ impl Listener {
 }
 
 async fn serve_connection(
-    monitor: Arc<Monitor>,
+    pages: Arc<impl Pages>,
     tls: Option<Arc<Gate>>,
     tcp: TcpStream,
     from: IpAddr,
@@ -78,9 +94,9 @@ async fn serve_connection(
         }
         _ => (Box::new(tcp), false),
     };
-    let service = service_fn(async |request| {
+    let service = service_fn(async |request: Request<_>| {
         Ok::<_, Infallible>(if is_certified || is_local(from, &request) {
-            monitor.respond(request).await
+            respond(&*pages, request.into_parts().0).await
         } else {
             let why = "use loopback, or HTTPS with a client certificate\n";
             response(StatusCode::FORBIDDEN, TEXT, why)
@@ -89,6 +105,38 @@ async fn serve_connection(
     let mut http = http1::Builder::new();
     http.keep_alive(false).max_buf_size(REQUEST_BYTES);
     Ok(http.serve_connection(TokioIo::new(socket), service).await?)
+}
+
+async fn respond(pages: &impl Pages, request: http::request::Parts) -> Response<Full<Bytes>> {
+    if ![Method::GET, Method::HEAD].contains(&request.method) {
+        return response(StatusCode::METHOD_NOT_ALLOWED, TEXT, "this port is read-only\n");
+    }
+    match request.uri.path() {
+        "/live" => response(StatusCode::OK, TEXT, "alive\n"),
+        "/ready" => match pages.check_ready().await {
+            Ok(()) => response(StatusCode::OK, TEXT, "ready\n"),
+            Err(why) => response(StatusCode::SERVICE_UNAVAILABLE, TEXT, why + "\n"),
+        },
+        path => match pages.page(path).await {
+            Some((content_type, body)) => response(StatusCode::OK, content_type, body),
+            None => response(StatusCode::NOT_FOUND, TEXT, "no such page\n"),
+        },
+    }
+}
+
+fn response(
+    status: StatusCode,
+    content_type: &'static str,
+    body: impl Into<Bytes>,
+) -> Response<Full<Bytes>> {
+    Response::builder()
+        .status(status)
+        .header(header::CONTENT_TYPE, content_type)
+        .header(header::CACHE_CONTROL, "no-store")
+        .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
+        .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:")
+        .body(Full::new(body.into()))
+        .expect("constant headers are valid")
 }
 
 /// The host's name counts too: a web site may point its own name at loopback, and then have a

@@ -1,13 +1,15 @@
 //! The Prometheus metrics. All but the histograms are worked out when they are asked for.
 
-use super::Monitor;
+use super::{Monitor, listener::Page};
+use crate::ServerConfig;
 use crate::admission::Level;
 use crate::stats::histogram::{Counts, Histogram};
 use crate::stats::time_split::PARTS;
+use forkwood_control::{Health, Map, ZoneHealth};
 use forkwood_proto::{TlsFiles, proto::ServerStatus};
 use prometheus_client::{
     collector::Collector,
-    encoding::{DescriptorEncoder, NoLabelSet, text::encode},
+    encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text::encode},
     metrics::MetricType::{self, Counter, Gauge},
     registry::Registry,
 };
@@ -37,6 +39,10 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("scrubs", Counter, "scrubs", "Finished passes of the scrub over the disk"),
     ("audits", Counter, "audits", "Finished passes of hashing the base against the roots"),
     ("fetched_part_bytes", Counter, "fetched_part_bytes", "Bytes received for parts of the base"),
+    ("held_extents", Gauge, "held_extents", "Extents that it serves"),
+    ("slice_bytes", Counter, "slice_bytes", "Bytes received as its slices of blocks"),
+    ("slices_refused", Counter, "slices_refused", "Slices that did not hash to their block's root"),
+    ("fetched_extent_bytes", Counter, "fetched_extent_bytes", "Bytes received for extents that it takes"),
     ("repairs", Counter, "repairs", "Repairs of damaged data from a peer"),
     ("peer_bytes_sent", Counter, "peer_sent_bytes", "Payload sent to other servers"),
     ("copied_bytes", Counter, "copied_bytes", "Payload received for copies of the state"),
@@ -52,23 +58,30 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("purged_entries", Gauge, "purged_entries", "Entries that a voter's log no longer has"),
 ];
 
-type Family = (&'static str, &'static str, &'static str, Vec<(String, f64)>);
+type Family = (MetricType, &'static str, &'static str, &'static str, Vec<(String, f64)>);
 
 /// The values at one moment.
 #[derive(Debug, Default)]
-struct Scrape {
+pub(super) struct Scrape {
     labels: Vec<(&'static str, String)>,
     values: Vec<(MetricType, &'static str, &'static str, f64)>,
-    /// Counters with one label: their name, help and label, and the value for each label.
+    /// Metrics with one label: their type, name, help and label, and the value for each label.
     families: Vec<Family>,
     histograms: Vec<(&'static str, &'static str, f64, Counts)>,
 }
 
 impl Monitor {
-    pub(super) fn metrics(&self) -> String {
+    pub(super) async fn metrics(&self) -> Page {
         let status = self.node.status();
-        let mut scrape = Scrape::default();
-        scrape.add_status(&status);
+        let mut scrape = Scrape::of_any_server(&status, &self.node.config);
+        scrape.add_fork_server(&status);
+        let (replica, map) = (&self.node.replica, self.node.replica.map());
+        if status.leader == Some(status.id)
+            && map.is_in_use()
+            && let Ok(health) = replica.holders_health().await
+        {
+            scrape.add_spread(&map, &health);
+        }
         self.add_limits(&mut scrape);
         self.add_requests(&mut scrape);
         let timings = &self.node.timings;
@@ -78,23 +91,14 @@ impl Monitor {
         scrape.time("open_seconds", "Opening a fork", &timings.open);
         scrape.time("commit_seconds", "Commits, whatever their verdict", &timings.commit);
         scrape.time("slot_seconds", "From the first write on a tip until its child", &timings.slot);
-        scrape.labels = vec![
-            ("server", status.id.to_string()),
-            ("role", status.role),
-            ("version", status.version),
-        ];
-
-        let mut registry = Registry::with_prefix("forkwood");
-        registry.register_collector(Box::new(scrape));
-        let mut text = String::new();
-        encode(&mut text, &registry).expect("writing to a string cannot fail");
-        text
+        scrape.page()
     }
 
     fn add_requests(&self, scrape: &mut Scrape) {
         let split = &self.node.timings.split;
         let parts = PARTS.into_iter().map(String::from).zip(split.parts_s()).collect();
         scrape.families.push((
+            Counter,
             "request_seconds",
             "Where forks' requests spent time",
             "part",
@@ -102,7 +106,13 @@ impl Monitor {
         ));
         let refusals = self.node.counters.refusals.by_code().into_iter();
         let refusals = refusals.map(|(code, count)| (code.to_string(), count as f64)).collect();
-        scrape.families.push(("refusals", "Refused ops, commits and calls", "code", refusals));
+        scrape.families.push((
+            Counter,
+            "refusals",
+            "Refused ops, commits and calls",
+            "code",
+            refusals,
+        ));
         let count = |counter: &AtomicU64| counter.load(Relaxed) as f64;
         scrape.values.extend([
             (Counter, "requests", "Forks' requests with ops", count(&split.requests)),
@@ -127,20 +137,58 @@ impl Monitor {
         for (name, help, value) in account {
             scrape.gauge(name, help, value);
         }
-        if let Ok(disk) = rustix::fs::statvfs(&node.config.data_dir) {
-            let free_bytes = disk.f_bavail * disk.f_frsize;
-            scrape.gauge("disk_free_bytes", "Free space beside its data", free_bytes);
-        }
-        if let Some(unix_s) = self.node.config.tls.as_ref().and_then(expiry_unix_s) {
-            let help = "When the first of its certificates expires";
-            scrape.gauge("certificate_expiry_timestamp_seconds", help, unix_s as u64);
-        }
     }
 }
 
 impl Scrape {
-    fn add_status(&mut self, s: &ServerStatus) {
-        self.gauge("ready", "1 if it has caught up and takes forks", s.ready.into());
+    pub fn of_any_server(s: &ServerStatus, config: &ServerConfig) -> Self {
+        let labels = vec![
+            ("server", s.id.to_string()),
+            ("role", s.role.clone()),
+            ("version", s.version.clone()),
+        ];
+        let mut scrape = Self { labels, ..Self::default() };
+        scrape.gauge("ready", "1 if it is in service", s.ready.into());
+        scrape.gauge("memory_bytes", "Memory in use, without mapped files", s.memory_bytes);
+        scrape.gauge("disk_bytes", "The base, extents and layers on disk", s.disk_bytes);
+        scrape.gauge("base_bytes", "The base and the extents on disk", s.base_bytes);
+        scrape.gauge("cores", "Cores that it may use", s.cores.into());
+        scrape.values.extend([
+            (Gauge, "uptime_seconds", "Time since it started", s.uptime_s),
+            (Counter, "cpu_seconds", "CPU time", s.cpu_s),
+            (
+                Counter,
+                "sent_bytes",
+                "Bytes sent; on a fork server, by its port",
+                s.bytes_sent as f64,
+            ),
+            (Counter, "received_bytes", "Bytes received likewise", s.bytes_received as f64),
+        ]);
+        for (key, kind, name, help) in COUNTED {
+            scrape
+                .values
+                .extend(s.counters.get(*key).map(|&count| (*kind, *name, *help, count as f64)));
+        }
+        if let Ok(disk) = rustix::fs::statvfs(&config.data_dir) {
+            let free_bytes = disk.f_bavail * disk.f_frsize;
+            scrape.gauge("disk_free_bytes", "Free space beside its data", free_bytes);
+        }
+        if let Some(unix_s) = config.tls.as_ref().and_then(expiry_unix_s) {
+            let help = "When the first of its certificates expires";
+            scrape.gauge("certificate_expiry_timestamp_seconds", help, unix_s as u64);
+        }
+        scrape
+    }
+
+    pub fn page(self) -> Page {
+        let mut registry = Registry::with_prefix("forkwood");
+        registry.register_collector(Box::new(self));
+        let mut text = String::new();
+        encode(&mut text, &registry).expect("writing to a string cannot fail");
+        ("application/openmetrics-text; version=1.0.0; charset=utf-8", text.into())
+    }
+
+    fn add_fork_server(&mut self, s: &ServerStatus) {
         self.gauge("is_leader", "1 on the leader", (s.leader == Some(s.id)).into());
         self.gauge("term", "Grows with each election", s.term);
         self.gauge("applied_entries", "Its position in the log", s.applied_entries);
@@ -151,22 +199,41 @@ impl Scrape {
         self.gauge("forks", "Live forks", s.forks);
         self.gauge("pins", "Distinct blocks that its forks and proposals hold", s.pins);
         self.gauge("fork_bytes", "Memory for forks' changes", s.fork_bytes);
-        self.gauge("memory_bytes", "Memory in use, without mapped files", s.memory_bytes);
-        self.gauge("disk_bytes", "The base and the layers on disk", s.disk_bytes);
-        self.gauge("base_bytes", "The base on disk", s.base_bytes);
         let missing_parts = s.missing_parts.len() as u64;
         self.gauge("missing_parts", "Parts that this server or a copy lacks", missing_parts);
-        self.gauge("cores", "Cores that it may use", s.cores.into());
-        self.values.extend([
-            (Gauge, "uptime_seconds", "Time since it started", s.uptime_s),
-            (Counter, "cpu_seconds", "CPU time", s.cpu_s),
-            (Counter, "sent_bytes", "Bytes sent on its port", s.bytes_sent as f64),
-            (Counter, "received_bytes", "Bytes received on its port", s.bytes_received as f64),
-        ]);
-        for (key, kind, name, help) in COUNTED {
-            self.values
-                .extend(s.counters.get(*key).map(|&count| (*kind, *name, *help, count as f64)));
+    }
+
+    fn add_spread(&mut self, map: &Map, health: &Health) {
+        let counts = [
+            ("extents", "Extents that have leaves at the floor", health.extents.total),
+            ("extents_short", "Those of which too few copies answer", health.extents.short),
+            ("extents_unreadable", "Those of which no copy answers", health.extents.unreadable),
+            ("extents_moving", "Those that a holder is to fetch or release", health.extents.moving),
+            ("width", "The most holders that share one copy", health.width),
+        ];
+        for (name, help, count) in counts {
+            self.gauge(name, help, count as u64);
         }
+        self.gauge(
+            "copies",
+            "How many holders should keep each extent",
+            map.settings.copies.into(),
+        );
+        self.gauge("fold_to_block", "How far the holders may fold", map.floor.fold_to.0);
+        self.gauge("drop_to_block", "How far layers may be deleted", map.floor.drop_to.0);
+        let help = "The room that the holders lack for a state that is a tenth larger";
+        self.gauge("holders_lacking_bytes", help, health.lacking_bytes());
+        let mut by_zone = |name, help, of: fn(&ZoneHealth) -> f64| {
+            let values = health.zones.iter().map(|(zone, it)| (escaped(zone), of(it)));
+            self.families.push((Gauge, name, help, "zone", values.collect()));
+        };
+        by_zone("holders", "All holders", |it| it.holders as f64);
+        by_zone("holders_down", "Those that are silent, or get nothing done", |it| it.down as f64);
+        by_zone("holders_spare", "Those that have no extent", |it| it.spares as f64);
+        by_zone("holders_used_bytes", "What their extents take when full", |it| {
+            it.used_bytes as f64
+        });
+        by_zone("holders_room_bytes", "What more they can be given", |it| it.room_bytes as f64);
     }
 
     fn gauge(&mut self, name: &'static str, help: &'static str, value: u64) {
@@ -183,17 +250,13 @@ impl Collector for Scrape {
         let mut info = encoder.encode_descriptor("server", "Who it is", None, MetricType::Info)?;
         info.encode_info(&self.labels)?;
         for (kind, name, help, value) in &self.values {
-            let mut metric = encoder.encode_descriptor(name, help, None, *kind)?;
-            match kind {
-                Counter => metric.encode_counter::<NoLabelSet, _, f64>(value, None)?,
-                _ => metric.encode_gauge(value)?,
-            }
+            encode_value(encoder.encode_descriptor(name, help, None, *kind)?, *kind, value)?;
         }
-        for (name, help, label, values) in &self.families {
-            let mut family = encoder.encode_descriptor(name, help, None, Counter)?;
+        for (kind, name, help, label, values) in &self.families {
+            let mut family = encoder.encode_descriptor(name, help, None, *kind)?;
             for (key, value) in values {
                 let labels = [(*label, key.as_str())];
-                family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, f64>(value, None)?;
+                encode_value(family.encode_family(&labels)?, *kind, value)?;
             }
         }
         for (name, help, sum_s, counts) in &self.histograms {
@@ -207,6 +270,18 @@ impl Collector for Scrape {
         }
         Ok(())
     }
+}
+
+fn encode_value(mut metric: MetricEncoder, kind: MetricType, value: &f64) -> fmt::Result {
+    match kind {
+        Counter => metric.encode_counter::<NoLabelSet, _, f64>(value, None),
+        _ => metric.encode_gauge(value),
+    }
+}
+
+/// The encoder writes a label's value as it is.
+fn escaped(value: &str) -> String {
+    value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
 }
 
 /// When the server's own chain of certificates expires.

@@ -3,8 +3,8 @@
 use super::{
     Monitor,
     history::{BLOCKS, Sample},
-    peers::ServerRow,
 };
+use forkwood_proto::proto::{ClusterOverview, ServerRow, Spread};
 use forkwood_store::Store;
 use forkwood_trees::{BlockNumber, Header};
 use serde::Serialize;
@@ -12,6 +12,8 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 /// How many forks, and how many pinned blocks, are listed.
 const ROWS: usize = 8;
+/// Voters come first.
+const SERVERS_SHOWN: usize = 32;
 
 #[derive(Default, Serialize)]
 struct Report {
@@ -19,6 +21,10 @@ struct Report {
     server: u64,
     members: usize,
     servers: Vec<ServerRow>,
+    holders: Vec<ServerRow>,
+    unlisted_holders: usize,
+    spread: Option<Spread>,
+    settings: BTreeMap<String, String>,
     read_p50_ms: Option<f64>,
     read_p99_ms: Option<f64>,
     /// Oldest first, as are the next three.
@@ -73,18 +79,37 @@ struct Tree {
     root: String,
 }
 
+impl Report {
+    fn add_overview(&mut self, mut overview: ClusterOverview) {
+        // The monitor may ask for no certificate, so it names no client.
+        overview
+            .servers
+            .iter_mut()
+            .flat_map(|row| &mut row.status)
+            .for_each(|it| it.revoked.clear());
+        self.holders = overview.notable_holders().into_iter().cloned().collect();
+        self.unlisted_holders = overview.holders().count() - self.holders.len();
+        let ClusterOverview { mut servers, spread, settings, .. } = overview;
+        servers.retain(|row| !row.only_holds);
+        servers.sort_by_key(|row| !row.voter);
+        self.members = servers.len();
+        let is_shown = |(at, row): &(_, ServerRow)| *at < SERVERS_SHOWN || row.id == self.server;
+        self.servers = servers.into_iter().enumerate().filter(is_shown).map(|it| it.1).collect();
+        (self.spread, self.settings) = (spread, settings);
+    }
+}
+
 impl Monitor {
     pub(super) async fn report(&self) -> Vec<u8> {
         let mut report = Report {
             cluster: self.node.config.cluster.clone(),
             server: self.node.config.id.0,
-            members: self.node.replica.members().len(),
-            servers: self.peers.rows(&self.node).await,
             read_p50_ms: self.history.read_ms(&self.node, 0.5),
             read_p99_ms: self.history.read_ms(&self.node, 0.99),
             samples: self.history.samples(),
             ..Report::default()
         };
+        report.add_overview(self.node.replica.overview().await.unwrap_or_default());
         if let Ok(store) = self.node.replica.store() {
             self.add_state(&store, &mut report);
         }

@@ -40,7 +40,7 @@ enum State {
 }
 
 impl Report {
-    pub fn of(ClusterOverview { leader, servers, settings, spread }: ClusterOverview) -> Self {
+    pub fn of(ClusterOverview { leader, servers, settings, spread, .. }: ClusterOverview) -> Self {
         let typed = |(key, text): (_, String)| (key, text.parse().unwrap_or(Value::String(text)));
         let whole = || Spread { extents: Some(ExtentCounts::default()), ..Spread::default() };
         Self {

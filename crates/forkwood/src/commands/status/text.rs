@@ -9,8 +9,6 @@ use forkwood_client::proto::{
 };
 use indicatif::HumanBytes;
 
-/// With more holders than this, only that many are listed, and only those that need a look.
-const HOLDERS_LISTED: usize = 24;
 /// A tree with more extents than this gets one mark for several.
 const MARKS: usize = 64;
 
@@ -21,7 +19,7 @@ pub fn print(overview: &ClusterOverview, all: bool) -> Result<()> {
     ];
     output::table(&columns, overview.servers.iter().filter(|it| !it.only_holds).map(fork_server))?;
     if let Some(spread) = &overview.spread {
-        print_holders(&overview.servers, all)?;
+        print_holders(overview, all)?;
         print_spread(spread)?;
     }
     let settings = overview.settings.iter().map(|(key, value)| format!(" {key}={value}"));
@@ -44,9 +42,9 @@ fn fork_server(row: &ServerRow) -> Vec<String> {
     cells
 }
 
-fn holder((row, role): (&ServerRow, &HolderRole)) -> Vec<String> {
-    let cells =
-        [row.id.to_string(), row.address.clone(), role.zone.clone(), role.extents.to_string()];
+fn holder(row: &ServerRow) -> Vec<String> {
+    let role = row.holder.clone().unwrap_or_default();
+    let cells = [row.id.to_string(), row.address.clone(), role.zone, role.extents.to_string()];
     cells.into_iter().chain(sizes_and_state(row)).collect()
 }
 
@@ -80,8 +78,9 @@ fn state(status: &ServerStatus) -> String {
     }
 }
 
-fn print_holders(servers: &[ServerRow], all: bool) -> Result<()> {
-    let (listed, left_out) = holders_to_list(servers, all);
+fn print_holders(overview: &ClusterOverview, all: bool) -> Result<()> {
+    let listed = if all { overview.holders().collect() } else { overview.notable_holders() };
+    let left_out = overview.holders().count() - listed.len();
     if !listed.is_empty() {
         output::line("")?;
         let columns = ["HOLDER", "ADDRESS", "ZONE", "EXTENTS", "MEMORY", "DISK", "STATE"];
@@ -91,20 +90,6 @@ fn print_holders(servers: &[ServerRow], all: bool) -> Result<()> {
         0 => Ok(()),
         _ => output::line(format_args!("\n{left_out} holder(s) are listed only with --all.")),
     }
-}
-
-/// Also how many are left out.
-fn holders_to_list(servers: &[ServerRow], all: bool) -> (Vec<(&ServerRow, &HolderRole)>, usize) {
-    let mut listed =
-        Vec::from_iter(servers.iter().filter_map(|it| Some((it, it.holder.as_ref()?))));
-    let count = listed.len();
-    if count > HOLDERS_LISTED && !all {
-        let is_well = |status: &ServerStatus| status.ready && status.waiting_for.is_empty();
-        listed.retain(|(row, role)| role.retiring || !row.status.as_ref().is_some_and(is_well));
-        listed.truncate(HOLDERS_LISTED);
-    }
-    let left_out = count - listed.len();
-    (listed, left_out)
 }
 
 fn print_spread(spread: &Spread) -> Result<()> {
@@ -164,22 +149,5 @@ mod tests {
         states[6399] = State::Healing.into();
         let marks = tree(&TreeExtents { name: "notes".into(), states }).remove(2);
         assert_eq!(marks, format!(".X{}+", ".".repeat(61)));
-    }
-
-    #[test]
-    fn of_many_holders_only_those_that_need_a_look_are_listed() {
-        let row = |id| ServerRow {
-            id,
-            status: (id != 700).then(|| ServerStatus { ready: true, ..ServerStatus::default() }),
-            holder: Some(HolderRole { retiring: id == 9, ..HolderRole::default() }),
-            ..ServerRow::default()
-        };
-        let rows = Vec::from_iter((0..1000).map(row));
-        let (listed, left_out) = holders_to_list(&rows, false);
-        assert_eq!(
-            (Vec::from_iter(listed.iter().map(|it| it.0.id)), left_out),
-            (vec![9, 700], 998)
-        );
-        assert_eq!(holders_to_list(&rows, true).1, 0);
     }
 }

@@ -1,4 +1,4 @@
-// Draws the chain and the charts as SVG.
+// Draws the chain, the extents and the charts as SVG.
 
 function svg(name, attributes, ...children) {
   const node = document.createElementNS('http://www.w3.org/2000/svg', name);
@@ -60,6 +60,31 @@ export function drawChain(blocks, describe) {
 /** A box holds five digits. Its title has the whole number. */
 function shortened(number) {
   return number < 100_000 ? String(number) : `…${String(number).slice(-4)}`;
+}
+
+/** By their numbers in the protocol. */
+const EXTENT_STATES = ['sound', 'moving', 'healing', 'short', 'unreadable'];
+
+/** A square for each extent. In a huge tree one stands for several, and shows the worst. */
+export function drawExtents(trees) {
+  const [left, step, side, columns, mostSquares] = [110, 14, 11, 80, 640];
+  const parts = [];
+  let top = 2;
+  for (const { name, states } of trees) {
+    const each = Math.ceil(states.length / mostSquares);
+    const squares = Math.ceil(states.length / each);
+    parts.push(label(0, top + 10, 'start', name));
+    for (let at = 0; at < squares; at++) {
+      const state = EXTENT_STATES[Math.max(...states.slice(at * each, (at + 1) * each))];
+      const which = each === 1 ? `extent ${at}` : `${each} extents from ${at * each}`;
+      const [x, y] = [left + (at % columns) * step, top + Math.floor(at / columns) * step];
+      const title = svg('title', {}, `${name}, ${which}: ${state}`);
+      parts.push(svg('rect', { class: state, x, y, width: side, height: side, rx: 2 }, title));
+    }
+    top += Math.ceil(squares / columns) * step + 6;
+  }
+  const viewBox = `0 0 ${left + columns * step} ${top}`;
+  return svg('svg', { viewBox, role: 'img', 'aria-label': 'extents' }, ...parts);
 }
 
 /** The next of 1, 2, 5, 10, ... */

@@ -1,6 +1,6 @@
 // Fills the status page from status.json, once a second. Values become text, never markup.
 
-import { drawChain, drawChart } from './drawings.js';
+import { drawChain, drawChart, drawExtents } from './drawings.js';
 
 const PERIOD_MS = 1000;
 const PATIENCE_MS = 5000;
@@ -52,7 +52,8 @@ function stateOf(status) {
   if (status.draining) return styled('warn', 'draining');
   if (!status.ready) return styled('warn', status.waiting_for || 'not ready');
   if (status.waiting_for) return styled('warn', status.waiting_for);
-  return status.leader === null ? styled('warn', 'no leader') : styled('good', 'ready');
+  const lacksLeader = status.role !== 'holder' && status.leader === null;
+  return lacksLeader ? styled('warn', 'no leader') : styled('good', 'ready');
 }
 
 function showServers({ servers, server, members }) {
@@ -78,15 +79,55 @@ function showServers({ servers, server, members }) {
   fillTable('#servers', heads, servers.map(row));
   find('#servers-note').textContent =
     servers.length < members ? `${servers.length} of ${members}` : 'lag is in log entries';
+}
 
+function showExtents({ extents, trees, warnings, floor, width, copy_bytes }, settings) {
+  find('#extents-note').textContent = extents
+    ? `${whole.format(extents.total)}, of which ${extents.short} short, ${extents.unreadable} unreadable and ${extents.moving} moving`
+    : 'unknown without a leader';
+  find('#warnings').replaceChildren(...warnings.map((text) => element('p', {}, text)));
+  find('#extents').replaceChildren(drawExtents(trees));
+  find('#floor').textContent = [
+    ...(extents ? [`A copy takes ${bytes(copy_bytes)} on ${width} holder(s)`] : []),
+    `Holders fold up to block ${floor.fold_to}, and layers go up to block ${floor.drop_to}`,
+    `Settings: ${Object.entries(settings)
+      .map((pair) => pair.join('='))
+      .join(' ')}`,
+  ].join('. ');
+}
+
+function showHolders({ spread, holders, unlisted_holders }) {
+  const zone = ({ name, holders, down, spares, used_bytes, room_bytes }) => [
+    name,
+    holders,
+    styled(down ? 'bad' : '', down),
+    spares,
+    bytes(used_bytes),
+    bytes(room_bytes),
+  ];
+  fillTable('#zones', 'zone holders down spares assigned room'.split(' '), spread.zones.map(zone));
+  const row = ({ id, address, holder, status, error }) => {
+    const name = [`${id}${holder.retiring ? ' (being removed)' : ''}`, address, holder.zone];
+    if (!status) return [...name, styled('bad', error)];
+    const sizes = [bytes(status.memory_bytes), bytes(status.disk_bytes)];
+    return [...name, stateOf(status), holder.extents, ...sizes, time(status.uptime_s * 1e3)];
+  };
+  const heads = 'holder address zone state extents memory disk up'.split(' ');
+  fillTable('#holders', heads, holders.map(row));
+  find('#holders').hidden = holders.length === 0;
+  find('#holders-note').textContent = unlisted_holders
+    ? `${whole.format(unlisted_holders)} are only counted`
+    : '';
+}
+
+function healthOf({ servers, spread }) {
+  if (!servers.some(({ status }) => status?.role === 'leader')) return ['bad', 'No leader'];
+  const { short, unreadable } = spread?.extents ?? {};
+  if (unreadable) return ['bad', `${unreadable} extent(s) unreadable`];
   const ready = servers.filter(({ status }) => status && stateOf(status).className === 'good');
-  const isLed = servers.some(({ status }) => status?.role === 'leader');
-  if (!isLed) showHealth('bad', 'No leader');
-  else
-    showHealth(
-      ready.length === servers.length ? 'good' : 'warn',
-      `${ready.length} of ${servers.length} servers ready`,
-    );
+  const isWell = ready.length === servers.length && !short && !spread?.warnings.length;
+  const lack = short ? `, ${short} extent(s) short` : '';
+  return [isWell ? 'good' : 'warn', `${ready.length} of ${servers.length} servers ready${lack}`];
 }
 
 function showHealth(className, textContent) {
@@ -134,6 +175,12 @@ function show(report) {
   document.title = `Forkwood: server ${server}`;
   find('#identity').textContent = `${cluster}, as server ${server} sees it`;
   showServers(report);
+  showHealth(...healthOf(report));
+  for (const section of document.querySelectorAll('.spread')) section.hidden = !report.spread;
+  if (report.spread) {
+    showExtents(report.spread, report.settings);
+    showHolders(report);
+  }
   showCharts(report);
   const describe = ({ number, height, standing, new_leaves }) =>
     `block ${number} at height ${height}: ${standing}, ${whole.format(new_leaves)} new leaves`;

@@ -1,0 +1,130 @@
+//! An operator looks at holders, stops them and removes them.
+
+use crate::support::{CLUSTER, Shell, eventually, http_get};
+use serde_json::{Value, json};
+use std::io::{BufRead, BufReader};
+
+/// One voter, and holders 2, 3 and 4 with a copy each.
+fn three_holders() -> Shell {
+    Shell::with_cluster("--voters 1 --holders 3 --leaves 20000 --history-blocks 2")
+}
+
+fn status(shell: &Shell) -> Value {
+    shell.json(&format!("status {CLUSTER} --json"))
+}
+
+fn row(shell: &Shell, id: u64) -> Value {
+    let rows = status(shell)["servers"].as_array().unwrap().clone();
+    rows.into_iter().find(|row| row["id"] == id).unwrap_or_default()
+}
+
+fn admin(command: &str) -> String {
+    format!("admin {command} {CLUSTER}")
+}
+
+#[test]
+fn a_holder_has_a_row_and_a_monitor_and_its_death_shows() {
+    let shell = three_holders();
+    let before = row(&shell, 2);
+    assert_eq!((&before["role"], &before["ready"]), (&json!("holder"), &json!(true)));
+    assert_eq!(before["pid"].to_string(), shell.read("c/node-2/pid").trim());
+    for figure in ["cpu_s", "extents", "disk_bytes", "memory_bytes"] {
+        assert!(before[figure].as_f64() > Some(0.0), "{figure}: {before}");
+    }
+    let copy_bytes = status(&shell)["copy_bytes"].as_f64().unwrap();
+    assert!((copy_bytes / before["disk_bytes"].as_f64().unwrap() - 1.0).abs() < 0.1);
+
+    shell.commit_blocks(CLUSTER, 1..=20);
+    eventually("it has pulled slices", || {
+        let row = row(&shell, 2);
+        let slice_bytes = row["counters"]["slice_bytes"].as_u64();
+        assert!(row["bytes_received"].as_u64() > slice_bytes, "{row}");
+        slice_bytes > Some(30_000)
+    });
+    let monitor = before["monitor"].as_str().unwrap();
+    assert!(http_get(monitor, "/ready").contains("200 OK"));
+    assert!(http_get(monitor, "/metrics").contains("\nforkwood_held_extents "));
+
+    shell.kill("c/node-3/pid");
+    let mut total = 0;
+    eventually("every extent is short", || {
+        let extents = status(&shell)["extents"].clone();
+        total = extents["total"].as_u64().unwrap();
+        extents == json!({"total": total, "short": total, "unreadable": 0, "moving": 0})
+    });
+    assert!(total >= 4);
+    let dead = row(&shell, 3);
+    assert_eq!((&dead["role"], &dead["reachable"]), (&json!("holder"), &json!(false)));
+    let metrics = http_get(row(&shell, 1)["monitor"].as_str().unwrap(), "/metrics");
+    assert!(metrics.contains(&format!("\nforkwood_extents_short {total}.0\n")), "{metrics}");
+
+    shell.kill("c/node-1/pid");
+    eventually("it misses the leader", || http_get(monitor, "/ready").contains("no leader"));
+}
+
+#[test]
+fn a_holder_is_not_drained_beside_a_twin_that_is_drained_or_dead() {
+    let shell = three_holders();
+    shell.ok(&admin("drain 2"));
+    shell.fails(&admin("drain 3"), &["has 1 of the 2 copies"]);
+    assert_eq!(row(&shell, 2)["draining"], true);
+    shell.ok(&admin("undrain 2"));
+    shell.kill("c/node-4/pid");
+    shell.fails(&admin("drain 3"), &["has 1 of the 2 copies"]);
+    shell.ok("cluster up --dir c");
+    shell.ok(&admin("drain 3"));
+}
+
+#[test]
+fn a_removal_needs_room_outlasts_its_command_and_works_for_a_dead_holder() {
+    let shell = three_holders();
+    shell.fails(&admin("remove 2"), &["no room for 3 copies", "start another holder"]);
+    assert_eq!(row(&shell, 2)["retiring"], false);
+
+    shell.ok("cluster add --dir c --holder");
+    let mut interrupted = shell.command(&admin("remove 2")).spawn().unwrap();
+    let mut progress = BufReader::new(interrupted.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().contains("extent(s) left")));
+    interrupted.kill().unwrap();
+    interrupted.wait().unwrap();
+    shell.ok(&admin("remove 2"));
+    shell.kill("c/node-2/pid");
+    assert_eq!((row(&shell, 2), &status(&shell)["extents"]["short"]), (Value::Null, &json!(0)));
+
+    shell.kill("c/node-3/pid");
+    shell.ok("cluster add --dir c --holder");
+    shell.ok(&admin("remove 3"));
+    assert_eq!(status(&shell)["extents"]["short"], 0);
+    shell.kill("c/node-4/pid");
+    shell.commit_blocks(CLUSTER, 1..=12);
+    shell.ok("cluster up --dir c");
+    shell.ok(&admin("remove 2 --cancel"));
+    assert_eq!(row(&shell, 2)["retiring"], false);
+}
+
+#[test]
+fn fewer_copies_must_be_confirmed() {
+    let shell = three_holders();
+    shell.fails(&admin("set copies=2 width=2"), &["from 3 copies to 2", "not confirmed"]);
+    assert_eq!(status(&shell)["settings"]["width"], 1);
+    shell.ok(&admin("set copies=2 --yes"));
+    let is_spare = |id| row(&shell, id)["extents"] == 0;
+    eventually("one holder is a spare", || (2..=4).filter(|&id| is_spare(id)).count() == 1);
+    shell.ok(&admin("set copies=4"));
+    assert!(
+        shell.ok(&format!("status {CLUSTER}")).contains("Warning: the holders are running out")
+    );
+}
+
+#[test]
+fn a_voter_that_holds_is_replaced_only_once_its_extents_have_moved() {
+    let shell = Shell::with_cluster("--holders 1 --copies 1 --leaves 20000");
+    shell.ok("cluster add --dir c --voter --zone z");
+    shell.ok(&admin("remove 4"));
+    shell.kill("c/node-4/pid");
+    shell.fails(&admin("remove 5"), &["no room for 1 copies"]);
+    shell.fails(&admin("remove 5 --drop-parts"), &["has 0 of the 1 copies"]);
+    shell.ok("cluster add --dir c --voter --zone z --replace 5");
+    shell.commit_blocks(CLUSTER, 1..=1);
+    assert!(row(&shell, 6)["counters"]["held_extents"].as_u64() > Some(0));
+}
