@@ -49,6 +49,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [holders](holders.md) | How a store with no chain proves what it holds |
 | | [leaving](leaving.md) | When a server may stop, or go |
 | | [planner](planner.md) | Who decides where a spread state's data is |
+| | [holders-as-servers](holders-as-servers.md) | How the planner and the holders became processes, and what became of `grow` and its tests |
 | Clients | [transport](transport.md), [typescript-transport](typescript-transport.md) | How forks travel over gRPC, and survive a broken connection |
 | | [client-failover](client-failover.md) | How a client rides out a silent server |
 | | [saying-what-is-meant](saying-what-is-meant.md) | How no request is misread, and Aztec nodes share a chain |

@@ -2,16 +2,18 @@
 
 use anyhow::{Result, ensure};
 use forkwood_control::{FirstHolders, Settings, Site};
-use forkwood_server::Member;
+use forkwood_server::{Member, Role};
 use forkwood_trees::ExtentLevel;
 
 /// Most clusters have this many zones, whatever their number of copies.
 pub const USUAL_ZONES: u8 = 3;
 
 /// How a new cluster spreads its base.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Dealing {
-    /// By default, three.
+    /// Above 1, each voter holds too, with this many servers less one: the first followers.
+    pub parts: u64,
+    /// By default one for each voter that holds, and else three.
     pub copies: Option<u8>,
     /// By default three if that divides the copies, and else one for each copy.
     pub zones: Option<u8>,
@@ -19,10 +21,17 @@ pub struct Dealing {
 }
 
 impl Dealing {
-    /// The `holders` go to the zones in turn, and the state is spread over all of them.
-    pub fn deal<'a>(self, holders: impl IntoIterator<Item = &'a Member>) -> Result<FirstHolders> {
-        let (holders, default) = (Vec::from_iter(holders), Settings::default());
-        let (count, copies) = (holders.len(), self.copies.unwrap_or(default.copies));
+    /// The holders among `members` go to the zones in turn, and the state is spread over them all.
+    pub fn deal(self, members: &[Member]) -> Result<FirstHolders> {
+        let with = |role| members.iter().filter(move |it| it.role == role);
+        let (voters, followers) = (with(Role::Voter).count(), with(Role::Follower).count());
+        let (parts, default) = (self.parts as usize, Settings::default());
+        let needed = voters * (parts - 1);
+        ensure!(followers >= needed, "{parts} parts need {needed} followers, not {followers}");
+        let both = with(Role::Voter).filter(|_| parts > 1).chain(with(Role::Follower).take(needed));
+        let holders = Vec::from_iter(both.chain(with(Role::Holder)));
+        let usual_copies = if parts > 1 { voters.try_into()? } else { default.copies };
+        let (count, copies) = (holders.len(), self.copies.unwrap_or(usual_copies));
         ensure!(
             count == 0 || count >= copies.into(),
             "{copies} copies need {copies} holders, not {count}; add some, or give --copies"

@@ -14,7 +14,7 @@ use forkwood_control::FirstHolders;
 use forkwood_disk::{Disk, Scratch};
 use forkwood_server::credentials::{Access, Revoked};
 use forkwood_server::{HolderSettings, Member, Role, ServerConfig};
-use forkwood_store::{Spread, base::PartId, load::StripeRoots};
+use forkwood_store::load::StripeRoots;
 use forkwood_trees::{Genesis, ServerId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -25,7 +25,7 @@ pub const SERVER_FILE: &str = "server.toml";
 pub const GENESIS_FILE: &str = "genesis.toml";
 /// Beside the genesis, unless the cluster begins with whole bases and the default settings.
 pub const HOLDERS_FILE: &str = "first-holders.toml";
-/// Beside the genesis of a seeded, spread base: it spares a server hashing the others' parts.
+/// Beside the genesis of a seeded, spread base: it spares a server hashing the others' extents.
 pub const ROOTS_FILE: &str = "seed-roots";
 
 const LAST_ID_FILE: &str = "authority/last-id";
@@ -35,33 +35,8 @@ const LAST_ID_FILE: &str = "authority/last-id";
 pub struct Holding {
     /// Makes it a holder in this zone.
     pub zone: Option<String>,
-    pub copy: Option<u16>,
-    pub parts: Vec<u16>,
     /// A whole base, and every block from now on.
     pub archive: bool,
-}
-
-/// How a new cluster spreads its base.
-#[derive(Clone, Copy, Debug)]
-pub struct Spreading {
-    /// How many servers share one copy: a voter and some followers. With 1, the base is whole.
-    pub parts: u64,
-}
-
-impl Spreading {
-    pub(crate) fn check(&self, voters: u64, followers: u64) -> Result<()> {
-        let parts = self.parts;
-        ensure!(parts > 0, "a copy of the base needs a server");
-        let needed = voters * (parts - 1);
-        ensure!(followers >= needed, "{parts} parts need {needed} followers, not {followers}");
-        Ok(())
-    }
-
-    pub(crate) fn place(&self, id: ServerId, voters: u64) -> Result<Option<Spread>> {
-        let spread = Spread::dealt(id.0, voters.try_into()?, self.parts.try_into()?);
-        spread.validate()?;
-        Ok((self.parts > 1).then_some(spread))
-    }
 }
 
 pub struct Layout {
@@ -139,31 +114,27 @@ impl Layout {
     pub fn write_servers(
         &self,
         members: &[Member],
-        spreading: Spreading,
         first: &FirstHolders,
         genesis: &Genesis,
         mut adjust: impl FnMut(&mut ServerConfig) -> Result<()>,
     ) -> Result<()> {
         self.check_unused()?;
-        let voters = members.iter().filter(|member| member.role == Role::Voter).count() as u64;
-        spreading.check(voters, members.len() as u64 - voters)?;
         let cluster = format!("{}-{:016x}", genesis.name, rand::random::<u64>());
         let (revoked, authority) = match &self.predecessor {
             Some(old) => (old.retired()?, old.authority()?.copy_to(&self.dir.join("authority"))?),
             None => (<_>::default(), Authority::create(&self.dir.join("authority"), &cluster)?),
         };
-        for (own, place) in members.iter().zip((1..).map(ServerId)) {
+        for own in members {
             let known = members.iter().filter(|m| m.role == Role::Voter || m.id == own.id);
             let mut config =
                 ServerConfig::new(cluster.clone(), own.id, "data".into(), known.cloned().collect());
-            config.spread = spreading.place(place, voters)?;
             let zone = first.holders.get(&own.id).map(|site| site.zone.clone());
             config.holder = zone.map(|zone| HolderSettings { zone, disk_bytes: None });
             config.revoked = revoked.clone();
             adjust(&mut config)?;
             // An archive joins, and is not founded.
             let is_founder = !config.archive;
-            self.write_server(&self.dir, &authority, config)?;
+            self.write_server(&authority, config)?;
             if is_founder {
                 write(&self.server_dir(own.id).join(GENESIS_FILE), &genesis.to_toml())?;
             }
@@ -225,19 +196,7 @@ impl Layout {
         holding: &Holding,
         adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
     ) -> Result<Member> {
-        self.add_server_in(&self.dir, address, role, holding, adjust)
-    }
-
-    /// [`Self::add_server`] into `parent`. It is none of the cluster's servers until it is moved here.
-    pub fn add_server_in(
-        &self,
-        parent: &Path,
-        address: String,
-        role: Role,
-        holding: &Holding,
-        adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
-    ) -> Result<Member> {
-        let (id, mut config) = (self.next_id()?, self.template(role, holding)?);
+        let (id, mut config) = (self.next_id()?, self.template(role)?);
         let member = Member { id, address, role };
         config.members.retain(|other| other.role == Role::Voter && other.address != member.address);
         config.members.push(member.clone());
@@ -246,42 +205,25 @@ impl Layout {
         let disk_bytes = config.holder.and_then(|it| it.disk_bytes);
         config.holder = holding.zone.clone().map(|zone| HolderSettings { zone, disk_bytes });
         config.revoked = self.revoked()?;
-        match &mut config.spread {
+        if holding.archive {
             // Its disk is for old blocks, and so is its time.
-            _ if holding.archive => {
-                (config.archive, config.spread, config.takes_clients) = (true, None, false);
-            }
-            Some(spread) => {
-                let by_id = Spread::dealt(member.id.0, spread.copies, 1).copy;
-                spread.copy = holding.copy.unwrap_or(by_id);
-                spread.holds = holding.parts.iter().copied().map(PartId::from).collect();
-            }
-            None => ensure!(holding.copy.is_none(), "this cluster's base is not spread"),
+            (config.archive, config.takes_clients) = (true, false);
         }
+        config.spread = None;
         adjust(&mut config)?;
         config.validate()?;
-        self.write_server(parent, &self.authority()?, config)?;
+        self.write_server(&self.authority()?, config)?;
         Ok(member)
     }
 
-    /// The newest config that is no archive's, and keeps the base as the voters do. An ended
-    /// archive's no longer says that it was one, but still has a whole base and takes no clients.
-    fn template(&self, role: Role, holding: &Holding) -> Result<ServerConfig> {
+    /// The newest config of the same kind that is no archive's. An ended archive's no longer says
+    /// that it was one, but still takes no clients.
+    fn template(&self, role: Role) -> Result<ServerConfig> {
         let configs = self.server_ids()?.into_iter().map(|id| self.server_config(id));
         let configs = configs.collect::<Result<Vec<_>>>()?;
-        // The holders of a growth may never start. Once they have every part, it spreads the voters.
-        let shows_spread = |it: &ServerConfig| {
-            let is_a_voter = it.member().is_ok_and(|member| member.role == Role::Voter);
-            it.spread.as_ref().is_some_and(|spread| is_a_voter || !spread.from_whole_base)
-        };
-        let is_spread = holding.copy.is_some() || configs.iter().any(shows_spread);
         let rank = |it: &ServerConfig| {
             let only_holds = it.member().is_ok_and(|member| member.role == Role::Holder);
-            (
-                only_holds == (role == Role::Holder),
-                it.spread.is_some() == is_spread,
-                it.spread.is_some() || it.takes_clients,
-            )
+            (only_holds == (role == Role::Holder), it.holder.is_some() || it.takes_clients)
         };
         let template = configs.into_iter().filter(|it| !it.archive).max_by_key(rank);
         template.context("the directory has only archives")
@@ -323,12 +265,7 @@ impl Layout {
     }
 
     /// The directory is made aside, since every `node-K/` counts as a server's.
-    fn write_server(
-        &self,
-        parent: &Path,
-        authority: &Authority,
-        mut config: ServerConfig,
-    ) -> Result<()> {
+    fn write_server(&self, authority: &Authority, mut config: ServerConfig) -> Result<()> {
         write(&self.dir.join(LAST_ID_FILE), &format!("{}\n", config.id.0.max(self.last_id()?)))?;
         let scratch = Scratch::new(&self.dir, "server")?;
         let name = format!("node-{}", config.id);
@@ -338,8 +275,8 @@ impl Layout {
             Some(authority.issue(&dir, &name, Access::Peer, &[host.into()], DEFAULT_DAYS)?);
         write(&dir.join(SERVER_FILE), &config.to_toml()?)?;
         let disk = Disk::default();
-        disk.rename(&dir, &parent.join(&name))?;
-        Ok(disk.sync_dir(parent)?)
+        disk.rename(&dir, &self.dir.join(&name))?;
+        Ok(disk.sync_dir(&self.dir)?)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use forkwood_control::{FirstHolders, Map};
 use forkwood_server::{Member, Role};
-use forkwood_store::load::{LeafSource, Seeded, load_spread, load_top};
+use forkwood_store::load::{LeafSource, Seeded, load, load_top};
 use forkwood_store::{EXTENTS, Holder, Options, Store};
 use forkwood_trees::{BlockNumber, ExtentId, Genesis, Result};
 use std::collections::BTreeSet;
@@ -59,11 +59,10 @@ impl<'a> Seeding<'a> {
             return seed_extents();
         }
         Store::create_with(dir, genesis, self.history_blocks, options, |base| {
-            let (disk, spread) = (&options.disk, options.spread.as_ref());
             seed_extents()?;
             match map.is_spread() {
-                true => load_top(disk, base, genesis, source, progress),
-                false => load_spread(disk, base, genesis, source, spread, progress),
+                true => load_top(&options.disk, base, genesis, source, progress),
+                false => load(&options.disk, base, genesis, source, progress),
             }
         })
     }

@@ -145,14 +145,8 @@ pub struct HoldingArgs {
     /// A holder's failure zone. Without --holder, the server is a holder besides its other role
     #[arg(long, value_name = "NAME", conflicts_with = "archive")]
     pub zone: Option<String>,
-    /// Its failure zone, which is the copy of a spread base that it belongs to, from 1
-    #[arg(long, value_name = "N")]
-    copy: Option<u16>,
-    /// The parts of that copy that it fetches, and takes over from whoever holds them
-    #[arg(long, value_name = "PART", value_delimiter = ',', requires = "copy")]
-    holds: Vec<u16>,
     /// Make it an archive, which keeps every block. It copies the history of any other archive
-    #[arg(long, conflicts_with_all = ["copy", "voter"])]
+    #[arg(long, conflicts_with = "voter")]
     archive: bool,
 }
 
@@ -171,7 +165,7 @@ pub fn extent_level(text: &str) -> Result<ExtentLevel> {
 }
 
 impl From<HoldingArgs> for Holding {
-    fn from(HoldingArgs { zone, copy, holds, archive, .. }: HoldingArgs) -> Self {
-        Self { zone, copy, parts: holds, archive }
+    fn from(HoldingArgs { zone, archive, .. }: HoldingArgs) -> Self {
+        Self { zone, archive }
     }
 }

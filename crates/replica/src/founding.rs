@@ -81,7 +81,7 @@ pub fn found_with(
     }
     // Opening uses the rayon pool, which the caller may be part of. On the thread below it could
     // wait for ever for the very workers that wait for it.
-    let store = Store::open(dir, options)?;
+    let store = Store::open(dir, Options { floor: Some(<_>::default()), ..options })?;
     check(&store)?;
     claim.begin(Work::Found, "")?;
     let stamp = async {

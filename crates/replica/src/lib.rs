@@ -8,7 +8,7 @@
 //! admin, enlist, revoke, voter, submit, confirm, feed   what needs Raft
 //! control, holder                           planning for the holders, and a server that is one
 //! raft                                      one run of Raft, and the survey before it
-//! abridge, copy, scrub, agreement, reserve, gossip, holders, spreading, store_peers, layers, relay
+//! abridge, copy, scrub, agreement, reserve, gossip, spreading, store_peers, layers, relay
 //! survivors, succession                     a new cluster from an old one's data
 //! directory                                 whose the data directory is
 //! node                                      the state that all tasks share
@@ -37,7 +37,6 @@ mod goal;
 mod golden;
 mod gossip;
 mod holder;
-mod holders;
 mod layers;
 mod lifecycle;
 mod load_reports;

@@ -5,7 +5,6 @@ use crate::{
     enlist::{declare_archive, enlist},
     feed, gossip,
     holder::Holding,
-    holders,
     node::{Node, blocking},
     raft::Host,
     relay, reserve, revoke, scrub,
@@ -68,7 +67,6 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     node.spawn(confirm::run(node.clone()));
     node.spawn(gossip::run(node.shared.clone()));
     node.spawn(gossip::hail_lost_followers(node.shared.clone()));
-    node.spawn(holders::watch(node.shared.clone()));
     node.spawn(become_current(node.clone()));
     node.spawn(reserve::run(node.shared.clone()));
     node.spawn(watch_disk(node.shared.clone()));

@@ -67,6 +67,8 @@ pub struct Progress {
     /// How a state copy is going.
     pub copying: Option<String>,
     pub copied_bytes: u64,
+    /// Whether some holder of each extent answered when last tried.
+    pub reaches_holders: bool,
     /// Why this server cannot read all of a spread base, while others can.
     pub cut_off_from_holders: Option<String>,
     /// No voter has the next entry any more.

@@ -109,7 +109,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             let own = store.stats().missing_parts;
             encode(&LackedParts { own, unreadable: store.awaited_parts() })
         }
-        Request::UnheardParts => encode(&node.applier.store()?.unheard_parts()),
+        Request::ReachesHolders => encode(&node.progress.lock().reaches_holders),
         Request::Holdings => encode(&voter::Holdings::of(node)?),
         Request::ToLeader { question, leader_only } => {
             return Box::pin(control::leading::answer(node, question, leader_only)).await;

@@ -55,7 +55,7 @@ impl Node {
     /// holders that the others can reach. It never ends while this server keeps up, nor for a read
     /// that is merely long.
     pub async fn until_better_read_elsewhere(&self, max_lag: MaxLag) -> Error {
-        if self.config.spread.is_none() {
+        if !self.replica.map().is_spread() {
             return pending().await;
         }
         sleep(HOLDERS_PATIENCE).await;

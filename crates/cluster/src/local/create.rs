@@ -1,7 +1,7 @@
 //! Creates a local cluster's files: one seeded store, its copies, and the configs.
 
 use super::{LocalCluster, ports};
-use crate::layout::{GENESIS_FILE, HOLDERS_FILE, Layout, Spreading};
+use crate::layout::{GENESIS_FILE, HOLDERS_FILE, Layout};
 use crate::{Dealing, Seeding};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::read_settings;
@@ -25,15 +25,15 @@ const LEAST_HOLDER_MEMORY_BYTES: u64 = 1 << 30;
 #[derive(Clone)]
 pub struct LocalOptions {
     pub voters: u64,
-    /// The followers besides those that hold parts of the base.
+    /// The followers besides those that `parts` adds.
     pub followers: u64,
     /// Further followers, which keep every block.
     pub archives: u64,
-    /// How many servers share one copy of the base.
+    /// Above 1, each voter shares a copy of the base with this many followers less one.
     pub parts: u64,
     /// Further servers, numbered last, that only hold.
     pub holders: u64,
-    /// How many holders keep each extent. By default, three.
+    /// How many holders keep each extent. By default, as in [`Dealing`].
     pub copies: Option<u8>,
     /// By default, low enough to spread the seed.
     pub extent_level: Option<ExtentLevel>,
@@ -79,8 +79,7 @@ impl LocalCluster {
         let LocalOptions { voters, followers, archives, parts, genesis, history_blocks, .. } =
             options;
         ensure!(*voters > 0, "a cluster needs a voter");
-        let spreading = Spreading { parts: *parts };
-        spreading.check(*voters, voters * parts.saturating_sub(1) + followers)?;
+        ensure!(*parts > 0, "a copy of the base needs a server");
         let layout = Layout::new(dir)?;
         layout.check_unused()?;
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
@@ -97,35 +96,32 @@ impl LocalCluster {
         let members = (1..=forkers + archives + holders).map(member).collect::<Result<Vec<_>>>()?;
         let is_archive = |id: ServerId| (forkers + 1..=forkers + archives).contains(&id.0);
         let founders = Vec::from_iter(members.iter().filter(|it| !is_archive(it.id)));
-        let dealing =
-            Dealing { copies: options.copies, zones: None, extent_level: options.extent_level() };
-        let first = dealing.deal(members.iter().filter(|it| it.role == Role::Holder))?;
+        let (copies, extent_level) = (options.copies, options.extent_level());
+        let first = Dealing { parts: *parts, copies, zones: None, extent_level }.deal(&members)?;
+        let is_spread = !first.holders.is_empty();
 
         // The slow work comes first and aside, so a failure leaves no cluster half made.
         let staging = forkwood_disk::Scratch::new(dir, "cluster")?;
         let staged = |id: ServerId| staging.path().join(id.to_string());
         let mut source = Seeded::new(genesis)?;
-        if holders > 0 {
+        if is_spread {
             source = source.knowing(StripeRoots::of_seed(genesis, progress)?);
         }
         let seeding = Seeding::new(genesis, *history_blocks, source, &first)?;
         let mut sharers = BTreeMap::<_, Vec<_>>::new();
         for member in &founders {
-            let holds = spreading.place(member.id, *voters)?.map(|it| it.holds);
-            sharers.entry((seeding.share_of(member), holds)).or_default().push(member.id);
+            sharers.entry(seeding.share_of(member)).or_default().push(member.id);
         }
         // The first server with each share seeds it, and the others copy its files.
-        sharers.par_iter().try_for_each(|((share, _), ids)| {
-            let options =
-                Options { spread: spreading.place(ids[0], *voters)?, ..Options::default() };
-            let progress = if ids[0].0 == 1 && holders == 0 { progress } else { &|_| () };
-            seeding.create(share, (&staged(ids[0]), &options), progress)?;
+        sharers.par_iter().try_for_each(|(share, ids)| {
+            let progress = if is_spread { &|_| () } else { progress };
+            seeding.create(share, (&staged(ids[0]), &Options::default()), progress)?;
             ids[1..].par_iter().try_for_each(|&id| copy_tree(&staged(ids[0]), &staged(id)))
         })?;
 
-        layout.write_servers(&members, spreading, &first, genesis, |config| {
+        layout.write_servers(&members, &first, genesis, |config| {
             if is_archive(config.id) {
-                (config.archive, config.spread, config.takes_clients) = (true, None, false);
+                (config.archive, config.takes_clients) = (true, false);
             }
             if config.member()?.role == Role::Holder {
                 let share_bytes = forkwood_store::memory_bytes() / holders;
@@ -167,11 +163,10 @@ impl LocalCluster {
         let first = first.transpose()?.unwrap_or_default();
         options.copies = Some(first.settings.copies);
         options.extent_level = Some(first.extent_level);
-        if let Some(spread) = self.config(ServerId(1))?.spread {
-            options.parts = spread.first_holders().into();
-            let holders = u64::from(spread.copies) * (options.parts - 1);
-            options.followers = options.followers.saturating_sub(holders);
-        }
+        let both = first.holders.keys().filter(|&&id| !self.only_holds(id)).count() as u64;
+        let founders = self.config(ServerId(1))?.members.len() as u64;
+        options.parts = (both / founders).max(1);
+        options.followers = options.followers.saturating_sub(both.saturating_sub(founders));
         Ok(options)
     }
 }

@@ -108,19 +108,14 @@ impl LocalCluster {
     /// Configures one more server, with no data, and does not start it. A voter then has to be
     /// added to the cluster.
     pub fn add(&self, role: Role, holding: &Holding) -> Result<Member> {
-        self.add_in(self.layout.dir(), role, holding)
+        let address = ports::free_address()?.to_string();
+        self.layout.add_server(address, role, holding, create::localize)
     }
 
     /// [`Self::add`] of a spare holder, in the zone that has fewest.
     pub fn add_holder(&self) -> Result<Member> {
         let zone = Some(self.layout.emptiest_zone()?);
         self.add(Role::Holder, &Holding { zone, ..Holding::default() })
-    }
-
-    /// [`Self::add`], as in [`Layout::add_server_in`].
-    pub fn add_in(&self, parent: &Path, role: Role, holding: &Holding) -> Result<Member> {
-        let address = ports::free_address()?.to_string();
-        self.layout.add_server_in(parent, address, role, holding, create::localize)
     }
 
     /// Starts the servers that are not running, and returns those that serve. That is all of them

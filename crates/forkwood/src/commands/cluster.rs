@@ -39,15 +39,6 @@ pub enum Command {
         #[command(flatten)]
         holding: HoldingArgs,
     },
-    /// Start more holders, and return when they have taken over. A whole base becomes spread
-    Grow {
-        /// The cluster's directory
-        #[arg(long)]
-        dir: PathBuf,
-        /// Over all copies. A growth that was interrupted goes on whatever is given here
-        #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
-        holders: u64,
-    },
 }
 
 /// A cluster that exists keeps its settings, and refuses options that differ from them.
@@ -65,13 +56,13 @@ pub struct Up {
     /// Further followers, which keep every block [default: 0]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=9))]
     archives: Option<u64>,
-    /// Servers that share one copy of the base [default: 1]
+    /// Above 1, each voter holds a copy of the base together with N - 1 followers [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=256))]
     parts: Option<u64>,
     /// Further servers that only hold. The base is spread over all of them [default: 0]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=2000))]
     holders: Option<u64>,
-    /// How many holders keep each extent, until `admin set` changes that [default: 3]
+    /// How many holders keep each extent, until `admin set` changes that [default: 3; with --parts, one a voter]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     copies: Option<u8>,
     /// An extent has 2 to this power leaves, from 12 to 24 [default: low enough to spread the seed]
@@ -93,7 +84,6 @@ impl Command {
             Self::Up(up) => up.run().await,
             Self::Down { dir } => LocalCluster::open(&dir, &current_exe()?)?.down().await,
             Self::Add { dir, voter, replace, holding } => add(&dir, voter, replace, holding).await,
-            Self::Grow { dir, holders } => super::grow::grow_local(&dir, holders).await,
         }
     }
 }
@@ -170,10 +160,17 @@ impl Up {
     }
 }
 
-async fn add(dir: &Path, voter: bool, replace: Option<u64>, holding: HoldingArgs) -> Result<()> {
+async fn add(
+    dir: &Path,
+    voter: bool,
+    replace: Option<u64>,
+    mut holding: HoldingArgs,
+) -> Result<()> {
     let mut cluster = LocalCluster::open(dir, &current_exe()?)?;
     cluster.detach();
     let client = connect(&cluster.client_config_path()).await?;
+    let predecessor = replace.and_then(|old| cluster.config(ServerId(old)).ok()?.holder);
+    holding.zone = holding.zone.or(predecessor.map(|it| it.zone));
     let member = match holding.holder && holding.zone.is_none() {
         true => cluster.add_holder()?,
         false => cluster.add(holding.role(voter), &holding.into())?,

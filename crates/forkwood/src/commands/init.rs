@@ -4,7 +4,7 @@ use crate::arguments::{GenesisArgs, extent_level};
 use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
 use forkwood_cluster::Dealing;
-use forkwood_cluster::layout::{Layout, Spreading};
+use forkwood_cluster::layout::Layout;
 use forkwood_control::FirstHolders;
 use forkwood_server::{Member, Role, ServerConfig};
 use forkwood_trees::{ExtentLevel, ServerId};
@@ -34,7 +34,7 @@ pub struct Args {
     /// list them as a, b, c, a, b, c
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
     holders: Vec<Address>,
-    /// How many holders keep each extent, until `admin set` changes that [default: 3]
+    /// How many holders keep each extent, until `admin set` changes that [default: 3; with --parts, one a voter]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     copies: Option<u8>,
     /// The holders' failure zones [default: 3 if that divides the copies, and else one a copy]
@@ -80,23 +80,21 @@ impl Args {
             ensure!(seen.insert(address), "{address} is given twice");
         }
         let genesis = self.genesis.seeded(self.leaves)?;
-        let dealing =
-            Dealing { copies: self.copies, zones: self.zones, extent_level: self.extent_level };
-        let first = dealing.deal(members.iter().filter(|it| it.role == Role::Holder))?;
-        layout.write_servers(
-            &members,
-            Spreading { parts: self.parts },
-            &first,
-            &genesis,
-            |config| {
-                config.data_dir = self.data_dir.clone();
-                listen_where_reachable(config)
-            },
-        )?;
+        let dealing = Dealing {
+            parts: self.parts,
+            copies: self.copies,
+            zones: self.zones,
+            extent_level: self.extent_level,
+        };
+        let first = dealing.deal(&members)?;
+        layout.write_servers(&members, &first, &genesis, |config| {
+            config.data_dir = self.data_dir.clone();
+            listen_where_reachable(config)
+        })?;
         if first != FirstHolders::default() {
             layout.write_first_holders(&first, &layout.server_ids()?)?;
         }
-        if (self.parts > 1 || !first.holders.is_empty()) && genesis.seed.is_some() {
+        if !first.holders.is_empty() && genesis.seed.is_some() {
             let bar = progress::seeding(&genesis);
             layout.write_seed_roots(&genesis, &|leaves| bar.set_position(leaves))?;
         }

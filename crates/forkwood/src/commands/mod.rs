@@ -12,7 +12,6 @@ mod events;
 mod export;
 mod forks;
 mod found;
-mod grow;
 mod init;
 mod issue;
 mod leaf;
@@ -68,8 +67,6 @@ pub enum Command {
     Init(init::Args),
     /// Create a founding server's state, once, before its first start
     Found(found::Args),
-    /// Add holders to a running cluster. A whole base becomes spread over them
-    Grow(grow::Args),
     /// Issue credentials to a client or to a new server
     #[command(subcommand)]
     Issue(issue::Command),
@@ -117,7 +114,6 @@ impl Command {
             Self::Finalize(args) => args.run().await,
             Self::Init(args) => args.run(),
             Self::Found(args) => args.run(),
-            Self::Grow(args) => args.run().await,
             Self::Issue(command) => command.run().await,
             Self::Admin(command) => command.run().await,
             Self::Verify(args) => args.run(),

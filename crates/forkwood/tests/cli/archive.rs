@@ -99,9 +99,10 @@ fn a_stopped_archive_holds_nobody_back_and_says_which_blocks_it_has_missed() {
 
 #[test]
 fn an_archive_keeps_a_whole_base_beside_a_spread_one_and_through_a_growth() {
-    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --copies 2 --history-blocks 2");
     shell.commit_blocks(CLUSTER, 1..=4);
-    shell.ok("cluster grow --dir c --holders 2");
+    (0..2).for_each(|_| drop(shell.ok("cluster add --dir c --holder")));
+    eventually("the base is spread", || !shell.path("c/node-1/data/base/part-1").exists());
     shell.commit_blocks(CLUSTER, 5..=8);
     shell.ok("cluster add --dir c --archive");
     shell.kill("c/node-2/pid");

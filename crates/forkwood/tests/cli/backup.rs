@@ -204,22 +204,22 @@ fn a_backup_of_a_spread_base_that_has_lost_a_part_does_not_verify() {
     let shell = Shell::with_cluster("--voters 1 --parts 2 --leaves 40000");
     shell.ok(&format!("backup {CLUSTER} --to b"));
     let verdict = shell.ok("verify --data b");
-    std::fs::remove_dir_all(shell.path("b/base/part-3")).unwrap();
-    shell.fails("verify --data b", &["corrupt", "part-3"]);
-    assert!(!verdict.contains("verify the others"));
+    std::fs::remove_dir_all(shell.path("b/base/part-1")).unwrap();
+    shell.fails("verify --data b", &["corrupt", "part-1"]);
+    assert!(!verdict.contains("no backup"));
 }
 
 #[test]
-fn a_holder_that_has_lost_a_part_does_not_verify() {
+fn a_holder_that_has_lost_an_extent_does_not_verify() {
     let shell = Shell::with_cluster("--voters 1 --parts 2 --leaves 40000");
     shell.ok("cluster down --dir c");
     // Away from its config, and without the index that lists its parts too.
     copy(&shell, "c/node-2/data", "share");
     let verdict = shell.ok("verify --data share");
-    assert!(verdict.contains("4 of 8 parts") && verdict.contains("Not checked"), "{verdict}");
+    assert!(verdict.contains("no backup") && verdict.contains("Not checked"), "{verdict}");
     for dir in ["share", "c/node-2/data"] {
-        std::fs::remove_dir_all(shell.path(dir).join("base/part-2")).unwrap();
-        shell.fails(&format!("verify --data {dir}"), &["part-2 is missing", "fetches"]);
+        shell.sh(dir, "rm -r $(ls -d extents/extent-* | head -1)");
+        shell.fails(&format!("verify --data {dir}"), &["extent-", "is missing"]);
     }
 }
 

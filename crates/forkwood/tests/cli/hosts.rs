@@ -59,10 +59,11 @@ fn a_cluster_on_ipv6_addresses_commits_takes_a_voter_and_is_backed_up() {
 #[test]
 fn servers_and_clients_are_issued_from_the_configs_of_the_first_release() {
     let shell = Shell::new();
-    shell.ok("init --dir c --voters 127.0.0.1:1 --followers 127.0.0.1:2 --parts 2");
+    shell.ok("init --dir c --voters 127.0.0.1:1 --followers 127.0.0.1:2");
     for config in ["c/node-1/server.toml", "c/node-2/server.toml"] {
-        let old = "[spread]\nwhole_keys = false\nall_keys = false\n";
-        shell.write(config, shell.read(config).replace("[spread]\n", old));
+        let old =
+            "[spread]\nparts = 8\ncopies = 1\ncopy = 1\nwhole_keys = false\nall_keys = false\n";
+        shell.write(config, shell.read(config) + old);
         assert!(shell.read(config).contains("all_keys"));
     }
     shell.ok("issue client bob --role reader --dir c");

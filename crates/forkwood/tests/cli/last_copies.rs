@@ -1,4 +1,4 @@
-//! No command sheds a copy of a part or an old block unasked, and the status shows those that are gone.
+//! No command sheds a copy of an extent or an old block unasked, and the status shows those that are gone.
 
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use serde_json::{Value, json};
@@ -12,35 +12,41 @@ fn until_status(shell: &Shell, id: u64, key: &str, value: Value) {
     });
 }
 
+/// Each holder has every extent, so none can take over from another.
+fn three_full_holders() -> Shell {
+    let shell = Shell::with_cluster("--holders 3 --leaves 20000");
+    shell.until_spread_over(4..=6);
+    shell
+}
+
 #[test]
-fn a_voter_is_replaced_only_once_its_copy_has_its_parts_elsewhere() {
-    let (shell, [address]) = (Shell::with_cluster("--parts 2"), free_addresses());
+fn a_voter_is_replaced_only_once_its_copy_has_its_extents_elsewhere() {
+    let (shell, [address]) = (Shell::with_cluster("--parts 2 --leaves 20000"), free_addresses());
+    let in_its_copy = shell.extents_in("c/node-1") + shell.extents_in("c/node-4");
     shell.ok(&format!("issue server {address} --voter --dir c"));
     let mut newcomer = shell.serve("c/node-7");
-    let replace = format!("admin replace-voter 1 7 {address} {CLUSTER}");
-    shell.fails(&replace, &["--copy 1 --holds 1,3,5,7", "--drop-parts"]);
-    shell.ok("cluster add --dir c --copy 1 --holds 1,3,5,7");
-    until_status(&shell, 8, "parts", json!([1, 3, 5, 7]));
-    shell.ok(&replace);
+    shell.ok(&format!("admin replace-voter 1 7 {address} {CLUSTER}"));
+    assert_eq!(shell.extents_in("c/node-4"), in_its_copy);
     newcomer.wait().unwrap();
 }
 
 #[test]
 fn only_its_own_option_lets_a_holder_go() {
-    let shell = Shell::with_cluster("--parts 2");
+    let shell = three_full_holders();
     shell.fails(&format!("admin remove 4 --yes {CLUSTER}"), &["--yes"]);
-    shell.fails(&format!("admin remove 4 --drop-history {CLUSTER}"), &["[2, 4, 6, 8] in copy 1"]);
+    shell.fails(&format!("admin remove 4 --drop-history {CLUSTER}"), &["no room for 3 copies"]);
     shell.ok(&format!("admin remove 4 --drop-parts {CLUSTER}"));
 }
 
 #[test]
-fn a_silent_holder_goes_unasked_only_while_a_majority_of_the_copies_is_left() {
-    let shell = Shell::with_cluster("--parts 2");
+fn a_silent_holder_never_goes_unasked_nor_unless_a_majority_of_the_copies_is_left() {
+    let shell = three_full_holders();
     shell.kill("c/node-4/pid");
-    shell.ok(&format!("admin remove 4 {CLUSTER}"));
+    shell.fails(&format!("admin remove 4 {CLUSTER}"), &["no room for 3 copies"]);
+    shell.ok(&format!("admin remove 4 --drop-parts {CLUSTER}"));
     shell.kill("c/node-5/pid");
-    shell.fails(&format!("admin remove 5 {CLUSTER}"), &["[2, 4, 6, 8] in no majority"]);
-    shell.ok(&format!("admin remove 5 --drop-parts {CLUSTER}"));
+    shell.fails(&format!("admin remove 5 {CLUSTER}"), &["no room"]);
+    shell.fails(&format!("admin remove 5 --drop-parts {CLUSTER}"), &["1 of the 2 copies"]);
 }
 
 #[test]
@@ -71,15 +77,16 @@ fn an_archive_is_removed_only_once_another_has_its_blocks() {
 }
 
 #[test]
-fn a_dead_holders_parts_are_missing_also_on_a_holder_that_has_never_heard_it() {
-    let shell = Shell::with_cluster("--parts 2");
+fn a_dead_holders_extents_are_short_also_for_a_leader_that_has_never_heard_it() {
+    let shell = three_full_holders();
+    let total = shell.status()["extents"]["total"].clone();
     shell.kill("c/node-4/pid");
-    until_status(&shell, 6, "missing_parts", json!([2, 4, 6, 8]));
-    shell.kill("c/node-6/pid");
-    let mut witness = shell.serve("c/node-6");
-    until_status(&shell, 6, "ready", json!(true));
-    until_status(&shell, 6, "missing_parts", json!([2, 4, 6, 8]));
+    assert_eq!(shell.until_short(), total);
+    shell.ok("cluster down --dir c");
+    let _others = [1, 2, 3, 5, 6].map(|id| shell.serve(&format!("c/node-{id}")));
+    [5, 6].into_iter().for_each(|id| until_status(&shell, id, "ready", json!(true)));
+    assert_eq!(shell.until_short(), total);
     let mut holder = shell.serve("c/node-4");
-    (1..=6).for_each(|id| until_status(&shell, id, "missing_parts", json!([])));
-    witness.wait().and(holder.wait()).unwrap();
+    shell.until_spread_over(4..=6);
+    holder.wait().unwrap();
 }

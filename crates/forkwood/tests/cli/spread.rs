@@ -1,6 +1,7 @@
 //! A cluster with a spread base loses a zone, rebuilds a holder and takes on a new one.
 
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
+use forkwood_server::ServerConfig;
 use serde_json::{Value, json};
 
 const GENESIS: &str = "--leaves 60000 --history-blocks 2";
@@ -18,15 +19,6 @@ fn answers(shell: &Shell, options: &str) -> Vec<Value> {
     let answers = shell.script(options, &lines);
     assert!(answers.iter().all(|answer| answer.get("error").is_none()), "{answers:?}");
     answers
-}
-
-fn await_parts(shell: &Shell, cluster: &str, id: u64, parts: &[u64]) {
-    eventually(&format!("server {id} holds {parts:?}"), || {
-        let status = shell.output(&format!("status {cluster} --json"), b"").stdout;
-        let Ok(status) = serde_json::from_slice::<Value>(&status) else { return false };
-        let is_it = |server: &Value| server["id"] == id && server["parts"] == json!(parts);
-        status["servers"].as_array().unwrap().iter().any(is_it)
-    });
 }
 
 #[test]
@@ -47,14 +39,15 @@ fn it_answers_as_a_whole_base_does_throughout() {
     commit_and_compare(6..=10);
     std::fs::remove_dir_all(shell.path("c/node-5/data")).unwrap();
     shell.ok("cluster up --dir c --parts 2 --followers 0");
-    await_parts(&shell, CLUSTER, 5, &[2, 4, 6, 8]);
+    eventually("server 5 has extents again", || shell.extents_in("c/node-5") > 0);
+    shell.until_spread_over(1..=6);
 
-    shell.fails("cluster add --dir c --copy 1 --holds 9", &["parts from 1 to 8"]);
-    shell.ok("cluster add --dir c --copy 1 --holds 1,2");
+    shell.fails("cluster add --dir c --zone=", &["holder.zone"]);
+    shell.ok("cluster add --dir c --zone 1");
+    shell.ok(&format!("admin set width=3 {CLUSTER}"));
     commit_and_compare(11..=15);
-    await_parts(&shell, CLUSTER, 7, &[1, 2]);
-    await_parts(&shell, CLUSTER, 1, &[3, 5, 7]);
-    await_parts(&shell, CLUSTER, 4, &[4, 6, 8]);
+    shell.until_spread_over(1..=7);
+    shell.until_dropped_to(8);
     commit_and_compare(16..=20);
 
     shell.ok(&format!("backup {CLUSTER} --to backup"));
@@ -65,33 +58,34 @@ fn it_answers_as_a_whole_base_does_throughout() {
     (1..=7).for_each(|id| drop(shell.ok(&format!("verify --data c/node-{id}/data"))));
     shell.fails("run --data c/node-1/data", &["spread"]);
 
-    // Restored, each server starts with every part, and keeps its own.
     let [a, b] = free_addresses();
-    shell.ok(&format!("init --dir new --voters {a} --followers {b} --parts 2"));
+    shell.ok(&format!("init --dir new --voters {a} --followers {b} --parts 2 --extent-level 12"));
     let _servers = [1, 2].map(|id| {
-        shell.ok(&format!("restore --from backup --data new/node-{id}/data"));
+        shell.ok(&format!("restore --from backup --config new/node-{id}/server.toml"));
         shell.ok(&format!("found --config new/node-{id}/server.toml"));
         shell.serve(&format!("new/node-{id}"))
     });
     let new = "--cluster new/client.toml";
-    await_parts(&shell, new, 1, &[1, 3, 5, 7]);
-    await_parts(&shell, new, 2, &[2, 4, 6, 8]);
     assert_eq!(answers(&shell, new), answers(&shell, whole));
 }
 
 #[test]
-fn init_deals_the_parts_and_each_host_seeds_its_own() {
+fn init_deals_the_extents_and_each_host_seeds_its_own() {
     let shell = Shell::new();
     shell.fails("init --dir c --voters a,b,c --followers d,e --parts 2", &["3 followers"]);
     let hosts = "--voters a,b,c --followers d,e,f,g";
     shell.ok(&format!("init --dir c {hosts} --parts 2 --leaves 60000"));
-    shell.ok("issue server h --dir c --copy 1 --holds 1");
+    shell.ok("issue server h --dir c --zone 1");
     shell.ok("issue server i --dir c");
-    assert!(shell.read("c/node-8/server.toml").contains("holds = [1]"));
-    assert!(shell.read("c/node-9/server.toml").contains("holds = []"));
-    let config = shell.read("c/node-5/server.toml");
-    assert!(config.contains("copy = 2") && config.contains("holds = [2, 4, 6, 8]"), "{config}");
-    assert!(shell.read("c/node-7/server.toml").contains("holds = []"));
+    shell.fails("issue server j --dir c --holder", &["--zone"]);
+    shell.ok("issue server j --dir c --holder --zone 3");
+    let zone = |id| {
+        let config = ServerConfig::load(shell.path(format!("c/node-{id}/server.toml"))).unwrap();
+        config.holder.map_or(String::new(), |it| it.zone)
+    };
+    assert_eq!([5, 7, 8, 9, 10].map(zone), ["2", "", "1", "", "3"]);
+    let late = "found --config c/node-10/server.toml --genesis c/node-1/genesis.toml";
+    shell.fails(late, &["only started"]);
 
     // Each takes the roots of the stripes that it lacks from the file that `init` wrote.
     for id in [2, 5, 7] {
@@ -105,51 +99,30 @@ fn init_deals_the_parts_and_each_host_seeds_its_own() {
 }
 
 #[test]
-fn a_holder_without_a_state_says_that_its_parts_are_missing() {
-    let shell = Shell::new();
-    let [voter, holder] = crate::support::free_addresses();
-    shell.ok(&format!("init --dir c --parts 2 --voters {voter} --followers {holder}"));
-    let config = shell.read("c/node-2/server.toml");
-    let [monitor] = crate::support::free_addresses();
-    let config = config.lines().filter(|line| !line.starts_with("monitor"));
-    let config = config.fold(format!("monitor = \"{monitor}\"\n"), |all, line| all + line + "\n");
-    shell.write("c/node-2/server.toml", config);
+fn a_holder_without_its_data_does_not_count_as_a_copy() {
+    let shell = Shell::with_cluster(&format!("{GENESIS} --voters 1 --holders 2 --copies 1"));
+    let held = shell.extents_in("c/node-2") as u64;
+    shell.kill("c/node-2/pid");
+    std::fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
     let mut holder = shell.serve("c/node-2");
-    let mut metrics = String::new();
-    crate::support::eventually("it gives its metrics", || {
-        use std::io::{Read, Write};
-        std::net::TcpStream::connect(&monitor).is_ok_and(|mut monitor| {
-            monitor.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
-            monitor.read_to_string(&mut metrics).is_ok()
-        })
+    eventually("it answers, and its extents cannot be read", || {
+        let status = shell.status();
+        let unreadable = status["extents"]["unreadable"].as_u64().unwrap_or(0);
+        status["servers"][1]["reachable"] == true && (1..=held).contains(&unreadable)
     });
     assert!(holder.wait().unwrap().success());
-    let missing = metrics.lines().find(|line| line.starts_with("forkwood_missing_parts"));
-    assert!(
-        missing.is_some_and(|line| line.ends_with(" 4") || line.ends_with(" 4.0")),
-        "{metrics}"
-    );
 }
 
 #[test]
-fn the_parts_of_a_removed_voter_are_listed_as_missing_also_after_a_restart() {
-    let shell = Shell::with_cluster("--parts 2");
+fn the_extents_of_a_removed_voter_are_short_until_others_have_them() {
+    let shell = Shell::with_cluster(&format!("{GENESIS} --parts 2"));
+    shell.until_spread_over(1..=6);
     shell.kill("c/node-3/pid");
-    shell.ok(&format!("admin remove 3 {CLUSTER}"));
-    let await_gap = || {
-        eventually("server 6 lists the parts of server 3", || {
-            let status = shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
-            let Ok(status) = serde_json::from_slice::<Value>(&status) else { return false };
-            let lists = |it: &Value| it["id"] == 6 && it["missing_parts"] == json!([1, 3, 5, 7]);
-            status["servers"].as_array().unwrap().iter().any(lists)
-        })
-    };
-    await_gap();
-    shell.kill("c/node-6/pid");
-    let mut restarted = shell.serve("c/node-6");
-    await_gap();
-    restarted.kill().unwrap();
-    restarted.wait().unwrap();
+    shell.until_short();
+    shell.ok(&format!("admin remove 3 --drop-parts {CLUSTER}"));
+    shell.ok("cluster down --dir c");
+    let _servers = [1, 2, 4, 5, 6].map(|id| shell.serve(&format!("c/node-{id}")));
+    shell.until_spread_over([1, 2, 4, 5, 6]);
 }
 
 #[test]
@@ -164,7 +137,7 @@ fn commits_are_refused_while_layers_pile_up_too_high_for_all_voters_but_the_lead
 
 /// Server 1 leads, and the voters in `tight` have no budget for layers outside the window.
 fn assert_a_pile_stops_commits(voters: u64, tight: &[u64]) {
-    let shell = Shell::with_cluster(&format!("--voters {voters} --parts 2 --history-blocks 2"));
+    let shell = Shell::with_cluster(&format!("--voters {voters} --parts 2 {GENESIS}"));
     shell.ok("cluster down --dir c");
     for path in tight.iter().map(|id| format!("c/node-{id}/server.toml")) {
         let mut config: toml::Table = shell.read(&path).parse().unwrap();
@@ -190,7 +163,7 @@ fn assert_a_pile_stops_commits(voters: u64, tight: &[u64]) {
     offer(230);
     let answer = commit();
     assert_eq!(answer["error"], "storage", "{answer}");
-    assert!(answer["message"].to_string().contains("copies of part 2"), "{answer}");
+    assert!(answer["message"].to_string().contains("copies of extent-"), "{answer}");
     let files = std::fs::read_dir(shell.path("c/node-1/data/layers")).unwrap().flatten();
     let layers = files.filter(|it| !it.file_name().to_string_lossy().ends_with("-spare")).count();
     assert!(layers <= 100, "{layers} layers are kept");
@@ -218,7 +191,7 @@ fn a_server_is_not_ready_without_holders_that_others_hear() {
                 && voters[2]["waiting_for"].to_string().contains(why)
         });
     };
-    await_voters([true, true, false], "no holder of parts [2, 4, 6, 8]");
+    await_voters([true, true, false], "reaches no holder of extent-");
     // Longer than a client lets a server be cut off. Each of these picks its server anew.
     std::thread::sleep(std::time::Duration::from_secs(3));
     (0..30).for_each(|_| drop(answers(&shell, CLUSTER)));
@@ -230,47 +203,41 @@ fn a_server_is_not_ready_without_holders_that_others_hear() {
 }
 
 #[test]
-fn a_server_that_cannot_read_the_base_becomes_no_voter() {
-    let (shell, [address]) = (Shell::with_cluster("--voters 1"), free_addresses());
-    shell.ok(&format!("issue server {address} --voter --dir c"));
-    let spread = "[spread]\nparts = 4\ncopies = 1\ncopy = 1\nholds = []\nfrom_whole_base = true\n";
-    shell.write("c/node-2/server.toml", shell.read("c/node-2/server.toml") + spread);
-    let mut newcomer = shell.serve("c/node-2");
-    for change in ["replace-voter 1 2", "add-voter 2"] {
-        shell.fails(&format!("admin {change} {address} {CLUSTER}"), &["have no holder"]);
-    }
-    newcomer.wait().unwrap();
+fn a_voter_that_joins_with_a_zone_before_the_base_is_spread_gets_a_whole_base() {
+    let shell = Shell::with_cluster(&format!("--voters 1 {GENESIS}"));
+    let before = answers(&shell, CLUSTER);
+    shell.ok("cluster add --dir c --voter --replace 1 --zone 1");
+    assert!(shell.path("c/node-2/data/base/part-1").exists());
+    assert_eq!(answers(&shell, CLUSTER), before);
 }
 
 #[test]
-fn a_voter_is_replaced_only_once_the_newcomer_has_its_parts() {
-    let (shell, [address]) = (Shell::with_cluster("--voters 1 --parts 2"), free_addresses());
-    // No other has part 2.
+fn a_voter_that_has_the_only_copy_is_replaced_only_once_others_have_it() {
+    let shell = Shell::with_cluster(&format!("--voters 1 --parts 2 {GENESIS}"));
+    let before = answers(&shell, CLUSTER);
+    shell.ok("cluster add --dir c --voter --replace 1");
+    std::fs::remove_dir_all(shell.path("c/node-1/data")).unwrap();
+    assert_eq!(answers(&shell, CLUSTER), before);
+    shell.ok(&format!("backup {CLUSTER} --to all-of-it"));
+}
+
+#[test]
+fn the_last_holder_of_an_extent_is_neither_replaced_nor_removed() {
+    let shell = Shell::with_cluster(&format!("--voters 1 --parts 2 {GENESIS}"));
+    let (before, [address]) = (answers(&shell, CLUSTER), free_addresses());
     shell.kill("c/node-2/pid");
-    shell.ok(&format!("issue server {address} --voter --dir c --copy 1 --holds 1,2,3,5,7"));
-    let mut newcomer = shell.serve("c/node-3");
-    let replace = format!("admin replace-voter 1 3 {address} {CLUSTER}");
-    let mut replacing = shell.command(&replace).spawn().unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(8));
-    assert_eq!(replacing.try_wait().unwrap(), None);
-    let mut holder = shell.serve("c/node-2");
-    assert!(replacing.wait().unwrap().success());
-    await_parts(&shell, CLUSTER, 3, &[1, 2, 3, 5, 7]);
-    newcomer.wait().and(holder.wait()).unwrap();
-}
+    shell.until_short();
+    shell.fails(&format!("admin remove 2 {CLUSTER}"), &["no copy of extent-"]);
+    shell.fails(&format!("admin remove 2 --drop-parts {CLUSTER}"), &["extent-"]);
+    shell.ok("cluster up --dir c");
+    shell.until_spread_over(1..=2);
+    shell.ok(&format!("admin remove 2 {CLUSTER}"));
+    shell.kill("c/node-2/pid");
 
-#[test]
-fn the_last_holder_of_a_part_is_neither_replaced_nor_removed() {
-    let (shell, [address]) = (Shell::with_cluster("--voters 1 --parts 2"), free_addresses());
     shell.ok(&format!("issue server {address} --voter --dir c"));
     let mut newcomer = shell.serve("c/node-3");
-    shell.fails(&format!("admin remove 2 {CLUSTER}"), &["last holder of parts [2, 4, 6, 8]"]);
-    let replace = format!("admin replace-voter 1 3 {address} {CLUSTER}");
-    shell.fails(&replace, &["last holder of parts [1, 3, 5, 7]", "take them out"]);
-
-    shell.ok("cluster add --dir c --copy 1 --holds 2,4,6,8");
-    await_parts(&shell, CLUSTER, 4, &[2, 4, 6, 8]);
-    shell.ok(&format!("admin remove 2 {CLUSTER}"));
+    shell.fails(&format!("admin replace-voter 1 3 {address} {CLUSTER}"), &["another holder"]);
+    assert_eq!(answers(&shell, CLUSTER), before);
     newcomer.kill().and_then(|()| newcomer.wait()).unwrap();
 }
 
@@ -278,13 +245,8 @@ fn the_last_holder_of_a_part_is_neither_replaced_nor_removed() {
 fn a_removed_voter_that_is_left_running_holds_back_no_fold() {
     let shell = Shell::with_cluster("--parts 2 --history-blocks 2");
     shell.ok(&format!("admin remove 3 --drop-parts {CLUSTER}"));
-    shell.commit_blocks(CLUSTER, 1..=12);
-    eventually("the others fold", || {
-        let status = shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
-        let Ok(status) = serde_json::from_slice::<Value>(&status) else { return false };
-        let has_folded = |it: &&Value| it["folded"].as_u64() >= Some(10);
-        status["servers"].as_array().unwrap().iter().filter(has_folded).count() == 5
-    });
+    shell.commit_blocks(CLUSTER, 1..=20);
+    shell.until_dropped_to(12);
 }
 
 #[test]

@@ -40,13 +40,12 @@ fn at_its_first_start_after_the_upgrade_a_server_takes_no_volume_that_does_not_f
 }
 
 #[test]
-fn nor_does_a_holder_take_the_base_of_another_holder() {
-    let shell = Shell::with_cluster("--voters 1 --parts 2");
+fn nor_does_a_holder_take_the_extents_of_another_holder() {
+    let shell = Shell::with_cluster("--voters 1 --parts 2 --leaves 20000");
+    shell.until_spread_over(1..=2);
     shell.ok("cluster down --dir c");
-    let [data, other] = ["c/node-2/data", "c/node-1/data"];
-    [data, other].iter().for_each(|data| make_old(&shell, data));
-    let is_refused = || assert_does_not_start(&shell, "c/node-2", "other parts");
-    with_volume_of(&shell, [data, other, "base"], is_refused);
+    let is_refused = || assert_does_not_start(&shell, "c/node-2", "belongs to server 1");
+    with_volume_of(&shell, ["c/node-2/data", "c/node-1/data", "extents"], is_refused);
     shell.ok("cluster up --dir c");
 }
 

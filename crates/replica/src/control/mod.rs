@@ -4,6 +4,7 @@ mod chain;
 pub mod leading;
 pub mod obeying;
 pub mod overview;
+mod reach;
 mod routes;
 
 pub use chain::consider;

@@ -1,6 +1,6 @@
 //! Every fork server's side: it sends heartbeats, and holds its store to the map.
 
-use super::{leading, routes};
+use super::{leading, reach, routes};
 use crate::{
     Role, codec,
     holder::{HolderNode, beating},
@@ -28,7 +28,8 @@ pub async fn run(node: Arc<Node>, holder: Option<Arc<HolderNode>>) {
     let obey = async {
         // An archive keeps a whole base, and folds by itself.
         if !node.config.store.archive {
-            tokio::join!(follow_map(&node, silent.subscribe()), shed_base(&node));
+            let reaching = reach::watch(&node, silent.subscribe());
+            tokio::join!(reaching, follow_map(&node, silent.subscribe()), shed_base(&node));
         }
     };
     tokio::join!(beat(&node, holder.as_ref(), &silent), obey);

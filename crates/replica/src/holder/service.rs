@@ -24,6 +24,7 @@ impl Answerer for HolderNode {
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
         match request {
             Request::Store(request) => self.store()?.answer(request).await,
+            Request::Ping => Ok(Bytes::new()),
             Request::Hail { address } => {
                 self.links.learn_address(from, &address);
                 *self.leader.lock() = Some(from);

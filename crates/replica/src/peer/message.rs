@@ -92,8 +92,8 @@ pub enum Request {
     LogTail { from: u64, last: LogId },
     /// [`LackedParts`].
     LackedParts,
-    /// Those of which the receiver hears no holder: `Vec<u16>`.
-    UnheardParts,
+    /// Whether the receiver reaches a holder of every extent: `bool`.
+    ReachesHolders,
     /// `Holdings`.
     Holdings,
     /// Whatever the question names.

@@ -161,6 +161,12 @@ impl Store {
             base.reports = Some(remote.clone());
         }
         let is_archive = options.archive || Archive::exists(dir);
+        // With no floor it would delete layers that the holders have yet to fold.
+        if base.cut() == Cut::TopOnly && !is_archive && !options.top_only && options.floor.is_none()
+        {
+            let why = format!("{} is only one share of a spread base", dir.display());
+            return Err(Code::InvalidArgument.because(why));
+        }
         // A fork server that is made an archive has to get the leaves, as if it had lost them.
         match remote.is_some() || options.top_only || (base.cut() == Cut::TopOnly && !is_archive) {
             true => base.read_from(reader.clone()),

@@ -16,7 +16,7 @@ use std::sync::Arc;
 impl Store {
     /// Opens a whole store, or a holder's share, to [restore](restore_state) from.
     pub fn open_as_donor(dir: &Path, options: Options) -> Result<Self> {
-        match Self::open(dir, options.clone()) {
+        match Self::open(dir, Options { floor: Some(<_>::default()), ..options.clone() }) {
             Err(refusal) if refusal.code == Code::InvalidArgument => {
                 let Ok(share) = Stopped::open(&options.disk, dir) else { return Err(refusal) };
                 let (parts, holds) = (share.base.cut().parts(), Default::default());
