@@ -317,6 +317,16 @@ export class Client implements AsyncDisposable {
   }
 
   async #open(parent: Parent, server?: number): Promise<Pipeline> {
+    const wereWell = server === undefined ? this.#cluster.wellLinks : [];
+    const first = await this.#place(parent, server);
+    // A server may say only as the fork opens that it is slow. Nothing is lost yet by moving.
+    if (wereWell.length < 2 || !first.link.isSlow || !wereWell.includes(first.link)) return first;
+    const moved = await this.#place(parent).catch(() => first);
+    if (moved !== first) void first.close();
+    return moved;
+  }
+
+  async #place(parent: Parent, server?: number): Promise<Pipeline> {
     const routing = { forFork: true, server, block: parent.block };
     const pipeline = await releasingLosers(
       (link, maxLagMs) => Pipeline.open(link, parent, this.#spares, maxLagMs),

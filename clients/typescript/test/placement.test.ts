@@ -2,6 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { withDefaults } from '../src/config.js';
 import { type Client, loadConfig } from '../src/index.js';
 import { Cluster } from '../src/transport/cluster.js';
@@ -32,6 +33,50 @@ test('a server that takes no clients gets them only when no other answers', asyn
 
   await cluster.signal(3, 'SIGKILL');
   assert.ok((await serversOfForks(client)).every((server) => server < 3));
+});
+
+test('a client uses the server on its own machine, which can be closed to all others', async () => {
+  await using cluster = await LocalCluster.start();
+  await cluster.configure([2], { local_clients_only: true });
+  const { servers } = await loadConfig(cluster.configPath);
+  await until(async () => {
+    await using client = await cluster.connect({ servers: servers.slice(0, 1) });
+    return !client.validatorServers.includes(2);
+  });
+  // Whatever is behind `via` is taken to be on another machine.
+  const beside = async (own?: number) => {
+    const far = servers.filter((_, index) => index + 1 !== own);
+    const via = Object.fromEntries(far.map((address) => [address, address]));
+    await using client = await cluster.connect({
+      servers: servers.slice(0, 1),
+      via,
+      livenessMs: 10_000,
+    });
+    return [...new Set(await serversOfForks(client))].sort();
+  };
+  assert.deepEqual([await beside(2), await beside(3), await beside()], [[2], [3], [1, 3]]);
+});
+
+test('the first fork after a server has become slow goes elsewhere', async () => {
+  await using cluster = await LocalCluster.start();
+  await using client = await cluster.connect({ livenessMs: 10_000 });
+  assert.ok((await serversOfForks(client)).includes(3));
+  let isSlowed = true;
+  const stopAndGo = (async () => {
+    while (isSlowed) {
+      await cluster.signal(3, 'SIGSTOP');
+      await sleep(100);
+      await cluster.signal(3, 'SIGCONT');
+      await sleep(20);
+    }
+  })();
+  try {
+    await until(async () => Boolean((await client.status(3)).counters.slow_by_us));
+    assert.ok(!(await serversOfForks(client)).includes(3));
+  } finally {
+    isSlowed = false;
+    await stopAndGo;
+  }
 });
 
 test('a preferred server takes every fork while it answers', async () => {

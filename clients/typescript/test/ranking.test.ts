@@ -40,3 +40,15 @@ test('a crowded server is left for one a little further, and not for one far awa
     assert.deepEqual(firsts(links, 'validate'), [first]);
   }
 });
+
+test('a slow server is left unless the others are further than it is slow', () => {
+  for (const [slowByUs, otherMs, first] of [
+    [2000, 5, 1],
+    [2000, 150, 0],
+    [99_000, 150, 1],
+  ] as const) {
+    const links = linksAt([0.1, otherMs], 0);
+    Object.assign(links[0] as Link, { slowByUs }).distance.isLocal = true;
+    assert.deepEqual(firsts(links, 'validate'), [first]);
+  }
+});

@@ -4,6 +4,7 @@ use crate::requests::cut_into_requests;
 use crate::{
     ClientConfig, RequestTimes, Server,
     connection::{Dialer, Failure},
+    distance,
     doubts::Doubts,
     proto,
     remembered::Remembered,
@@ -92,7 +93,7 @@ impl Client {
             rewinds_in_doubt: <_>::default(),
             proposals: <_>::default(),
         };
-        cluster.list(described);
+        distance::find_local(cluster.list(described)).await;
         Ok(Self { cluster: Arc::new(cluster), only: None, asks_archives: true })
     }
 
@@ -127,7 +128,7 @@ impl Client {
             }
             described => described?,
         };
-        self.cluster.list(described);
+        distance::find_local(self.cluster.list(described)).await;
         Ok(self.servers())
     }
 
@@ -249,6 +250,8 @@ impl Cluster {
             offered_cores,
             protocol_revision,
             validator_servers,
+            slow_by_us,
+            local_only,
             archives,
             lease_ms,
             ..
@@ -267,6 +270,9 @@ impl Cluster {
         for link in links.iter() {
             link.is_for_validators.store(validator_servers.contains(&link.server.id), Relaxed);
             link.is_archive.store(archives.contains(&link.server.id), Relaxed);
+            link.is_local_only.store(local_only.contains(&link.server.id), Relaxed);
+            let slow_by_us = slow_by_us.get(&link.server.id).copied().unwrap_or(0);
+            link.health.slow_by_us.store(slow_by_us, Relaxed);
             if let Some(cores) = offered_cores.get(&link.server.id) {
                 link.cores.store(*cores, Relaxed);
             }

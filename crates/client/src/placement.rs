@@ -4,7 +4,8 @@
 //! a near server among those that gather validators, and stays until that says that it is crowded.
 //! A fork that builds wants cores of its own, so it goes round a few other servers, nearest first,
 //! with a limit on how busy they may be, which it raises until one takes it. The server checks the
-//! limit as it counts the fork, which holds even when all builders ask at once.
+//! limit as it counts the fork, which holds even when all builders ask at once. Either kind goes to
+//! a server on its own machine first, and keeps off a slow one.
 
 use crate::{
     Client, Fork,
@@ -42,6 +43,18 @@ impl Client {
     }
 
     pub(crate) async fn fork_on(&self, parent: Option<Parent>) -> Result<Fork> {
+        let mut were_well = self.known_links();
+        were_well.retain(|link| !link.is_slow());
+        let fork = self.place(parent).await?;
+        // A server may say only as the fork opens that it is slow. Nothing is lost yet by moving.
+        let has_slowed = |link: &Arc<Link>| link.server.id == fork.server() && link.is_slow();
+        if were_well.len() > 1 && were_well.iter().any(has_slowed) {
+            return Ok(self.place(parent).await.unwrap_or(fork));
+        }
+        Ok(fork)
+    }
+
+    async fn place(&self, parent: Option<Parent>) -> Result<Fork> {
         let builds = self.builds();
         self.measure_distances(if builds { Purpose::Build } else { Purpose::Fork });
         if builds
@@ -95,16 +108,11 @@ impl Client {
     async fn fork_where_there_is_room(&self, parent: Option<Parent>) -> Option<Fork> {
         let mut links = self.links();
         servers::rank(&mut links, Purpose::Build);
-        let best = links.first()?.tier();
-        let is_for_validators = |link: &Arc<Link>| link.is_for_validators.load(Relaxed);
-        let others = links.iter().filter(|link| link.tier() == best && !is_for_validators(link));
-        if 2 * others.count() >= links.len() {
-            links.retain(|link| !is_for_validators(link));
-        }
-        let usable = links.iter().filter(|link| link.tier() == best);
-        let farthest = usable.filter_map(|link| link.distance()).min().map(servers::reach);
-        let is_in_reach = |link: &Link| farthest.is_none() || link.distance() <= farthest;
-        links.retain(|link| link.tier() == best && is_in_reach(link));
+        let class = |link: &Link| (link.class(Purpose::Build), link.is_slow());
+        let best = class(links.first()?);
+        links.retain(|link| class(link) == best);
+        let farthest = links.iter().filter_map(|link| link.distance()).min().map(servers::reach);
+        links.retain(|link| farthest.is_none() || link.distance() <= farthest);
         if links.len() < 2 && farthest.is_none() {
             return None;
         }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use std::{
     cmp::Reverse,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
@@ -46,6 +46,9 @@ pub(crate) struct Link {
     /// The cluster gathers its validators on some servers, and this is one.
     pub is_for_validators: AtomicBool,
     pub is_archive: AtomicBool,
+    /// Whether it is on this client's machine, and whether it takes only such clients.
+    pub is_local: OnceLock<bool>,
+    pub is_local_only: AtomicBool,
     nearness: Mutex<Nearness>,
 }
 
@@ -62,6 +65,8 @@ impl Link {
             favoured: 0.into(),
             is_for_validators: false.into(),
             is_archive: false.into(),
+            is_local: OnceLock::new(),
+            is_local_only: false.into(),
             nearness: Mutex::default(),
         })
     }
@@ -102,7 +107,28 @@ impl Link {
     /// A server is tried only after all of a lower tier.
     pub fn tier(&self) -> impl Ord + use<> {
         let is_preferred = self.dialer.config.prefer.as_ref() == Some(&self.server.address);
-        (self.health.is_penalised(), !is_preferred, self.cores.load(Relaxed) == 0)
+        let is_open =
+            self.cores.load(Relaxed) > 0 || (self.is_local() && self.is_local_only.load(Relaxed));
+        (self.health.is_penalised(), !is_preferred, !is_open)
+    }
+
+    /// Finer than the tier. Only servers of one class are compared by their distance and load.
+    pub fn class(&self, purpose: Purpose) -> impl Ord + use<> {
+        let is_for_validators = self.is_for_validators.load(Relaxed);
+        let is_amiss = match purpose {
+            Purpose::Fork => !is_for_validators,
+            Purpose::Build => is_for_validators,
+            Purpose::Call | Purpose::Admin | Purpose::Follow => false,
+        };
+        (self.tier(), !self.is_local() || self.is_slow(), is_amiss)
+    }
+
+    fn is_local(&self) -> bool {
+        self.is_local.get() == Some(&true)
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.health.slow_by_us.load(Relaxed) > 0
     }
 
     /// Whether to measure the round trip now. It says so once.
@@ -122,9 +148,10 @@ impl Link {
         self.nearness.lock().crowded_at.is_some_and(|at| at.elapsed() < CROWDED_LIFE)
     }
 
-    /// The round trip, if it is known.
+    /// The round trip, if it is known, with what a slow server adds to it.
     pub fn distance(&self) -> Option<Duration> {
-        self.nearness.lock().round_trip
+        let slow_by = Duration::from_micros(self.health.slow_by_us.load(Relaxed).into());
+        Some(self.nearness.lock().round_trip? + slow_by)
     }
 }
 
@@ -161,15 +188,7 @@ pub(crate) enum Purpose {
 /// Among the servers within reach, load counts for more than distance: a queue for a core costs a
 /// request more than they differ by, and is what the favourite and the crowded ones were chosen by.
 pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
-    let class = |link: &Link| {
-        let is_for_validators = link.is_for_validators.load(Relaxed);
-        let is_amiss = match purpose {
-            Purpose::Fork => !is_for_validators,
-            Purpose::Build => is_for_validators,
-            Purpose::Call | Purpose::Admin | Purpose::Follow => false,
-        };
-        (link.tier(), is_amiss)
-    };
+    let class = |link: &Link| link.class(purpose);
     let best = links.iter().map(|link| class(link)).min();
     let nearest = |counts: fn(&Link) -> bool| {
         let candidates = links.iter().filter(|link| Some(class(link)) == best && counts(link));
@@ -185,7 +204,7 @@ pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
             Purpose::Call | Purpose::Admin | Purpose::Follow => 0,
         };
         let draw = link.draw.load(Relaxed) / u64::from(link.cores.load(Relaxed).max(1));
-        let load = (forks, Reverse(link.favoured.load(Relaxed)), link.is_crowded());
+        let load = (link.is_slow(), forks, Reverse(link.favoured.load(Relaxed)), link.is_crowded());
         (class(link), in_reach.is_some_and(is_past), load, near.is_some_and(is_past), draw)
     });
 }
@@ -248,6 +267,31 @@ mod tests {
             links[0].note_crowded();
             assert_eq!(firsts(&links, Purpose::Fork), [first]);
         }
+    }
+
+    #[test]
+    fn a_slow_server_is_left_unless_the_others_are_further_than_it_is_slow() {
+        for (slow_by_us, other_us, first) in
+            [(2000, 5000, 1), (2000, 150_000, 0), (99_000, 150_000, 1)]
+        {
+            let mut links = links(&[100, other_us], 0);
+            links[0].is_local.set(true).unwrap();
+            links[0].favour();
+            links[0].health.slow_by_us.store(slow_by_us, Relaxed);
+            rank(&mut links, Purpose::Fork);
+            assert_eq!(links[0].server.id, first);
+        }
+    }
+
+    #[test]
+    fn a_server_on_this_machine_comes_first_unless_it_takes_no_clients() {
+        let links = links(&[1000; 3], 1);
+        links[2].is_local.set(true).unwrap();
+        links[2].note_crowded();
+        let of_both = || [Purpose::Fork, Purpose::Build].map(|it| firsts(&links, it));
+        assert_eq!(of_both(), [[2], [2]]);
+        links[2].cores.store(0, Relaxed);
+        assert_eq!(of_both(), [[0], [1]]);
     }
 
     #[test]

@@ -202,6 +202,7 @@ impl Layout {
         config.members.push(member.clone());
         (config.id, config.listen) = (member.id, None);
         config.dial.clear();
+        config.local_clients_only = false;
         let disk_bytes = config.holder.and_then(|it| it.disk_bytes);
         config.holder = holding.zone.clone().map(|zone| HolderSettings { zone, disk_bytes });
         config.revoked = self.revoked()?;

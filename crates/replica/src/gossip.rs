@@ -1,7 +1,7 @@
 //! Tells every server what each of the others offers to clients.
 //!
 //! Load reports only steer clients, so they stay out of the log. A follower swaps all that it knows
-//! with its relay, and a voter with the other voters, which needs no connection that blocks do not.
+//! with its relay and the next in line, and a voter with the other voters, so they need no leader.
 //! A server that gets no entries also asks who the members are, and the leader hails those
 //! that may have nobody left to ask.
 
@@ -15,18 +15,26 @@ use crate::{
 };
 use forkwood_trees::ServerId;
 use futures::future::join_all;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// The pause between swaps starts short, so that a new cluster knows itself when clients come.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const PAUSE: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_millis(500);
+/// Two, so that it can tell its own slow network from its relay's.
+const FOLLOWER_PEERS: usize = 2;
 
 pub async fn run(node: Arc<Node>) {
     let swap = async |peer| {
         let voters = node.applier.position().voters.clone();
         let request = Request::LoadReports { table: node.load_reports.gossip_table(), voters };
-        if let Ok(heard) = node.links.call(peer, Lane::Control, &request, TIMEOUT).await {
+        let began = Instant::now();
+        let reply = node.links.call(peer, Lane::Control, &request, TIMEOUT).await;
+        let round_trip = reply.is_ok().then(|| (peer, began.elapsed()));
+        if let Ok(heard) = reply {
             node.load_reports.merge(node.me.id, heard);
         }
         if !node.in_touch()
@@ -35,12 +43,14 @@ pub async fn run(node: Arc<Node>) {
         {
             node.note_roster(roster);
         }
+        round_trip
     };
     let mut pause = FIRST_PAUSE;
     loop {
         tokio::time::sleep(pause).await;
-        let peers = if node.me.role == Role::Voter { usize::MAX } else { 1 };
-        join_all(relay::upstream(&node).into_iter().take(peers).map(swap)).await;
+        let peers = if node.me.role == Role::Voter { usize::MAX } else { FOLLOWER_PEERS };
+        let swaps = join_all(relay::upstream(&node).into_iter().take(peers).map(swap)).await;
+        node.round_trips.lock().note(swaps.into_iter().flatten());
         pause = PAUSE.min(pause * 5 / 4);
     }
 }

@@ -57,6 +57,7 @@ mod revoke;
 mod revoked;
 mod room;
 mod roster;
+mod round_trips;
 mod scrub;
 mod service;
 mod spreading;

@@ -14,20 +14,28 @@ pub const SILENCE: Duration = Duration::from_secs(8);
 /// What a server says of itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LoadReport {
-    /// The cores that it offers to clients. 0 if it takes none.
+    /// The cores that it offers to clients. 0 if it takes none from other machines.
     pub cores: u32,
+    /// Whether it offers none, but takes the clients on its own machine.
+    pub is_local_only: bool,
     pub is_ready: bool,
     pub is_voter: bool,
     /// The copy of a spread base that it reads first. `None` with a whole base.
     pub copy: Option<u16>,
     /// The clients that bring all their forks to it.
     pub regulars: u32,
-    /// The time that its host has lately taken from it, for every 100 that it ran.
-    pub stolen_percent: u32,
-    /// Whether the server loses much more time to its host than the others do.
-    pub is_slow: bool,
+    /// What a request would have cost on its machine in the last second. 0 until it knows.
+    pub probe_us: u32,
+    /// By how much that exceeds the median while the server counts as slow, or else 0.
+    pub slow_by_us: u32,
     /// The first entry that a follower has yet to apply, which the voters keep for it.
     pub next_entry: Option<u64>,
+}
+
+impl LoadReport {
+    pub fn is_slow(&self) -> bool {
+        self.slow_by_us > 0
+    }
 }
 
 /// Each load report with its version. The greater pair is the newer.
@@ -66,6 +74,10 @@ impl LoadReports {
         let gossip_table = self.0.lock();
         let recent = gossip_table.iter().filter(|(_, it)| it.heard.elapsed() < SILENCE);
         recent.map(|(id, it)| (*id, it.load_report)).collect()
+    }
+
+    pub fn is_slow(&self, id: ServerId) -> bool {
+        self.of(id, SILENCE).is_some_and(|it| it.is_slow())
     }
 
     pub fn has_fallen_silent(&self, id: ServerId) -> bool {

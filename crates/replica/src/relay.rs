@@ -18,7 +18,7 @@ const FAN_OUT: usize = 4;
 const RECHECK_EVERY: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_millis(300);
 
-/// Whom this server asks for anything, best first. Suspects come last.
+/// Whom this server asks for anything, best first. Slow servers come late, and suspects last.
 pub fn upstream(node: &Node) -> Vec<ServerId> {
     let position = node.applier.position();
     let mut voters: Vec<_> = position.voters.voter_ids().collect();
@@ -33,7 +33,7 @@ pub fn upstream(node: &Node) -> Vec<ServerId> {
     let followers: Vec<_> = position.followers.keys().copied().collect();
     let mut order = rank(node.me.id, &voters, &followers, node.leader_id());
     order.extend(spare.iter().filter(|id| !voters.contains(id)));
-    order.sort_by_key(|id| node.links.is_suspect(*id));
+    order.sort_by_cached_key(|id| (node.links.is_suspect(*id), node.load_reports.is_slow(*id)));
     order
 }
 
@@ -85,7 +85,8 @@ fn rank_idlest(me: ServerId, mut load_reports: BTreeMap<ServerId, LoadReport>) -
     load_reports.retain(|_, load_report| load_report.is_ready);
     let mut ids = Vec::from_iter(load_reports.keys().copied());
     ids.sort_by_key(|id| {
-        (load_reports[id].regulars, load_reports[id].cores > 0, id.0.wrapping_sub(me.0))
+        let it = load_reports[id];
+        (it.is_slow(), it.regulars, it.cores > 0, id.0.wrapping_sub(me.0))
     });
     ids
 }

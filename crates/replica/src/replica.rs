@@ -195,6 +195,18 @@ impl Replica {
         self.node.load_reports.post(self.node.me.id, load_report);
     }
 
+    /// For [`LoadReport::copy`].
+    pub fn own_copy(&self) -> Option<u16> {
+        let position = self.node.applier.position();
+        let copy = crate::control::routes::own_copy(self.node.me.id, &position);
+        position.map.is_spread().then_some(copy as u16)
+    }
+
+    /// What this server's round trips have lately taken beyond their best.
+    pub fn network_delay(&self) -> Duration {
+        self.node.round_trips.lock().delay
+    }
+
     /// For [`LoadReport::next_entry`]. A follower that cannot apply entries has no use for them.
     pub fn next_entry(&self) -> Option<u64> {
         let Node { me, applier, .. } = &*self.node.shared;

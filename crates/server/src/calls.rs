@@ -168,7 +168,7 @@ impl Router {
             let refusals = self.node.counters.refusals.clone();
             let (body, connection) = (request.into_body(), caller.connection.clone());
             let mut head = http::Response::default();
-            membership::tell(&self.node.replica, head.headers_mut());
+            tell_news(&self.node, head.headers_mut());
             let Ok(stream) = Stream::accept(body, respond, head, connection, refusals) else {
                 return;
             };
@@ -207,6 +207,14 @@ impl Router {
             let _ = through_tonic(routes, request, respond, call, &peer.pulse, &node).await;
             drop(ahead);
         });
+    }
+}
+
+/// What a client learns from any response.
+fn tell_news(node: &Node, response: &mut http::HeaderMap) {
+    membership::tell(&node.replica, response);
+    if let slow_by_us @ 1.. = node.slow_by_us.load(std::sync::atomic::Ordering::Relaxed) {
+        response.insert(wire::SLOW_HEADER, slow_by_us.into());
     }
 }
 
@@ -266,7 +274,7 @@ async fn through_tonic(
     if let Some(refusal) = status.as_ref().and_then(wire::from_status) {
         refusals.count(refusal.code);
     }
-    membership::tell(&node.replica, &mut head.headers);
+    tell_news(node, &mut head.headers);
     let mut answers = Answers::new(call, &mut head.extensions);
     let is_all = http_body::Body::is_end_stream(&body);
     let mut outbox =

@@ -15,10 +15,11 @@ pub mod credentials;
 mod lag;
 mod load;
 mod memory;
+mod probe;
 mod ration;
 mod rebalancing;
+mod slowness;
 mod stats;
-mod steal;
 mod tasks;
 
 // The account of memory, and the writes that are known by digest.

@@ -1,58 +1,53 @@
-//! Tells the other servers of this one's load, and acts on what they tell.
+//! Tells the other servers of this one's load and speed, and acts on what they tell.
 
-use crate::{
-    node::Node,
-    rebalancing::{LOAD_REPORT_LIFE, gathering, is_open},
-    steal::Ticks,
-};
+use crate::{node::Node, probe::Probe, rebalancing::LOAD_REPORT_LIFE, slowness::Slowness};
 use forkwood_replica::LoadReport;
-use forkwood_trees::{BlockNumber, ServerId};
-use std::{sync::Arc, time::Duration};
+use forkwood_trees::BlockNumber;
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 const PERIOD: Duration = Duration::from_secs(1);
 
-/// For `Describe`: the servers on which validators gather, or none if any server will do.
-pub(crate) fn validator_servers(node: &Node) -> Vec<ServerId> {
-    let load_reports = node.replica.load_reports(LOAD_REPORT_LIFE);
-    let gathering = gathering(&load_reports);
-    let is_all =
-        gathering.len() == load_reports.values().filter(|load_report| is_open(load_report)).count();
-    if is_all { Vec::new() } else { gathering.into_iter().collect() }
-}
-
 pub(crate) fn report_load(node: &Node) {
-    let config = &node.config;
-    let (stolen_percent, is_slow) = node.forks.rebalancing.stolen();
+    let (takes_clients, is_closed) = (node.config.takes_clients, node.config.local_clients_only);
     node.replica.report_load(LoadReport {
-        cores: if config.takes_clients { node.forks.load.cores as u32 } else { 0 },
+        cores: if takes_clients && !is_closed { node.forks.load.cores as u32 } else { 0 },
+        is_local_only: takes_clients && is_closed,
         is_ready: node.is_ready(),
         is_voter: node.replica.status().role == forkwood_replica::Role::Voter,
-        copy: config.spread.as_ref().map(|spread| spread.copy),
+        copy: node.replica.own_copy(),
         regulars: node.forks.rebalancing.regulars() as u32,
-        stolen_percent,
-        is_slow,
+        probe_us: node.probe_us.load(Relaxed),
+        slow_by_us: node.slow_by_us.load(Relaxed),
         next_entry: node.replica.next_entry(),
     });
 }
 
-pub(crate) async fn run(node: Arc<Node>) {
+pub(crate) async fn run(node: Arc<Node>, mut probe: Probe) {
+    let (me, mut slowness) = (node.config.id, Slowness::default());
     loop {
+        let began = Instant::now();
         tokio::time::sleep(PERIOD).await;
         let tip = node.replica.store().map(|store| store.tip().number);
         node.forks.rebalancing.forget_absent(tip.unwrap_or(BlockNumber(u64::MAX)));
-        if let Some(ticks) = Ticks::now() {
-            let is_slow = node
-                .forks
-                .rebalancing
-                .note_steal(ticks, &node.replica.load_reports(LOAD_REPORT_LIFE));
-            if node.forks.load.set_slow(is_slow) != is_slow {
-                tracing::info!(
-                    is_slow,
-                    "the time that this machine's host takes from it has changed"
-                );
+
+        let reading = probe.read(node.replica.network_delay());
+        let probe_us = u32::try_from(reading.as_micros()).unwrap_or(u32::MAX);
+        let mut peers = node.replica.load_reports(LOAD_REPORT_LIFE);
+        peers.retain(|id, peer| *id != me && peer.probe_us > 0);
+        let slow_by_us =
+            slowness.judge(probe_us, began.elapsed(), &Vec::from_iter(peers.into_values()));
+        node.probe_us.store(probe_us, Relaxed);
+        match (node.slow_by_us.swap(slow_by_us, Relaxed), slow_by_us) {
+            (0, 1..) => {
+                tracing::warn!(probe_us, slow_by_us, "this machine is slower than the rest")
             }
+            (1.., 0) => tracing::info!(probe_us, "this machine no longer counts as slow"),
+            _ => {}
         }
         report_load(&node);
-        node.forks.rebalancing.review(node.config.id, &node.replica.load_reports(LOAD_REPORT_LIFE));
+        node.forks.rebalancing.review(me, &node.replica.load_reports(LOAD_REPORT_LIFE));
     }
 }

@@ -25,7 +25,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -53,6 +53,9 @@ pub(crate) struct Node {
     /// The operators' commands that have set `draining`, so that a late copy of one does not.
     pub drains: Mutex<HashSet<AttemptId>>,
     pub lag: Lag,
+    /// These two are as in a [`forkwood_replica::LoadReport`].
+    pub probe_us: AtomicU32,
+    pub slow_by_us: AtomicU32,
     /// Readers' calls can have a proposal given up, and the chain keeps each such verdict for good.
     pub readers_entries: Ration,
     pub started: Instant,
@@ -101,6 +104,8 @@ impl Node {
             draining: AtomicBool::new(false),
             drains: Mutex::default(),
             lag: Lag::default(),
+            probe_us: 0.into(),
+            slow_by_us: 0.into(),
             readers_entries: Ration::default(),
             started: Instant::now(),
             tasks,

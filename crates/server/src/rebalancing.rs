@@ -4,15 +4,11 @@
 //! Regulars are counted and not forks, because their number holds from one slot to the next, so the
 //! other servers' load reports may be seconds old.
 //!
-//! On a spread base each server that takes validators sends every holder of its copy a stream of
-//! messages, which cost far more than the queries in them. So there the validators *gather* on as
-//! few servers as can carry them, and not on [slow](crate::steal) ones. Every server works out
-//! which from the same load reports.
+//! Each server that takes validators must run every block, and sends every holder of its copy a
+//! stream of messages. So where there are servers enough, validators *gather* on a few for each
+//! copy, and builders have the rest. Every server works out which from the same load reports.
 
-use crate::{
-    credentials::Identity,
-    steal::{Steal, Ticks},
-};
+use crate::credentials::Identity;
 use forkwood_replica::LoadReport;
 use forkwood_trees::{BlockNumber, ServerId};
 use parking_lot::Mutex;
@@ -31,13 +27,13 @@ pub(crate) const LOAD_REPORT_LIFE: Duration = Duration::from_secs(15);
 /// The clients that a server may have, as a percentage of its share by cores. The fullest server
 /// sets the slot's time, and with 120 the other four of five would hold all of the fifth's clients.
 const ALLOWED_PERCENT: u64 = 105;
-/// Validators gather on at least this many servers of a copy, so that the clients of one that fails
-/// have another to go to at once.
+/// With fewer servers for a copy's validators their packets are the limit, and with more the holders'.
 const LEAST_GATHERING_PER_COPY: usize = 2;
-/// A validator takes about 40 ms of CPU, so these leave the cores half idle while a slot validates.
-const REGULARS_PER_CORE: u64 = 12;
-/// A server goes on gathering until those before it would be less full than this without it.
-const RELEASE_PERCENT: u64 = 75;
+const MOST_GATHERING_PER_COPY: usize = 4;
+/// Within those bounds, one server in this many gathers. Builders take twice the validators' CPU.
+const SERVERS_PER_GATHERING: usize = 3;
+/// Servers with whole bases are dealt to as many groups as the peak load needs copies.
+const WHOLE_BASE_GROUPS: u64 = 12;
 
 type LoadReports = BTreeMap<ServerId, LoadReport>;
 
@@ -50,7 +46,6 @@ struct State {
     regulars: HashMap<usize, (Weak<Identity>, BlockNumber)>,
     /// How many too many there were at the last reviews, less those asked to move on since.
     excess: [u64; PERIODS],
-    steal: Steal,
 }
 
 impl Rebalancing {
@@ -69,12 +64,6 @@ impl Rebalancing {
         is_crowded
     }
 
-    /// The percentage of time that the host steals, and whether that makes this server slow.
-    pub fn stolen(&self) -> (u32, bool) {
-        let steal = &self.0.lock().steal;
-        (steal.percent(), steal.is_slow())
-    }
-
     pub fn regulars(&self) -> u64 {
         self.0.lock().regulars.len() as u64
     }
@@ -87,16 +76,6 @@ impl Rebalancing {
         self.0.lock().regulars.retain(|_, regular| is_present(regular));
     }
 
-    /// Returns whether this server is slow.
-    pub fn note_steal(&self, ticks: Ticks, load_reports: &LoadReports) -> bool {
-        let steal = &mut self.0.lock().steal;
-        steal.note(
-            ticks,
-            load_reports.values().map(|load_report| load_report.stolen_percent).collect(),
-        );
-        steal.is_slow()
-    }
-
     pub fn review(&self, me: ServerId, load_reports: &LoadReports) {
         let allowed = allowed_regulars(me, load_reports);
         let mut state = self.0.lock();
@@ -105,60 +84,45 @@ impl Rebalancing {
     }
 }
 
-pub(crate) fn is_open(load_report: &LoadReport) -> bool {
-    load_report.is_ready && load_report.cores > 0
+fn open_servers(load_reports: &LoadReports) -> impl Iterator<Item = (ServerId, &LoadReport)> {
+    let open = load_reports.iter().filter(|(_, it)| it.is_ready && it.cores > 0);
+    open.map(|(id, load_report)| (*id, load_report))
 }
 
-fn all_regulars(load_reports: &LoadReports) -> u64 {
-    load_reports.values().map(|load_report| u64::from(load_report.regulars)).sum()
-}
-
-/// The servers that should take validators. With a whole base that is all which take clients.
-pub(crate) fn gathering(load_reports: &LoadReports) -> BTreeSet<ServerId> {
+/// The servers on which validators gather. There are none if that would leave builders under half of
+/// the servers, and then every server takes both.
+pub(crate) fn validator_servers(load_reports: &LoadReports) -> BTreeSet<ServerId> {
     let mut copies = BTreeMap::<_, Vec<_>>::new();
-    for (id, load_report) in load_reports.iter().filter(|(_, load_report)| is_open(load_report)) {
-        copies.entry(load_report.copy).or_default().push((*id, load_report));
+    for (id, load_report) in open_servers(load_reports) {
+        let copy = load_report.copy.map_or(id.0 % WHOLE_BASE_GROUPS, u64::from);
+        copies.entry(copy).or_default().push((id, load_report));
     }
-    let copy_count = copies.len() as u64;
-    let mut chosen = BTreeSet::new();
-    for (copy, mut servers) in copies {
-        let demand = all_regulars(load_reports).div_ceil(copy_count);
+    let mut chosen = Vec::new();
+    for mut servers in copies.into_values() {
         // Voters come last, as they have the log to write.
-        servers.sort_by_key(|(id, load_report)| {
-            (load_report.is_slow, Reverse(load_report.cores), load_report.is_voter, *id)
-        });
-        let mut room = 0;
-        for (rank, (id, load_report)) in servers.into_iter().enumerate() {
-            let percent = if load_report.regulars > 0 { RELEASE_PERCENT } else { 100 };
-            if copy.is_some() && rank >= LEAST_GATHERING_PER_COPY && 100 * demand <= percent * room
-            {
-                break;
-            }
-            chosen.insert(id);
-            room += REGULARS_PER_CORE * u64::from(load_report.cores);
-        }
+        servers.sort_by_key(|(id, it)| (it.is_slow(), Reverse(it.cores), it.is_voter, *id));
+        let share = servers.len() / SERVERS_PER_GATHERING;
+        servers.truncate(share.clamp(LEAST_GATHERING_PER_COPY, MOST_GATHERING_PER_COPY));
+        chosen.extend(servers);
     }
-    chosen
+    if 2 * chosen.len() > open_servers(load_reports).count() {
+        chosen.clear();
+    }
+    chosen.into_iter().filter(|(_, it)| !it.is_slow()).map(|(id, _)| id).collect()
 }
 
 fn allowed_regulars(me: ServerId, load_reports: &LoadReports) -> u64 {
-    let cores = |id: &ServerId| u64::from(load_reports[id].cores);
-    let mut takers = gathering(load_reports);
-    // A slow server of a whole base stays among the gathering ones, since builders would take any
-    // other for theirs. It only sends its validators on, if the rest can carry them.
-    let is_fast = |id: &ServerId| !load_reports[id].is_slow;
-    let fast_cores: u64 = takers.iter().filter(|id| is_fast(id)).map(cores).sum();
-    if all_regulars(load_reports) <= REGULARS_PER_CORE * fast_cores {
-        takers.retain(is_fast);
-    }
-    if !load_reports.get(&me).is_some_and(is_open) {
-        // It has clients only while they have nowhere else to go.
-        u64::MAX
-    } else if takers.contains(&me) {
-        let all_cores: u64 = takers.iter().map(cores).sum();
-        (ALLOWED_PERCENT * all_regulars(load_reports) * cores(&me)).div_ceil(100 * all_cores)
-    } else {
-        0
+    let gathering = validator_servers(load_reports);
+    let cores = |(id, it): (ServerId, &LoadReport)| {
+        let takes_validators = !it.is_slow() && (gathering.is_empty() || gathering.contains(&id));
+        if takes_validators { u64::from(it.cores) } else { 0 }
+    };
+    let all_cores: u64 = open_servers(load_reports).map(cores).sum();
+    let regulars: u64 = open_servers(load_reports).map(|(_, it)| u64::from(it.regulars)).sum();
+    match open_servers(load_reports).find(|(id, _)| *id == me).map(cores) {
+        Some(own) if all_cores > 0 => (ALLOWED_PERCENT * regulars * own).div_ceil(100 * all_cores),
+        // Its clients are on its own machine, or have nowhere better to go.
+        _ => u64::MAX,
     }
 }
 
@@ -214,62 +178,64 @@ mod tests {
         assert_eq!([count_at(6), count_at(7)], [1, 0]);
     }
 
-    /// Three copies of 15 servers, with the validators evenly on `takers`.
-    fn spread(validators: u32, takers: std::ops::RangeInclusive<u64>) -> LoadReports {
-        let each = validators / takers.clone().count() as u32;
+    /// Five voters and further followers, dealt to the copies in turn, each with 8 validators. With
+    /// no copies their bases are whole.
+    fn cluster(servers: u64, copies: u64) -> LoadReports {
         let server = |id: u64| LoadReport {
-            copy: Some((id as u16 - 1) % 3 + 1),
-            is_voter: id <= 3,
-            ..load_report(8, if takers.contains(&id) { each } else { 0 })
+            copy: (id - 1).checked_rem(copies).map(|copy| copy as u16),
+            is_voter: id <= 5,
+            ..load_report(4, 8)
         };
-        (1..=45).map(|id| (ServerId(id), server(id))).collect()
+        (1..=servers).map(|id| (ServerId(id), server(id))).collect()
     }
 
-    #[test]
-    fn validators_gather_on_two_servers_of_each_copy() {
-        let scattered = spread(400, 1..=45);
-        assert_eq!(gathering(&scattered), (4..=9).map(ServerId).collect());
-        assert_eq!([4, 10].map(|id| allowed_regulars(ServerId(id), &scattered)), [63, 0]);
-    }
-
-    #[test]
-    fn more_servers_gather_when_those_fill_and_stop_only_well_below_that() {
-        assert_eq!(gathering(&spread(540, 4..=9)), (4..=9).map(ServerId).collect());
-        assert_eq!(gathering(&spread(600, 4..=9)), (4..=12).map(ServerId).collect());
-        assert_eq!(gathering(&spread(540, 4..=12)), (4..=12).map(ServerId).collect());
-        assert_eq!(gathering(&spread(400, 4..=12)), (4..=9).map(ServerId).collect());
-    }
-
-    #[test]
-    fn validators_leave_a_slow_server_unless_their_copy_has_no_other() {
-        let mut load_reports = spread(400, 4..=9);
-        for id in [5, 8] {
-            load_reports.get_mut(&ServerId(id)).unwrap().is_slow = true;
+    fn slow_down(load_reports: &mut LoadReports, ids: impl IntoIterator<Item = u64>) {
+        for id in ids {
+            load_reports.get_mut(&ServerId(id)).unwrap().slow_by_us = 5000;
         }
-        assert_eq!(gathering(&load_reports), [4, 6, 7, 9, 11, 14].map(ServerId).into());
-        assert_eq!(allowed_regulars(ServerId(5), &load_reports), 0);
-        load_reports.retain(|id, _| (4..=9).contains(&id.0));
-        assert_eq!(gathering(&load_reports), (4..=9).map(ServerId).collect());
+    }
+
+    fn allowed<const N: usize>(load_reports: &LoadReports, ids: [u64; N]) -> [u64; N] {
+        ids.map(|id| allowed_regulars(ServerId(id), load_reports))
     }
 
     #[test]
-    fn validators_leave_a_slow_server_of_a_whole_base_if_the_rest_can_carry_them() {
-        let allowed = |servers: u64| {
-            let server =
-                |id| LoadReport { is_slow: id == 1, ..load_report(8, 400 / servers as u32) };
-            let load_reports = (1..=servers).map(|id| (ServerId(id), server(id))).collect();
-            assert_eq!(gathering(&load_reports).len() as u64, servers);
-            [1, 2].map(|id| allowed_regulars(ServerId(id), &load_reports))
-        };
-        assert_eq!(allowed(8), [0, 60]);
-        assert_eq!(allowed(4), [105, 105]);
+    fn validators_gather_on_two_to_four_servers_a_copy_if_builders_keep_half() {
+        let gathering = |(servers, copies)| validator_servers(&cluster(servers, copies)).len();
+        assert_eq!(
+            [(54, 12), (60, 12), (18, 4), (27, 3), (60, 3)].map(gathering),
+            [24, 24, 8, 9, 12]
+        );
+        assert_eq!([(3, 3), (3, 1), (11, 3), (12, 3)].map(gathering), [0, 0, 0, 6]);
+        assert_eq!([(3, 0), (47, 0), (48, 0), (60, 0)].map(gathering), [0, 0, 24, 24]);
+        assert_eq!(validator_servers(&cluster(54, 12)), (6..=29).map(ServerId).collect());
+        assert_eq!(allowed(&cluster(54, 12), [1, 6, 30]), [0, 19, 0]);
+        assert_eq!(allowed(&cluster(11, 3), [1, 6, 11]), [9, 9, 9]);
     }
 
     #[test]
-    fn the_next_server_of_its_copy_stands_in_for_one_that_fails() {
-        let mut load_reports = spread(400, 4..=9);
-        load_reports.remove(&ServerId(4));
-        load_reports.get_mut(&ServerId(8)).unwrap().is_ready = false;
-        assert_eq!(gathering(&load_reports), [5, 6, 7, 9, 10, 11].map(ServerId).into());
+    fn the_largest_servers_of_a_copy_gather() {
+        let mut load_reports = cluster(54, 12);
+        load_reports.range_mut(..=ServerId(30)).for_each(|(_, it)| it.cores = 2);
+        assert_eq!(validator_servers(&load_reports), (31..=54).map(ServerId).collect());
+    }
+
+    #[test]
+    fn the_next_server_of_its_copy_stands_in_for_one_that_fails_or_is_slow() {
+        let mut load_reports = cluster(18, 3);
+        load_reports.remove(&ServerId(6));
+        load_reports.get_mut(&ServerId(7)).unwrap().is_ready = false;
+        slow_down(&mut load_reports, [8]);
+        assert_eq!(validator_servers(&load_reports), (9..=14).map(ServerId).collect());
+        assert_eq!(allowed(&load_reports, [8, 14]), [0, 23]);
+    }
+
+    #[test]
+    fn validators_leave_slow_servers_unless_no_other_takes_clients() {
+        let mut load_reports = cluster(3, 0);
+        slow_down(&mut load_reports, [1]);
+        assert_eq!(allowed(&load_reports, [1, 2]), [0, 13]);
+        slow_down(&mut load_reports, [2, 3]);
+        assert_eq!(allowed(&load_reports, [1, 2]), [u64::MAX; 2]);
     }
 }

@@ -95,6 +95,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
         () = &mut shutdown => return Ok(()),
     };
     let control = ControlThreads::start()?;
+    let probe = crate::probe::Probe::start(&config.data_dir)?;
     let (tasks, owner) = Tasks::new();
     let node = Node::new(
         config,
@@ -111,7 +112,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
     node.spawn(upkeep::run(node.clone(), health));
     node.spawn(crate::reclaiming::run(node.clone()));
-    node.spawn(crate::load_reports::run(node.clone()));
+    node.spawn(crate::load_reports::run(node.clone(), probe));
     node.spawn(node.writes.clone().take_published(published_writes));
     node.spawn(crate::catching_up::run(node.clone()));
     node.spawn(listener.run(router));

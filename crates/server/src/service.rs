@@ -6,6 +6,7 @@ use crate::{
     events,
     lag::MaxLag,
     node::{Caller, Node},
+    rebalancing::{LOAD_REPORT_LIFE, validator_servers},
 };
 use forkwood_proto::{
     proto::{self, Empty, admin_request, forkwood_server::Forkwood},
@@ -143,8 +144,17 @@ impl Forkwood for Service {
                 .iter()
                 .map(|(id, load_report)| (id.0, load_report.cores))
                 .collect(),
-            validator_servers: crate::load_reports::validator_servers(&self.0)
+            slow_by_us: load_reports
                 .iter()
+                .filter(|(_, load_report)| load_report.is_slow())
+                .map(|(id, load_report)| (id.0, load_report.slow_by_us))
+                .collect(),
+            local_only: load_reports
+                .iter()
+                .filter_map(|(id, load_report)| load_report.is_local_only.then_some(id.0))
+                .collect(),
+            validator_servers: validator_servers(&self.0.replica.load_reports(LOAD_REPORT_LIFE))
+                .into_iter()
                 .map(|id| id.0)
                 .collect(),
             may_commit: caller.is_some_and(|caller| caller.require(Access::Committer).is_ok()),

@@ -110,6 +110,8 @@ impl Node {
             ("forks_lost", self.counters.forks_lost.load(Relaxed)),
             ("calls_sent_on", self.counters.calls_sent_on.load(Relaxed)),
             ("regulars", self.forks.rebalancing.regulars()),
+            ("probe_us", self.probe_us.load(Relaxed).into()),
+            ("slow_by_us", self.slow_by_us.load(Relaxed).into()),
             ("log_bytes", replica.log_bytes),
             ("purged_entries", replica.purged_entries),
             ("peer_bytes_sent", replica.peer_bytes_sent),

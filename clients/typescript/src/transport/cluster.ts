@@ -26,6 +26,8 @@ const SERVER_TIMEOUT_MS = 5000;
 /** A server waits this long for an event before it gives an empty page. */
 const EVENTS_WAIT_MS = 2000;
 const MEASURED_SERVERS = 8;
+/** A name that takes longer to look up counts from when it is known. */
+const LOOKUP_PATIENCE_MS = 250;
 
 export type { CallOn };
 
@@ -85,6 +87,11 @@ export class Cluster {
     return (named.length > 0 ? named : usable).map((link) => link.server.id);
   }
 
+  /** The servers that are not known to be slow. */
+  get wellLinks(): Link[] {
+    return this.#links.filter((link) => !link.isSlow);
+  }
+
   get isClosed(): boolean {
     return this.#closed;
   }
@@ -123,6 +130,10 @@ export class Cluster {
     this.#facts.leaseMs = described.leaseMs;
     this.#facts.serverCount = described.servers.length;
     if (!this.#closed) this.#takeList(described);
+    const located = this.#links
+      .filter((link) => link.isDirect)
+      .map((link) => link.distance.locate(link.server.address));
+    await Promise.race([Promise.all(located), sleep(LOOKUP_PATIENCE_MS, 0, { ref: false })]);
     return described;
   }
 
@@ -153,6 +164,8 @@ export class Cluster {
       );
     for (const link of this.#links) {
       link.cores = offeredCores[link.server.id] ?? link.cores;
+      link.isLocalOnly = described.localOnly.includes(link.server.id);
+      link.slowByUs = described.slowByUs[link.server.id] ?? 0;
       link.isArchive = archives.includes(link.server.id);
       link.isForValidators = validatorServers.includes(link.server.id);
     }
@@ -251,9 +264,8 @@ export class Cluster {
     if (!forFork) return rank(allowed, 'call');
     rank(allowed, (this.saidItBuilds ?? this.#mayCommit) ? 'build' : 'validate');
     // In the background, so it is later forks that gain.
-    for (const { server, distance, cores } of allowed.slice(0, MEASURED_SERVERS)) {
-      const isDirect = !Object.hasOwn(this.settings.via, server.address);
-      if (allowed.length > 1 && cores > 0 && isDirect) distance.measure(server.address);
+    for (const { server, distance, isOpen, isDirect } of allowed.slice(0, MEASURED_SERVERS)) {
+      if (allowed.length > 1 && isOpen && isDirect) distance.measure(server.address);
     }
     return allowed;
   }

@@ -1,8 +1,10 @@
-// How far each server is. Round trips between pairs of machines differ twofold, and steadily.
+// How far each server is, and which are on this machine. Round trips between pairs of machines
+// differ twofold, and steadily.
 
 import { lookup } from 'node:dns/promises';
 import { once } from 'node:events';
 import { connect } from 'node:net';
+import { networkInterfaces } from 'node:os';
 import { hostAndPort } from './socket.js';
 
 /** The least of these counts, since a queue only ever adds to a round trip. */
@@ -15,8 +17,15 @@ export function asNearAs(roundTripMs: number): number {
   return roundTripMs * 1.25 + 0.1;
 }
 
+/** The longest round trip that is worth going, for a client whose shortest is this one. */
+export function reach(nearestMs: number): number {
+  return 2 * nearestMs + 2;
+}
+
 export class Distance {
   roundTripMs: number | undefined;
+  /** Whether the server is on this client's machine. */
+  isLocal: boolean | undefined;
   #isClaimed = false;
   #crowdedUntilMs = 0;
 
@@ -32,6 +41,11 @@ export class Distance {
 
   noteCrowded(): void {
     this.#crowdedUntilMs = performance.now() + CROWDED_LIFE_MS;
+  }
+
+  /** Sets `isLocal`, unless the name or this machine's addresses cannot be looked up. */
+  async locate(address: string): Promise<void> {
+    this.isLocal ??= await isOnThisMachine(address).catch(() => undefined);
   }
 
   /**
@@ -50,10 +64,20 @@ export class Distance {
   }
 }
 
+function isLoopback(host: string): boolean {
+  return host === '::1' || host.startsWith('127.');
+}
+
+async function isOnThisMachine(address: string): Promise<boolean> {
+  const { address: host } = await lookup(hostAndPort(address).host);
+  const own = () => Object.values(networkInterfaces()).flat();
+  return isLoopback(host) || own().some((each) => each?.address === host);
+}
+
 async function leastHandshakeMs(address: string): Promise<number | undefined> {
   const { host: name, port } = hostAndPort(address);
   const { address: host } = await lookup(name);
-  if (host === '::1' || host.startsWith('127.')) return undefined;
+  if (isLoopback(host)) return undefined;
   let leastMs = Number.POSITIVE_INFINITY;
   for (let sample = 0; sample < SAMPLES; sample++) {
     const startedMs = performance.now();

@@ -13,6 +13,7 @@ import { Health } from './health.js';
 import { closeOnRenewal } from './renewal.js';
 
 const MEMBERSHIP_HEADER = 'forkwood-membership';
+const SLOW_HEADER = 'forkwood-slow-by-us';
 
 /** What the servers have told of their cluster. All links of a client share one. */
 export interface ClusterFacts {
@@ -33,6 +34,10 @@ export class Link {
   /** The cluster gathers its validators on some servers, and this is one. */
   isForValidators = false;
   isArchive = false;
+  /** It takes only the clients on its own machine. */
+  isLocalOnly = false;
+  /** As its last response or the last list of servers gave it. 0 unless the server is slow. */
+  slowByUs = 0;
   readonly distance = new Distance();
   readonly health = new Health();
   #draw = Math.random();
@@ -51,6 +56,20 @@ export class Link {
    */
   get rank(): number {
     return -Math.log(1 - this.#draw) / Math.max(this.cores, 1);
+  }
+
+  /** Whether the server takes this client, other than as a last resort. */
+  get isOpen(): boolean {
+    return this.cores > 0 || (this.isLocalOnly && this.distance.isLocal === true);
+  }
+
+  /** Behind `via`, its address says nothing of where it is. */
+  get isDirect(): boolean {
+    return !Object.hasOwn(this.settings.via, this.server.address);
+  }
+
+  get isSlow(): boolean {
+    return this.slowByUs > 0;
   }
 
   /** Such a server would ignore a proposal's id, and answer for a block. */
@@ -92,6 +111,7 @@ export class Link {
     call.onResponse((headers) => {
       const told = Number(headers[MEMBERSHIP_HEADER]);
       if (told > (this.cluster.membership ?? 0)) this.cluster.membership = told;
+      if (!headers['grpc-status']) this.slowByUs = Number(headers[SLOW_HEADER]) || 0;
     });
     return call;
   }

@@ -1,6 +1,6 @@
 // The order in which a client tries the servers.
 
-import { asNearAs } from './distance.js';
+import { asNearAs, reach } from './distance.js';
 import type { Link } from './link.js';
 
 /** A validator that holds its last forks keeps its server, and a fleet in one process spreads. */
@@ -15,20 +15,32 @@ export type Purpose = 'validate' | 'build' | 'call';
 /** Sorts the links in place. */
 export function rank(links: Link[], purpose: Purpose): Link[] {
   const tier = (link: Link): number =>
-    8 * Number(link.health.isShunned) +
-    4 * Number(link.server.address !== link.settings.prefer) +
-    2 * Number(link.cores === 0) +
+    16 * Number(link.health.isShunned) +
+    8 * Number(link.server.address !== link.settings.prefer) +
+    4 * Number(!link.isOpen) +
+    2 * Number(!link.distance.isLocal || link.isSlow) +
     Number(purpose === (link.isForValidators ? 'build' : 'validate'));
   const bestTier = Math.min(...links.map(tier));
-  const distanceMs = (link: Link): number => link.distance.ms ?? Number.POSITIVE_INFINITY;
+  const distanceMs = (link: Link): number =>
+    (link.distance.ms ?? Number.POSITIVE_INFINITY) + link.slowByUs / 1000;
   const best = links.filter((link) => tier(link) === bestTier);
-  const nearMs = asNearAs(Math.min(...best.map(distanceMs)));
+  const nearestMs = (some: Link[]) => Math.min(...some.map(distanceMs));
+  const wellMs = nearestMs(best.filter((link) => !link.isSlow));
+  // A slow server is still better than one on another continent.
+  const avoidsSlow = wellMs <= reach(nearestMs(best));
+  const isAvoided = (link: Link): number => Number(avoidsSlow && link.isSlow);
+  const nearMs = asNearAs(avoidsSlow ? wellMs : nearestMs(best));
   const isFar = (link: Link): number => Number(distanceMs(link) > nearMs);
   const forks = (link: Link): number =>
     ({ validate: Math.floor(link.forks / FORKS_KEPT_TOGETHER), build: link.forks, call: 0 })[
       purpose
     ];
   return links.sort(
-    (a, b) => tier(a) - tier(b) || isFar(a) - isFar(b) || forks(a) - forks(b) || a.rank - b.rank,
+    (a, b) =>
+      tier(a) - tier(b) ||
+      isAvoided(a) - isAvoided(b) ||
+      isFar(a) - isFar(b) ||
+      forks(a) - forks(b) ||
+      a.rank - b.rank,
   );
 }

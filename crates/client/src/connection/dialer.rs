@@ -121,6 +121,7 @@ impl Dialer {
             authority: authority.clone(),
             driver: driver.clone(),
             watch: watch.clone(),
+            health: health.clone(),
             cluster: self.cluster.get().cloned(),
             membership: self.membership.clone(),
             server_id,

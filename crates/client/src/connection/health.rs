@@ -15,6 +15,8 @@ pub(crate) struct Health {
     /// Connections in a row that were replaced though the server answered on another. A link may be
     /// slower than assumed, so each doubles the time that an upload is given.
     pub(super) replacements: AtomicU32,
+    /// As the server's last response or the last list of servers gave it. 0 unless it is slow.
+    pub slow_by_us: AtomicU32,
 }
 
 impl Health {

@@ -69,6 +69,7 @@ pub(crate) struct Connection {
     authority: Authority,
     driver: driver::Driver,
     watch: Arc<Watch>,
+    health: Arc<Health>,
     cluster: Option<HeaderValue>,
     /// As in [`Dialer`].
     membership: Arc<AtomicU64>,
@@ -76,6 +77,11 @@ pub(crate) struct Connection {
     server_id: Option<u64>,
     /// The lag that the calls of this clone allow their server.
     max_lag_ms: Option<u64>,
+}
+
+/// 0 if the header is absent.
+fn number<T: std::str::FromStr + Default>(headers: &http::HeaderMap, name: &str) -> T {
+    headers.get(name).and_then(|told| told.to_str().ok()?.parse().ok()).unwrap_or_default()
 }
 
 impl Connection {
@@ -124,11 +130,9 @@ impl Connection {
         // If this fails then so does the response, and with the better reason.
         let _ = outbox.send_data(first, last);
         let (head, body) = response.await.map_err(|error| self.cut(error.into()))?.into_parts();
-        let told = head.headers.get(wire::MEMBERSHIP_HEADER);
-        if let Some(told) = told.and_then(|told| told.to_str().ok()?.parse().ok()) {
-            self.membership.fetch_max(told, Relaxed);
-        }
+        self.membership.fetch_max(number(&head.headers, wire::MEMBERSHIP_HEADER), Relaxed);
         self.check_status(&head.headers)?;
+        self.health.slow_by_us.store(number(&head.headers, wire::SLOW_HEADER), Relaxed);
         let inbox = Inbox::new(body, wire::MAX_RESPONSE_BYTES);
         Ok(Call { connection: self.clone(), unanswered_bytes, outbox, inbox })
     }

@@ -12,6 +12,7 @@ mod draining;
 mod export;
 mod extents;
 mod former_voters;
+mod gathering;
 mod greedy_clients;
 mod growing;
 mod hosts;

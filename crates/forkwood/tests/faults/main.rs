@@ -22,3 +22,4 @@ mod rig;
 mod sending_on;
 mod set_apart;
 mod simulated;
+mod slow_machines;

@@ -41,6 +41,8 @@ pub const CLUSTER_HEADER: &str = "forkwood-cluster-bin";
 pub const SERVER_HEADER: &str = "forkwood-server";
 /// On a response: the log index of the server's newest voters. On a request: refuse it if yours is lower.
 pub const MEMBERSHIP_HEADER: &str = "forkwood-membership";
+/// On a slow server's responses: its entry of `Description.slow_by_us`.
+pub const SLOW_HEADER: &str = "forkwood-slow-by-us";
 /// As `Description.protocol_revision` gives it.
 pub const PROTOCOL_REVISION: u32 = 1;
 

@@ -5,6 +5,6 @@ pub mod leading;
 pub mod obeying;
 pub mod overview;
 mod reach;
-mod routes;
+pub mod routes;
 
 pub use chain::consider;

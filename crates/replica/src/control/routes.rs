@@ -6,10 +6,16 @@ use forkwood_store::Route;
 use forkwood_trees::ServerId;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The fork servers are dealt to the copies in turn, and each asks its own copy first.
+/// The fork servers are dealt to the copies in turn.
+pub fn own_copy(me: ServerId, position: &Position) -> usize {
+    let place = position.fork_servers().position(|id| id == me).unwrap_or(0);
+    place % usize::from(position.map.settings.copies)
+}
+
+/// Each fork server asks its own copy first.
 pub fn of(me: ServerId, position: &Position, silent: &BTreeSet<ServerId>) -> Vec<Route> {
     let copies = usize::from(position.map.settings.copies);
-    let own = position.fork_servers().position(|id| id == me).unwrap_or(0) % copies;
+    let own = own_copy(me, position);
     let mut routes = BTreeMap::new();
     for (&extent, holdings) in &position.map.extents {
         // A damaged copy still answers for most of its leaves.

@@ -163,20 +163,23 @@ async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
             // An error means that no other voter is better off.
             let _ = hand_over(node).await;
         }
-        let ahead = if raft.is_leader() { far_ahead(node, run) } else { Vec::new() };
-        slow_rounds = if ahead.is_empty() { 0 } else { slow_rounds + 1 };
+        let quicker = if raft.is_leader() { much_quicker(node, run) } else { Vec::new() };
+        slow_rounds = if quicker.is_empty() { 0 } else { slow_rounds + 1 };
         if slow_rounds > ROUNDS_BEFORE_HANDING_OVER {
-            let _ = hand_over_to(node, |id| ahead.contains(&id)).await;
+            let _ = hand_over_to(node, |id| quicker.contains(&id)).await;
         }
     }
 }
 
-/// The peers whose stores are far ahead of this leader's. Blocks do not wait for a leader that is in
-/// the minority, but every change of voters waits for its store.
-fn far_ahead(node: &Host, run: &Incarnation) -> Vec<ServerId> {
+/// The peers that are not slow, if this leader is or their stores are far ahead of its. Blocks do not
+/// wait for a leader's store that is in the minority, but every change of voters does.
+fn much_quicker(node: &Host, run: &Incarnation) -> Vec<ServerId> {
     let far = node.applier.applied() + 2 * CLOSE_BEHIND_ENTRIES;
+    let near = node.applier.applied().saturating_sub(CLOSE_BEHIND_ENTRIES);
+    let least_applied = if node.load_reports.is_slow(node.me.id) { near } else { far + 1 };
     let answers = run.answers.lock();
-    answers.iter().filter(|(_, it)| it.standing.applied > far).map(|(id, _)| *id).collect()
+    let ahead = answers.iter().filter(|(_, it)| it.standing.applied >= least_applied);
+    ahead.map(|(id, _)| *id).filter(|id| !node.load_reports.is_slow(*id)).collect()
 }
 
 /// Whether peers cannot call this leader. Such a leader's heartbeats keep it in office, though no

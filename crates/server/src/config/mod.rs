@@ -45,6 +45,9 @@ pub struct ServerConfig {
     /// If false, clients come here only when no other server answers.
     #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
     pub takes_clients: bool,
+    /// To clients on other machines, it is as if `takes_clients` were false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub local_clients_only: bool,
     /// Keeps every canonical block from now on readable. For a follower with a whole base.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub archive: bool,
@@ -146,6 +149,7 @@ impl ServerConfig {
             leader_lease_ms: None,
             log_keep_bytes: None,
             takes_clients: true,
+            local_clients_only: false,
             archive: false,
             members,
             dial: BTreeMap::new(),

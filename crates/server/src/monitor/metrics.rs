@@ -114,7 +114,11 @@ impl Monitor {
             refusals,
         ));
         let count = |counter: &AtomicU64| counter.load(Relaxed) as f64;
+        let [probe_s, slow_by_s] = [&self.node.probe_us, &self.node.slow_by_us]
+            .map(|us| f64::from(us.load(Relaxed)) / 1e6);
         scrape.values.extend([
+            (Gauge, "probe_seconds", "What a request would cost here with no other load", probe_s),
+            (Gauge, "slow_by_seconds", "The probe's excess while the server is slow", slow_by_s),
             (Counter, "requests", "Forks' requests with ops", count(&split.requests)),
             (Counter, "request_rounds", "Their rounds to holders", count(&split.holder_rounds)),
         ]);

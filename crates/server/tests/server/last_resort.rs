@@ -96,3 +96,23 @@ async fn a_preferred_server_takes_everything_while_it_answers() {
     cluster.stop(4).await;
     assert!(use_fully(&client).await.iter().all(|id| [3, 5].contains(id)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_uses_the_server_on_its_own_machine_which_can_be_closed_to_all_others() {
+    let mut cluster = Cluster::configured(3, 2, |c| c.local_clients_only = c.id.0 >= 3).await;
+    until_all_describe(&cluster, &[1, 2]).await;
+    // Whatever is behind `via` is taken to be on another machine.
+    let beside = async |id: usize| {
+        let mut config = cluster.client_config("near", Access::Committer);
+        config.via.remove(&config.servers[id - 1]);
+        Client::connect(&config).await.unwrap()
+    };
+    assert_eq!(use_fully(&beside(2).await).await, [2; 6]);
+    assert!(use_fully(&cluster.admin().await).await.iter().all(|id| *id <= 2));
+    let client = beside(4).await;
+    assert_eq!(use_fully(&client).await, [4; 6]);
+    client.expect_no_building();
+    assert_eq!(use_fully(&client).await, [4; 6]);
+    cluster.stop(4).await;
+    assert!(use_fully(&client).await.iter().all(|id| *id <= 2));
+}

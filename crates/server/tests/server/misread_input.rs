@@ -49,8 +49,8 @@ async fn a_call_with_an_unknown_field_is_refused() {
     let cluster = Cluster::of(1).await;
     let mut grpc = tonic::client::Grpc::new(cluster.channel("a", Access::Admin).await);
     grpc.ready().await.unwrap();
-    // `GetHeader` takes a `Block`, which has only the first of these fields.
-    let request = tonic::Request::new(proto::Position { tree: 0, index: 7 });
+    // `GetHeader` takes a `Block`, which lacks the third of these fields.
+    let request = tonic::Request::new(proto::Server { voter: true, ..Default::default() });
     let codec = tonic_prost::ProstCodec::<_, proto::Empty>::default();
     let path = "/forkwood.v1.Forkwood/GetHeader".parse().unwrap();
     assert_eq!(code_of(grpc.unary(request, path, codec).await), Code::InvalidArgument);

@@ -78,6 +78,7 @@ async fn a_fork_on_a_server_that_cannot_apply_the_revocation_makes_no_block() {
     cluster.start(2);
     let (admin, thief) =
         (cluster.admin().await.on(1), cluster.client("thief", Access::Committer).await);
+    until(async || admin.status_of(2).await.is_ok_and(|status| status.ready)).await;
     let fork = thief.on(2).fork(None).await.unwrap();
     let hang = disk.hang_under(&dir.join("layers"));
     // The follower gets stuck on a block, which is dropped again.
