@@ -47,7 +47,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [lazy-layers](lazy-layers.md) | How a new follower serves before it has the layers |
 | Extents | [extents](extents.md), [slices](slices.md) | How to cut a base so that growth moves nothing, and what a holder gets of a block |
 | | [holders](holders.md) | How a store with no chain proves what it holds |
-| | [leaving](leaving.md) | When a server may stop, or go |
+| | [overview](overview.md), [leaving](leaving.md) | How an operator sees a thousand servers, and when one may stop or go |
 | | [planner](planner.md) | Who decides where a spread state's data is |
 | | [holders-as-servers](holders-as-servers.md) | How the planner and the holders became processes, and what became of `grow` and its tests |
 | Clients | [transport](transport.md), [typescript-transport](typescript-transport.md) | How forks travel over gRPC, and survive a broken connection |

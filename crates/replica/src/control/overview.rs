@@ -26,6 +26,8 @@ use tokio::time::{sleep, timeout};
 const STATUS_TIMEOUT: Duration = Duration::from_millis(800);
 /// However many readers ask, a server makes overviews at most this often.
 const LEAST_PERIOD: Duration = Duration::from_millis(50);
+/// No sound fold or fetch stands still for this long.
+const SHOWN_STALL_MS: u64 = 60_000;
 
 type Statuses = BTreeMap<ServerId, Result<ServerStatus>>;
 
@@ -154,9 +156,16 @@ pub fn decode<M: Message + Default>(message: Bytes) -> Result<M> {
 fn last_heard(now: Situation, id: ServerId, last: Option<&HolderFigures>) -> Result<ServerStatus> {
     let silent_s = now.heartbeats.silent_ms(id) / 1000;
     let silent = || Code::Unavailable.because(format!("no heartbeat for {silent_s} s"));
-    now.heartbeats.fresh(id).ok_or_else(silent)?;
+    let report = &now.heartbeats.fresh(id).ok_or_else(silent)?.holder;
     let unheard = || Code::Unavailable.because("it has yet to find the new leader");
-    decode(last.ok_or_else(unheard)?.status.clone())
+    let mut status: ServerStatus = decode(last.ok_or_else(unheard)?.status.clone())?;
+    let stalled_ms = report.as_ref().map_or(0, |it| it.stalled_ms);
+    if status.waiting_for.is_empty()
+        && stalled_ms >= SHOWN_STALL_MS.min(now.map.settings.dead_after_ms)
+    {
+        status.waiting_for = format!("it has got nothing done for {} s", stalled_ms / 1000);
+    }
+    Ok(status)
 }
 
 /// Each extent counts where it is largest, since a holder may have folded less than another.
