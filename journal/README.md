@@ -60,6 +60,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [aztec-held-heads](aztec-held-heads.md) | How no Aztec node drops another's blocks, or lands a change late |
 | | [write-digests](write-digests.md) | How validators avoid uploading the same block |
 | | [placement](placement.md) | Which server takes a fork |
+| | [slow-machines](slow-machines.md) | How a slow machine is told from a busy one, and why load reports are not in the heartbeat |
 | Format 2 | [fresh-pages](fresh-pages.md) | How a read knows that a page is not stale, and mapping against reading |
 | | [cold-base](cold-base.md) | What a read from disk costs, and how to keep the index in memory |
 | | [direct-reads](direct-reads.md) | Reading cold leaves past the page cache, and where a busy server's memory goes |

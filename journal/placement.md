@@ -134,6 +134,23 @@ within reach, and not last, or a client would leave its region to escape a crowd
 **Weighing by hash speed is gone.** It gained 7% at one load on 40 machines and did not move the load that fits (above), for a benchmark in every server ten times a second. That was not measured again, since
 it needs unlike machines. Crowding stays, as it is now what moves validators.
 
+## Gathering when fork servers are not holders
+
+With bare messages, 134 validators took 3.4 to 3.8 s on two servers of one copy, and 4.1 to 4.4 s on sixteen. Over four copies they took 1.9 to 2.3 s on eight servers, and 1.7 to 2.2 s on sixteen.
+So a copy wants two to four busy fork servers. The options were weighed on paper, and the rule's gain in the product is not measured.
+
+| Option | Verdict |
+|---|---|
+| A server for every 17 validators | The count is zero at a start, so the first slots would put 400 validators on two servers |
+| A fixed share of all servers | It ignores the copies: half of 60 servers on three copies is the worst case above |
+| **A third of each copy's servers, from two to four, if builders keep half of all** | Kept. It does not follow the demand, so it needs no hysteresis |
+
+In a smaller cluster every server takes both kinds. Builders and validators work at different times of a slot, so to part them would idle half of the cores in each. Such a cluster has under four servers a copy
+anyway. Whole bases count as twelve copies, so they part from 48 servers on. The price is that more validators no longer bring more servers in: that takes more copies.
+
+**A server on the client's machine** saves a round trip a request. With bare messages a builder's chain fell from 2.0 s to 1.3. The least round trip would find it only after some forks, and only if it were among the eight that are timed.
+A machine id in the list of servers would differ between containers, or be the same in cloned images. So the client asks whether a server's address is one of its own, which needs no packet.
+
 ## What servers know of each other
 
 A new client must learn from any one server which others take no clients. In the log, that would change the stored position's format,
