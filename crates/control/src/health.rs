@@ -1,6 +1,6 @@
 //! What the operator is told of a spread base.
 
-use crate::heartbeat::Capacity;
+use crate::heartbeat::{Capacity, Have};
 use crate::map::Stage;
 use crate::situation::Situation;
 use forkwood_trees::{ServerId, TreeId};
@@ -35,7 +35,7 @@ impl Health {
     pub fn lacking_bytes(&self) -> u64 {
         let lacking = |warning: &Warning| match *warning {
             Warning::LowOnRoom { lacking_bytes } => lacking_bytes,
-            Warning::Wide => 0,
+            Warning::Wide | Warning::Foreign { .. } => 0,
         };
         self.warnings.iter().map(lacking).sum()
     }
@@ -94,6 +94,13 @@ pub enum Warning {
     },
     /// A copy has so many holders that requests are slow.
     Wide,
+    /// Holders keep copies of extents whose blocks the chain lacks, as after a restore.
+    Foreign {
+        /// How many.
+        copies: usize,
+        /// One of those holders.
+        holder: ServerId,
+    },
 }
 
 impl fmt::Display for Warning {
@@ -104,6 +111,12 @@ impl fmt::Display for Warning {
                 "the holders are running out of room, and commits are refused once they are full: \
                  start holders with at least {} GB of disk in all",
                 (lacking_bytes / Capacity::PACKED_PERCENT * 100).div_ceil(1_000_000_000)
+            ),
+            Self::Foreign { copies, holder } => write!(
+                f,
+                "{copies} copies of extents, on server {holder} and maybe others, have blocks that \
+                 this chain lacks, and are kept but not served: restore again from a survivor that \
+                 has those blocks, or empty each such holder once no extent is unreadable"
             ),
             Self::Wide => write!(
                 f,
@@ -136,6 +149,11 @@ impl Situation<'_> {
             health.warnings.push(Warning::LowOnRoom { lacking_bytes: needed_bytes - usable_bytes });
         }
         health.warnings.extend((health.width > WIDEST).then_some(Warning::Wide));
+        let foreign = Vec::from_iter(self.heartbeats.fresh_holders().flat_map(|(id, report)| {
+            report.extents.values().filter(|have| **have == Have::Foreign).map(move |_| id)
+        }));
+        let warn = |&holder| Warning::Foreign { copies: foreign.len(), holder };
+        health.warnings.extend(foreign.first().map(warn));
         health
     }
 

@@ -128,6 +128,11 @@ impl Heartbeats {
         self.last.insert(server, (self.now_ms, heartbeat));
     }
 
+    /// How long leaders have listened at all.
+    pub(crate) fn listened_ms(&self) -> u64 {
+        self.now_ms
+    }
+
     /// How long leaders have listened in vain for this server.
     pub fn silent_ms(&self, server: ServerId) -> u64 {
         self.now_ms - self.last.get(&server).map_or(0, |(at_ms, _)| *at_ms)

@@ -131,10 +131,11 @@ impl Map {
         self.is_spread() || self.holders.keys().any(|&id| self.counts_on(id))
     }
 
-    /// The first map of a cluster that is restored from a survivor with this one. The survivor may
-    /// have lagged, so what it knows as leaving may be an extent's last copy by now.
-    pub fn refounded(mut self) -> Self {
-        self.extents.values_mut().for_each(|all| all.retain(|it| it.stage != Stage::Leaving));
-        self
+    /// The first map of a cluster that is restored from a survivor with this one, and keeps the old
+    /// holders' disks. Those get other ids, and the survivor may have lagged. So it lists none, and
+    /// they report what they have.
+    pub fn refounded(&self) -> Self {
+        let floor = Floor { quorum: self.floor.quorum.max(1), ..self.floor };
+        Self { floor, ..Self::new(self.settings, self.level) }
     }
 }

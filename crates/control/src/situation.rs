@@ -70,6 +70,20 @@ impl<'a> Situation<'a> {
         self.report(holder).is_some_and(|it| it.extents.get(&extent) == Some(&Have::Foreign))
     }
 
+    /// Whether a [refounded](Map::refounded) map has yet to hear of some copies. Their holders are
+    /// waited for as any silent one is, or the first to start would be copied to all the others.
+    pub(crate) fn awaits_old_holders(self) -> bool {
+        let is_short = |extent| {
+            let foreign = self.map.holders.keys().filter(|&&id| self.is_foreign(extent, id));
+            let heard = self.map.holdings(extent).iter().filter_map(|it| self.last_word(it));
+            heard.count() + foreign.count() < self.map.settings.copies.into()
+        };
+        self.map.is_spread()
+            && self.map.all_holdings().all(|(_, holding)| holding.copy.is_none())
+            && self.heartbeats.listened_ms() < self.map.settings.dead_after_ms
+            && self.extents_at(self.map.floor.fold_to).into_iter().any(is_short)
+    }
+
     /// The fork servers that can lend any extent.
     pub(crate) fn whole_bases(self) -> Vec<ServerId> {
         let report = |id| self.heartbeats.fresh(id)?.fork_server;

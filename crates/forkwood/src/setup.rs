@@ -2,7 +2,11 @@
 
 use crate::progress;
 use anyhow::{Result, ensure};
+use forkwood_client::read_settings;
+use forkwood_cluster::layout::HOLDERS_FILE;
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
+use forkwood_control::FirstHolders;
+use forkwood_server::ServerConfig;
 use forkwood_store::{Inspected, Options, Store};
 use forkwood_trees::{Genesis, Seed};
 use rustix::process::geteuid;
@@ -24,6 +28,19 @@ pub async fn start_seeded(dir: &Path, seed: Seed, local: LocalOptions) -> Result
     let cluster = tokio::task::spawn_blocking(move || create_cluster(&dir, &local)).await??;
     cluster.up().await?;
     Ok(cluster)
+}
+
+/// The holders with which the server that has this config, at `path`, is founded.
+pub fn first_holders(path: &Path, config: &ServerConfig) -> Result<FirstHolders> {
+    let path = path.with_file_name(HOLDERS_FILE);
+    let first = path.try_exists()?.then(|| read_settings::<FirstHolders>(&path, |_| Ok(())));
+    let first = first.transpose()?.unwrap_or_default();
+    ensure!(
+        first.holders.contains_key(&config.id) == config.holder.is_some(),
+        "a founder has `[holder]` if and only if {} lists it. A later holder is only started",
+        path.display()
+    );
+    Ok(first)
 }
 
 /// Refuses a store that is another user's. Root may write there, but its owner could not read the

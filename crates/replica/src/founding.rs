@@ -83,9 +83,17 @@ pub fn found_with(
     // wait for ever for the very workers that wait for it.
     let store = Store::open(dir, Options { floor: Some(<_>::default()), ..options })?;
     check(&store)?;
+    let (position, command) = succession::first_step(config, &store)?;
+    // A whole base would be dropped for holders that have never had it.
+    if position.map.is_spread() != store.is_top_only() && !store.is_archive() {
+        return Err(refusal(
+            config,
+            "holds a state that was not made for this cluster's holders. Move it aside, and give \
+             each server its share with `forkwood restore --from ... --config`",
+        ));
+    }
     claim.begin(Work::Found, "")?;
     let stamp = async {
-        let (position, command) = succession::first_step(config, &store)?;
         store.apply(position.stamp(), &command, &NoPeers).await??;
         store.sync().await
     };

@@ -76,7 +76,7 @@ pub use config::{
     AdmitPeer, HolderConfig, Member, ReplicaConfig, Role, StatusSource, default_voters_file,
 };
 pub use founding::{found, found_with};
-pub use holder::HolderServer;
+pub use holder::{HolderServer, KeptExtents};
 pub use load_reports::LoadReport;
 pub use peer::{ENTRY_BYTES_HEADER, PeerService, RPC_MARK};
 pub use raft::verify_log;

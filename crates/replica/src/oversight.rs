@@ -19,6 +19,8 @@ pub struct Oversight {
     pub silent: BTreeSet<ServerId>,
     /// The window's oldest block as it was one deadline for pins ago.
     pub expired: BlockNumber,
+    /// The newest canonical block that a holder has folded before the window reached it.
+    pub folded_early: BlockNumber,
     /// When a server that copies the state last asked for the log to be kept.
     pub copied_at: Option<Instant>,
     /// Each oldest block that there has been since, and from when.

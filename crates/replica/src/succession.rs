@@ -25,17 +25,35 @@ pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Co
         return Ok((if next.series() > 0 { before } else { position }, Command::Nothing));
     }
     if !config.has_new_authority {
-        position.registry.revoked = before.registry.revoked;
+        position.registry.revoked = before.registry.revoked.clone();
     }
-    // Two states with the same blocks may differ in their verdicts.
+    if keeps_holders(&before) {
+        position.map = before.map;
+    }
+    // Two states with the same blocks may differ in their verdicts, and in their windows.
     let origin = codec::encode(&(
         &position.founding,
         &position.registry.revoked,
         &before.cluster,
         before.last,
+        (store.chain().oldest.number, &position.map),
     ));
     position.founding = blake3::hash(&origin).as_bytes()[..position.founding.len()].to_vec();
     Ok((position, Command::SkipNumbers { count: leap(next, config.cluster.as_bytes())? }))
+}
+
+/// A restore says so by leaving the new cluster's first map in the stamp.
+fn keeps_holders(restored: &Position) -> bool {
+    *restored.map == restored.map.refounded()
+}
+
+/// The stamp for which [`keeps_holders`] is `keeps`, unless this one will do.
+pub fn marked(stamp: &[u8], keeps: bool) -> Result<Option<Vec<u8>>> {
+    let position = (!stamp.is_empty()).then(|| Position::from_stamp(stamp)).transpose()?;
+    Ok(position.filter(|it| keeps_holders(it) != keeps).map(|mut position| {
+        position.map = if keeps { position.map.refounded().into() } else { <_>::default() };
+        position.stamp()
+    }))
 }
 
 /// How many numbers to skip from `next` on, to get into the later series that `seed` draws.

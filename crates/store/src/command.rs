@@ -112,6 +112,8 @@ pub enum Setting {
     Members,
     /// Raises the chain's version, which bars every guarded commit and rewind that is on its way.
     Version,
+    /// Makes a canonical block the window's oldest, unless a later one is. So it is final.
+    Oldest(BlockNumber),
 }
 
 impl Command {

@@ -78,7 +78,9 @@ pub use copy::{
 };
 pub use directory::{Claim, Contents, EXTENTS, HOW_TO_EMPTY, Inspected, RAFT, RAFT_LOG, Work};
 pub use fork::{Fork, ForkWatcher};
-pub use holder::{Condition, ExtentReport, Holder, HolderStats, VerifiedHolder};
+pub use holder::{
+    Condition, ExtentReport, Fit, Holder, HolderStats, SurvivingLeaves, VerifiedHolder,
+};
 pub use layer::files::LAYERS;
 pub use options::{AdmitCopy, CopyClaim, CopyRoom, Options, WINDOW_KEY_BYTES, memory_bytes};
 pub use owner::Owner;

@@ -68,7 +68,8 @@ fn drop_to(now: Situation, quorum: usize, fold_to: BlockNumber) -> BlockNumber {
         now.last_word(holding).map_or(Some(from), |it| it.extents.get(&extent)?.reached())
     });
     let needs = fork_servers_need(now, from, |it| it.synced).chain(holders_need);
-    let needs = needs.chain(now.chain.is_being_copied().then_some(from));
+    let has_unknown_needs = now.chain.is_being_copied() || now.awaits_old_holders();
+    let needs = needs.chain(has_unknown_needs.then_some(from));
     let to = wait_for(now, from, needs).min(fold_to);
     if quorum == 0 {
         return to;

@@ -25,6 +25,9 @@ enum Urgency {
 }
 
 pub(super) fn assign(now: Situation) -> Vec<Change> {
+    if now.awaits_old_holders() {
+        return Vec::new();
+    }
     let wanted = now.wanted_extents();
     let mut moves = Moves::new(now, &wanted, now.extents_at(now.map.floor.drop_to));
     let mut neediest = Vec::from_iter(wanted.iter().copied());

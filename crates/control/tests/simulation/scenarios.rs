@@ -297,3 +297,20 @@ fn a_restore_deletes_no_extent_that_has_folded_blocks_which_the_survivor_lacks()
     assert_eq!(world.holders[&used[0]].disk.extents, later);
     assert_eq!(world.health().extents.short, 0);
 }
+
+#[test]
+fn a_restore_moves_no_extent_though_the_holders_start_minutes_apart() {
+    let mut world = World::new(Layout::roomy(15, 4), 0);
+    world.has_builders = false;
+    let names = |world: &World| {
+        let of = |it: &crate::holder::SimHolder| Vec::from_iter(it.disk.extents.keys().copied());
+        Vec::from_iter(world.holders.values().map(of))
+    };
+    let before = names(&world);
+    world.restore(world.map.clone(), world.chain.clone());
+    for (id, turn) in world.in_use().into_iter().zip(0..) {
+        world.stop(id, turn * MINUTE / 2);
+    }
+    world.come_to_rest(HOUR);
+    assert_eq!((names(&world), world.health().width), (before, 4));
+}

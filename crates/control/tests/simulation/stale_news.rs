@@ -62,7 +62,7 @@ fn a_release_is_withdrawn_when_another_copy_is_lost() {
 fn a_restored_cluster_repeats_no_release() {
     let (mut world, id, _) = about_to_release();
     world.restore(world.map.clone(), world.chain.clone());
-    assert_eq!(world.situation().orders()[&id].release, []);
+    assert!(world.situation().orders().get(&id).is_none_or(|it| it.release.is_empty()));
 }
 
 #[test]

@@ -2,10 +2,8 @@
 
 use crate::arguments::{default_history_blocks, history_blocks, read_genesis};
 use crate::{output, progress};
-use anyhow::{Result, ensure};
-use forkwood_client::read_settings;
+use anyhow::Result;
 use forkwood_cluster::{Seeding, layout};
-use forkwood_control::FirstHolders;
 use forkwood_disk::Disk;
 use forkwood_server::ServerConfig;
 use forkwood_store::load::{Seeded, StripeRoots};
@@ -36,14 +34,8 @@ impl Args {
         let genesis = read_genesis(&self.genesis.unwrap_or_else(beside_config))?;
         let (id, dir) = (config.id, config.data_dir.display());
         let history_blocks = self.history_blocks.unwrap_or(default_history_blocks(&genesis));
-        let (path, member) = (self.config.with_file_name(layout::HOLDERS_FILE), config.member()?);
-        let first = path.try_exists()?.then(|| read_settings::<FirstHolders>(&path, |_| Ok(())));
-        let first = first.transpose()?.unwrap_or_default();
-        ensure!(
-            first.holders.contains_key(&id) == config.holder.is_some(),
-            "a founder has `[holder]` if and only if {} lists it. A later holder is only started",
-            path.display()
-        );
+        let (first, member) =
+            (crate::setup::first_holders(&self.config, &config)?, config.member()?);
         let bar = progress::seeding(&genesis);
         let progress = |leaves| bar.set_position(leaves);
         let create = |options: &Options| {

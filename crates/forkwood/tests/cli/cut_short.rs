@@ -46,12 +46,7 @@ fn import() -> String {
 fn kill_at(shell: &Shell, command: &str, step: &str) {
     let _missing_at_first = fs::remove_dir_all(shell.path(DATA));
     let _missing_unless_it_has_served = fs::remove_file(shell.voters_file("new/node-1"));
-    let mut child = shell.command(command).spawn().unwrap();
-    while !shell.path(DATA).join(step).exists() && child.try_wait().unwrap().is_none() {
-        std::thread::yield_now();
-    }
-    child.kill().unwrap();
-    child.wait().unwrap();
+    shell.kill_at(command, &format!("{DATA}/{step}"));
 }
 
 /// Kills `command` at each step, has every other command refuse what is left, runs it again, and

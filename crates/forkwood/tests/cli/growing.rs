@@ -109,8 +109,9 @@ fn a_write_protected_backup_is_restored_onto_holders_that_each_get_their_share()
     for id in 1..=3 {
         shell.ok(&format!("restore --from b --config new/node-{id}/server.toml"));
         assert!(shell.ok(&format!("verify --data new/node-{id}/data")).contains("no backup"));
-        assert!((4..=7).contains(&shell.extents_in(&format!("new/node-{id}"))));
     }
+    // Shares are even in bytes, and an extent of notes takes a third of another's.
+    assert_eq!([1, 2, 3].map(|id| shell.extents_in(&format!("new/node-{id}"))), [10, 5, 5]);
     shell.fails("restore --from b --config new/node-1/server.toml", &["not empty"]);
     assert!(chmod("u+w").unwrap().success());
 

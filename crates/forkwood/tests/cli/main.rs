@@ -26,6 +26,7 @@ mod membership;
 mod old_data;
 mod one_off;
 mod operating_holders;
+mod restoring_holders;
 mod scripts;
 mod server_ids;
 mod settings;

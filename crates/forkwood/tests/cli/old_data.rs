@@ -1,5 +1,6 @@
 //! The data directories that released versions wrote still verify, read and serve.
 
+use crate::restoring_holders::{found_and_serve, init, restore};
 use crate::support::{Shell, eventually, free_addresses, give_up_roots_access};
 use forkwood_disk::Moment;
 use serde_json::{Value, json};
@@ -110,6 +111,18 @@ fn a_backup_is_verified_restored_and_read() {
         assert_released_answers(release, &shell, "--data restored", ..first_change(release));
         assert_released_answers(release, &shell, "--data backup", ..first_change(release));
         assert!(Moment::capture(&shell.path("backup")).unwrap() == before);
+    }
+}
+
+#[test]
+fn a_backup_is_restored_onto_holders() {
+    for release in RELEASES {
+        let shell = unpack(release, "backup");
+        init(&shell, "new", 1, 2, "--copies 1 --extent-level 12");
+        (1..=3).for_each(|id| drop(shell.ok(&restore("backup", "new", id))));
+        let _servers = found_and_serve(&shell, "new", 1..=3);
+        let new = "--cluster new/client.toml";
+        assert_released_answers(release, &shell, new, ..first_change(release));
     }
 }
 

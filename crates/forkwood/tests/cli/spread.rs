@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 const GENESIS: &str = "--leaves 60000 --history-blocks 2";
 
 /// Paths and low leaves from every part, at the tip.
-fn answers(shell: &Shell, options: &str) -> Vec<Value> {
+pub fn answers(shell: &Shell, options: &str) -> Vec<Value> {
     let reads = (0..24_u64).flat_map(|n| {
         let (tree, key) = ("nullifiers", format!("0x{:02x}{}", 2 * n, "0".repeat(62)));
         [

@@ -166,6 +166,16 @@ impl Shell {
         });
     }
 
+    /// Runs a command, and kills it once `file` exists.
+    pub fn kill_at(&self, line: &str, file: &str) {
+        let mut child = self.command(line).spawn().unwrap();
+        while !self.path(file).exists() && child.try_wait().unwrap().is_none() {
+            std::thread::yield_now();
+        }
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+
     /// The answers of `forkwood run OPTIONS`.
     #[track_caller]
     pub fn script(&self, options: &str, lines: &[Value]) -> Vec<Value> {

@@ -30,7 +30,7 @@ fn voters<const N: usize>() -> String {
 }
 
 /// Kills a server once it has applied that block, and an entry after it.
-fn kill_after(shell: &Shell, id: usize, block: u64) {
+pub fn kill_after(shell: &Shell, id: usize, block: u64) {
     let status = || shell.json(&format!("status {CLUSTER} --json"))["servers"][id - 1].take();
     eventually("it has the block", || status()["tip"] == block);
     let longer = status()["history_blocks"].as_u64().unwrap() + 1;
@@ -104,7 +104,7 @@ fn holders_that_stopped_at_different_blocks_give_a_whole_state() {
     kill_after(&shell, 5, 8);
     shell.commit_blocks(CLUSTER, 9..=9);
     kill_after(&shell, 3, 9);
-    shell.fails("restore --from c/node-3/data --data half", &["a holder of each part"]);
+    shell.fails("restore --from c/node-3/data --data half", &["a holder of each extent"]);
     assert!(!shell.path("half").exists());
 
     let init =

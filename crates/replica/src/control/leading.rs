@@ -4,7 +4,7 @@ use super::{chain::consider, overview};
 use crate::{
     codec::encode,
     consensus::{Action, Leadership, Submission},
-    node::Node,
+    node::{Node, blocking},
     peer::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, Request, ToLeader},
     raft::Host,
     roster::Roster,
@@ -12,7 +12,8 @@ use crate::{
 };
 use bytes::Bytes;
 use forkwood_control::{Heartbeat, Situation};
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_store::{Command, Setting};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Result, ServerId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -51,8 +52,14 @@ async fn lead(node: &Host, leader: Leadership) {
 
 /// The entry is logged under this leadership or not at all, since its facts are only as fresh.
 async fn plan(node: &Host, leader: Leadership) -> Result<()> {
-    let Some(entry) = consider(node, |now| now.plan()).await? else { return Ok(()) };
-    let action = Action::Control { attempt: None, entry };
+    let folded = std::mem::take(&mut node.oversight.lock().folded_early);
+    let action = if folded > node.applier.store()?.chain().oldest.number {
+        let (attempt, setting) = (AttemptId(rand::random()), Setting::Oldest(folded));
+        Action::Chain(Command::Administer { attempt, setting })
+    } else {
+        let Some(entry) = consider(node, |now| now.plan()).await? else { return Ok(()) };
+        Action::Control { attempt: None, entry }
+    };
     let submission = Submission { origin: node.me.id, nonce: rand::random(), action };
     let applied = node.applier.expect_verdict(submission.nonce);
     if node.run()?.propose(node, leader, submission, None, node.applier.applied()).await? {
@@ -113,6 +120,7 @@ async fn answer_as_leader(node: &Node, question: ToLeader) -> Result<Vec<u8>> {
         }
         ToLeader::Heartbeats => encode(&node.oversight.lock().heartbeats),
         ToLeader::Silence(id) => encode(&node.oversight.lock().heartbeats.surely_silent_ms(id)),
+        ToLeader::Folded(block) => encode(&note_folded(node, block).await?),
         ToLeader::Charter => {
             let (position, genesis) =
                 (node.applier.position(), node.applier.store()?.genesis_toml().await);
@@ -125,6 +133,18 @@ async fn answer_as_leader(node: &Node, question: ToLeader) -> Result<Vec<u8>> {
         ToLeader::Health => encode(&consider(node, |now| now.health()).await?),
         ToLeader::Overview => encode(&overview::shared(node).await?),
     })
+}
+
+/// Only the holders of a restored cluster are ever ahead of its window. The block was final in the
+/// old one, and nothing older can be read through them.
+async fn note_folded(node: &Node, block: BlockNumber) -> Result<()> {
+    let store = node.applier.store()?;
+    let canonical = blocking(move || store.canonical_at(store.header(block).ok()?.height).ok()?);
+    if canonical.await?.is_some_and(|header| header.number == block) {
+        let mut oversight = node.oversight.lock();
+        oversight.folded_early = oversight.folded_early.max(block);
+    }
+    Ok(())
 }
 
 fn hear(

@@ -12,7 +12,10 @@ use forkwood_control::{Capacity, Heartbeat, HolderReport, Orders};
 use forkwood_store::{Condition, Holder};
 use forkwood_trees::{Code, Genesis, Result, ServerId};
 use serde::de::DeserializeOwned;
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
+};
 use tokio::time::{sleep, timeout};
 
 /// A key index takes 12.5 bytes a leaf.
@@ -47,6 +50,7 @@ async fn beat(node: &Arc<HolderNode>, via: ServerId) -> Result<()> {
 pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> Result<()> {
     let Briefing { leader, orders, twins, roster_digest, .. } = briefing;
     *node.leader.lock() = Some(leader);
+    node.is_unlisted.store(orders.is_none() && node.orders.borrow().is_none(), Relaxed);
     // The size of the extents is fixed only once a holder is in the map.
     let Some(orders) = orders else { return Ok(()) };
     if node.stamp.lock().founding.is_empty() {
@@ -59,6 +63,10 @@ pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> 
     }
     twins.iter().for_each(|(id, address)| node.links.learn_address(*id, address));
     node.store()?.set_twins(twins.into_keys().collect());
+    for block in node.store()?.blocks_in_doubt().into_iter().filter(|it| *it > orders.floor.fold_to)
+    {
+        ask::<()>(node, via, to_leader(ToLeader::Folded(block))).await?;
+    }
     take(node, orders);
     *node.briefed.lock() = Some(Instant::now());
     let revoked = node.config.revocations.borrow().revoked.clone();
@@ -107,13 +115,15 @@ pub async fn figures(node: &Arc<HolderNode>) -> Result<HolderFigures> {
 fn take_stock(node: &HolderNode) -> Result<Option<HolderReport>> {
     // The version comes first, so that no extent which it releases is listed under it.
     let (site, version) = (node.own.site.clone(), node.stamp.lock().version);
-    let Ok(store) = node.store() else {
-        let (capacity, extents) = Default::default();
-        return Ok(Some(HolderReport { site, version, capacity, stalled_ms: 0, extents }));
+    // The word of version 0 counts for no holding, so this only gets it into the map.
+    let joining = |site| {
+        let (version, capacity, stalled_ms, extents) = Default::default();
+        HolderReport { site, version, capacity, stalled_ms, extents }
     };
+    let Ok(store) = node.store() else { return Ok(Some(joining(site))) };
     let all = store.extents();
     if all.iter().any(|it| it.condition == Condition::Unconfirmed) {
-        return Ok(None);
+        return Ok(node.is_unlisted.load(Relaxed).then(|| joining(site)));
     }
     let (stats, own) =
         (store.stats(), || all.iter().filter(|it| it.condition != Condition::Foreign));

@@ -5,9 +5,11 @@ mod duties;
 mod node;
 mod service;
 mod stall;
+mod stamp;
 mod status;
 
 pub use node::HolderNode;
+pub use stamp::KeptExtents;
 
 use crate::{
     ReplicaConfig, directory, disk_watch,

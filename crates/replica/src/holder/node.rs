@@ -1,15 +1,12 @@
 //! What a holder's tasks share.
 
-use super::stall::Stall;
+use super::{stall::Stall, stamp::Stamp};
 use crate::{
-    HolderConfig, ReplicaConfig, Role, codec,
-    peer::Links,
-    position::Position,
-    revoked::{KnownRevocations, Revocations},
-    roster::HeardRoster,
+    HolderConfig, ReplicaConfig, Role, codec, peer::Links, position::Position,
+    revoked::KnownRevocations, roster::HeardRoster,
 };
 use bytes::Bytes;
-use forkwood_control::{Orders, Version};
+use forkwood_control::Orders;
 use forkwood_proto::proto::ServerStatus;
 use forkwood_store::{
     Holder,
@@ -18,10 +15,9 @@ use forkwood_store::{
 use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::{
     collections::HashSet,
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, OnceLock, Weak, atomic::AtomicBool},
     time::Instant,
 };
 use tokio::{runtime::Handle, sync::watch};
@@ -33,19 +29,6 @@ pub struct Drains {
     pub is_draining: bool,
     /// The commands that have said so or taken it back. A late copy of one does nothing.
     pub attempts: HashSet<AttemptId>,
-}
-
-/// What is saved with the extents.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Stamp {
-    cluster: String,
-    id: ServerId,
-    /// As in a position.
-    pub founding: Vec<u8>,
-    /// Of the newest orders whose releases are done.
-    pub version: Version,
-    /// A revoked voter may still be in the config, and must not be obeyed after a restart.
-    pub revoked: Revocations,
 }
 
 pub struct HolderNode {
@@ -66,6 +49,8 @@ pub struct HolderNode {
     pub drains: Mutex<Drains>,
     /// That of its last heartbeat.
     pub last_status: Mutex<ServerStatus>,
+    /// Whether the leader answers, and has never had orders for it.
+    pub is_unlisted: AtomicBool,
     pub folding: Mutex<Stall>,
     pub fetching: Mutex<Stall>,
     /// Empty but for the founding, which the links put on each message.
@@ -78,7 +63,7 @@ pub struct HolderNode {
 impl HolderNode {
     pub fn new(config: ReplicaConfig, own: HolderConfig) -> Self {
         let (config, position) = (Arc::new(config), watch::Sender::default());
-        let stamp = Stamp { cluster: config.cluster.clone(), id: config.id, ..Stamp::default() };
+        let stamp = Stamp::new(&config);
         Self {
             links: Links::new(config.clone(), position.subscribe(), Handle::current()),
             config,
@@ -91,6 +76,7 @@ impl HolderNode {
             briefed: Mutex::default(),
             last_status: Mutex::default(),
             drains: Mutex::default(),
+            is_unlisted: AtomicBool::default(),
             folding: Mutex::default(),
             fetching: Mutex::default(),
             position,
@@ -107,17 +93,8 @@ impl HolderNode {
 
     /// Takes a store that has just been opened, unless it is another server's.
     pub fn install(self: &Arc<Self>, store: Holder) -> Result<()> {
-        if !store.stamp().is_empty() {
-            let stamp: Stamp = codec::decode("the holder's stamp", &store.stamp())?;
-            let ReplicaConfig { cluster, id, data_dir, .. } = &*self.config;
-            if (&stamp.cluster, &stamp.id) != (cluster, id) {
-                return Err(Code::InvalidArgument.because(format!(
-                    "{} belongs to server {} of the cluster `{}`, not to server {id} of `{cluster}`",
-                    data_dir.display(),
-                    stamp.id,
-                    stamp.cluster
-                )));
-            }
+        if let Some(stamp) = Stamp::of(&store)? {
+            stamp.check_is_own(&self.config)?;
             self.note_saved(stamp);
         }
         store.connect(Arc::new(ForkServers(Arc::downgrade(self))));

@@ -1,7 +1,7 @@
 //! What servers ask the leader about each other. Any fork server passes it on.
 
 use forkwood_control::{Heartbeat, Orders};
-use forkwood_trees::{ExtentId, ExtentLevel, ServerId};
+use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,6 +22,8 @@ pub enum ToLeader {
     Silence(ServerId),
     /// [`Charter`].
     Charter,
+    /// A holder has folded this block, so the window must reach it if it is canonical: `()`.
+    Folded(BlockNumber),
     /// `Health`.
     Health,
     /// `Bytes`: a `ClusterOverview` in protobuf.

@@ -12,6 +12,7 @@ use crate::{
     position::Position,
     succession,
 };
+use forkwood_control::Map;
 use forkwood_store::{Command, NoPeers, RAFT, RAFT_LOG, Setting, Store};
 use forkwood_trees::{BlockNumber, Code, Result};
 use std::path::Path;
@@ -74,7 +75,25 @@ impl Survivors {
         Ok(Self { furthest, position, committed, in_doubt })
     }
 
-    /// Whether the log offers a block, which only a store with a whole base can work out.
+    /// The lost cluster's name.
+    pub fn cluster(&self) -> &str {
+        &self.position.cluster
+    }
+
+    /// The lost cluster's map, as of the furthest state.
+    pub fn map(&self) -> &Map {
+        &self.position.map
+    }
+
+    /// Records in a copy whether the cluster that is founded on it takes the old holders over.
+    pub async fn mark(copy: &Store, keeps_holders: bool) -> Result<()> {
+        if let Some(stamp) = succession::marked(&copy.stamp(), keeps_holders)? {
+            copy.apply(stamp, &Command::Nothing, &NoPeers).await??;
+        }
+        copy.sync().await
+    }
+
+    /// Whether the log offers a block, which takes the base's leaves to work out.
     pub fn has_blocks_to_apply(&self) -> bool {
         self.committed.iter().chain(&self.in_doubt).any(offers_a_block)
     }
@@ -135,7 +154,10 @@ impl Renumbered {
             | Command::CommitIf(candidate, ..) => vec![&mut candidate.base],
             Command::Rewind { from, to, .. } | Command::RewindIf { from, to, .. } => vec![from, to],
             Command::Finalize { block }
-            | Command::Administer { setting: Setting::Finalize(block), .. } => vec![block],
+            | Command::Administer {
+                setting: Setting::Finalize(block) | Setting::Oldest(block),
+                ..
+            } => vec![block],
             Command::Administer { .. }
             | Command::Fence { .. }
             | Command::SetHistory { .. }

@@ -25,7 +25,10 @@ impl Chain {
             Command::Rewind { to: block, .. }
             | Command::RewindIf { to: block, .. }
             | Command::Finalize { block }
-            | Command::Administer { setting: Setting::Finalize(block), .. } => block,
+            | Command::Administer {
+                setting: Setting::Finalize(block) | Setting::Oldest(block),
+                ..
+            } => block,
             _ => self.tip().number,
         };
         let accepted = match *command {
@@ -86,7 +89,7 @@ impl Chain {
             }
             Command::Administer { attempt, setting } => {
                 match setting {
-                    Setting::Finalize(_) => named.map(drop)?,
+                    Setting::Finalize(_) | Setting::Oldest(_) => named.map(drop)?,
                     Setting::History(blocks) => check_history(blocks)?,
                     Setting::Members | Setting::Version => {}
                 }
@@ -195,11 +198,12 @@ impl Chain {
             Event::ProposalCommitted { header, proposal, .. } => {
                 self.proposals.insert(proposal, (self.events, header));
             }
-            // One that is not held any more was final long ago.
             Event::Finalized { block }
             | Event::Administered { setting: Setting::Finalize(block), .. } => {
-                let height = self.headers.get(&block).map_or(Height(0), |header| header.height);
-                self.finalized = self.finalized.max(height);
+                self.finalized = self.finalized.max(self.height_if_held(block));
+            }
+            Event::Administered { setting: Setting::Oldest(block), .. } => {
+                self.oldest = self.oldest.max(self.height_if_held(block));
             }
             Event::HistorySet { blocks }
             | Event::Administered { setting: Setting::History(blocks), .. } => {
@@ -226,6 +230,11 @@ impl Chain {
         if self.finalized > was_final {
             self.history.push(EventKind::Finalized, self.finalized().number, self.history_blocks);
         }
+    }
+
+    /// One that is not held any more left the window long ago.
+    fn height_if_held(&self, block: BlockNumber) -> Height {
+        self.headers.get(&block).map_or(Height(0), |header| header.height)
     }
 
     /// The window only ever moves forward, so a pruned block never comes back.

@@ -126,6 +126,17 @@ impl Claim {
     /// Deletes all of a store. It is only for unfinished work that began in a vacant directory, and
     /// refuses, with no change, a volume that has anything which that work did not write.
     pub fn clear(&self) -> Result<()> {
+        self.clear_but(None)
+    }
+
+    /// [`Claim::clear`], for work that began beside the extents of a holder that has run. It also
+    /// ends that server's hold on the directory.
+    pub fn clear_around_extents(&self) -> Result<()> {
+        self.inspect()?.remove_server_markers(&self.disk, None)?;
+        self.clear_but(Some(EXTENTS))
+    }
+
+    fn clear_but(&self, kept: Option<&str>) -> Result<()> {
         let (disk, dir) = (&self.disk, &self.dir);
         let history = dir.join(ARCHIVE);
         let names = entries(&history)?;
@@ -148,7 +159,9 @@ impl Claim {
         volumes.empty(disk)?;
         for name in [CHAIN_INDEX, EXTENTS, INCOMING, HAS_HISTORY, &format!("unfinished-{SCRATCH}")]
         {
-            disk.remove_all(&dir.join(name))?;
+            if Some(name) != kept {
+                disk.remove_all(&dir.join(name))?;
+            }
         }
         disk.sync_dir(dir)?;
         // It may be all that shows the rest to be unfinished.

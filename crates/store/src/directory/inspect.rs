@@ -310,7 +310,13 @@ impl Inspected {
             disk.create(&self.dir.join(&own))?;
             disk.sync_dir(&self.dir)?;
         }
-        for other in self.names.iter().filter(|it| it.starts_with(SERVER_MARKER) && **it != own) {
+        self.remove_server_markers(disk, Some(&own))
+    }
+
+    pub(super) fn remove_server_markers(&self, disk: &Disk, but: Option<&String>) -> Result<()> {
+        for other in
+            self.names.iter().filter(|it| it.starts_with(SERVER_MARKER) && Some(*it) != but)
+        {
             disk.remove(&self.dir.join(other))?;
             disk.sync_dir(&self.dir)?;
         }

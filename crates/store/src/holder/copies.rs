@@ -5,6 +5,7 @@ use super::{Holder, Inner};
 use crate::base::{Folding, part::Part};
 use crate::slice::Crown;
 use forkwood_trees::{BlockNumber, Error, ExtentId};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// One extent that takes room on a holder's disk.
@@ -88,6 +89,10 @@ impl ExtentCopy {
 }
 
 impl Entry {
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(self.standing, Standing::Unconfirmed | Standing::Foreign)
+    }
+
     /// See [`ExtentReport::block`].
     pub fn reached(&self) -> BlockNumber {
         let folded = self.copy.as_ref().filter(|_| !self.is_partial).map(|it| it.folding().folded);
@@ -121,6 +126,11 @@ impl Inner {
 }
 
 impl Holder {
+    /// The blocks of its extents that are not known to be final in the fork servers' chain.
+    pub fn blocks_in_doubt(&self) -> BTreeSet<BlockNumber> {
+        self.inner.copies(Entry::is_in_doubt).iter().map(|copy| copy.folding().started).collect()
+    }
+
     /// Each extent that takes room on the disk, in order. It waits for no fold or fetch, but asks
     /// the file system for the sizes.
     pub fn extents(&self) -> Vec<ExtentReport> {

@@ -1,7 +1,7 @@
 //! Following the floor: asking fork servers for slices, until one gives a sound one.
 
 use super::Inner;
-use super::copies::{ExtentCopy, Standing};
+use super::copies::{Entry, ExtentCopy, Standing};
 use super::files::Journal;
 use crate::base::Floor;
 use crate::base::manifest::StateDigest;
@@ -42,8 +42,7 @@ impl Inner {
 
     /// Compares with the fork servers' chain each copy that is not known to be of it.
     fn confirm(&self, link: &Link, floor: Floor) -> Result<()> {
-        let open =
-            self.copies(|it| matches!(it.standing, Standing::Unconfirmed | Standing::Foreign));
+        let open = self.copies(Entry::is_in_doubt);
         for (block, copies) in open.into_iter().into_group_map_by(|copy| copy.folding().started) {
             let header = match self.final_header(link, block) {
                 // Up to the floor, a server that lacks a block only lags.

@@ -12,12 +12,14 @@ mod folding;
 mod following;
 mod open;
 mod repairing;
+mod restoring;
 mod seeding;
 mod spool;
 mod taking;
 mod verifying;
 
 pub use copies::{Condition, ExtentReport};
+pub use restoring::{Fit, SurvivingLeaves};
 pub use verifying::VerifiedHolder;
 
 use crate::base::{Floor, HeldParts};

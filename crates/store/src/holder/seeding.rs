@@ -1,23 +1,21 @@
-//! Making a holder's directory: empty, or with extents of block 0 or of another store.
+//! Making a holder's directory: empty, or with extents of block 0.
 
+use super::Holder;
 use super::files::{Crowns, Files, Identity, Place, Saved};
-use super::{Condition, Holder};
 use crate::base::ages::Salt;
 use crate::base::layout::Layout;
 use crate::base::manifest::{Manifest, StateDigest};
-use crate::base::{Cut, Floor, PartId};
+use crate::base::{Cut, PartId};
 use crate::copy::PartCopy;
 use crate::load::{LeafSource, TreeLoader, subtree::hash_top};
 use crate::names::is_tie;
 use crate::options::Options;
 use crate::slice::Crown;
-use crate::store::{OpenStores, Store};
 use forkwood_disk::LOST_AND_FOUND;
-use forkwood_trees::{BlockNumber, Code, ExtentId, ExtentLevel, Genesis, Result, ServerId};
+use forkwood_trees::{BlockNumber, Code, ExtentId, ExtentLevel, Genesis, Result};
 use forkwood_trees::{TreeHasher, TreeState};
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The file of the holder's identity until its creation is finished. It shows that all else in the
@@ -88,47 +86,6 @@ impl Holder {
             }
             files.save(&crowns).map(|()| states)
         })
-    }
-
-    /// Gives the holder in `dir`, which is made if need be, these `extents` of the first of some open
-    /// `stores`, such as a backup. The others give the parts that it lacks. Returns the extents'
-    /// block, which is the oldest of that store's window. It resumes if it was cut short.
-    pub async fn restore(
-        dir: &Path,
-        (level, extents): (ExtentLevel, &BTreeSet<ExtentId>),
-        stores: &[Store],
-        options: &Options,
-    ) -> Result<BlockNumber> {
-        let none = || Code::InvalidArgument.because("there is no store to restore from");
-        let from = stores.first().ok_or_else(none)?;
-        if !Self::exists(dir) {
-            Self::create(dir, from.genesis(), level, options)?;
-        }
-        let holder = Self::open(dir, options.clone())?;
-        if (holder.genesis(), holder.level()) != (from.genesis(), level) {
-            let why = format!("{} has other trees, or extents of another size", dir.display());
-            return Err(Code::InvalidArgument.because(why));
-        }
-        holder.connect(Arc::new(OpenStores(stores.into())));
-        let block = from.chain().oldest.number;
-        let floor = Floor { fold_to: block, drop_to: from.inner.storage.base.folded() };
-        holder.follow(floor).await?;
-        for &extent in extents {
-            holder.take(extent, floor, (0..stores.len() as u64).map(ServerId).collect()).await?;
-        }
-        holder.follow(floor).await?;
-        match holder
-            .extents()
-            .iter()
-            .find(|it| (&it.condition, it.block) != (&Condition::Serving, block))
-        {
-            Some(other) => Err(Code::InvalidArgument.because(format!(
-                "{} has an {} that is not of block {block}",
-                dir.display(),
-                other.extent
-            ))),
-            None => Ok(block),
-        }
     }
 }
 

@@ -53,7 +53,7 @@ impl Inner {
         let copy = PartCopy {
             disk,
             genesis: &self.here.genesis,
-            donors: &Donors::among(link, donors, &count),
+            donors: &Donors::among(link, donors, &count).with_relays(),
             workers: &Workers::in_background()?,
             is_usable: &self.judge_of_pieces(link),
             give_up_old: &|| Ok(()),

@@ -113,7 +113,11 @@ impl<'a> Donors<'a> {
         fetched: &'a (dyn Fn(u64) + Sync),
     ) -> Self {
         let peers = preferred.into_iter().chain(link.peers.ids());
-        Self { preferred, has_relays: true, ..Self::among(link, peers, fetched) }
+        Self { preferred, ..Self::among(link, peers, fetched) }.with_relays()
+    }
+
+    pub fn with_relays(self) -> Self {
+        Self { has_relays: true, ..self }
     }
 
     /// Donors that are only these `peers`, which need not be among the link's own.

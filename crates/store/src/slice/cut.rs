@@ -19,14 +19,16 @@ const FULL_BYTES: usize = 32 << 20;
 const FULL_BLOCKS: usize = 128;
 
 impl StoredState<'_> {
-    /// The header of a block that has left the window or is its oldest, unless it was dropped.
+    /// The header of a block that has left the window or is its oldest, unless it was dropped. A
+    /// later block is `Unavailable` if it is canonical, and else `BlockNotFound`.
     pub fn final_header(self, block: BlockNumber) -> Result<Option<Arc<Header>>> {
         let chain = self.chain.read();
+        let header = chain.if_canonical(block)?.ok();
         if block > chain.oldest().number {
             let message = format!("this server's window has not reached block {block}");
-            return Err(Code::BlockNotFound.because(message));
+            return Err(header.map_or(Code::BlockNotFound, |_| Code::Unavailable).because(message));
         }
-        Ok(chain.if_canonical(block)?.ok())
+        Ok(header)
     }
 
     /// `BlockPruned` means that a layer of the run is gone. It blocks.

@@ -40,6 +40,11 @@ impl Store {
         self.inner.reader.route_extents(level, holders);
     }
 
+    /// Whether it has left all its folded leaves to holders.
+    pub fn is_top_only(&self) -> bool {
+        self.inner.storage.base.cut() == Cut::TopOnly
+    }
+
     /// How far the floor may rise for this store's sake.
     pub fn floor_needs(&self) -> FloorNeeds {
         let base = &self.inner.storage.base;

@@ -130,6 +130,7 @@ fn what_names_a_version() {
     let rewind = Command::RewindIf { attempt, from, to, version, held: Some(from) };
     assert_stored_as(rewind, "0cb4240706090107");
     assert_stored_as(Command::Administer { attempt, setting: Setting::Version }, "07b42403");
+    assert_stored_as(Command::Administer { attempt, setting: Setting::Oldest(to) }, "07b4240406");
     assert_stored_as(Refusal::StaleVersion { tip: from }, "0a07");
     assert_stored_as(Refusal::Held(from), "0b07");
 }

@@ -1,0 +1,185 @@
+//! The open sources, and the copies that are made of them.
+
+use super::source::Source;
+use crate::progress;
+use crate::stopped::check_has_history;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use forkwood_replica::{Renumbered, Survivors};
+use forkwood_store::{
+    ChainSummary, Floor, Holder, Options, RAFT, RAFT_LOG, Store, SurvivingLeaves, restore_state,
+};
+use forkwood_trees::{Code, Error, ExtentLevel};
+use std::path::{Path, PathBuf};
+
+pub struct Donors {
+    /// The furthest comes first.
+    pub stores: Vec<Store>,
+    /// Of the furthest store, or of the last copy.
+    pub chain: ChainSummary,
+    pub cluster: String,
+    pub level: ExtentLevel,
+    /// Whether the furthest source has left its leaves to holders.
+    pub is_on_holders: bool,
+    pub renumbered: Option<Renumbered>,
+    /// Those holders, or why the ones among the sources will not do.
+    leaves: Option<Result<SurvivingLeaves, Error>>,
+    /// Until some copy has applied their log.
+    survivors: Option<Survivors>,
+    scratch: PathBuf,
+}
+
+impl Donors {
+    pub fn open(sources: &[Source], kept: Option<&Holder>, scratch: &Path) -> Result<Self> {
+        let (mut stores, mut stamps) = (Vec::new(), Vec::new());
+        for (at, source) in sources.iter().enumerate() {
+            if let Some(store) = source.store(&scratch.join(format!("upgraded-{at}")))? {
+                stamps.push((source.dir.as_path(), store.stamp()));
+                stores.push(store);
+            }
+        }
+        ensure!(
+            !stores.is_empty(),
+            "holders have no chain; --from needs a voter, a follower, an archive or a backup"
+        );
+        let survivors = Survivors::read(&stamps)?;
+        stores.swap(0, survivors.furthest);
+        let (is_on_holders, level) = (stores[0].is_top_only(), survivors.map().level);
+        let mut leaves = None;
+        if is_on_holders {
+            let holders = sources.iter().map(Source::holder).collect::<Result<Vec<_>>>()?;
+            let holders = Vec::from_iter(holders.into_iter().flatten().chain(kept.cloned()));
+            let found = SurvivingLeaves::find(&holders, level, &stores[0]);
+            leaves = Some(found.inspect(|leaves| leaves.lend_to(&stores[0])));
+        }
+        Ok(Self {
+            chain: stores[0].chain(),
+            stores,
+            cluster: survivors.cluster().into(),
+            level,
+            is_on_holders,
+            renumbered: None,
+            leaves,
+            survivors: Some(survivors),
+            scratch: scratch.into(),
+        })
+    }
+
+    pub fn furthest(&self) -> &Store {
+        &self.stores[0]
+    }
+
+    fn leaves(&self) -> Option<&SurvivingLeaves> {
+        self.leaves.as_ref()?.as_ref().ok()
+    }
+
+    pub fn may_have_leaves(&self) -> bool {
+        self.leaves().is_some() || !self.stores.iter().all(Store::is_top_only)
+    }
+
+    pub fn check_has_leaves(&self) -> Result<()> {
+        match &self.leaves {
+            Some(Err(lack)) if !self.may_have_leaves() => Err(self.explain(lack.clone())),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn explain(&self, error: Error) -> anyhow::Error {
+        let unit = if self.is_on_holders { "extent" } else { "part" };
+        match error.code {
+            Code::Unavailable => {
+                anyhow!("{error}; --from needs a holder of each {unit}, or a whole base")
+            }
+            _ => error.into(),
+        }
+    }
+
+    /// Whether the new cluster begins with another window than the furthest store has.
+    pub fn is_behind(&self) -> bool {
+        self.are_holders_ahead() || self.survivors.iter().any(Survivors::has_entries_to_apply)
+    }
+
+    fn are_holders_ahead(&self) -> bool {
+        self.leaves().is_some_and(|leaves| leaves.oldest > self.chain.oldest.number)
+    }
+
+    /// Makes the store that the new cluster begins with, by way of a temporary one if need be.
+    pub async fn copy_to(
+        &mut self,
+        dir: &Path,
+        options: &Options,
+        keeps_holders: bool,
+    ) -> Result<()> {
+        let is_whole = !options.top_only && options.spread.is_none();
+        let has_blocks = self.survivors.iter().any(Survivors::has_blocks_to_apply);
+        if !options.top_only {
+            self.check_has_leaves()?;
+            if self.are_holders_ahead() {
+                let top = Options { top_only: true, ..Options::default() };
+                self.advance(&self.scratch.join("top"), &top, keeps_holders).await?;
+            }
+        } else if has_blocks {
+            self.check_has_leaves().with_context(|| {
+                format!(
+                    "a voter's log has blocks from {} on, which may have been acknowledged, and \
+                     which take the leaves to work out. To give them up, move {RAFT}/{RAFT_LOG} out \
+                     of each directory of --from",
+                    self.chain.next_number
+                )
+            })?;
+        }
+        if has_blocks && !is_whole && self.leaves().is_none() {
+            self.advance(&self.scratch.join("whole"), &Options::default(), keeps_holders).await?;
+        }
+        self.advance(dir, options, keeps_holders).await
+    }
+
+    /// Copies the furthest store. If the copy has to go further, it becomes the furthest.
+    async fn advance(&mut self, dir: &Path, options: &Options, keeps_holders: bool) -> Result<()> {
+        self.chain = self.copy(dir, options).await?;
+        let was_spread = self.survivors.iter().any(|survivors| survivors.map().is_spread());
+        if !self.is_behind() && !was_spread && !keeps_holders {
+            return Ok(());
+        }
+        // A history that was copied goes on, and none is begun. No layer goes that an extent needs.
+        let options = Options { archive: false, floor: Some(Floor::default()), ..options.clone() };
+        let store = Store::open(dir, options)?;
+        if let Some(leaves) = self.leaves().filter(|_| store.is_top_only()) {
+            leaves.lend_to(&store);
+            leaves.fit_window(&store).await?;
+        }
+        if let Some(survivors) = self.survivors.take() {
+            self.renumbered = survivors.apply_to(&store).await?;
+        }
+        Survivors::mark(&store, keeps_holders).await?;
+        self.chain = store.chain();
+        self.stores.insert(0, store);
+        Ok(())
+    }
+
+    /// Copies the state of the furthest store, with the parts and the history that any of them has.
+    async fn copy(&self, dir: &Path, options: &Options) -> Result<ChainSummary> {
+        let histories = self.stores.iter().filter(|_| options.archive).filter_map(Store::archive);
+        let history = histories.max_by_key(|history| history.disk_bytes);
+        if let Some(damage) = history.as_ref().and_then(|history| history.damage.clone()) {
+            bail!("its history is damaged: {damage}");
+        }
+        ensure!(
+            history.as_ref().is_none_or(|history| history.reaches_state),
+            "its history ends before its state begins; only a server that is no archive can take it"
+        );
+        let stats = self.furthest().stats();
+        let (held, parts) = options.spread.as_ref().map_or((1, 1), |it| (it.holds.len(), it.parts));
+        let base_bytes = if options.top_only { 0 } else { stats.base_bytes };
+        let bytes = history.as_ref().map_or(0, |history| history.disk_bytes)
+            + stats.layer_bytes
+            + base_bytes * held as u64 / u64::from(parts);
+        let bar = progress::bytes("Restoring", bytes);
+        let restored =
+            restore_state(dir, options, self.stores.clone(), move |bytes| bar.inc(bytes));
+        let restored = restored.await.map_err(|error| self.explain(error))?;
+        if let Some(history) = history {
+            check_has_history(Store::open(dir, options.clone())?, &history.blocks)?;
+        }
+        Ok(restored)
+    }
+}

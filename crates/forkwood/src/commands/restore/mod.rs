@@ -1,0 +1,113 @@
+//! `forkwood restore`.
+
+mod donors;
+mod report;
+mod source;
+mod target;
+
+use anyhow::{Context, Result, bail};
+use donors::Donors;
+use forkwood_replica::KeptExtents;
+use forkwood_store::{Claim, Contents, EXTENTS, Holder, Options, Work};
+use report::{Extents, Report};
+use source::Source;
+use std::path::PathBuf;
+use target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// What `forkwood backup` wrote, or the `data_dir` of each stopped server that has survived its
+    /// cluster. Give the same ones on every host
+    #[arg(long, value_name = "DIR", required = true, num_args = 1..)]
+    from: Vec<PathBuf>,
+    /// The `data_dir` of a server that is yet to be founded, or a new backup. It gets all there is
+    #[arg(long, value_name = "DIR", required_unless_present = "config")]
+    data: Option<PathBuf>,
+    /// The config of a server that is yet to be founded. It gets only its share, and keeps any
+    /// extents of the lost cluster that are in its `data_dir`
+    #[arg(long, value_name = "SERVER.TOML", conflicts_with = "data")]
+    config: Option<PathBuf>,
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let mut target = match (&self.config, self.data) {
+            (Some(config), _) => Target::of_config(config)?,
+            (None, data) => Target::whole(data.context("one of the options is required")?),
+        };
+        let sources = self.from.iter().map(|dir| Source::claim(dir)).collect::<Result<Vec<_>>>()?;
+        let absolute = |dir: &PathBuf| Ok(dir.canonicalize()?.display().to_string());
+        let from = self.from.iter().map(absolute).collect::<Result<Vec<_>>>()?.join(", ");
+        let (data, name) = (target.dir.clone(), target.dir.display().to_string());
+
+        let existed = data.try_exists()?;
+        let claim = target.options.claim(&data)?;
+        let is_resumed = claim.resume(Work::Restore, &from)?;
+        let has_only_extents = claim.inspect()?.contents == Contents::Remains(vec![EXTENTS]);
+        let kept = if is_resumed || has_only_extents { target.old_holder()? } else { None };
+        if !is_resumed {
+            if kept.is_none() {
+                claim.inspect()?.check_is_empty()?;
+            }
+            claim.begin(Work::Restore, &from)?;
+        }
+        let clear = if kept.is_some() { Claim::clear_around_extents } else { Claim::clear };
+        // Another backup may have taken the path since a restore from it was cut short.
+        clear(&claim)?;
+        let restored = restore(&sources, &target, &claim, kept).await;
+        if restored.is_err() {
+            clear(&claim)?;
+        }
+        claim.finish()?;
+        if restored.is_err() && !existed {
+            target.options.disk.remove_all(&data)?;
+        }
+        restored.with_context(|| format!("cannot restore {from} to {name}"))?.tell(&name)
+    }
+}
+
+async fn restore(
+    sources: &[Source],
+    target: &Target,
+    claim: &Claim,
+    kept: Option<Holder>,
+) -> Result<Report> {
+    let scratch = claim.scratch()?;
+    let mut donors = Donors::open(sources, kept.as_ref(), scratch.path())?;
+    let keeps_holders = donors.is_on_holders && target.has_holders();
+    let passing = match (&kept, target.holder()) {
+        (None, _) => None,
+        (Some(kept), Some(new)) if keeps_holders => {
+            Some(KeptExtents::new(kept, &donors.cluster, new)?)
+        }
+        (Some(_), Some(_)) => bail!(
+            "it has extents, which can be kept only if the furthest of --from is a fork server \
+             without leaves of its own. Name only such servers, or move {EXTENTS}/ aside"
+        ),
+        (Some(_), None) => bail!("it has extents, and is not to be a holder"),
+    };
+
+    let has_share = target.holder().is_some() && kept.is_none() && donors.may_have_leaves();
+    if target.has_chain() {
+        donors.copy_to(&target.dir, &target.options, keeps_holders).await?;
+    } else if has_share && donors.is_behind() {
+        let top = Options { top_only: true, ..Options::default() };
+        donors.copy_to(&scratch.path().join("chain"), &top, keeps_holders).await?;
+    } else if kept.is_none() {
+        donors.check_has_leaves().context(
+            "it has no extents to keep. A holder that is to begin with none needs no restore and \
+             no founding: only start it",
+        )?;
+    }
+    let extents = match kept.zip(passing) {
+        Some((kept, passing)) => {
+            let fits = kept.fits(donors.furthest())?;
+            passing.pass_on().await?;
+            Extents::Kept(fits)
+        }
+        None if has_share => Extents::Restored(target.restore_share(&donors).await?),
+        None => Extents::None,
+    };
+    let chain = target.has_chain().then(|| donors.chain.clone());
+    Ok(Report { chain, renumbered: donors.renumbered, keeps_holders, extents })
+}

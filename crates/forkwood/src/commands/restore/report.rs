@@ -1,0 +1,84 @@
+//! What the operator is told of a finished restore.
+
+use crate::output;
+use anyhow::Result;
+use forkwood_replica::Renumbered;
+use forkwood_store::{ChainSummary, Fit};
+use forkwood_trees::ExtentId;
+use std::collections::BTreeMap;
+
+pub struct Report {
+    /// `None` for a server that only holds.
+    pub chain: Option<ChainSummary>,
+    pub renumbered: Option<Renumbered>,
+    pub keeps_holders: bool,
+    pub extents: Extents,
+}
+
+pub enum Extents {
+    None,
+    Restored(usize),
+    Kept(BTreeMap<ExtentId, Fit>),
+}
+
+impl Report {
+    pub fn tell(&self, dir: &str) -> Result<()> {
+        match &self.extents {
+            Extents::None => {}
+            Extents::Restored(count) => {
+                output::line(format_args!("Restored {count} extent(s) in {dir}, and verified."))?
+            }
+            Extents::Kept(fits) => tell_kept(fits, dir)?,
+        }
+        let Some(chain) = &self.chain else { return Ok(()) };
+        let tip = chain.tip.number;
+        output::line(format_args!("Restored up to block {tip} in {dir}, and verified."))?;
+        if self.keeps_holders {
+            output::line(
+                "The new cluster takes the leaves from its holders' disks, and keeps the old one's \
+                 `copies` until `admin set` changes that. Restore each holder, and let clients in \
+                 once no extent is unreadable.",
+            )?;
+        }
+        tell_doubts(chain, self.renumbered)
+    }
+}
+
+fn tell_kept(fits: &BTreeMap<ExtentId, Fit>, dir: &str) -> Result<()> {
+    output::line(format_args!("Kept {} extent(s) in {dir}.", fits.len()))?;
+    let behind = fits.values().filter(|fit| **fit == Fit::Behind).count();
+    if behind > 0 {
+        output::line(format_args!(
+            "{behind} of them are older than the survivors' layers, and need another holder's copy."
+        ))?;
+    }
+    let foreign = fits.values().filter_map(|fit| match fit {
+        Fit::Foreign(block) => Some(block),
+        _ => None,
+    });
+    let Some(block) = foreign.clone().max() else { return Ok(()) };
+    output::line(format_args!(
+        "{} of them have blocks up to {block}, which no survivor has applied. Unless the new chain \
+         has those, they stay on this disk and are not served.",
+        foreign.count()
+    ))
+}
+
+fn tell_doubts(chain: &ChainSummary, renumbered: Option<Renumbered>) -> Result<()> {
+    let leap = renumbered.map_or(0, |renumbered| renumbered.leap);
+    let next = chain.next_number.0 - leap;
+    if let Some(first) = renumbered.map(|it| it.first.0).filter(|first| *first < next) {
+        let last = next - 1;
+        output::line(format_args!(
+            "Blocks {first} to {last} were only in a log, and may or may not have been \
+             acknowledged. They are kept as blocks {} to {}, since the old cluster may give their \
+             numbers to others.",
+            first + leap,
+            last + leap
+        ))?;
+    }
+    output::line(format_args!(
+        "Blocks from {next} on may be missing, and so may any rewind, finalization or revocation \
+         that the old cluster acknowledged after this data was written."
+    ))
+}

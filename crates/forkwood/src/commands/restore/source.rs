@@ -1,0 +1,51 @@
+//! A directory that is restored from.
+
+use crate::stopped::upgraded;
+use anyhow::{Context, Result};
+use forkwood_disk::Disk;
+use forkwood_store::{Claim, Contents, EXTENTS, Floor, Holder, Options, Store};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// A backup or a stopped server's data, which no server can start on while this lives.
+pub struct Source {
+    pub dir: PathBuf,
+    reading: Options,
+    _claim: Arc<Claim>,
+}
+
+fn reading() -> Options {
+    Options { disk: Disk::read_only(), floor: Some(Floor::default()), ..Options::default() }
+}
+
+impl Source {
+    pub fn claim(dir: &Path) -> Result<Self> {
+        let mut reading = reading();
+        let checked = reading.claim(dir).and_then(|claim| {
+            let found = claim.inspect()?;
+            if found.contents != Contents::Remains(vec![EXTENTS]) {
+                found.check_has_store()?;
+            }
+            found.check_keeps_history().map(|()| claim)
+        });
+        let _claim = checked.with_context(|| {
+            format!("{} holds no complete backup, and no stopped server's data", dir.display())
+        })?;
+        Ok(Self { dir: dir.into(), reading, _claim })
+    }
+
+    /// One of an earlier release is read from an upgraded `copy`.
+    pub fn store(&self, copy: &Path) -> Result<Option<Store>> {
+        let open = || {
+            Store::open_as_donor(&upgraded(&self.dir, copy)?, self.reading.clone())
+                .with_context(|| format!("cannot open {}", self.dir.display()))
+        };
+        Store::exists(&self.dir).then(open).transpose()
+    }
+
+    pub fn holder(&self) -> Result<Option<Holder>> {
+        let dir = self.dir.join(EXTENTS);
+        let opened = dir.try_exists()?.then(|| Holder::open(&dir, reading()));
+        opened.transpose().with_context(|| format!("cannot open {}", dir.display()))
+    }
+}
