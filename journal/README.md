@@ -48,7 +48,6 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | Extents | [extents](extents.md), [slices](slices.md) | How to cut a base so that growth moves nothing, and what a holder gets of a block |
 | | [holders](holders.md) | How a store with no chain proves what it holds |
 | | [overview](overview.md), [leaving](leaving.md) | How an operator sees a thousand servers, and when one may stop or go |
-| | [leaving](leaving.md) | When a server may stop, or go |
 | | [relayed-pieces](relayed-pieces.md) | How a backup, an archive or a new server gets a state that is on holders |
 | | [keeping-holders](keeping-holders.md) | How extents outlive their cluster |
 | | [planner](planner.md) | Who decides where a spread state's data is |

@@ -22,7 +22,7 @@ Its price is that the first holders to start would be copied to the rest, whose 
 A block that a holder has folded was final in the old cluster, but may be in the survivor's window. Nothing before it can be read any more.
 
 The plan was that applying a floor would move the window. But the holder cannot report the extent before its block is confirmed as final, and if "canonical" were enough, a rewind could come between the report and the entry.
-So the holder stays unconfirmed and names the block, and the leader logs a command of the chain that makes it the window's oldest. That is decided in log order with any rewind. If the rewind wins, the extent is foreign, and kept.
+So the holder stays unconfirmed and names the block, and the leader logs a command of the chain that makes it the window's oldest. That is decided in log order with any rewind. Rewinds are refused while the planner waits for the holders. One that beats a still later holder leaves its extents foreign, and kept.
 
 A holder reported nothing until it was confirmed, was confirmed only under orders, and had orders only once it had reported. So one with extents could never join a map that lacked it. It now first sends a report that counts for no extent.
 

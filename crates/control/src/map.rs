@@ -131,6 +131,11 @@ impl Map {
         self.is_spread() || self.holders.keys().any(|&id| self.counts_on(id))
     }
 
+    /// Whether it is [refounded](Map::refounded), and the planner has yet to assign anything.
+    pub fn is_unassigned(&self) -> bool {
+        self.is_spread() && self.all_holdings().all(|(_, holding)| holding.copy.is_none())
+    }
+
     /// The first map of a cluster that is restored from a survivor with this one, and keeps the old
     /// holders' disks. Those get other ids, and the survivor may have lagged. So it lists none, and
     /// they report what they have.

@@ -78,8 +78,7 @@ impl<'a> Situation<'a> {
             let heard = self.map.holdings(extent).iter().filter_map(|it| self.last_word(it));
             heard.count() + foreign.count() < self.map.settings.copies.into()
         };
-        self.map.is_spread()
-            && self.map.all_holdings().all(|(_, holding)| holding.copy.is_none())
+        self.map.is_unassigned()
             && self.heartbeats.listened_ms() < self.map.settings.dead_after_ms
             && self.extents_at(self.map.floor.fold_to).into_iter().any(is_short)
     }

@@ -153,11 +153,25 @@ impl Replica {
         if !matches!(command, Command::GiveUp { .. }) {
             command.attempt().map_or(Ok(()), Command::check_is_free)?;
         }
+        if matches!(command, Command::Rewind { .. } | Command::RewindIf { .. }) {
+            self.check_holders_are_known().await?;
+        }
         let (node, by) = (self.node.clone(), self.client.clone());
         let submitted =
             async move { submit::submit_for_client(&node, command, by.as_deref()).await };
         let task = AbortOnDropHandle::new(self.runtime().spawn(submitted));
         joined(task.await).map_err(|error| Code::OutcomeUnknown.because(error.message))?
+    }
+
+    /// After a restore, the old holders may have folded blocks that are not final here yet.
+    async fn check_holders_are_known(&self) -> Result<()> {
+        if self.map().is_unassigned() {
+            // This server may only lag, and the attempt have succeeded through another.
+            self.current().await.map_err(|error| Code::OutcomeUnknown.because(error.message))?;
+        }
+        let why = "this restored cluster takes no rewind until its holders have all started, or \
+                   `dead_after_ms` has passed, since they may have folded those blocks";
+        if self.map().is_unassigned() { Err(Code::InvalidArgument.because(why)) } else { Ok(()) }
     }
 
     /// Returns once the leader has the hold. The marks are linearizable.

@@ -216,10 +216,14 @@ fn the_window_moves_up_to_holders_that_are_ahead_and_those_past_the_tip_are_kept
     assert!(!said[1].contains("not served") && said[2].contains("not served"), "{said:?}");
     let mut servers = found_and_serve(&shell, "new", 1..=3);
     assert_eq!(answers(&shell, NEW), at_32);
-    shell.fails(&format!("rewind --to 10 --yes {NEW}"), &["final"]);
+    shell.fails(&format!("rewind --to 31 --yes {NEW}"), &["until its holders have all started"]);
     // Layers go only once there is a second copy, and the third holder will never report its own.
     servers.push(shell.serve("new/node-4"));
     shell.ok(&format!("admin set dead_after_ms=20000 {NEW}"));
+    eventually("the holder's block is final", || {
+        let refusal = shell.output(&format!("rewind --to 10 --yes {NEW}"), b"").stderr;
+        String::from_utf8(refusal).unwrap().contains("final")
+    });
     shell.commit_blocks(NEW, 33..=75);
     until_dropped(&shell, "new/node-1", 16);
     eventually("it says so", || shell.ok(&format!("status {NEW}")).contains("kept but not served"));
