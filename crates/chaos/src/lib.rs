@@ -23,4 +23,4 @@ pub mod testbed;
 mod traffic;
 pub mod trials;
 
-pub use runs::{Configs, Options, Shape, record, run};
+pub use runs::{Configs, Options, Shape, record, run, shorten_leases};

@@ -5,7 +5,7 @@ use crate::{
     check::Report,
     history::Recorder,
     load::{Load, Workload},
-    nemesis::{Fault, Nemesis},
+    nemesis::{Fault, Nemesis, RESERVE},
     probe::{Identities, Probe, eventually},
     testbed::Testbed,
 };
@@ -43,8 +43,9 @@ pub struct Options {
     pub workload: Workload,
     pub duration: Duration,
     pub faults: Vec<Fault>,
-    /// As in [`Nemesis`].
+    /// As in [`Nemesis`], like the next.
     pub longest_ms: u64,
+    pub late_holders: u64,
 }
 
 /// The sizes that a seed draws, so that different seeds reach different code.
@@ -56,6 +57,8 @@ pub struct Shape {
     pub followers: u64,
     pub parts: u64,
     pub archives: u64,
+    pub holders: u64,
+    pub late_holders: u64,
 }
 
 impl Shape {
@@ -63,18 +66,30 @@ impl Shape {
         let rng = &mut StdRng::seed_from_u64(!seed);
         let mut one_of = |values: &[u64]| *values.choose(rng).expect("no list below is empty");
         let voters = one_of(&[3, 3, 4, 5]);
-        Self {
+        let shape = Self {
             voters,
             txs_per_block: one_of(&[4, 12, 12, 100, LARGE_BLOCK_TXS, LARGE_BLOCK_TXS]),
             history_blocks: one_of(&[3, 8, 8, 40]),
             followers: one_of(&[0, 1, 2]),
             parts: if voters == 3 { one_of(&[1, 2, 2, 3]) } else { one_of(&[1, 1, 1, 2]) },
             archives: one_of(&[0, 0, 1, 2]),
+            holders: 0,
+            late_holders: 0,
+        };
+        let holders = if shape.parts > 1 { one_of(&[3, 4, 6]) } else { 0 };
+        match one_of(&[0, 0, 1, 2]) {
+            0 => Self { parts: 1, holders, ..shape },
+            1 => Self { parts: 1, late_holders: holders, ..shape },
+            _ => shape,
         }
     }
 }
 
 impl Options {
+    fn has_holders(&self) -> bool {
+        self.cluster.parts > 1 || self.cluster.holders + self.late_holders > 0
+    }
+
     /// Runs with smaller blocks are left their small trees.
     fn must_merge_keys(&self) -> bool {
         self.duration >= LONG_RUN && self.workload.txs_per_block >= LARGE_BLOCK_TXS
@@ -93,11 +108,10 @@ impl Options {
     }
 }
 
-pub(crate) fn shorten_spread_leases(config: &mut ServerConfig) {
-    if config.spread.is_some() {
-        config.limits.lease_ms = Some(SPREAD_LEASE_MS);
-        config.limits.pin_deadline_ms = Some(SPREAD_LEASE_MS);
-    }
+/// Lets a spread base fold between the faults.
+pub fn shorten_leases(config: &mut ServerConfig) {
+    config.limits.lease_ms = Some(SPREAD_LEASE_MS);
+    config.limits.pin_deadline_ms = Some(SPREAD_LEASE_MS);
 }
 
 /// Runs load and faults on a new cluster in `dir`. `program` is the `forkwood` binary.
@@ -107,10 +121,14 @@ pub async fn run(
     options: &Options,
     log: &(dyn Fn(&str) + Sync),
 ) -> Result<Report> {
-    let &Options { ref cluster, ref workload, duration, ref faults, longest_ms } = options;
-    let testbed = Testbed::start(program, dir, cluster, |config| {
+    let &Options { ref cluster, ref workload, duration, ref faults, longest_ms, late_holders } =
+        options;
+    let reserve = if options.has_holders() { RESERVE + late_holders } else { 0 };
+    let testbed = Testbed::with_reserve(program, dir, cluster, reserve, |config| {
         config.log_keep_bytes = Some(LOG_KEEP_BYTES);
-        shorten_spread_leases(config);
+        if options.has_holders() {
+            shorten_leases(config);
+        }
         if cluster.archives > 0 {
             config.limits.pin_deadline_ms.get_or_insert(ARCHIVE_PIN_MS);
         }
@@ -123,14 +141,15 @@ pub async fn run(
     if options.must_merge_keys() {
         let seeded = cluster.genesis.seed.map_or(0, |seed| seed.leaves);
         let count = TOP_LEVEL_KEYS + seeded / SEEDED_LEAVES_PER_KEY;
-        for holder in 0..cluster.parts {
+        for holder in 0..cluster.parts.max((cluster.holders + late_holders).div_ceil(3)) {
             let keys = (1..=count).map(|key| Field::from_noise(holder << 32 | key));
             let write = Write::default().with(TreeId::NULLIFIERS, keys);
             eventually(|| testbed.probe.commit(vec![write.clone().into()])).await?;
         }
     }
     let load = testbed.load(workload.clone());
-    let nemesis = Nemesis { testbed: &testbed, seed: workload.seed, faults, longest_ms, log };
+    let nemesis =
+        Nemesis { testbed: &testbed, seed: workload.seed, faults, longest_ms, late_holders, log };
     let rounds = async {
         nemesis.run(duration).await?;
         if faults.is_empty() { Ok(()) } else { nemesis.heal_only_a_majority().await }

@@ -11,7 +11,7 @@ use crate::{
     probe::{Probe, RecordedFork, TIMEOUT},
     traffic,
 };
-use forkwood_trees::BlockNumber;
+use forkwood_trees::{BlockNumber, ExtentLevel};
 use parking_lot::Mutex;
 use rand::Rng;
 use std::{
@@ -47,6 +47,13 @@ pub struct Workload {
 }
 
 impl Workload {
+    /// Extents so small that new ones keep coming, but only every few blocks.
+    pub fn extent_level(&self) -> ExtentLevel {
+        let leaves =
+            (64 * self.txs_per_block).clamp(ExtentLevel::MIN.leaves(), ExtentLevel::MAX.leaves());
+        (leaves.ilog2() as u8).try_into().expect("it is clamped")
+    }
+
     /// Leaves a few cores enough time for blocks of this size.
     pub fn slot_period_for(txs_per_block: u64) -> Duration {
         Self::default().slot_period.max(Duration::from_micros(500 * txs_per_block))

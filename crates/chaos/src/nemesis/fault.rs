@@ -52,6 +52,12 @@ pub enum Fault {
     LoseVoter,
     /// A voter and the servers beside it fall silent at once, and the rest must go on.
     LoseZone,
+    /// A server that only holds is destroyed, and nobody tells the cluster.
+    LoseHolder,
+    AddHolder,
+    RetireHolder,
+    SetCopies,
+    SetWidth,
 }
 
 impl Fault {
@@ -63,7 +69,13 @@ impl Fault {
     /// The guarantees cover the loss of a minority of disks, so none is lost while another
     /// server is still catching up. Nor can the rest be required to go on then.
     pub(super) fn needs_a_whole_cluster(self) -> bool {
-        self.loses_data() || self.needs_a_simulated_disk() || self == Self::LoseZone
+        let awaits_blocks = self.needs_a_simulated_disk() || self == Self::LoseZone;
+        self.loses_data() || self.moves_extents() || awaits_blocks
+    }
+
+    pub(super) fn moves_extents(self) -> bool {
+        let sets = matches!(self, Self::SetCopies | Self::SetWidth);
+        sets || matches!(self, Self::LoseHolder | Self::AddHolder | Self::RetireHolder)
     }
 
     pub(super) fn loses_data(self) -> bool {

@@ -96,7 +96,17 @@ impl Testbed {
         if !named.is_empty() {
             self.go_on_without(&named, rest[0]).await?;
         }
-        self.more_blocks(3).await
+        self.more_blocks(3).await?;
+        if self.has_holders() {
+            let living =
+                |ids: Vec<_>| Vec::from_iter(ids.into_iter().filter(|id| !dead.contains(id)));
+            for _ in living(self.staying_holders()).len()..self.copies().await? {
+                self.add_holder()?;
+            }
+            self.extents_are_sound_without(dead).await?;
+            self.layers_are_dropped(&living(self.members().fork_servers())).await?;
+        }
+        Ok(())
     }
 
     async fn go_on_without(&self, named: &[ServerId], witness: ServerId) -> Result<()> {

@@ -1,10 +1,13 @@
 //! Draws rounds of faults from a seed, and inflicts them.
 
 mod fault;
+mod holders;
 mod lost;
+mod victims;
 mod voters;
 
 pub use fault::Fault;
+pub use holders::RESERVE;
 
 use crate::{
     ailments::Ailment,
@@ -38,6 +41,8 @@ pub struct Nemesis<'a> {
     pub faults: &'a [Fault],
     /// If this is over [`BRIEF_MS`], some rounds last for half of it or more.
     pub longest_ms: u64,
+    /// This many holders of the reserve start when a third of the time has passed.
+    pub late_holders: u64,
     pub log: Log<'a>,
 }
 
@@ -52,18 +57,25 @@ impl Nemesis<'_> {
         };
         // A deck, so that even a short run has many kinds.
         let mut deck = Vec::new();
+        let mut spreads_at = (self.late_holders > 0).then(|| Instant::now() + duration / 3);
         for round in (0..).take_while(|_| !is_over()) {
             // Each round has its own stream, so its draws do not depend on how others went.
             let rng = &mut StdRng::seed_from_u64(mix(!self.seed, round));
+            if spreads_at.take_if(|at| *at <= Instant::now()).is_some() {
+                self.spread_over(self.late_holders).await?;
+                // Any other fault would wait until the base is spread.
+                deck = (0..8).filter_map(|_| self.overlapping_fault(rng)).collect();
+            }
             if deck.is_empty() {
                 deck = self.faults.to_vec();
+                deck.retain(|fault| !fault.moves_extents() || self.testbed.has_holders());
                 deck.shuffle(rng);
             }
             match deck.pop() {
                 Some(fault) => {
                     self.round(fault, rng).await.with_context(|| format!("round {round}"))?
                 }
-                None => sleep(duration).await,
+                None => sleep(duration / 10).await,
             }
         }
         Ok(())
@@ -73,11 +85,14 @@ impl Nemesis<'_> {
         let testbed = self.testbed;
         if fault.needs_a_whole_cluster() {
             testbed.become_whole().await?;
+            testbed.restock_reserve().await?;
         }
         let second = self.overlapping_fault(rng).filter(|_| rng.random_ratio(1, 3));
         let (brief, settles) = (millis(rng, 200..BRIEF_MS), rng.random_ratio(2, 3));
         for fault in [Some(fault), second].into_iter().flatten() {
-            self.begin(fault, rng).await?;
+            if !self.begin(fault, rng).await? {
+                return Ok(());
+            }
         }
         if self.longest_ms > BRIEF_MS && (fault.is_always_long() || rng.random_ratio(1, 4)) {
             // What the timers have set off meets one more fault.
@@ -102,55 +117,33 @@ impl Nemesis<'_> {
         self.faults.choose(rng).copied().filter(|fault| !fault.needs_a_whole_cluster())
     }
 
-    async fn begin(&self, fault: Fault, rng: &mut StdRng) -> Result<()> {
-        let victims = self.victims(fault, rng).await?;
-        self.announce(fault, &victims);
-        self.testbed.disturbances.begin(None);
-        self.inflict(fault, &victims, &mut StdRng::from_rng(rng)).await
+    /// Returns false if the cluster does not allow the fault. It allows all that may overlap.
+    async fn begin(&self, fault: Fault, rng: &mut StdRng) -> Result<bool> {
+        if fault.moves_extents() {
+            return self.change_holders(fault, rng).await;
+        }
+        let victims = self.testbed.victims(fault, rng).await?;
+        if !victims.is_empty() {
+            self.announce(fault, &victims);
+            self.testbed.disturbances.begin(None);
+            self.inflict(fault, &victims, &mut StdRng::from_rng(rng)).await?;
+        }
+        Ok(!victims.is_empty())
     }
 
-    fn announce(&self, fault: impl std::fmt::Display, victims: &[ServerId]) {
+    fn announce(&self, fault: impl std::fmt::Display, detail: &dyn std::fmt::Debug) {
         let probe = &self.testbed.probe;
-        (self.log)(&format!("block {}: {fault} {victims:?}", probe.newest_seen()));
-        probe.fault(fault, format!("{victims:?}"));
+        (self.log)(&format!("block {}: {fault} {detail:?}", probe.newest_seen()));
+        probe.fault(fault, format!("{detail:?}"));
     }
 
     /// Kills every server, and starts all but a minority. Those must do without it for good.
     pub async fn heal_only_a_majority(&self) -> Result<()> {
         let (testbed, rng) = (self.testbed, &mut StdRng::seed_from_u64(self.seed));
         testbed.become_whole().await?;
-        let dead = self.victims(Fault::EmptyDisk, rng).await?;
+        let dead = testbed.victims(Fault::EmptyDisk, rng).await?;
         self.announce("only-a-majority", &dead);
         testbed.restart_without(&dead).await.with_context(|| format!("doing without {dead:?}"))
-    }
-
-    /// A minority of the voters, half the time led by the leader, and some of the other servers.
-    async fn victims(&self, fault: Fault, rng: &mut StdRng) -> Result<Vec<ServerId>> {
-        let members = self.testbed.members();
-        let mut victims = members.voters;
-        victims.shuffle(rng);
-        let count = rng.random_range(1..=(victims.len().saturating_sub(1) / 2).max(1));
-        if rng.random() {
-            let leader = self.testbed.leader().await;
-            victims.sort_by_key(|&id| Some(id) != leader);
-        }
-        victims.truncate(count);
-        let copy_held = |id| -> Result<_> {
-            let spread = self.testbed.cluster.config(id)?.spread;
-            Ok(spread.filter(|spread| !spread.holds.is_empty()).map(|spread| spread.copy))
-        };
-        let copies = victims.iter().map(|&id| copy_held(id)).collect::<Result<Vec<_>>>()?;
-        for id in members.others.into_iter().filter(|_| rng.random_ratio(1, 3)) {
-            // Of a spread base too, only a minority of the copies may be lost.
-            let copy = copy_held(id)?;
-            if !(fault.loses_data() || fault == Fault::LoseZone)
-                || copy.is_none()
-                || copies.contains(&copy)
-            {
-                victims.push(id);
-            }
-        }
-        Ok(victims)
     }
 
     async fn inflict(&self, fault: Fault, victims: &[ServerId], rng: &mut StdRng) -> Result<()> {

@@ -28,7 +28,7 @@ const STEP_TIME: Duration = Duration::from_millis(500);
 const LATENCY: Duration = Duration::from_millis(100);
 /// A commit of this many notes is a message that a black hole swallows.
 const LARGE_BLOCK_NOTES: u64 = 400;
-/// A spare with a lower id fetches the old voter's parts only once that one has left.
+/// A voter that holds extents goes at once, and the spare fetches them from the other copies.
 const ONE_COPY: Losses = Losses { parts: true, history: false };
 
 #[derive(Clone, Copy, Debug, PartialEq, strum::Display)]
@@ -111,13 +111,7 @@ impl Testbed {
 
         // The old voter may be out by now. The rest must be whole before the cluster shrinks.
         for &id in others.iter().chain([&leader]).filter(|&&id| id != old) {
-            self.status_when(id, |status| {
-                // Holders also miss the old voter's parts, and say so only once they have their own.
-                let has_its_own = status.missing_parts.is_empty()
-                    || status.waiting_for.contains("has no holder of part");
-                status.ready && has_its_own
-            })
-            .await?;
+            self.status_when(id, |status| status.ready).await?;
         }
         self.add_voter(&new).await?;
         self.remove_voter(old).await?;
@@ -214,13 +208,13 @@ impl Testbed {
         tokio::join!(split, timeout(TIMEOUT, stalled_commit)).0
     }
 
-    /// Starts the spare on an empty disk, set up to hold what `old` holds.
+    /// Starts the spare on an empty disk, as a holder if `old` is one.
     async fn start_spare(&self, old: ServerId) -> Result<Server> {
         let id = self.members().spare;
         ensure!(self.members().voters.contains(&old), "server {old} is not a voter");
         self.empty_disk(id).await?;
-        let spread = self.cluster.config(old)?.spread;
-        self.cluster.edit_config(id, |config| config.spread = spread)?;
+        let holder = self.cluster.config(old)?.holder;
+        self.cluster.edit_config(id, |config| config.holder = holder)?;
         self.cluster.start(id)?;
         let address = self.cluster.config(id)?.member()?.address.clone();
         Ok(Server { id: id.0, address, ..Server::default() })

@@ -1,7 +1,10 @@
 //! A local cluster of real processes behind proxies, with a probe that records its history.
 
+mod holders;
+mod members;
 mod servers;
 
+pub use members::Members;
 pub use servers::Servers;
 
 use crate::{
@@ -22,7 +25,7 @@ use forkwood_cluster::{
 };
 use forkwood_server::{Role, ServerConfig, credentials::Access};
 use forkwood_trees::{Code, ServerId};
-use futures::future::try_join_all;
+use futures::{TryFutureExt, future::try_join_all};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -42,20 +45,24 @@ pub const HISTORY_FILE: &str = "history.jsonl";
 const IDENTITIES_PER_ROLE: u32 = 2;
 /// A server that ends by itself this often during one wait will not recover.
 const MOST_EXITS: u32 = 3;
+/// Just over the time for which the leader believes a heartbeat, so that long faults outlast it.
+const DEAD_AFTER_MS: u64 = 6000;
 const COVERAGE_PERIOD: Duration = Duration::from_millis(250);
 /// The servers' counters that show which of their code a run has reached.
-const COVERAGE_COUNTERS: [&str; 11] = [
+const COVERAGE_COUNTERS: [&str; 13] = [
     "archive_gaps",
     "blocks_adopted",
     "blocks_pulled",
     "blocks_rehashed",
     "copied_bytes",
+    "fetched_extent_bytes",
     "folded_bytes",
     "forks_resumed",
     "key_merges",
     "previews",
     "proofs_failed",
     "repairs",
+    "slices_refused",
 ];
 
 pub struct Testbed {
@@ -74,21 +81,6 @@ pub struct Testbed {
     _stall_watch: JoinSet<std::io::Result<()>>,
 }
 
-#[derive(Clone, Debug)]
-pub struct Members {
-    pub voters: Vec<ServerId>,
-    /// Followers, and holders of a part of the base.
-    pub others: Vec<ServerId>,
-    /// Configured as a voter, but outside the cluster and not running.
-    pub spare: ServerId,
-}
-
-impl Members {
-    pub fn all(&self) -> Vec<ServerId> {
-        [&self.voters[..], &self.others].concat()
-    }
-}
-
 impl Testbed {
     /// `program` is the `forkwood` binary. Returns when every server serves.
     pub async fn start(
@@ -97,15 +89,34 @@ impl Testbed {
         options: &LocalOptions,
         configure: impl Fn(&mut ServerConfig),
     ) -> Result<Self> {
+        Self::with_reserve(program, dir, options, 0, configure).await
+    }
+
+    /// [`Self::start`], with this many further machines that can be started as holders.
+    pub async fn with_reserve(
+        program: &Path,
+        dir: &Path,
+        options: &LocalOptions,
+        reserve: u64,
+        configure: impl Fn(&mut ServerConfig),
+    ) -> Result<Self> {
         let cluster = block_in_place(|| LocalCluster::create(dir, program, options, &|_| ()))?;
         let (voters, others) =
-            cluster.servers().iter().partition(|&&id| id <= ServerId(options.voters));
-        let members =
-            Members { voters, others, spare: cluster.add(Role::Voter, &Default::default())?.id };
+            cluster.fork_servers().iter().partition(|&&id| id <= ServerId(options.voters));
+        let members = Members {
+            voters,
+            others,
+            holders: cluster.servers().into_iter().filter(|&id| cluster.only_holds(id)).collect(),
+            retiring: Vec::new(),
+            lost: Vec::new(),
+            spare: cluster.add(Role::Voter, &Default::default())?.id,
+            reserve: (0..reserve).map(|_| Ok(cluster.add_holder()?.id)).collect::<Result<_>>()?,
+        };
         let recorder = Arc::new(Recorder::create(&dir.join(HISTORY_FILE), 0)?);
         let disturbances = Arc::new(Disturbances::new(recorder.clone()));
         let cluster = Servers::new(cluster, recorder.clone(), disturbances.clone());
-        let mut network = Network::new(members.spare, disturbances.clone()).await?;
+        let mut network =
+            Network::new(ServerId(members.spare.0 + reserve), disturbances.clone()).await?;
         let mut admin = cluster.client_config()?;
         for id in cluster.servers() {
             let address = cluster.config(id)?.member()?.address.clone();
@@ -142,6 +153,9 @@ impl Testbed {
             dir: dir.into(),
             _stall_watch: stall_watch,
         };
+        if testbed.has_holders() || reserve > 0 {
+            testbed.set("dead_after_ms", DEAD_AFTER_MS).await?;
+        }
         testbed.settle().await?;
         Ok(testbed)
     }
@@ -180,7 +194,10 @@ impl Testbed {
 
     /// A restart resets the counters, so every status that is seen adds to what has been reached.
     async fn status(&self, id: ServerId) -> forkwood_trees::Result<ServerStatus> {
-        let status = self.probe.client().status_of(id.0).await?;
+        let status = match self.members().holders.contains(&id) {
+            true => self.holder_status(id).await?,
+            false => self.probe.client().status_of(id.0).await?,
+        };
         let mut reached = self.reached.lock();
         for name in COVERAGE_COUNTERS {
             let most = reached.entry(name.into()).or_default();
@@ -233,20 +250,21 @@ impl Testbed {
 
     /// Waits until every member has caught up. If no fault is left, the cluster counts as calm.
     pub async fn settle(&self) -> Result<()> {
-        let members = self.members().all();
+        let members = self.members();
         let faults_before = self.disturbances.count();
-        let is_calm = self.network.is_clear() && self.cluster.are_unharmed(&members);
-        let caught_up = async |&id| {
-            self.status_when(id, |status| status.ready && status.missing_parts.is_empty()).await?;
+        let is_calm = self.network.is_clear() && self.cluster.are_unharmed(&members.all());
+        let caught_up = async |id| {
+            self.status_when(id, |status| status.ready).await?;
             let server = self.probe.on(id);
             eventually(|| server.tip()).await.with_context(|| format!("asking server {id}"))
         };
+        let fork_servers = try_join_all(members.fork_servers().into_iter().map(caught_up));
         tokio::select! {
-            all = try_join_all(members.iter().map(caught_up)) => all?,
+            all = fork_servers.and_then(|_| self.holders_answer()) => all?,
             failure = self.operate() => return failure,
         };
         if is_calm {
-            self.disturbances.end(faults_before, self.calm(members)?);
+            self.disturbances.end(faults_before, self.calm(members.fork_servers())?);
         }
         Ok(())
     }
@@ -334,14 +352,17 @@ impl Testbed {
             lease_ms: config.store_options().lease.as_millis().try_into()?,
             pin_ms,
             other_pins_ms: pins_ms,
-            spread: config.spread.is_some(),
+            spread: self.has_holders(),
         })
     }
 
-    /// Waits until every member has caught up and has a sound disk, and the archives agree.
+    /// Waits until every member has caught up and has a sound disk, every extent has its copies,
+    /// and the archives agree.
     pub async fn become_whole(&self) -> Result<()> {
         self.damage_is_repaired().await?;
         self.settle().await?;
+        self.end_retirements().await?;
+        self.extents_are_sound_without(&self.members().lost).await?;
         self.archives_agree().await
     }
 

@@ -39,6 +39,8 @@ struct State {
     running: BTreeSet<ServerId>,
     paused: BTreeSet<ServerId>,
     slow: BTreeSet<ServerId>,
+    /// Nothing that happens to these excuses an error.
+    written_off: BTreeSet<ServerId>,
     /// The servers that start on a simulated disk.
     ailments: BTreeMap<ServerId, Ailment>,
     /// The servers whose disks may still be damaged.
@@ -72,6 +74,7 @@ impl Servers {
             false => self.cluster.start(id)?,
         }
         state.running.insert(id);
+        state.written_off.remove(&id);
         Ok(())
     }
 
@@ -93,8 +96,19 @@ impl Servers {
         try_join_all(self.servers().into_iter().map(|id| self.stop(id))).await.map(drop)
     }
 
+    /// Until it starts again, the cluster counts as calm without this server.
+    pub(super) fn write_off(&self, id: ServerId) {
+        self.state.lock().written_off.insert(id);
+    }
+
+    fn disturb(&self, id: ServerId) {
+        if !self.state.lock().written_off.contains(&id) {
+            self.disturbances.begin(None);
+        }
+    }
+
     pub fn pause(&self, id: ServerId) -> Result<()> {
-        self.disturbances.begin(None);
+        self.disturb(id);
         self.state.lock().paused.insert(id);
         self.cluster.pause(id)
     }
@@ -135,7 +149,7 @@ impl Servers {
     /// It outlasts restarts.
     pub fn ail(&self, id: ServerId, ailment: Ailment) -> Result<()> {
         self.disturbances.begin(None);
-        if let Ailment::NearlyFull | Ailment::Full = ailment {
+        if matches!(ailment, Ailment::NearlyFull | Ailment::Full) && !self.only_holds(id) {
             self.recorder.record(self.recorder.now_us(), Some(id), Call::DiskFull {});
         }
         self.state.lock().ailments.insert(id, ailment);
@@ -163,7 +177,7 @@ impl Servers {
         is_expected: impl Fn(ExitStatus) -> bool,
     ) -> Result<()> {
         self.notice_exit(id);
-        self.disturbances.begin(None);
+        self.disturb(id);
         let was_running = {
             let mut state = self.state.lock();
             state.paused.remove(&id);

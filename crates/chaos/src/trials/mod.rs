@@ -8,7 +8,7 @@ mod trial;
 
 pub use summary::{Failure, Summary};
 
-use crate::{damage::Damage, runs::shorten_spread_leases, testbed::Testbed};
+use crate::{damage::Damage, runs::shorten_leases, testbed::Testbed};
 use anyhow::{Context, Result};
 use forkwood_cluster::local::LocalOptions;
 use forkwood_server::ServerConfig;
@@ -21,7 +21,7 @@ use trial::Trial;
 const SERIES_LENGTH: u64 = 25;
 const HISTORY_BLOCKS: u64 = 2;
 const WHOLE_LEAVES: u64 = 3000;
-/// Enough for the large trees to have a stripe on each holder.
+/// Enough for the large trees to have several extents.
 const SPREAD_LEAVES: u64 = 14_000;
 /// A pass then begins every few seconds, and finds the damage that no read has met.
 const SCRUB_BYTES_PER_S: u64 = 64 << 20;
@@ -83,7 +83,8 @@ impl Trials {
     ) -> Result<Vec<Record>> {
         let layout =
             LocalOptions { archives: self.archives, ..layout_of(seeds.start / SERIES_LENGTH) };
-        let testbed = Testbed::start(&self.program, dir, &layout, configure).await?;
+        let testbed =
+            Testbed::start(&self.program, dir, &layout, |it| configure(it, &layout)).await?;
         let (mut records, mut is_stuck) = (Vec::new(), false);
         for seed in seeds {
             let mut trial = Trial::draw(&testbed, &layout, seed, &self.damages);
@@ -104,20 +105,21 @@ impl Trials {
 /// Whole and spread take turns.
 fn layout_of(series: u64) -> LocalOptions {
     let is_whole = series.is_multiple_of(2);
-    let (parts, leaves) = if is_whole { (1, WHOLE_LEAVES) } else { (2, SPREAD_LEAVES) };
+    let (holders, leaves) = if is_whole { (0, WHOLE_LEAVES) } else { (4, SPREAD_LEAVES) };
     LocalOptions {
         voters: 3,
         followers: u64::from(is_whole || series % 4 == 1),
-        archives: 0,
-        parts,
+        holders,
         genesis: Genesis { seed: Some(Seed { seed: series, leaves }), ..Genesis::default() },
         history_blocks: HISTORY_BLOCKS,
         ..LocalOptions::default()
     }
 }
 
-fn configure(config: &mut ServerConfig) {
-    shorten_spread_leases(config);
+fn configure(config: &mut ServerConfig, layout: &LocalOptions) {
+    if layout.holders > 0 {
+        shorten_leases(config);
+    }
     config.limits.scrub_bytes_per_s = Some(SCRUB_BYTES_PER_S);
     config.limits.memory_bytes = Some(MEMORY_BYTES);
 }

@@ -22,6 +22,8 @@ const LEAVES_PER_SCAN: u64 = 512;
 const LEAVES_PER_PATH: u64 = 16;
 /// A draw may name a page that has the same content either way.
 const DRAWS_OF_DAMAGE: u32 = 10;
+/// Holders wait for this many blocks before they fold.
+const FLOOR_STEP_BLOCKS: u64 = 8;
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(240);
 
 pub struct Trial<'a> {
@@ -43,18 +45,21 @@ impl<'a> Trial<'a> {
     ) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let members = testbed.members();
-        let candidates = if rng.random() { members.voters } else { members.others };
+        let (is_spread, others) =
+            (layout.holders > 0, [&members.others[..], &members.holders].concat());
+        // The voters of a spread base have no leaves.
+        let hits_a_voter = rng.random() && (!is_spread || rng.random());
+        let candidates = if hits_a_voter { members.voters } else { others };
         let is_an_archive = layout.archives > 0;
         let candidates = if is_an_archive { &testbed.start.archives } else { &candidates };
         let victim = *candidates.choose(&mut rng).expect("every layout has both");
         let damage = *damages.choose(&mut rng).expect("the caller names some damage");
-        let is_spread = layout.parts > 1;
         let victim_kind = match (is_spread, victim <= ServerId(layout.voters)) {
             _ if is_an_archive => "archive",
             (false, true) => "voter",
             (false, false) => "follower",
             (true, true) => "spread voter",
-            (true, false) if victim.0 <= layout.voters * layout.parts => "spread holder",
+            (true, false) if members.holders.contains(&victim) => "spread holder",
             (true, false) => "spread follower",
         };
         let record = Record {
@@ -102,8 +107,9 @@ impl<'a> Trial<'a> {
             self.use_server(victim).await;
         }
         if self.is_spread {
-            // This one may read the victim's parts.
-            let other = *testbed.members().all().choose(&mut self.rng).context("no servers")?;
+            // This one may read the victim's extents.
+            let other =
+                *testbed.members().fork_servers().choose(&mut self.rng).context("no servers")?;
             self.use_server(other).await;
         }
         testbed.become_whole().await?;
@@ -133,7 +139,8 @@ impl<'a> Trial<'a> {
         let changes = self.next_block(TXS_PER_BLOCK);
         let due = eventually(|| probe.commit(changes.clone())).await?;
         let mut tip = due.clone();
-        for _ in 0..self.testbed.start.history_blocks {
+        let batch = if self.is_spread { FLOOR_STEP_BLOCKS } else { 0 };
+        for _ in 0..self.testbed.start.history_blocks + batch {
             let changes = self.next_block(1);
             tip = eventually(|| probe.commit(changes.clone())).await?;
         }
@@ -155,6 +162,18 @@ impl<'a> Trial<'a> {
     /// Reads and commits, in either order: a read may set off a repair that a commit would not.
     /// Each may fail, and the checker decides whether it had the right to.
     async fn use_server(&mut self, id: ServerId) {
+        let members = self.testbed.members();
+        if members.holders.contains(&id) {
+            // Each voter asks another copy first.
+            for voter in members.voters {
+                self.use_fork_server(voter).await;
+            }
+        } else {
+            self.use_fork_server(id).await;
+        }
+    }
+
+    async fn use_fork_server(&mut self, id: ServerId) {
         let server = self.testbed.probe.on(id);
         let reads_first: bool = self.rng.random();
         if !reads_first {
@@ -208,7 +227,8 @@ impl<'a> Trial<'a> {
         let status = self.testbed.status_when(self.record.victim, |_| true).await?;
         let counter = |name: &str| status.counters.get(name).copied().unwrap_or(0);
         let emptied = self.testbed.archives_emptied();
-        Ok(Cures { repairs: counter("repairs"), copied_bytes: counter("copied_bytes"), emptied })
+        let copied_bytes = counter("copied_bytes") + counter("fetched_extent_bytes");
+        Ok(Cures { repairs: counter("repairs"), copied_bytes, emptied })
     }
 
     async fn note_cures_since(&mut self, before: Cures) -> Result<()> {

@@ -62,6 +62,15 @@ struct Local {
     /// How many servers share one copy of the base
     #[arg(long)]
     parts: Option<u64>,
+    /// Further servers that only hold extents
+    #[arg(long)]
+    holders: Option<u64>,
+    /// Begin with whole bases, and start this many holders after a third of the time
+    #[arg(long, conflicts_with_all = ["parts", "holders"])]
+    late_holders: Option<u64>,
+    /// How many holders keep each extent at first
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    copies: Option<u8>,
     #[arg(long)]
     history_blocks: Option<u64>,
     /// Seed the state with this many leaves
@@ -81,7 +90,7 @@ struct Disks {
     /// Run this many short trials, with seeds from --seed on. Each damages one server's disk
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..), conflicts_with_all = [
         "cluster", "check", "seconds", "slot_ms", "txs_per_block", "voters", "followers", "parts",
-        "history_blocks", "leaves", "faults", "longest_fault_ms",
+        "history_blocks", "leaves", "faults", "longest_fault_ms", "holders", "late_holders", "copies",
     ])]
     trials: Option<u64>,
     /// The kinds of damage to draw from
@@ -162,7 +171,11 @@ impl Args {
 
     async fn run_locally(&self) -> Result<Report> {
         let local = &self.local;
-        let drawn = Shape::draw(self.seed);
+        let mut drawn = Shape::draw(self.seed);
+        if local.parts.or(local.holders).or(local.late_holders).is_some() {
+            (drawn.parts, drawn.holders, drawn.late_holders) = (1, 0, 0);
+        }
+        let late_holders = local.late_holders.unwrap_or(drawn.late_holders);
         let workload = self.workload();
         let seed = Some(Seed { seed: 1, leaves: local.leaves });
         let cluster = LocalOptions {
@@ -170,20 +183,27 @@ impl Args {
             followers: local.followers.unwrap_or(drawn.followers),
             archives: local.archives.unwrap_or(drawn.archives),
             parts: local.parts.unwrap_or(drawn.parts),
+            holders: local.holders.unwrap_or(drawn.holders),
+            copies: local.copies,
+            extent_level: Some(workload.extent_level()),
             history_blocks: local.history_blocks.unwrap_or(drawn.history_blocks),
             genesis: Genesis { seed, ..Genesis::default() },
-            ..LocalOptions::default()
         };
-        let LocalOptions { voters, followers, archives, parts, history_blocks, .. } = cluster;
+        let LocalOptions { voters, followers, archives, parts, holders, history_blocks, .. } =
+            cluster;
+        let spread = match late_holders {
+            0 => format!("--parts {parts} --holders {holders}"),
+            _ => format!("--late-holders {late_holders}"),
+        };
         ensure!(voters >= 3, "faults need at least three voters");
         eprintln!(
-            "--voters {voters} --followers {followers} --archives {archives} --parts {parts} \
+            "--voters {voters} --followers {followers} --archives {archives} {spread} \
              --history-blocks {history_blocks} --txs-per-block {}",
             workload.txs_per_block
         );
         let duration = Duration::from_secs(self.seconds);
         let (faults, longest_ms) = (local.faults.clone(), local.longest_fault_ms);
-        let options = Options { cluster, workload, duration, faults, longest_ms };
+        let options = Options { cluster, workload, duration, faults, longest_ms, late_holders };
         let program = std::env::current_exe()?;
         let run = async |dir: &Path| forkwood_chaos::run(&program, dir, &options, &log).await;
         self.in_directory(run, Report::passed).await

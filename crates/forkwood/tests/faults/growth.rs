@@ -1,117 +1,47 @@
-//! A base grows onto more holders under load, while servers and the command itself are killed.
+//! A base grows onto more holders under load, while servers are killed.
 
-use crate::rig::{CLUSTERS, PROGRAM, seeded};
-use anyhow::{Result, ensure};
-use forkwood_chaos::{
-    audit,
-    check::check,
-    history::{Recorder, read_histories},
-    load::{Load, Workload},
-    probe::{Identities, Probe, RETRY_PAUSE},
-};
-use forkwood_client::Client;
-use forkwood_cluster::local::LocalCluster;
+use crate::rig::{Rig, seeded};
+use anyhow::Result;
+use forkwood_chaos::{damage::files_under, probe::eventually};
+use forkwood_trees::Code;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use std::{path::Path, process::Stdio, sync::Arc, time::Duration};
-use tempfile::TempDir;
-use tokio::{process::Command, time::sleep};
+use std::time::Duration;
 
 const INTERRUPTIONS: u32 = 3;
-const GROWTH_TIMEOUT: Duration = Duration::from_secs(180);
 
-/// The servers that `cluster grow` starts outlive it, and would outlive a failed test.
-struct StopsOnDrop<'a>(&'a Path);
-
-impl Drop for StopsOnDrop<'_> {
-    fn drop(&mut self) {
-        let mut down = std::process::Command::new(PROGRAM);
-        drop(down.args(["cluster", "down", "--dir"]).arg(self.0).output());
-    }
-}
-
-async fn grow_by_three(cluster: &LocalCluster, dir: &Path, rng: &mut StdRng) -> Result<()> {
-    let unfinished = dir.join("growing.toml");
-    let mut grow = Command::new(PROGRAM);
-    grow.args(["cluster", "grow", "--holders", "3", "--dir"]).arg(dir);
-    grow.stdout(Stdio::null()).kill_on_drop(true);
+/// Each interruption kills the leader, which directs the growth, and any server.
+async fn grow_by_three(rig: &Rig, rng: &mut StdRng) -> Result<()> {
+    let added = [rig.add_holder()?, rig.add_holder()?, rig.add_holder()?];
+    rig.status_when(added[0], |status| status.counters["fetched_extent_bytes"] > 0).await?;
     for _ in 0..INTERRUPTIONS {
-        let mut growing = grow.spawn()?;
-        while !unfinished.exists() && growing.try_wait()?.is_none() {
-            sleep(RETRY_PAUSE / 10).await;
-        }
-        sleep(Duration::from_millis(rng.random_range(0..1500))).await;
-        growing.kill().await?;
-        let servers = cluster.servers();
-        cluster.kill(*servers.choose(rng).expect("the cluster has servers")).await?;
-        servers.into_iter().try_for_each(|id| cluster.start(id))?;
-        if !unfinished.exists() {
-            return Ok(());
-        }
+        tokio::time::sleep(Duration::from_millis(rng.random_range(0..1500))).await;
+        rig.cluster.kill(rig.voters_by_rank().await?[0]).await?;
+        rig.cluster.kill(*rig.members().all().choose(rng).expect("there are servers")).await?;
+        rig.heal()?;
     }
-    let status = tokio::time::timeout(GROWTH_TIMEOUT, grow.status()).await??;
-    ensure!(status.success(), "the growth ended with {status}");
-    Ok(())
-}
-
-/// The test starts each server again that it has killed, and so does the command.
-fn ensure_none_crashed(cluster: &LocalCluster) -> Result<()> {
-    for id in cluster.servers() {
-        let log = std::fs::read_to_string(cluster.log_path(id))?;
-        // A server that both of them start at once is refused the second time.
-        let is_failure = |line: &&str| {
-            line.contains("panicked")
-                || line.starts_with("error:") && !line.contains("is already running")
-        };
-        ensure!(log.lines().find(is_failure).is_none(), "server {id} has failed:\n{log}");
-        ensure!(cluster.pid(id).is_some(), "server {id} has stopped");
-    }
-    Ok(())
+    rig.become_whole().await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_whole_base_is_spread_and_spread_further_through_kills() -> Result<()> {
-    let _turn = CLUSTERS.acquire().await?;
-    let mut temporary = TempDir::with_prefix("forkwood-faults-")?;
-    temporary.disable_cleanup(true);
-    let dir = &temporary.path().to_owned();
-    println!("the logs and the history are in {}", dir.display());
-    let cluster = LocalCluster::create(dir, Path::new(PROGRAM), &seeded(60_000), &|_| ())?;
-    let stops = StopsOnDrop(dir);
-    for id in cluster.servers() {
-        // One pin holds back every fold of a spread base.
-        cluster.edit_config(id, |config| {
-            (config.limits.lease_ms, config.limits.pin_deadline_ms) = (Some(4000), Some(4000));
-        })?;
+    let rig = Rig::with_reserve(seeded(60_000), 6).await?;
+    let (load, rng) = (rig.usual_load(), &mut StdRng::seed_from_u64(1));
+    for width in [1, 2] {
+        rig.set("width", width).await?;
+        grow_by_three(&rig, rng).await?;
     }
-    cluster.up().await?;
-    let (admin, history) = (Client::connect(&cluster.client_config()?).await?, dir.join("history"));
-    let identities = Identities { admin, committers: Vec::new(), readers: Vec::new() };
-    let probe = Probe::new(identities, Arc::new(Recorder::create(&history, 0)?));
-    let start = audit::start(&probe).await?;
-    let load = Load::start(&probe, &start, Workload::default());
-
-    let rng = &mut StdRng::seed_from_u64(1);
-    for _ in 0..2 {
-        grow_by_three(&cluster, dir, rng).await?;
-        ensure_none_crashed(&cluster)?;
-        cluster.up().await?;
-        probe.refresh_servers().await?;
+    let overview = eventually(|| rig.probe.client().leaders_overview()).await?;
+    assert_eq!(overview.spread.map(|spread| spread.width), Some(2));
+    for id in rig.members().holders {
+        rig.status_when(id, |status| status.counters["extents"] > 0).await?;
     }
-    load.stop().await;
-    audit::finish(&probe, &start).await;
-    let statuses = probe.client().status().await.into_iter();
-    let parts = statuses.map(|(_, status)| Ok(status?.parts.len())).collect::<Result<Vec<_>>>()?;
-    assert_eq!(parts, [0, 0, 0, 2, 2, 2, 2, 2, 2]);
-
-    drop(stops);
-    for id in cluster.servers() {
-        let mut verify = Command::new(PROGRAM);
-        let output = verify.args(["verify", "--data"]).arg(cluster.data_dir(id)).output().await?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    for id in rig.members().voters {
+        let has_leaves = || {
+            let files = files_under(&rig.cluster.data_dir(id));
+            files.iter().any(|file| file.extension().is_some_and(|it| it == "leaves"))
+        };
+        let kept = || Code::Storage.because(format!("server {id} keeps its base"));
+        eventually(async || if has_leaves() { Err(kept()) } else { Ok(()) }).await?;
     }
-    probe.recorder().flush()?;
-    let report = check(&read_histories(&[history])?, Duration::ZERO)?;
-    ensure!(report.passed(), "{report}");
-    temporary.disable_cleanup(false);
-    Ok(())
+    rig.finish(load).await.map(drop)
 }

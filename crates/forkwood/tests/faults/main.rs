@@ -11,6 +11,7 @@ mod joining;
 mod lagging_follower;
 mod large_blocks;
 mod losing_fork;
+mod lost_holders;
 mod lost_replies;
 mod paused_leader;
 mod pins;

@@ -34,7 +34,7 @@ async fn five_voters_and_two_followers_break_no_promise() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_spread_base_with_a_tiny_window_breaks_no_promise() -> Result<()> {
-    let options = LocalOptions { parts: 2, followers: 1, history_blocks: 3, ..seeded(20_000) };
+    let options = LocalOptions { holders: 6, followers: 1, history_blocks: 3, ..seeded(20_000) };
     let rig = Rig::new(options).await?;
     let load = rig.usual_load();
     rig.inflict(Fault::BRIEF, 15).await?;
@@ -52,18 +52,21 @@ async fn a_spread_base_whose_holders_take_all_clients_breaks_no_promise() -> Res
 
 #[tokio::test(flavor = "multi_thread")]
 async fn followers_that_hold_no_part_break_no_promise() -> Result<()> {
-    let spread = LocalOptions { parts: 2, followers: 2, ..seeded(20_000) };
+    let spread = LocalOptions { holders: 6, followers: 2, ..seeded(20_000) };
     let rig = Rig::new(LocalOptions { history_blocks: 3, ..spread }).await?;
     let load = rig.usual_load();
     rig.inflict(Fault::BRIEF, 15).await?;
     rig.finish(load).await.map(drop)
 }
 
-/// With so short a lease, most of these faults get a server and its pins passed over.
+/// With so short a deadline, most of these faults get a server and its pins passed over.
 #[tokio::test(flavor = "multi_thread")]
-async fn servers_that_the_holders_pass_over_break_no_promise() -> Result<()> {
-    let options = LocalOptions { parts: 2, followers: 1, history_blocks: 3, ..seeded(20_000) };
-    let rig = Rig::configured(options, |config| config.limits.lease_ms = Some(1000)).await?;
+async fn servers_that_the_floor_passes_break_no_promise() -> Result<()> {
+    let options = LocalOptions { holders: 6, followers: 1, history_blocks: 3, ..seeded(20_000) };
+    let rig = Rig::configured(options, |config| {
+        (config.limits.lease_ms, config.limits.pin_deadline_ms) = (Some(1000), Some(1000));
+    })
+    .await?;
     let load = rig.usual_load();
     rig.inflict(&[Fault::Pause, Fault::Partition, Fault::OneWayCalls], 20).await?;
     rig.finish(load).await.map(drop)

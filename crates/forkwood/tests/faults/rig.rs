@@ -63,11 +63,25 @@ impl Rig {
         options: LocalOptions,
         edit: impl Fn(&mut ServerConfig),
     ) -> Result<Self> {
+        Self::start(options, 0, edit).await
+    }
+
+    /// With short leases, and this many machines that can be started as holders.
+    pub async fn with_reserve(options: LocalOptions, reserve: u64) -> Result<Self> {
+        Self::start(options, reserve, forkwood_chaos::shorten_leases).await
+    }
+
+    async fn start(
+        options: LocalOptions,
+        reserve: u64,
+        edit: impl Fn(&mut ServerConfig),
+    ) -> Result<Self> {
         let _turn = CLUSTERS.acquire().await?;
         let mut dir = TempDir::with_prefix("forkwood-faults-")?;
         dir.disable_cleanup(true);
         println!("the logs and the history are in {}", dir.path().display());
-        let testbed = Testbed::start(Path::new(PROGRAM), dir.path(), &options, edit).await?;
+        let testbed =
+            Testbed::with_reserve(Path::new(PROGRAM), dir.path(), &options, reserve, edit).await?;
         Ok(Self { testbed, dir, _turn })
     }
 
@@ -76,7 +90,14 @@ impl Rig {
     }
 
     pub fn nemesis<'a>(&'a self, faults: &'a [Fault], longest_ms: u64) -> Nemesis<'a> {
-        Nemesis { testbed: self, seed: 1, faults, longest_ms, log: &|line| println!("{line}") }
+        Nemesis {
+            testbed: self,
+            seed: 1,
+            faults,
+            longest_ms,
+            late_holders: 0,
+            log: &|line| println!("{line}"),
+        }
     }
 
     pub async fn inflict(&self, faults: &[Fault], seconds: u64) -> Result<()> {

@@ -8,10 +8,7 @@ use forkwood_trees::ServerId;
 #[tokio::test(flavor = "multi_thread")]
 async fn no_block_is_hashed_again_while_the_followers_die_one_by_one() -> Result<()> {
     let options = LocalOptions { parts: 2, followers: 3, ..seeded(20_000) };
-    let rig = Rig::configured(options, |config| {
-        config.takes_clients = config.spread.as_ref().is_some_and(|spread| spread.holds.is_empty());
-    });
-    let rig = rig.await?;
+    let rig = Rig::configured(options, |config| config.takes_clients = config.id.0 > 6).await?;
     let mut alive: Vec<ServerId> = rig.members().all();
     for turn in 0..4 {
         // A follower while there is one, and then a holder.
