@@ -70,6 +70,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [format-2](format-2.md) | Stored leaf hashes, pages for cold reads, and how to upgrade |
 | Checking | [conformance](conformance.md), [model-tests](model-tests.md) | Whether the answers are Aztec's, and a naive model's |
 | | [chaos](chaos.md) | Whether the guarantees hold under faults, and the bugs found |
+| | [long-faults](long-faults.md) | Full and hung disks, lost zones and holders, on real processes |
 | | [library-assumptions](library-assumptions.md) | Whether the libraries do what we assume |
 | | [local-clusters](local-clusters.md) | How tests start and stop real servers |
 | | [quick-ci](quick-ci.md) | How the checks share the cores |

@@ -72,7 +72,8 @@ fn drop_to(now: Situation, quorum: usize, fold_to: BlockNumber) -> BlockNumber {
     let needs = needs.chain(has_unknown_needs.then_some(from));
     let to = wait_for(now, from, needs).min(fold_to);
     if quorum == 0 {
-        return to;
+        // A holder's first fetch needs the time to be reported.
+        return to.min(now.map.floor.fold_to);
     }
     let saved = now.extents_at(fold_to).into_iter().map(|extent| {
         let folds = now.map.holdings(extent).iter().filter_map(|it| now.folded(extent, it));

@@ -1,8 +1,9 @@
 //! Stale, misplaced and missing content is never served or committed, and its server heals.
 
-use crate::rig::{CLUSTERS, PROGRAM};
+use crate::rig::{CLUSTERS, PROGRAM, Rig, seeded};
 use anyhow::{Result, ensure};
 use forkwood_chaos::{damage::Damage, trials::Trials};
+use forkwood_cluster::local::LocalOptions;
 use std::ops::Range;
 use tempfile::TempDir;
 
@@ -32,4 +33,15 @@ async fn with_a_spread_base() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn in_the_history_of_one_of_two_archives() -> Result<()> {
     trials(0..12, 2).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn holders_keep_the_only_copy_when_their_own_files_are_damaged_or_missing() -> Result<()> {
+    let rig = Rig::new(LocalOptions { holders: 2, copies: Some(1), ..seeded(5000) }).await?;
+    for (id, is_missing) in rig.members().holders.into_iter().zip([false, true]) {
+        rig.cluster.kill(id).await?;
+        let file = rig.cluster.data_dir(id).join("extents/holder");
+        if is_missing { std::fs::remove_file(file) } else { std::fs::write(file, "damaged") }?;
+    }
+    rig.finish(None).await.map(drop)
 }

@@ -33,7 +33,7 @@ async fn a_whole_base_is_spread_and_spread_further_through_kills() -> Result<()>
     let overview = eventually(|| rig.probe.client().leaders_overview()).await?;
     assert_eq!(overview.spread.map(|spread| spread.width), Some(2));
     for id in rig.members().holders {
-        rig.status_when(id, |status| status.counters["extents"] > 0).await?;
+        rig.status_when(id, |status| status.counters["held_extents"] > 0).await?;
     }
     for id in rig.members().voters {
         let has_leaves = || {

@@ -4,7 +4,7 @@ use crate::rig::{Rig, commit, seeded, small_block};
 use anyhow::Result;
 use forkwood_chaos::probe::eventually;
 use forkwood_cluster::local::LocalOptions;
-use forkwood_trees::{ServerId, TreeId};
+use forkwood_trees::{Field, ServerId, TreeId, Write};
 
 fn held_by(holders: u64) -> LocalOptions {
     LocalOptions { holders, ..seeded(20_000) }
@@ -69,7 +69,10 @@ async fn a_zone_that_returns_with_an_old_fork_reads_the_tip_after_a_crash() -> R
 
     rig.cluster.kill(zone[1]).await?;
     for number in 30..42 {
-        let tip = returned.commit(small_block(number)).await?;
+        let tip = commit(&builder, small_block(number)).await?;
+        let keys = (0..20).map(|key| Field::from_noise(number << 32 | key));
+        let write = Write::default().with(TreeId::NULLIFIERS, keys);
+        assert!(returned.fork(None).await?.submit(vec![write.into()]).await, "the fork is lost");
         returned.scan(tip.number, TreeId::NULLIFIERS, 0..512).await?;
     }
     rig.finish(None).await.map(drop)

@@ -93,7 +93,7 @@ async fn create(node: &Arc<HolderNode>, charter: Charter) -> Result<()> {
     if node.store().is_err() {
         let made = blocking(move || {
             let genesis = Genesis::from_toml(&String::from_utf8_lossy(&genesis))?;
-            Holder::create(&config.extents_dir(), &genesis, level, &config.store)?;
+            Holder::renew(&config.extents_dir(), &genesis, level, &config.store)?;
             Holder::open(&config.extents_dir(), config.store.clone())
         });
         node.install(made.await?.inspect_err(|error| node.halt(error.clone()))?)?;

@@ -40,7 +40,10 @@ impl Holding {
         let (node, config) = (&holding.0, holding.0.config.clone());
         if Holder::exists(&config.extents_dir()) {
             let open = move || Holder::open(&config.extents_dir(), config.store.clone());
-            node.install(blocking(open).await??)?;
+            match blocking(open).await? {
+                Err(error) if error.code == Code::Corrupt => tracing::warn!(%error, "joining anew"),
+                opened => node.install(opened?)?,
+            }
         }
         node.spawn(duties::run(node.clone()));
         let watched = node.clone();

@@ -32,6 +32,12 @@ pub(super) struct Identity {
     pub stamp: Vec<u8>,
 }
 
+impl Identity {
+    pub fn new(salt: Salt, level: ExtentLevel, genesis: &Genesis) -> Self {
+        Self { name: salt.of_base(), level, genesis: genesis.clone(), stamp: Vec::new() }
+    }
+}
+
 /// Each proved extent's crown, with the salt of the files that it is for.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Crowns(pub Vec<(Salt, Crown)>);

@@ -158,7 +158,7 @@ impl Holder {
     /// it, and should go on being called meanwhile. A copy that is here stays until then, and if
     /// nothing is wrong with that, this does nothing.
     pub async fn take(&self, extent: ExtentId, floor: Floor, donors: Vec<ServerId>) -> Result<()> {
-        self.with_link(move |inner, link| inner.take(link, extent, floor.drop_to, donors)).await
+        self.with_link(move |inner, link| inner.take(link, extent, floor, donors)).await
     }
 
     /// Ceases at once to report an extent as served, and after any fold deletes all that is here of

@@ -33,6 +33,32 @@ impl Holder {
         make(dir, genesis, level, options, |_, _| Ok(()))
     }
 
+    /// [`Holder::create`], unless `dir` is that of a holder whose own file is missing or damaged.
+    /// That one keeps its extents, which are compared with the chain as after any start.
+    pub fn renew(
+        dir: &Path,
+        genesis: &Genesis,
+        level: ExtentLevel,
+        options: &Options,
+    ) -> Result<()> {
+        options.disk.create_dir(dir)?;
+        let lock = options.lock(dir)?;
+        let files = Files::new(&lock.anchored(&options.disk), dir);
+        let has = |name| dir.join(name).exists();
+        let was_a_holder = has(Identity::NAME) || has(Crowns::NAME) || !files.extents()?.is_empty();
+        match files.load::<Identity>() {
+            Ok(Some(_)) => Ok(()),
+            Err(error) if error.code != Code::Corrupt => Err(error),
+            _ if was_a_holder && !has(UNFINISHED) => {
+                files.save(&Identity::new(Salt::random(), level, genesis))
+            }
+            _ => {
+                drop((files, lock));
+                Self::create(dir, genesis, level, options)
+            }
+        }
+    }
+
     /// [`Holder::create`] with these `extents` of block 0, whose trees it returns. It hashes the
     /// other stripes too, unless `source` knows their roots. `progress` is told the number of
     /// leaves so far.
@@ -109,8 +135,7 @@ fn make<T>(
     }
     names.iter().try_for_each(|name| disk.remove_all(&dir.join(name)))?;
     let (files, salt) = (Files::new(disk, dir), Salt::random());
-    let identity =
-        Identity { name: salt.of_base(), level, genesis: genesis.clone(), stamp: Vec::new() };
+    let identity = Identity::new(salt, level, genesis);
     let draft = if marker.exists() { disk.open(&marker)? } else { disk.create(&marker)? };
     draft.set_len(0)?;
     draft.write_at(&identity.sealed(), 0)?;

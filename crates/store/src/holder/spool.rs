@@ -16,17 +16,21 @@ impl Inner {
     /// Pulls up to the floor for each extent that is partly fetched, and can still be finished.
     pub(super) fn spool_slices(&self, link: &Link, floor: Floor) -> Result<()> {
         let entries = self.entries.lock().clone();
-        for (extent, entry) in entries.into_iter().filter(|(_, entry)| entry.is_partial) {
-            let mut after = entry.reached();
-            while (floor.drop_to..floor.fold_to).contains(&after) {
-                let pull = |server| self.pull(link, server, &[extent], after, floor.fold_to);
-                let (Slice { block, .. }, bytes) = self.ask_in_turn(link, pull)?;
-                let disk = &self.files.disk;
-                disk.create_dir(&self.files.path(extent, Place::Spool))?;
-                disk.write_atomic(&self.run_path(extent, after, block), &record::sealed(&bytes))?;
-                self.update(extent, |entry| entry.pulled = Some(block));
-                after = block;
-            }
+        let mut partial = entries.into_iter().filter(|(_, entry)| entry.is_partial);
+        partial.try_for_each(|(extent, _)| self.spool(link, extent, floor))
+    }
+
+    /// The caller holds `work`.
+    pub(super) fn spool(&self, link: &Link, extent: ExtentId, floor: Floor) -> Result<()> {
+        let mut after = self.entry(extent).reached();
+        while (floor.drop_to..floor.fold_to).contains(&after) {
+            let pull = |server| self.pull(link, server, &[extent], after, floor.fold_to);
+            let (Slice { block, .. }, bytes) = self.ask_in_turn(link, pull)?;
+            let disk = &self.files.disk;
+            disk.create_dir(&self.files.path(extent, Place::Spool))?;
+            disk.write_atomic(&self.run_path(extent, after, block), &record::sealed(&bytes))?;
+            self.update(extent, |entry| entry.pulled = Some(block));
+            after = block;
         }
         Ok(())
     }

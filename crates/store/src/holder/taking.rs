@@ -3,7 +3,7 @@
 use super::Inner;
 use super::copies::{Entry, Standing};
 use super::files::Place;
-use crate::base::Cut;
+use crate::base::{Cut, Floor};
 use crate::copy::{PartCopy, PartProgress, Workers, read_progress, save_progress};
 use crate::peers::Link;
 use crate::piece::{Donors, Proved};
@@ -29,7 +29,7 @@ impl Inner {
         &self,
         link: &Link,
         extent: ExtentId,
-        drop_to: BlockNumber,
+        floor @ Floor { drop_to, .. }: Floor,
         donors: Vec<ServerId>,
     ) -> Result<()> {
         self.here.layout(extent.tree)?;
@@ -46,8 +46,9 @@ impl Inner {
         let saved = self.saved_progress(extent).filter(|_| entry.is_partial);
         let mut progress = match saved.filter(|_| entry.reached() >= drop_to) {
             Some(saved) => saved,
-            None => self.begin_fetch(link, extent, drop_to)?,
+            None => self.begin_fetch(link, extent, floor)?,
         };
+        let fetched_bytes = self.piece_bytes.load(Relaxed);
         let (disk, incoming) = (&self.files.disk, self.files.path(extent, Place::Incoming));
         let count = |bytes| _ = self.piece_bytes.fetch_add(bytes, Relaxed);
         let copy = PartCopy {
@@ -60,9 +61,16 @@ impl Inner {
         };
         let save = |it: &PartProgress| save_progress(disk, &self.progress_path(extent), it);
         // Nothing is at that place, so no old stripe makes way, however short the disk is.
-        copy.run((&incoming, &self.files.path(extent, Place::Leaving)), &mut progress, &save)?;
+        let ran =
+            copy.run((&incoming, &self.files.path(extent, Place::Leaving)), &mut progress, &save);
 
         let _work = self.work.lock();
+        let has_nothing = self.piece_bytes.load(Relaxed) == fetched_bytes;
+        if ran.is_err() && has_nothing && progress.manifest.folding.folded > drop_to {
+            // The donors may never get that far.
+            self.abandon_fetch(extent)?;
+        }
+        ran?;
         if self.entry(extent).will_do(drop_to) {
             return self.abandon_fetch(extent);
         }
@@ -89,14 +97,25 @@ impl Inner {
         }
     }
 
-    fn begin_fetch(&self, link: &Link, extent: ExtentId, at: BlockNumber) -> Result<PartProgress> {
+    /// Every donor has reached `drop_to`. But the layers after it are about to go, so their slices
+    /// are pulled at once. If they have gone since the order was given, the donors are further too.
+    fn begin_fetch(&self, link: &Link, extent: ExtentId, floor: Floor) -> Result<PartProgress> {
+        let _work = self.work.lock();
+        let fold_to = floor.fold_to.max(self.served_block().unwrap_or_default());
+        let progress = self.begin_at(link, extent, floor.drop_to)?;
+        match self.spool(link, extent, Floor { fold_to, ..floor }) {
+            Err(error) if error.code == Code::BlockPruned => self.begin_at(link, extent, fold_to),
+            spooled => spooled.and(Ok(progress)),
+        }
+    }
+
+    fn begin_at(&self, link: &Link, extent: ExtentId, at: BlockNumber) -> Result<PartProgress> {
         let unknown =
             || Code::InvalidArgument.because(format!("block {at} is not of this holder's chain"));
         let header = self.final_header(link, at)?;
         let header =
             header.filter(|it| it.trees.len() == self.here.layouts.len()).ok_or_else(unknown)?;
         let progress = PartProgress::new(extent.into(), Cut::Extents(self.level), &header);
-        let _work = self.work.lock();
         self.update(extent, |entry| drop(entry.copy.take_if(|it| it.place == Place::Incoming)));
         self.abandon_fetch(extent)?;
         self.files.disk.create_dir(&self.files.path(extent, Place::Incoming))?;

@@ -52,7 +52,7 @@ async fn extents_come_from_a_whole_base_from_strided_parts_and_from_holders() {
             site.fleet.take(taker, extent, donors).await;
             assert_eq!(
                 site.state(taker, extent),
-                Some((Condition::Joining, site.fleet.floor.drop_to))
+                Some((Condition::Joining, site.fleet.floor.fold_to))
             );
         }
         site.run_to(end).await;
@@ -64,6 +64,26 @@ async fn extents_come_from_a_whole_base_from_strided_parts_and_from_holders() {
     site.history.check(&site.stores[&3], 211).await;
     site.history.check(&site.stores[&4], 211).await;
     assert_eq!([site.folded_leaves(); 3], *site.end().await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fetch_ends_though_its_first_layers_go_just_before_or_after_it_begins() {
+    let mut site = Site::with_copies(growing(52, 18).await, 13, &[12]).await;
+    let (early, late) = (extent(TreeId::NOTES, 0), extent(TreeId::NULLIFIERS, 0));
+    site.fleet.seed(11, &[]).await;
+    site.run_to(6).await;
+    site.commit_to(12).await;
+    let ordered = site.fleet.floor;
+    site.fleet.take(11, early, &[12]).await;
+    site.fleet.stop(11).await;
+    site.run_to(12).await;
+    assert!(site.fleet.floor.drop_to > ordered.drop_to);
+    site.fleet.start(11).await;
+    site.fleet.holder(11).take(late, ordered, vec![ServerId(12)]).await.unwrap();
+    site.run_to(18).await;
+    assert_eq!([early, late].map(|it| site.fleet.serving(it)), [[11, 12], [11, 12]]);
+    site.check().await;
+    site.end().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
