@@ -20,6 +20,8 @@ a thousand holders on one machine. The old design had 10,011 connections at 96 s
 
 - **A server that gave up its second role was never made up for.** Its heartbeats went on, so it was not silent. The table now keeps the time of each server's last report *as a holder*.
 - **A fork server's directory opened as an embedded store.** With no floor it would have deleted layers that no holder had folded, and `export` failed with "no peers". A top without a floor is now refused. The ported tests of `run --data` and `export --data` found it.
+- **The first map was not one that the planner would leave alone.** With 1,000 holders, 42 of 491 extents began to move at once. Dealing now repeats the planner's improvements until there are none.
+- **Reads of the holders shared Raft's four threads.** At a width of 334, on a machine with a load of 150, one builder's 4,000 keys went to 133 holders a tree, and the voters went through nine terms in a minute. Those messages now have threads of their own.
 
 ## The tests of `grow` and of parts, on real processes
 

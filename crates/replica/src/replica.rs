@@ -39,11 +39,12 @@ pub struct Replica {
 }
 
 /// Replication has threads of its own, so that busy forks cannot delay a heartbeat or a commit.
+/// The forks' messages to the holders have others.
 struct Owner {
     node: Arc<Host>,
     roles: Option<Arc<Roles>>,
     holding: Mutex<Option<Holding>>,
-    runtime: Option<Runtime>,
+    runtimes: Vec<Runtime>,
     /// Held from before the first look at the directory until nothing more is done there.
     claim: Mutex<Option<Arc<Claim>>>,
 }
@@ -54,7 +55,7 @@ impl Drop for Owner {
         self.node.replace_run(None).inspect(|run| run.log.abandon());
         self.node.applier.discard();
         self.holding.get_mut().take();
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
     }
 }
 
@@ -66,14 +67,17 @@ impl Replica {
         let unclaimed = config.clone();
         let claim = Mutex::new(Some(config.store.claim(&config.data_dir)?));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads((cores / 2).clamp(2, 4))
-            .thread_name("replica")
-            .enable_all()
-            .build()?;
-        let node = Arc::new(Host::new(Node::new(config, runtime.handle().clone())?));
-        let (runtime, holding) = (Some(runtime), Mutex::default());
-        let mut owner = Owner { node: node.clone(), roles: None, holding, runtime, claim };
+        let start = |name, fewest| {
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            builder.worker_threads((cores / 2).clamp(fewest, 4));
+            builder.thread_name(name).enable_all().build()
+        };
+        let (raft, reads) = (start("replica", 2)?, start("reads", 1)?);
+        let mut node = Node::new(config, raft.handle().clone())?;
+        node.links.reads_runtime = reads.handle().clone();
+        let node = Arc::new(Host::new(node));
+        let (runtimes, holding) = (vec![raft, reads], Mutex::default());
+        let mut owner = Owner { node: node.clone(), roles: None, holding, runtimes, claim };
         let holding = joined(node.runtime.spawn(lifecycle::start(node.clone(), unclaimed)).await)??;
         owner.roles = holding.as_ref().map(|holding| Roles::join(&node, &holding.0));
         owner.holding = holding.into();

@@ -41,7 +41,9 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     let opened = blocking(move || Store::open_if_sound(&config.data_dir, options));
     let store = opened.await.map_err(OpenError::Refused)??;
     let position = Position::of(&store, &node.config).map_err(OpenError::Refused)?;
+    let carrier = node.links.reads_runtime.enter();
     store.connect(node.me.id, StorePeers::new(node));
+    drop(carrier);
     node.applier.install(store, position);
     node.progress.lock().copying = None;
     Ok(())

@@ -55,16 +55,23 @@ pub fn deal(
         let report = HolderReport { site, version, capacity, stalled_ms: 0, extents };
         heartbeats.hear(id, Heartbeat { fork_server: None, holder: Some(report) });
     }
-    let situation = Situation { map: &map, heartbeats: &heartbeats, chain };
-    let (wanted, changes) = (situation.wanted_extents().len(), moves::seed(situation));
+    let wanted = Situation { map: &map, heartbeats: &heartbeats, chain }.wanted_extents().len();
+    // Whatever the planner would move later is moved now, while that costs nothing.
+    loop {
+        let changes = moves::seed(Situation { map: &map, heartbeats: &heartbeats, chain });
+        if changes.is_empty() {
+            break;
+        }
+        changes.iter().for_each(|change| map.change(change));
+        map.extents.values_mut().for_each(|all| all.retain(|holding| holding.copy.is_some()));
+    }
     let copies = map.settings.copies;
-    if changes.len() < wanted * usize::from(copies) {
+    if map.all_holdings().count() < wanted * usize::from(copies) {
         return Err(Code::InvalidArgument.because(format!(
             "{} holders have no room for {copies} copies of {wanted} extents",
             map.holders.len()
         )));
     }
-    changes.iter().for_each(|change| map.change(change));
     map.extents.values_mut().flatten().for_each(|holding| holding.stage = Stage::Serving);
     map.floor.quorum = floor::majority(copies.into()) as u8;
     Ok(map)

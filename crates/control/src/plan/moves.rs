@@ -40,11 +40,14 @@ pub(super) fn assign(now: Situation) -> Vec<Change> {
     moves.into_changes()
 }
 
-/// Assigns everything at once, since nothing has to be fetched.
+/// Assigns, or else improves, everything at once, since nothing has to be fetched.
 pub(super) fn seed(now: Situation) -> Vec<Change> {
     let wanted = now.wanted_extents();
     let mut moves = Moves::new(now, &wanted, BTreeSet::new());
     wanted.iter().for_each(|&extent| moves.fill_seats(extent));
+    if moves.assigned.is_empty() {
+        wanted.iter().for_each(|&extent| moves.improve(extent));
+    }
     moves.into_changes()
 }
 

@@ -47,6 +47,16 @@ fn a_state_is_not_dealt_to_holders_that_have_no_room_for_it() {
 }
 
 #[test]
+fn nothing_that_was_just_dealt_is_moved() {
+    for width in [2, 5, 9, 13, 40] {
+        let layout = Layout::roomy(3 * usize::from(width), width);
+        let mut world = World::new(Layout { level: 22, ..layout }, 0);
+        world.run(MINUTE);
+        assert_eq!((width, world.fetched(), world.health().extents.moving), (width, 0, 0));
+    }
+}
+
+#[test]
 fn a_holder_that_is_back_within_the_deadline_fetches_nothing() {
     let mut world = world();
     world.stop(first_in_use(&world), 8 * MINUTE);

@@ -61,6 +61,8 @@ pub struct Links {
     pub(super) config: Arc<ReplicaConfig>,
     pub(super) position: watch::Receiver<Arc<Position>>,
     runtime: Handle,
+    /// For [`Links::ask`], whose calls grow with the clients' load.
+    pub reads_runtime: Handle,
     /// Addresses of voters whose entry is not applied here yet.
     heard_of: Mutex<HashMap<ServerId, String>>,
     links: Mutex<HashMap<ServerId, Link>>,
@@ -78,7 +80,18 @@ impl Links {
         runtime: Handle,
     ) -> Self {
         let (heard_of, links, suspects, sent_bytes, own) = Default::default();
-        Self { config, position, runtime, heard_of, links, suspects, sent_bytes, own }
+        let reads_runtime = runtime.clone();
+        Self {
+            config,
+            position,
+            runtime,
+            reads_runtime,
+            heard_of,
+            links,
+            suspects,
+            sent_bytes,
+            own,
+        }
     }
 
     pub fn learn(&self, voters: &Voters) {
@@ -192,7 +205,8 @@ impl Links {
         if let Some(open) = link.rpc_connection.as_ref().filter(|it| it.renew()) {
             return Ok(open.clone());
         }
-        let started = RpcConnection::start(self.dialer(&link), link.cut.clone(), &self.runtime);
+        let started =
+            RpcConnection::start(self.dialer(&link), link.cut.clone(), &self.reads_runtime);
         Ok(link.rpc_connection.insert(started).clone())
     }
 

@@ -74,6 +74,7 @@ impl HeldParts {
         let keys = match old.map(|old| old.keys.clone()) {
             Some(keys) if stripes.is_empty() && leaves.newer.is_empty() => {
                 keys.set_parts(&parts);
+                keys.sync()?;
                 keys
             }
             old => {
