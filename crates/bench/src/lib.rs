@@ -9,6 +9,7 @@ mod audit;
 mod chain;
 mod connection;
 mod coordinator;
+mod distance;
 mod expected;
 mod fork;
 mod history;
@@ -40,6 +41,7 @@ pub mod data {
 
 pub use assignment::Identity;
 pub use audit::Audited;
+pub use distance::Distance;
 pub use latencies::Percentiles;
 pub use outcome::Kind;
 pub use rendezvous::Team;

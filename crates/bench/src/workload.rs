@@ -63,6 +63,9 @@ pub struct Workload {
     pub reorg_depth: Span<u64>,
     pub racers: u32,
     pub ahead: u32,
+    pub round_trip_ms: u64,
+    /// 0 is no limit.
+    pub link_mbit_s: u64,
 }
 
 /// A number, or `[min, max]` to draw from afresh each time.
@@ -156,6 +159,8 @@ impl Default for Workload {
             reorg_depth: Span::Exactly(1),
             racers: 1,
             ahead: 0,
+            round_trip_ms: 0,
+            link_mbit_s: 0,
         }
     }
 }
@@ -234,6 +239,7 @@ impl Workload {
         within("diverge_at", self.diverge_at.ends(), 0.0, 1.0)?;
         within("slot_period_ms", [self.slot_period_ms as f64; 2], 1.0, MAX_MS as f64)?;
         within("start_spread_ms", [self.start_spread_ms as f64; 2], 0.0, MAX_MS as f64)?;
+        within("round_trip_ms", [self.round_trip_ms as f64; 2], 0.0, 10_000.0)?;
         within("hold_ms", whole(self.hold_ms), 0.0, MAX_MS as f64)?;
         within("reorg_depth", whole(self.reorg_depth), 1.0, 1e6)?;
         within("bulk_leaves", whole(self.bulk_leaves), 1.0, MAX_BLOCK_LEAVES)?;

@@ -10,6 +10,7 @@ mod transfers;
 mod writes;
 
 use crate::assignment::{Identity, Role};
+use crate::distance::Distance;
 use crate::message::{Assignment, News, Notice, Round};
 use crate::{Execution, Options, Workload, history::History, recipe::Origin, tally::process_cpu};
 use anyhow::{Context, Result};
@@ -20,6 +21,7 @@ use roles::Turn;
 use shared::Shared;
 use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
@@ -39,6 +41,7 @@ pub struct Worker {
     slot: Option<u32>,
     records: bool,
     _ends_on_drop: DropGuard,
+    _relays: Vec<JoinSet<()>>,
 }
 
 /// A round that is under way. Dropping it stops its clients.
@@ -66,11 +69,22 @@ impl Worker {
         news: mpsc::Sender<News>,
     ) -> Result<Self> {
         sleep(pause).await;
+        let distance = Distance::of(workload);
+        let mut servers = Vec::new();
+        if distance.is_some() {
+            let described = connect_with_retries(config).await?.servers();
+            servers.extend(described.into_iter().map(|server| server.address));
+        }
+        let servers = &servers;
         let connect = |(role, number)| async move {
             let mut config = config.clone();
             if let Some(issue) = &options.identities {
                 config.tls = Some(issue(&Identity::of((role, number), workload))?);
             }
+            let relays = match distance {
+                Some(distance) => distance.impose_on(&mut config, servers).await?,
+                None => JoinSet::new(),
+            };
             let client = connect_with_retries(&config).await?;
             let is_in_a_crowd = role == Role::Validator && workload.validators > CROWD;
             if is_in_a_crowd || role == Role::HistoryReader {
@@ -78,10 +92,11 @@ impl Worker {
             }
             // Dials its favourite, which all validators would otherwise do in the same instant.
             _ = client.tip().await;
-            anyhow::Ok((role, number, client))
+            anyhow::Ok(((role, number, client), relays))
         };
         let clients = stream::iter(actors).map(connect).buffered(CONNECTING_AT_ONCE);
-        let clients = clients.try_collect().await.context("connecting the workload's clients")?;
+        let (clients, _relays) =
+            clients.try_collect().await.context("connecting the workload's clients")?;
         let shared = Arc::new(Shared {
             workload: workload.clone(),
             origin,
@@ -99,7 +114,15 @@ impl Worker {
             cpu_tallied: process_cpu().into(),
         });
         let _ends_on_drop = shared.ending.clone().drop_guard();
-        Ok(Self { shared, clients, rounds: HashMap::new(), slot: None, records, _ends_on_drop })
+        Ok(Self {
+            shared,
+            clients,
+            rounds: HashMap::new(),
+            slot: None,
+            records,
+            _ends_on_drop,
+            _relays,
+        })
     }
 
     pub async fn follow(mut self, batches: impl Stream<Item = Result<Vec<Notice>>>) -> Result<()> {
