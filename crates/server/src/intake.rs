@@ -5,7 +5,7 @@
 
 use crate::admission::{Holder, Permit};
 use bytes::Bytes;
-use forkwood_proto::wire::{Broken, MAX_STREAMS, Source};
+use forkwood_proto::wire::{Broken, CONNECTION_WINDOW_BYTES, MAX_STREAMS, Source};
 use forkwood_trees::Result;
 use h2::RecvStream;
 use parking_lot::Mutex;
@@ -44,10 +44,16 @@ pub(crate) struct Intake {
     entries: Entry,
     resets: Arc<Resets>,
     /// Taken since the last [`Intake::settle`].
-    frames: usize,
+    taken: Taken,
     /// The library's tables never shrink, so their largest size is charged for good.
     tables_bytes: usize,
     tables: Option<Permit>,
+}
+
+#[derive(Default)]
+struct Taken {
+    frames: usize,
+    bytes: u64,
 }
 
 impl Intake {
@@ -58,7 +64,7 @@ impl Intake {
             stirred: Arc::default(),
             entries: Entry::default(),
             resets: Arc::default(),
-            frames: 0,
+            taken: Taken::default(),
             tables_bytes: 0,
         }
     }
@@ -77,21 +83,28 @@ impl Intake {
                 last_arrival: Instant::now(),
             })
         });
-        self.frames += queue.lock().fill();
+        queue.lock().fill(&mut self.taken);
         Body { queue, entry: self.entries.clone(), resets: self.resets.clone() }
     }
 
-    /// Call it whenever the connection has been polled. After an error, close the connection.
-    pub fn settle(&mut self) -> Result<()> {
+    /// Call it whenever the connection has been polled. Gives the bytes of requests that have come
+    /// since the last call. After an error, close the connection.
+    pub fn settle(&mut self) -> Result<u64> {
         self.fill_queues();
-        let frames = std::mem::take(&mut self.frames);
+        let taken = std::mem::take(&mut self.taken);
         let entries = Arc::strong_count(&self.entries) + self.count_resets();
-        let bytes = frames * FRAME_BYTES + entries * ENTRY_BYTES;
-        if bytes <= self.tables_bytes {
-            return Ok(());
+        let bytes = taken.frames * FRAME_BYTES + entries * ENTRY_BYTES;
+        if bytes > self.tables_bytes {
+            self.tables_bytes = bytes;
+            charge(&mut self.tables, bytes)?;
         }
-        self.tables_bytes = bytes;
-        charge(&mut self.tables, bytes)
+        Ok(taken.bytes)
+    }
+
+    /// The widest window with which all streams fit in the account, and in the connection's window.
+    pub fn room_per_stream_bytes(&self) -> u64 {
+        let in_account = self.holder.as_ref().map_or(u64::MAX, |it| it.room_per_stream_bytes());
+        in_account.min(u64::from(CONNECTION_WINDOW_BYTES) / Arc::strong_count(&self.entries) as u64)
     }
 
     fn count_resets(&self) -> usize {
@@ -108,7 +121,7 @@ impl Intake {
         let stirred = std::mem::take(&mut *self.stirred.lock());
         for queue in stirred.iter().filter_map(Weak::upgrade) {
             let mut queue = queue.lock();
-            self.frames += queue.fill();
+            queue.fill(&mut self.taken);
             let reader = queue.reader.take();
             drop(queue);
             reader.into_iter().for_each(Waker::wake);
@@ -154,19 +167,18 @@ struct Queue {
 }
 
 impl Queue {
-    /// Returns the number of frames taken.
-    fn fill(&mut self) -> usize {
-        let mut frames = 0;
+    fn fill(&mut self, taken: &mut Taken) {
+        let bytes_before = self.bytes;
         while let Ok(stream) = &mut self.stream
             && let Poll::Ready(frame) = stream.poll_data(&mut Context::from_waker(&self.notifier))
         {
-            frames += 1;
+            taken.frames += 1;
             match frame.map(|data| self.push(&data?)) {
                 Some(Ok(())) => {}
                 end => self.stream = Err(end.and_then(Result::err)),
             }
         }
-        frames
+        taken.bytes += (self.bytes - bytes_before) as u64;
     }
 
     fn push(&mut self, data: &[u8]) -> Result<(), Broken> {

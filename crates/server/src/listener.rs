@@ -15,11 +15,12 @@ use crate::{
     writes::Audience,
 };
 use bytes::Bytes;
-use forkwood_proto::wire::{self, Counted, Socket};
+use forkwood_proto::wire::{self, Counted, Socket, Window};
 use forkwood_replica::RPC_MARK;
 use forkwood_store::Share;
 use forkwood_trees::Result;
 use h2::{Ping, PingPong};
+use parking_lot::Mutex;
 use rustix::{
     io::ioctl_fionread,
     net::{RecvFlags, recv},
@@ -30,7 +31,7 @@ use std::{
     io::ErrorKind,
     sync::Arc,
     task::{Poll, ready},
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{
     io::{AsyncBufReadExt, BufReader, Interest},
@@ -237,6 +238,7 @@ async fn serve_connection(
             .handshake::<_, Bytes>(socket.clone());
         let mut connection = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let pings = connection.ping_pong().expect("the pings are taken only here");
+        let window = Mutex::new(Window::default());
         let calls = poll_fn(|cx| {
             let mut is_first = true;
             while let Poll::Ready(call) = connection.poll_accept(cx) {
@@ -245,14 +247,21 @@ async fn serve_connection(
                 let request = request.map(|body| intake.take_on(body));
                 router.start(&caller, request, respond, std::mem::take(&mut is_first));
             }
-            intake.settle()?;
+            let mut window = window.lock();
+            window.note_received(intake.settle()?, Instant::now());
+            let set = |bytes| connection.set_initial_window_size(bytes);
+            if !is_peer && window.adjust(|| intake.room_per_stream_bytes(), set) {
+                // A client that was slow to answer its first ping may be near after all.
+                caller.connection.pulse.wanted.notify_one();
+                cx.waker().wake_by_ref();
+            }
             ready!(socket.poll_uncork(cx))?;
             Poll::<Result<(), Failure>>::Pending
         });
         tokio::select! {
             biased;
             ended = calls => ended,
-            dead = until_dead(pings, &caller.connection.pulse) => Err(dead),
+            dead = until_dead(pings, &caller.connection.pulse, &window) => Err(dead),
         }
     };
     let ended = tokio::select! {
@@ -276,15 +285,17 @@ pub(crate) async fn until_void(pass: Option<Pass>) -> Failure {
 }
 
 /// Returns once the other end has gone deaf. Its forks stay, for as long as their leases.
-async fn until_dead(mut pings: PingPong, pulse: &Pulse) -> Failure {
+async fn until_dead(mut pings: PingPong, pulse: &Pulse, window: &Mutex<Window>) -> Failure {
     loop {
-        sleep(SHORTEST_PING_PERIOD).await;
-        let _or_it_is_time = timeout(PING_PERIOD, pulse.wanted.notified()).await;
+        let pinged = Instant::now();
         pulse.await_answer();
         match timeout(PING_PERIOD, pings.ping(Ping::opaque())).await {
             Ok(Ok(_)) => pulse.note_answer(),
             Ok(Err(error)) => return error.into(),
             Err(_) => return "it does not answer pings".into(),
         }
+        window.lock().note_round_trip(pinged.elapsed());
+        sleep(SHORTEST_PING_PERIOD).await;
+        let _or_it_is_time = timeout(PING_PERIOD, pulse.wanted.notified()).await;
     }
 }

@@ -13,6 +13,7 @@ import { Call } from './call.js';
 import { Unreachable } from './failure.js';
 import { Health } from './health.js';
 import { bytesReceived, isLoopback, openSocket, shielded } from './socket.js';
+import { STREAM_WINDOW_BYTES, Window } from './window.js';
 
 /**
  * Silence is counted in ticks of this client's own timer, not by the clock, so that a blocked event
@@ -35,8 +36,6 @@ const DIAL_TICKS_AFTER_SILENCE = 2 * TICKS;
  * So an answer that is this much later than a round trip is followed by a ping, which shows the gap.
  */
 const LOSS_PROBE_MS = 15;
-/** A server keeps this much of a fork's responses for a resume, so no more may be on its way. */
-const STREAM_WINDOW_BYTES = 256 << 10;
 const CONNECTION_WINDOW_BYTES = 1 << 30;
 
 export class Connection {
@@ -76,6 +75,11 @@ export class Connection {
       settings: { enablePush: false, initialWindowSize: STREAM_WINDOW_BYTES },
       // In megabytes. Node refuses streams beyond it, and each fork bounds its own bytes.
       maxSessionMemory: 1 << 20,
+    });
+    const window = new Window();
+    this.#socket.on('data', ({ length }) => {
+      const initialWindowSize = window.grownBy(length, this.#roundTripMs);
+      if (initialWindowSize && this.isOpen) this.#session.settings({ initialWindowSize });
     });
     // Only the watch's timer keeps the process alive, so an idle client does not.
     this.#socket.unref();
@@ -240,7 +244,7 @@ export class Connection {
   #bytesOnTheirWay(): number {
     // A request that has arrived explains no silence, however long it runs.
     if (this.#socket.bytesWritten - this.#arrivedBytes < SMALL_UPLOAD_BYTES) return 0;
-    // Flow control lets no more than a window of each call be on its way.
+    // On a slow link, flow control lets no more than a window of each call be on its way.
     const add = (sum: number, call: Call) =>
       sum + Math.min(call.unansweredBytes, STREAM_WINDOW_BYTES);
     return [...this.#calls].reduce(add, 0);

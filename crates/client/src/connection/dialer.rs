@@ -114,7 +114,8 @@ impl Dialer {
             Err(_) => health.penalise(Penalty::Long),
         }
         let Greeted { requests, driver, pings, round_trip } = greeted?;
-        let driver = Driver::new(driver);
+        watch.window.lock().note_round_trip(round_trip);
+        let driver = Driver::new(driver, watch.clone());
 
         let connection = Connection {
             requests,

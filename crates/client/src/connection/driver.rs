@@ -4,6 +4,7 @@
 //! a row that wake each other, and for a fourth it wakes another thread. From a response to the
 //! next request, this task would be that fourth.
 
+use super::liveness::Watch;
 use crate::wire::Socket;
 use futures::{FutureExt, task::AtomicWaker};
 use parking_lot::Mutex;
@@ -14,6 +15,7 @@ use std::{
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     task::{Context, Poll, Wake, Waker},
+    time::Instant,
 };
 
 pub(super) type Http2 = h2::client::Connection<Box<dyn Socket>>;
@@ -32,6 +34,7 @@ struct Shared {
 struct State {
     http2: Option<Http2>,
     has_ended: bool,
+    watch: Arc<Watch>,
 }
 
 #[derive(Default)]
@@ -50,8 +53,8 @@ impl Wake for Notifier {
 }
 
 impl Driver {
-    pub fn new(http2: Http2) -> Self {
-        let state = Mutex::new(State { http2: Some(http2), has_ended: false });
+    pub fn new(http2: Http2, watch: Arc<Watch>) -> Self {
+        let state = Mutex::new(State { http2: Some(http2), has_ended: false, watch });
         let notifier = Arc::<Notifier>::default();
         Self(Arc::new(Shared { state, waker: notifier.clone().into(), notifier }))
     }
@@ -86,7 +89,17 @@ impl Driver {
 impl State {
     fn poll(&mut self, waker: &Waker) -> Poll<()> {
         if let Some(http2) = self.http2.as_mut().filter(|_| !self.has_ended) {
-            let _ = std::task::ready!(http2.poll_unpin(&mut Context::from_waker(waker)));
+            let mut noted_bytes = self.watch.received();
+            while http2.poll_unpin(&mut Context::from_waker(waker)).is_pending() {
+                let (mut window, received_bytes) =
+                    (self.watch.window.lock(), self.watch.received());
+                window.note_received(received_bytes - noted_bytes, Instant::now());
+                noted_bytes = received_bytes;
+                // A client is sent only what it has asked for.
+                if !window.adjust(|| u64::MAX, |bytes| http2.set_initial_window_size(bytes)) {
+                    return Poll::Pending;
+                }
+            }
         }
         self.has_ended = true;
         Poll::Ready(())

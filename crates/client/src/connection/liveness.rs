@@ -1,9 +1,10 @@
 //! Telling a silent server, or a dead connection, from one that is merely idle, distant or slow.
 
 use super::{Dialer, Health};
-use crate::wire::{STREAM_WINDOW_BYTES, Traffic};
+use crate::wire::{STREAM_WINDOW_BYTES, Traffic, Window};
 use h2::{Ping, PingPong};
 use http::uri::Authority;
+use parking_lot::Mutex;
 use std::{
     future::poll_fn,
     sync::{
@@ -29,6 +30,7 @@ const SMALL_UPLOAD_BYTES: u64 = 4 << 10;
 #[derive(Default)]
 pub(super) struct Watch {
     pub traffic: Arc<Traffic>,
+    pub window: Mutex<Window>,
     /// Calls that wait for the server. An idle connection is not watched, and costs nothing.
     waiting: AtomicUsize,
     /// What those calls have sent and had no answer to.
@@ -58,7 +60,7 @@ impl Drop for Waiting<'_> {
 
 impl Watch {
     pub fn waiting(&self, unanswered_bytes: usize) -> Waiting<'_> {
-        // Flow control lets no more than this be on its way.
+        // On a slow link, flow control lets no more than this be on its way.
         let bytes = unanswered_bytes.min(STREAM_WINDOW_BYTES as usize);
         self.unanswered_bytes.fetch_add(bytes, Relaxed);
         self.received_before_call.store(self.received(), Relaxed);
@@ -72,7 +74,7 @@ impl Watch {
         self.waiting.load(Relaxed) > 0
     }
 
-    fn received(&self) -> u64 {
+    pub fn received(&self) -> u64 {
         self.traffic.bytes_received.load(Relaxed)
     }
 
@@ -148,6 +150,7 @@ impl Watchdog<'_> {
 
     fn note_round_trip(&mut self, round_trip: Duration) {
         self.round_trip = self.round_trip.min(round_trip);
+        self.watch.window.lock().note_round_trip(round_trip);
         if round_trip < self.dialer.tick() {
             self.health.replacements.store(0, Relaxed);
         }

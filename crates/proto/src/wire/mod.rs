@@ -13,6 +13,7 @@ mod ops;
 mod proposals;
 mod protobuf;
 mod socket;
+mod window;
 
 pub use convert::{
     cluster_header, from_status, id_from_bytes, is_verdict, to_status, verdict_or_unknown,
@@ -25,6 +26,7 @@ pub use ops::{
     WireOp, WriteDigest, decode_op, decode_write, encode_write, is_worth_a_digest, require_values,
 };
 pub use socket::{Counted, Socket, Traffic, tune};
+pub use window::Window;
 
 use forkwood_trees::{Code, Op, Read, Result, SharedKeys};
 use std::ops::Add;
@@ -63,10 +65,10 @@ pub const MAX_LOOKUPS: usize = 1 << 21;
 const LOOKUPS_PER_LEAF: usize = 17;
 const LOOKUPS_PER_VALUE: usize = 5;
 
-// Fixed windows, the connection's large enough for all its streams: with HTTP/2's defaults, one
-// stream that nobody reads hangs the others.
-/// How much one stream may send ahead of its reader.
+/// How much one stream may send ahead of its reader, at first and at least. See [`Window`].
 pub const STREAM_WINDOW_BYTES: u32 = 256 << 10;
+/// How far that grows, here and in gRPC's own libraries.
+pub const MAX_STREAM_WINDOW_BYTES: u32 = 16 << 20;
 /// The forks and calls that one connection carries at once.
 pub const MAX_STREAMS: u32 = 8000;
 /// Room for the windows of all streams, so that one that is not read blocks no other.

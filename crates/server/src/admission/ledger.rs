@@ -255,6 +255,17 @@ impl Ledger {
         claim.client.levels().find(|&level| is_full(level)).map_or(Ok(()), Err)
     }
 
+    /// What each stream of a client may send ahead. If all streams did, they would fill half of the
+    /// room that is left under the limits.
+    pub fn room_per_stream_bytes(&self, client: ClientId) -> u64 {
+        let room_at = |level| {
+            let held = self.held(level);
+            let streams = held.counts[Use::Call as usize] + held.counts[Use::Fork as usize];
+            self.limit_bytes(level).saturating_sub(held.total_bytes()) / (2 * (streams + 1))
+        };
+        client.levels().map(room_at).min().expect("a client has levels")
+    }
+
     /// The most connections, calls or forks at a level.
     pub fn count_limit(&self, level: Level, usage: Use) -> u64 {
         let all = self.sizes.count_limits[usage as usize];

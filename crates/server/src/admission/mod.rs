@@ -230,6 +230,11 @@ impl Holder {
         self.reserve(class, Use::Work, bytes, growth_bytes).await
     }
 
+    /// The widest window that the account can afford for each of a connection's streams.
+    pub fn room_per_stream_bytes(&self) -> u64 {
+        self.ledger().lock().room_per_stream_bytes(self.account.id)
+    }
+
     /// A permit for no bytes yet, which [`Permit::resize`] can grow.
     pub fn for_messages(self: &Arc<Self>) -> Permit {
         self.permit(Use::Message, 0)

@@ -3,13 +3,13 @@
 
 use crate::stream::Encoded;
 use bytes::Bytes;
-use forkwood_proto::wire::{MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
+use forkwood_proto::wire::{MAX_FRAME_BYTES, MAX_STREAM_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 use std::collections::VecDeque;
 
-/// With the window that our clients use, no more than this is sent and not yet taken in.
+/// With the window that our clients start with, no more than this is sent and not yet taken in.
 const IN_FLIGHT_BYTES: usize = (STREAM_WINDOW_BYTES + 2 * MAX_FRAME_BYTES) as usize;
-/// gRPC's own windows grow up to 16 MiB. This much is kept for as long as memory is free.
-const MOST_IN_FLIGHT_BYTES: usize = (16 << 20) + IN_FLIGHT_BYTES;
+/// The same with the widest window. This much is kept for as long as memory is free.
+const MOST_IN_FLIGHT_BYTES: usize = MAX_STREAM_WINDOW_BYTES as usize + IN_FLIGHT_BYTES;
 const IN_FLIGHT_RESPONSES: usize = 1024;
 
 /// The latest responses, with consecutive numbers.
