@@ -76,11 +76,6 @@ export class Client implements AsyncDisposable {
   }
 
   /** @internal */
-  get validatorServers(): number[] {
-    return this.#cluster.validatorServers;
-  }
-
-  /** @internal */
   get leaseMs(): number | undefined {
     return this.#cluster.leaseMs;
   }
@@ -135,16 +130,17 @@ export class Client implements AsyncDisposable {
    * no archive, unless it was opened on one.
    * @internal
    */
-  atParentOf({ proposal, base }: Pick<Fork, 'proposal' | 'base'>, server?: number): View {
-    if (proposal) {
-      const id = proposalId(proposal.id);
+  atParentOf(fork: Pick<Fork, 'proposal' | 'base'>, routing: Routing = {}): NamedView {
+    if (fork.proposal) {
+      const id = proposalId(fork.proposal.id);
       return new NamedView(this.genesis, { proposal: id }, (call) =>
-        this.#proposals.onReader(id, call, { server }),
+        this.#proposals.onReader(id, call, routing),
       );
     }
-    const block = this.#cluster.archives.hasTaken(base.number) ? base.number : undefined;
-    return new Snapshot(this.genesis, base.number, (call) =>
-      this.#cluster.onFirst(call, { server, block }),
+    const { number } = fork.base;
+    const block = this.#cluster.archives.hasTaken(number) ? number : undefined;
+    return new Snapshot(this.genesis, number, (call) =>
+      this.#cluster.onFirst(call, { ...routing, block }),
     );
   }
 

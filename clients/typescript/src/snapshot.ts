@@ -1,6 +1,7 @@
 // Reads at a block or a proposal. They hold nothing on a server, so any server may answer each of them.
 
 import { Batcher } from './batcher.js';
+import { type Field, pack } from './field.js';
 import * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
 import type { Parent } from './pipeline.js';
@@ -18,7 +19,7 @@ export class NamedView extends View {
   readonly #batcher: Batcher<PendingOp>;
 
   /** @internal */
-  constructor(genesis: Genesis, state: Parent, route: Route) {
+  constructor(genesis: Genesis, private readonly state: Parent, private readonly route: Route) {
     super(genesis);
     const head = encode(proto.ReadRequest, state);
     const send = (request: Request) =>
@@ -34,6 +35,16 @@ export class NamedView extends View {
       const requests: Request[] = [];
       for (const op of ops) enqueue(requests, op);
       for (const request of requests) send(request).catch((error) => request.reject(error));
+    });
+  }
+
+  /** @internal Has the servers that take validators look these keys up, as `sharedValues` does. */
+  publishKeys(tree: string, keys: readonly Field[]): Promise<void> {
+    const form = proto.Get_Form.SHARED_VALUES;
+    const value = { tree: this.genesis.id(tree), keys: pack(keys), form };
+    const request = encode(proto.ReadRequest, { ...this.state, ops: [{ op: { $case: 'get', value } }] });
+    return this.route(async (link, maxLagMs) => {
+      await link.unary('PublishKeys', [request], proto.Empty, maxLagMs);
     });
   }
 

@@ -24,7 +24,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
                 eprintln!("transfer {number} has failed");
             }
         }
-        let (roots, keys) = (view.publish().await?, view.publish_keys());
+        let (keys, roots) = (view.publish_keys(), view.publish().await?);
         let proposal = Proposal { base: view.base().number, transfers, roots, keys };
 
         // A real builder would send the proposal now, and wait for the validators' votes.

@@ -54,7 +54,7 @@ fn role_for(path: &str) -> Access {
         }
         Some("Describe" | "Fork" | "Read" | "Tip" | "GetHeader" | "CanonicalAt") => Access::Reader,
         Some("WatchTip" | "Events" | "Changes" | "Status" | "Overview") => Access::Reader,
-        Some("GetProposal" | "ReleaseProposal") => Access::Reader,
+        Some("GetProposal" | "ReleaseProposal" | "PublishKeys") => Access::Reader,
         Some(_) => Access::Admin,
         None if path.starts_with("/grpc.health.") || path.starts_with(REFLECTION_PATH) => {
             Access::Reader
@@ -162,8 +162,8 @@ impl Router {
         let path = request.uri().path();
         let role = role_for(path);
         let is_fork = path == wire::FORK_PATH;
-        let is_read = path == wire::READ_PATH;
-        if is_fork || is_read {
+        let publishes_keys = path == wire::PUBLISH_KEYS_PATH;
+        if is_fork || publishes_keys || path == wire::READ_PATH {
             let max_lag = MaxLag::of(request.headers());
             let refusals = self.node.counters.refusals.clone();
             let (body, connection) = (request.into_body(), caller.connection.clone());
@@ -182,7 +182,7 @@ impl Router {
                     (call, ahead),
                 ));
             }
-            let mut read = Box::pin(reads::serve(node, caller, max_lag, stream));
+            let mut read = Box::pin(reads::serve(node, caller, max_lag, stream, publishes_keys));
             if !may_run_here || (&mut read).now_or_never().is_none() {
                 self.node.spawn(read);
             }

@@ -55,6 +55,7 @@ mod calls;
 mod commands;
 mod cursors;
 mod events;
+mod key_lists;
 mod proposals;
 mod reads;
 mod service;

@@ -1,7 +1,9 @@
-//! The `Read` call: reads at a block or a proposal.
+//! The `Read` call: reads at a block or a proposal. `PublishKeys` is one that other servers run too,
+//! and whose answers are not sent.
 
 use crate::{
     admission::Reservation,
+    key_lists,
     lag::MaxLag,
     node::{Caller, Node},
     stream::{self, Stream, refusal},
@@ -17,12 +19,18 @@ use tokio::time::sleep;
 /// The time for the whole call, so that a caller that stalls holds its memory no longer.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub(crate) async fn serve(node: Arc<Node>, caller: Caller, max_lag: MaxLag, mut stream: Stream) {
+pub(crate) async fn serve(
+    node: Arc<Node>,
+    caller: Caller,
+    max_lag: MaxLag,
+    mut stream: Stream,
+    publishes_keys: bool,
+) {
     let result = match Reservation::take(&caller.account) {
         Err(refusal) => Err(refusal),
         Ok(place) => tokio::select! {
             biased;
-            result = answer(&node, &caller, max_lag, &place, &mut stream) => result,
+            result = answer(&node, &caller, max_lag, &place, &mut stream, publishes_keys) => result,
             evicted = place.holder().until_evicted() => Err(evicted),
             () = sleep(READ_TIMEOUT) => Err(Code::Unavailable.because("the read took too long")),
         },
@@ -44,6 +52,7 @@ async fn answer(
     max_lag: MaxLag,
     place: &Arc<Reservation>,
     stream: &mut Stream,
+    publishes_keys: bool,
 ) -> Result<()> {
     place.holder().responds_on(&stream.connection);
     let not_reads = || Code::InvalidArgument.because("`Read` takes one request, of reads only");
@@ -60,6 +69,10 @@ async fn answer(
     let as_read = |op| if let Op::Read(read) = op { Ok(read) } else { Err(not_reads()) };
     let reads = batch.ops.drain(..).map(as_read).collect::<Result<Vec<_>>>()?;
 
+    if publishes_keys && (batch.has_refusals() || !reads.iter().all(key_lists::is_list)) {
+        let why = "`PublishKeys` takes only `get` of SHARED_VALUES, with valid `keys`";
+        return Err(Code::InvalidArgument.because(why));
+    }
     let at = match (block, proposal) {
         (Some(block), None) => Parent::Block(BlockNumber(block)),
         (None, Some(id)) => Parent::Proposal(id),
@@ -75,6 +88,14 @@ async fn answer(
         Parent::Block(block) => node.replica.store()?.snapshot(block)?,
         Parent::Proposal(id) => node.proposal(id, caller, max_lag).await?.snapshot()?,
     };
+    if publishes_keys {
+        unless_broken(stream, Box::pin(key_lists::publish(node, caller, at, snapshot, reads)))
+            .await?;
+        drop(request_memory);
+        let body = ResponseBody::Answers { answers: Vec::new(), write_was_known: false };
+        let empty = stream::encode(Response { seq: 0, body }, None, memory, place).await;
+        return stream.send(empty.bytes, place.holder()).await.map_err(refusal);
+    }
     let answers = tokio::select! {
         biased;
         answers = snapshot.try_read_as(&caller.cpu, reads) => answers?,

@@ -19,9 +19,6 @@ import { ExecutorState } from './state.js';
 import { ViewTrees } from './trees.js';
 import { Writer } from './writer.js';
 
-/** A list is about a megabyte, so the validators on any further servers send it themselves. */
-const MAX_SERVERS_TOLD = 8;
-
 export interface ViewOptions extends Omit<ForkOptions, 'replayable'> {
   /**
    * The view keeps at least this many of the keys that it has read from the base, and at most twice
@@ -172,17 +169,16 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
 
   /**
    * `keysRead` for a proposer, whose keys are no secret any more. It also sends them, in the
-   * background, to the servers that take validators, so that no validator has to.
+   * background, to the servers that take validators, so that no validator has to. Call it before
+   * you wait for `publish`, so that they arrive in time.
    */
   publishKeys(): KeyList {
     const list = this.keysRead();
-    for (const server of this.client.validatorServers.slice(0, MAX_SERVERS_TOLD)) {
-      const parent = this.client.atParentOf(this.fork, server);
-      for (const [tree, keys] of Object.entries(list)) {
-        for (let at = 0; at < keys.length; at += KEYS_PER_READ) {
-          // A server that misses it is sent the list by a validator.
-          parent.sharedValues(tree, keys.slice(at, at + KEYS_PER_READ)).catch(() => {});
-        }
+    const parent = this.client.atParentOf(this.fork, { toValidators: true });
+    for (const [tree, keys] of Object.entries(list)) {
+      for (let at = 0; at < keys.length; at += KEYS_PER_READ) {
+        // A server that misses it is sent the list by a validator.
+        parent.publishKeys(tree, keys.slice(at, at + KEYS_PER_READ)).catch(() => {});
       }
     }
     return list;

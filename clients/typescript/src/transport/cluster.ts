@@ -34,6 +34,8 @@ export type { CallOn };
 export interface Routing {
   /** Whether the call opens a fork. */
   forFork?: boolean;
+  /** Whether it goes where validators gather, as those servers have a proposer's keys. */
+  toValidators?: boolean;
   /** The block that the call reads, which an archive may have if the others have pruned it. */
   block?: number;
   /** Tries only this server, and once. */
@@ -78,13 +80,6 @@ export class Cluster {
 
   get servers(): proto.Server[] {
     return this.#links.map((link) => ({ ...link.server }));
-  }
-
-  /** The servers that take validators' forks, and have not lately failed. */
-  get validatorServers(): number[] {
-    const usable = this.#links.filter((link) => link.cores > 0 && !link.health.isShunned);
-    const named = usable.filter((link) => link.isForValidators);
-    return (named.length > 0 ? named : usable).map((link) => link.server.id);
   }
 
   /** The servers that are not known to be slow. */
@@ -258,10 +253,10 @@ export class Cluster {
     return detours < MOST_DETOURS && ms < SERVER_TIMEOUT_MS ? ms : undefined;
   }
 
-  #ranked(links: Link[], { forFork, server, others }: Routing): Link[] {
+  #ranked(links: Link[], { forFork, toValidators, server, others }: Routing): Link[] {
     const isAllowed = (id: number) => id === (server ?? id) && id !== others?.except;
     const allowed = links.filter((link) => isAllowed(link.server.id));
-    if (!forFork) return rank(allowed, 'call');
+    if (!forFork) return rank(allowed, toValidators ? 'validate' : 'call');
     rank(allowed, (this.saidItBuilds ?? this.#mayCommit) ? 'build' : 'validate');
     // In the background, so it is later forks that gain.
     for (const { server, distance, isOpen, isDirect } of allowed.slice(0, MEASURED_SERVERS)) {

@@ -6,15 +6,15 @@
 use super::ExecutorView;
 use super::base::{BaseReader, KEYS_PER_READ, TreeKeys};
 use super::writer::Writer;
-use crate::servers::{self, Link, Purpose};
+use crate::{requests::cut_into_requests, servers::Purpose, turns::Turn, wire};
 use forkwood_trees::{Field, KeysDigest, Op, Parent, Read, SharedKeys, TreeId};
 use serde::{Deserialize, Serialize};
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 /// A genesis has at most this many trees, and a list of the default size this many reads for each.
 const MAX_LISTS: usize = 64;
-/// A list is about a megabyte, so the validators on any further servers send it themselves.
-const MAX_SERVERS_TOLD: usize = 8;
+
+type Form = fn(&Arc<[Field]>) -> SharedKeys;
 
 /// Keys by tree, with nothing about their values. A proposal can carry it for the validators.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +35,8 @@ impl ExecutorView {
 
     /// [`keys_read`](Self::keys_read) for a proposer, whose keys are no secret any more. It also
     /// sends them, in the background, to the servers that take validators. Those look them up while
-    /// the proposal travels, and no validator has to send them.
+    /// the proposal travels, and no validator has to send them. Call it before you wait for
+    /// [`publish`](Self::publish), so that they arrive in time.
     pub fn publish_keys(&self) -> KeyList {
         let keys = self.keys_read();
         self.0.base.announce(&keys);
@@ -57,22 +58,20 @@ impl ExecutorView {
 }
 
 impl BaseReader {
-    /// Sends a key list to the servers. Nobody waits for this, since a server that misses it is
-    /// sent the list by a validator.
+    /// Sends a key list to one server, which passes it on. Nobody waits for this, since a server
+    /// that misses it is sent the list by a validator.
     fn announce(&self, list: &KeyList) {
-        let read = |(tree, keys): &TreeKeys| Read::SharedValues {
-            tree: *tree,
-            keys: SharedKeys::Listed(keys.clone()),
-        };
-        let reads = Vec::from_iter(list.0.iter().map(read));
-        let Some(parent) = self.parent_now() else { return };
-        let mut links = self.client.links();
-        servers::rank(&mut links, Purpose::Fork);
-        let class = |link: &Arc<Link>| (link.tier(), link.is_for_validators.load(Relaxed));
-        let best = links.first().map(class);
-        for link in links.iter().filter(|link| Some(class(link)) == best).take(MAX_SERVERS_TOLD) {
-            let (client, reads) = (self.client.on(link.server.id), reads.clone());
-            tokio::spawn(async move { client.read_at(parent, reads).await });
+        let Some(parent) = self.parent_now().filter(|_| !list.0.is_empty()) else { return };
+        for (ops, weight) in cut_into_requests(reads_of(&list.0, listed).map(Op::Read).collect()) {
+            let client = self.client.clone();
+            tokio::spawn(async move {
+                let request = wire::encode_reads(parent, &ops, weight.request_bytes);
+                let send = |turn: Turn| {
+                    let request = request.clone();
+                    async move { turn.connection().await?.unary(wire::PUBLISH_KEYS_PATH, request).await }
+                };
+                client.on_first_with(Some(parent), Purpose::Fork, send).await
+            });
         }
     }
 
@@ -91,7 +90,7 @@ impl BaseReader {
         let Ok(parent) = self.parent().await else { return };
         let by_digest = |keys: &Arc<[Field]>| SharedKeys::Named(KeysDigest::of(keys));
         let unknown = self.load_shared(writer, parent, lists, by_digest).await;
-        self.load_shared(writer, parent, unknown, |keys| SharedKeys::Listed(keys.clone())).await;
+        self.load_shared(writer, parent, unknown, listed).await;
     }
 
     /// Asks for key lists in the given `form`, and gives back those that it could not load.
@@ -100,15 +99,12 @@ impl BaseReader {
         writer: &Writer,
         parent: Parent,
         mut lists: Vec<TreeKeys>,
-        form: impl Fn(&Arc<[Field]>) -> SharedKeys,
+        form: Form,
     ) -> Vec<TreeKeys> {
         if lists.is_empty() {
             return lists;
         }
-        let read = |(tree, keys): &(TreeId, _)| {
-            Op::Read(Read::SharedValues { tree: *tree, keys: form(keys) })
-        };
-        let reads = lists.iter().map(read).collect();
+        let reads = reads_of(&lists, form).map(Op::Read).collect();
         self.count_round_trip(0);
         let mut answers = writer.ask(reads, (0..lists.len()).collect()).await.into_iter();
         lists.retain(|(tree, keys)| {
@@ -122,4 +118,12 @@ impl BaseReader {
         });
         lists
     }
+}
+
+fn listed(keys: &Arc<[Field]>) -> SharedKeys {
+    SharedKeys::Listed(keys.clone())
+}
+
+fn reads_of(lists: &[TreeKeys], form: Form) -> impl Iterator<Item = Read> {
+    lists.iter().map(move |(tree, keys)| Read::SharedValues { tree: *tree, keys: form(keys) })
 }

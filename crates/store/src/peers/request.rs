@@ -7,7 +7,9 @@ use crate::base::damage::Suspect;
 use crate::base::piece::Piece;
 use crate::base::query::Query;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, ExtentId, ExtentLevel, ProposalId, Result, ServerId};
+use forkwood_trees::{
+    BlockNumber, Code, ExtentId, ExtentLevel, Parent, ProposalId, Result, ServerId,
+};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
@@ -64,6 +66,12 @@ pub(crate) enum Request {
     },
     /// [`Request::Suspect`] for the holder of a piece that the receiver has relayed: `()`.
     RelaySuspect(ServerId, Suspect),
+    /// A proposer's keys, encoded as a `Vec<Read>`, which the receiver should look up: `()`.
+    Keys {
+        publisher: String,
+        base: Parent,
+        lists: Bytes,
+    },
 }
 
 /// The reply may end before `to`, but has at least one block if there is any.
@@ -96,6 +104,7 @@ impl Request {
             | Self::Offer(..)
             | Self::Slice(_)
             | Self::CutSlice(_)
+            | Self::Keys { .. }
             | Self::ProposalSteps(_) => Lane::Bulk,
         }
     }

@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tokio::{sync::SetOnce, time::Instant};
+use tokio::sync::{Semaphore, SemaphorePermit, SetOnce};
+use tokio::time::Instant;
 
 /// A few slots.
 const LIFE: Duration = Duration::from_secs(30);
@@ -35,6 +36,7 @@ pub(crate) struct Batch {
 pub(crate) struct SharedBatches {
     budget_bytes: usize,
     kept: Mutex<Kept>,
+    passed_bytes: Semaphore,
 }
 
 #[derive(Default)]
@@ -56,7 +58,13 @@ impl Batch {
 
 impl SharedBatches {
     pub fn new(budget_bytes: u64) -> Self {
-        Self { budget_bytes: budget_bytes as usize, kept: Mutex::default() }
+        let budget_bytes = budget_bytes as usize;
+        Self { budget_bytes, kept: Mutex::default(), passed_bytes: Semaphore::new(budget_bytes) }
+    }
+
+    /// Bounds the lists that other servers have passed on, which are in no client's account here.
+    pub fn room_for_passed(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        self.passed_bytes.try_acquire_many(bytes.try_into().ok()?).ok()
     }
 
     /// The batch with this id, and whether it is new.

@@ -12,6 +12,7 @@ mod golden;
 mod healing;
 mod indexing;
 mod kept;
+mod key_lists;
 mod lending;
 mod open;
 mod past;

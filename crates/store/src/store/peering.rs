@@ -82,6 +82,9 @@ impl Store {
                 inner.find_proposal(id, &owner, &share).await?;
                 Ok(encode(&()))
             }
+            Request::Keys { publisher, base, lists } => {
+                Ok(encode(&inner.look_up_passed_keys(publisher, base, lists).await?))
+            }
             Request::Offer(id, content) => {
                 Ok(encode(&inner.publications.offer(id, content).await?))
             }
