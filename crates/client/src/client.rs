@@ -10,9 +10,10 @@ use crate::{
     remembered::Remembered,
     servers::{Link, Purpose},
     turns::{Failed, Round, Turn, first_answer},
-    wire::{self, Broken, Response, ResponseBody},
+    wire::{self, Broken, Response, ResponseBody, Weight},
 };
 use forkwood_trees::{Answer, BlockNumber, Code, Genesis, Op, Parent, Read, Result};
+use futures::{StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use prost::Message;
 use std::{
@@ -33,6 +34,9 @@ pub(crate) const FOLLOWING_LIST_LIFE: Duration = Duration::from_secs(2);
 pub(crate) const SHORT_LIST_LIFE: Duration = Duration::from_secs(1);
 /// Servers of release 0.1 do not tell theirs.
 const DEFAULT_LEASE_MS: u64 = 60_000;
+
+/// The requests of one long list of reads that share a round trip.
+const READS_IN_FLIGHT: usize = 4;
 
 /// A handle to a cluster. Clones share their connections, which are opened when first needed.
 #[derive(Clone)]
@@ -159,17 +163,29 @@ impl Client {
     }
 
     pub(crate) async fn read_at(&self, at: Parent, reads: Vec<Read>) -> Vec<Result<Answer>> {
-        let mut answers = Vec::with_capacity(reads.len());
-        for (ops, weight) in cut_into_requests(reads.into_iter().map(Op::Read).collect()) {
+        self.read_for(Purpose::Call, at, reads).await
+    }
+
+    pub(crate) async fn read_for(
+        &self,
+        purpose: Purpose,
+        at: Parent,
+        reads: Vec<Read>,
+    ) -> Vec<Result<Answer>> {
+        let mut requests = cut_into_requests(reads.into_iter().map(Op::Read).collect());
+        let ask = |(ops, weight): (Vec<Op>, Weight)| async move {
             let asked = async {
                 weight.check()?;
                 let request = wire::encode_reads(at, &ops, weight.request_bytes);
                 let read = |turn| read_on(turn, request.clone(), ops.len());
-                self.on_first_with(Some(at), Purpose::Call, read).await
+                self.on_first_with(Some(at), purpose, read).await
             };
-            answers.extend(asked.await.unwrap_or_else(|error| vec![Err(error); ops.len()]));
+            asked.await.unwrap_or_else(|error| vec![Err(error); ops.len()])
+        };
+        match requests.len() {
+            1 => ask(requests.remove(0)).await,
+            _ => stream::iter(requests).map(ask).buffered(READS_IN_FLIGHT).concat().await,
         }
-        answers
     }
 
     pub(crate) fn refresh_servers_if_due(&self, life: Duration) {

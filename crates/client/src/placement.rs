@@ -82,7 +82,7 @@ impl Client {
         *self.cluster.said_it_builds.lock() = Some(true);
     }
 
-    fn builds(&self) -> bool {
+    pub(crate) fn builds(&self) -> bool {
         let guess = || {
             // A validator that was sent away from the others would never see a write known again.
             let is_gathered = self.links().iter().any(|link| link.is_for_validators.load(Relaxed));

@@ -111,7 +111,7 @@ impl ExecutorView {
         let reader = if is_archived { client.clone() } else { client.without_archives() };
         let base = BaseReader::new(reader, header, parent, options.cached_keys.max(1));
         let fork = fork.rebuilding_when_lost();
-        let writer = Writer::spawn(fork, options.retry_timeout, client.renewal_period());
+        let writer = Writer::spawn(client, fork, options.retry_timeout);
         let items_per_write = options.items_per_write.max(1);
         Self::new(base, overlay, Mode::Real { writer, items_per_write })
     }

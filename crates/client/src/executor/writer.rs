@@ -1,9 +1,10 @@
 //! The task that sends a view's ops to its fork, behind the execution.
 
 use super::base::{PendingParent, Unanswered};
-use crate::ReplayableFork;
 use crate::interest::Interest;
 use crate::refusals::{Refusals, Report};
+use crate::replay::SentAhead;
+use crate::{Client, ReplayableFork};
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{Answer, AttemptId, Code, Error, Header, Op, Proposal, Result};
 use futures::{FutureExt, future::OptionFuture};
@@ -84,18 +85,19 @@ struct Ops {
 }
 
 impl Writer {
-    pub fn spawn(fork: ReplayableFork, retry_timeout: Duration, renewal_period: Duration) -> Self {
+    pub fn spawn(client: &Client, fork: ReplayableFork, retry_timeout: Duration) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
         let progress =
             Arc::new(Progress { proposal: fork.proposal().cloned().into(), ..Progress::default() });
         let (interest, unwanted) = Interest::new();
-        let task = Task { fork, retry_timeout, progress: progress.clone() };
-        let renewals = renew_while_used(progress.clone(), jobs.clone(), renewal_period);
+        let task = Task { fork, retry_timeout, progress: progress.clone(), in_flight: None };
+        let is_builder = client.cluster.may_commit && client.builds();
+        let renewals = renew_while_used(progress.clone(), jobs.clone(), client.renewal_period());
         tokio::spawn(async {
             tokio::select! {
                 biased;
                 () = unwanted => {}
-                () = task.run(queue) => {}
+                () = task.run(queue, is_builder) => {}
                 () = renewals => {}
             }
         });
@@ -247,14 +249,17 @@ struct Task {
     fork: ReplayableFork,
     retry_timeout: Duration,
     progress: Arc<Progress>,
+    /// Changes that nobody waits for, which have been sent and whose answers have not been taken.
+    in_flight: Option<(Vec<Ops>, SentAhead)>,
 }
 
 impl Task {
-    async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Job>) {
-        // Unless it is expected to be known, the first write goes alone. If the server knows it,
-        // the others follow as digests.
-        let (mut jobs, mut limit) = (Vec::new(), 1);
-        while queue.recv_many(&mut jobs, limit).await > 0 {
+    async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Job>, is_builder: bool) {
+        // Unless it is expected to be known or new, the first write goes alone. If the server knows
+        // it, the others follow as digests.
+        let (mut jobs, mut limit) = (Vec::new(), if is_builder { MAX_JOBS_PER_REQUEST } else { 1 });
+        while self.gather(&mut queue, &mut jobs, limit).await {
+            let goes_alone = limit == 1;
             let (mut together, mut must_renew) = (Vec::new(), false);
             for job in jobs.drain(..) {
                 match job {
@@ -304,12 +309,73 @@ impl Task {
                     }
                 }
             }
-            self.submit(together).await;
+            if goes_alone || must_renew || together.iter().any(|job| job.reply.is_some()) {
+                self.submit(together).await;
+            } else {
+                self.leave_in_flight(together).await;
+            }
             if must_renew {
                 self.fork.renew_lease().await;
                 self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
             }
         }
+    }
+
+    /// Changes gather until those in flight are answered, or until any other job comes, which takes
+    /// them along at once. False once there are no more jobs.
+    async fn gather(
+        &mut self,
+        queue: &mut mpsc::UnboundedReceiver<Job>,
+        jobs: &mut Vec<Job>,
+        limit: usize,
+    ) -> bool {
+        let Some((_, sent)) = &mut self.in_flight else {
+            return queue.recv_many(jobs, limit).await > 0;
+        };
+        while let room @ 1.. = limit - jobs.len()
+            && jobs.iter().all(|job| matches!(job, Job::Ops(Ops { reply: None, .. })))
+        {
+            tokio::select! {
+                biased;
+                1.. = queue.recv_many(jobs, room) => {}
+                () = self.fork.until_due(sent) => break,
+            }
+        }
+        true
+    }
+
+    async fn leave_in_flight(&mut self, changes: Vec<Ops>) {
+        match self.send_behind_in_flight(&changes).await {
+            Some(sent) => self.in_flight = Some((changes, sent)),
+            None => self.settle(changes, None).await,
+        }
+    }
+
+    /// Returns once these jobs and all earlier ones are answered.
+    async fn submit(&mut self, jobs: Vec<Ops>) {
+        let sent = match self.in_flight {
+            Some(_) => self.send_behind_in_flight(&jobs).await,
+            None => None,
+        };
+        self.settle(jobs, sent).await;
+    }
+
+    /// Sends `jobs`, and then takes the answers to the changes in flight. Gives `None` if the
+    /// present fork does not have `jobs`.
+    ///
+    /// Only changes may be overtaken like this: a read that fails is repeated on the same fork.
+    async fn send_behind_in_flight(&mut self, jobs: &[Ops]) -> Option<SentAhead> {
+        let rebuilds = self.fork.rebuilds();
+        let sent = self.ops_to_send(jobs).and_then(|ops| self.fork.send_ahead(ops));
+        if let Some((changes, sent)) = self.in_flight.take() {
+            self.settle(changes, Some(sent)).await;
+        }
+        sent.filter(|_| self.fork.rebuilds() == rebuilds)
+    }
+
+    fn ops_to_send(&self, jobs: &[Ops]) -> Option<Vec<Op>> {
+        let ops: Vec<Op> = jobs.iter().flat_map(|job| &job.ops).cloned().collect();
+        (!ops.is_empty() && self.progress.failure.get().is_none()).then_some(ops)
     }
 
     async fn commit(&mut self, terms: CommitTerms, first_unheard: u64) -> Report<Result<Header>> {
@@ -326,7 +392,7 @@ impl Task {
         let reads = misses.reads();
         misses.answer(match self.progress.failure.get() {
             Some(failure) => vec![Err(failure.clone()); reads.len()],
-            None => self.submit_with_retries(reads).await,
+            None => self.submit_with_retries(reads, None).await,
         });
     }
 
@@ -361,10 +427,11 @@ impl Task {
         }
     }
 
-    async fn submit(&mut self, jobs: Vec<Ops>) {
-        let ops: Vec<Op> = jobs.iter().flat_map(|job| &job.ops).cloned().collect();
-        let must_send = !ops.is_empty() && self.progress.failure.get().is_none();
-        let answers = if must_send { self.submit_with_retries(ops).await } else { Vec::new() };
+    async fn settle(&mut self, jobs: Vec<Ops>, sent: Option<SentAhead>) {
+        let answers = match self.ops_to_send(&jobs) {
+            Some(ops) => self.submit_with_retries(ops, sent).await,
+            None => Vec::new(),
+        };
         self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
         let mut answers = answers.into_iter();
         for Ops { ops, awaited, reply } in jobs {
@@ -398,13 +465,17 @@ impl Task {
         }
     }
 
-    async fn submit_with_retries(&mut self, ops: Vec<Op>) -> Vec<Result<Answer>> {
+    async fn submit_with_retries(
+        &mut self,
+        ops: Vec<Op>,
+        sent: Option<SentAhead>,
+    ) -> Vec<Result<Answer>> {
         // A loss that is left over from an earlier call has been reported.
         if self.retry_timeout.is_zero() || self.fork.is_lost() {
-            return self.fork.submit(ops).await;
+            return self.fork.submit_unless_sent(ops, sent).await;
         }
         let started = Instant::now();
-        let mut answers = self.fork.submit(ops.clone()).await;
+        let mut answers = self.fork.submit_unless_sent(ops.clone(), sent).await;
         while let Some(first) = first_to_repeat(&ops, &answers)
             && started.elapsed() < self.retry_timeout
         {

@@ -8,9 +8,12 @@ use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{
     Answer, AttemptId, BlockNumber, Code, Error, ExpectedRoots, Header, Op, Read, Result,
 };
-use futures::future::{BoxFuture, FutureExt, Shared};
+use futures::future::{BoxFuture, FutureExt, MaybeDone, Shared, maybe_done};
 use record::Record;
-use std::{future::pending, pin::pin};
+use std::{
+    future::pending,
+    pin::{Pin, pin},
+};
 
 /// New forks that one call makes before it reports a loss.
 const MAX_REBUILDS: usize = 3;
@@ -48,6 +51,16 @@ enum Standing {
     Committing(AttemptId, Shared<BoxFuture<'static, Result<Header>>>),
     InDoubt,
     Committed(Header),
+}
+
+/// The answers to ops that were sent before their call.
+pub(crate) struct SentAhead(MaybeDone<BoxFuture<'static, Vec<Result<Answer>>>>);
+
+impl SentAhead {
+    async fn answers(mut self) -> Vec<Result<Answer>> {
+        (&mut self.0).await;
+        Pin::new(&mut self.0).take_output().expect("they are taken only here")
+    }
 }
 
 impl ReplayableFork {
@@ -107,15 +120,39 @@ impl ReplayableFork {
     /// Like [`Fork::submit`]. If the future of a change is dropped, the fork is lost until its
     /// caller asks for a [`rebuild`](Self::rebuild), which leaves that change out.
     pub fn submit(&mut self, ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send {
+        self.submit_unless_sent(ops, None)
+    }
+
+    /// Sends the ops of a later call now. Make those calls in the same order, with no other between
+    /// them, and drop what was sent ahead of a rebuild.
+    pub(crate) fn send_ahead(&self, ops: Vec<Op>) -> Option<SentAhead> {
+        let takes_ops = matches!(self.standing, Standing::InStep) && self.loss.is_none();
+        takes_ops.then(|| SentAhead(maybe_done(self.fork.submit(ops).boxed())))
+    }
+
+    /// Returns when the call for these ops has something to do.
+    pub(crate) async fn until_due(&self, sent: &mut SentAhead) {
+        tokio::select! {
+            biased;
+            () = &mut sent.0 => {}
+            () = self.server_falls_silent() => {}
+        }
+    }
+
+    pub(crate) fn submit_unless_sent(
+        &mut self,
+        ops: Vec<Op>,
+        sent: Option<SentAhead>,
+    ) -> impl Future<Output = Vec<Result<Answer>>> + Send {
         self.start_call(ops.iter().any(Op::is_change));
         async move {
-            let answers = self.run(ops).await;
+            let answers = self.run(ops, sent).await;
             self.is_changing = false;
             answers
         }
     }
 
-    async fn run(&mut self, ops: Vec<Op>) -> Vec<Result<Answer>> {
+    async fn run(&mut self, ops: Vec<Op>, sent: Option<SentAhead>) -> Vec<Result<Answer>> {
         let mut answers = match (self.prepare().await, &self.standing) {
             (_, Standing::Committing(..)) => {
                 let why = "a commit was abandoned: call it again to learn its outcome";
@@ -123,7 +160,7 @@ impl ReplayableFork {
             }
             (Err(error), _) => vec![Err(error); ops.len()],
             (Ok(()), Standing::InStep) => {
-                let (answers, rebuilt) = self.first_answers(&ops).await;
+                let (answers, rebuilt) = self.first_answers(&ops, sent).await;
                 rebuilt.into_iter().for_each(|fork| self.move_to(fork));
                 answers
             }
@@ -263,8 +300,15 @@ impl ReplayableFork {
     }
 
     /// The answers of this fork or of a rebuilt one, and that one if they are its.
-    async fn first_answers(&self, ops: &[Op]) -> (Vec<Result<Answer>>, Option<Fork>) {
-        let mut own = pin!(self.fork.submit(ops.to_vec()));
+    async fn first_answers(
+        &self,
+        ops: &[Op],
+        sent: Option<SentAhead>,
+    ) -> (Vec<Result<Answer>>, Option<Fork>) {
+        let mut own = pin!(match sent {
+            Some(sent) => sent.answers().left_future(),
+            None => self.fork.submit(ops.to_vec()).right_future(),
+        });
         let answers = tokio::select! {
             biased;
             answers = &mut own => answers,
