@@ -1,6 +1,7 @@
 // The handle to a cluster: opens forks, and asks about and changes the chain.
 
 import { randomBytes } from 'node:crypto';
+import { isDeepStrictEqual } from 'node:util';
 import type { Channel } from './channel.js';
 import { type ClientConfig, loadConfig, withDefaults } from './config.js';
 import { Doubts } from './doubts.js';
@@ -10,6 +11,7 @@ import { Fork } from './fork.js';
 import * as proto from './generated/forkwood.js';
 import { Genesis } from './genesis.js';
 import { idBytes, invalid, options, whole, wholeOrUnset } from './input.js';
+import { Opening } from './opening.js';
 import { type Parent, Pipeline } from './pipeline.js';
 import { Proposals } from './proposals.js';
 import { Replayer, type Spares } from './replay/replayer.js';
@@ -94,7 +96,22 @@ export class Client implements AsyncDisposable {
     }
     const parent = proposal === undefined ? { block } : { proposal: proposalId(proposal) };
     const pipeline = await this.#open(parent, server);
-    const channel = replayable ? new Replayer(pipeline, this.#spares) : pipeline;
+    return this.#forkOn(replayable ? new Replayer(pipeline, this.#spares) : pipeline, keepAliveMs);
+  }
+
+  /** @internal A replayable fork that takes calls at once, and the promise of its opening. */
+  forkAt(header: Header): [Fork, Promise<unknown>] {
+    const base = this.genesis.headerToWire(header);
+    const opened = this.#open({ block: base.number }).then((pipeline) => {
+      const [given, found] = [base, pipeline.base].map((it) => this.genesis.header(it));
+      if (isDeepStrictEqual(given, found)) return new Replayer(pipeline, this.#spares);
+      void pipeline.close();
+      throw invalid(`that is not the header of block ${base.number}`);
+    });
+    return [this.#forkOn(new Opening(base, opened)), opened];
+  }
+
+  #forkOn(channel: Channel, keepAliveMs?: number): Fork {
     const fork = new Fork(this.genesis, channel, (id) => this.#proposals.noteSealed(id));
     const renew = () => void fork.sizes().catch(() => {});
     const timer = keepAliveMs ? setInterval(renew, keepAliveMs).unref() : undefined;

@@ -57,6 +57,20 @@ export class Genesis {
   }
 
   /** @internal */
+  headerToWire(header: Header): proto.Header {
+    const { metadata, roots } = this.commitContent(header?.metadata, header?.trees);
+    if (roots.length !== this.trees.length) throw invalid('a header has the state of every tree');
+    const states = roots.toSorted((a, b) => a.tree - b.tree);
+    return {
+      number: whole('number', header.number),
+      parent: header.parent,
+      height: header.height,
+      trees: states.map(({ root, size = 0 }) => ({ root, size })),
+      metadata,
+    };
+  }
+
+  /** @internal */
   proposal({ id, parent, height, trees, block }: proto.Proposal): Proposal {
     return {
       id: id.toString('hex'),

@@ -3,7 +3,7 @@ export { type ClientConfig, loadConfig } from './config.js';
 export { type ErrorCode, ForkwoodError, hasCode } from './errors.js';
 export type { ChainEvent, Changes, EventsOptions } from './events.js';
 export type { Fetches, KeyList } from './executor/base.js';
-export { ExecutorView, type ViewOptions } from './executor/executor-view.js';
+export { ExecutorView, type ViewOptions, type ViewSizes } from './executor/executor-view.js';
 export type { ExecutorState } from './executor/state.js';
 export type { ViewTrees } from './executor/trees.js';
 export { type Field, field, MODULUS, toBigInt, toHex } from './field.js';

@@ -19,7 +19,11 @@ export class NamedView extends View {
   readonly #batcher: Batcher<PendingOp>;
 
   /** @internal */
-  constructor(genesis: Genesis, private readonly state: Parent, private readonly route: Route) {
+  constructor(
+    genesis: Genesis,
+    private readonly state: Parent,
+    private readonly route: Route,
+  ) {
     super(genesis);
     const head = encode(proto.ReadRequest, state);
     const send = (request: Request) =>
@@ -42,7 +46,10 @@ export class NamedView extends View {
   publishKeys(tree: string, keys: readonly Field[]): Promise<void> {
     const form = proto.Get_Form.SHARED_VALUES;
     const value = { tree: this.genesis.id(tree), keys: pack(keys), form };
-    const request = encode(proto.ReadRequest, { ...this.state, ops: [{ op: { $case: 'get', value } }] });
+    const request = encode(proto.ReadRequest, {
+      ...this.state,
+      ops: [{ op: { $case: 'get', value } }],
+    });
     return this.route(async (link, maxLagMs) => {
       await link.unary('PublishKeys', [request], proto.Empty, maxLagMs);
     });

@@ -37,6 +37,8 @@ pub struct Pending {
 pub struct Advance {
     pub links: Vec<Link>,
     pub finalized: BlockNumber,
+    /// The header of the last link, if that is a block.
+    pub tip: Option<Header>,
 }
 
 /// Consecutive blocks up to the tip, oldest first. Their numbers ascend.
@@ -44,6 +46,7 @@ pub struct Advance {
 pub struct Chain {
     pub links: Vec<Link>,
     pub finalized: BlockNumber,
+    pub tip: Option<Header>,
     /// The last links are these proposals, in a run that works ahead.
     pub pending: Vec<Pending>,
 }
@@ -72,6 +75,7 @@ impl Chain {
         self.links.extend_from_slice(&advance.links);
         self.links.drain(..self.links.len().saturating_sub(most_links));
         self.finalized = self.finalized.max(advance.finalized);
+        self.tip = advance.tip.clone().or(self.tip.take());
     }
 
     /// The block and its known ancestors; nothing if it is not on this chain.

@@ -5,7 +5,7 @@
 use crate::fork::{AnyFork, ForkKind};
 use crate::{chain::Pending, meter::Meter, outcome::Kind};
 use forkwood_chaos::history::{Call, Caller, ForkCaller, Label, Opened, Recorder, metadata_of};
-use forkwood_client::Client;
+use forkwood_client::{Client, ExecutorView};
 use forkwood_trees::{BlockNumber, Code, ForkId, Header, Height, Proposal, Result, ServerId};
 use std::{ops::Deref, sync::Arc, time::Duration};
 
@@ -55,6 +55,14 @@ impl History {
         let opening = self.caller.fork(block, AnyFork::open(client, block.map(Into::into), kind));
         let (fork, calls) = self.meter.measure(Kind::Fork, opening).await?;
         Ok(RecordedFork { base: fork.base().clone(), fork, calls, history: self.clone() })
+    }
+
+    /// A view that does not wait for its fork, and so has no time to measure.
+    pub async fn view_at(self: &Arc<Self>, client: &Client, base: Header) -> Result<RecordedFork> {
+        let view =
+            async { ExecutorView::at(client, base.clone(), <_>::default()).map(AnyFork::View) };
+        let (fork, calls) = self.caller.fork(Some(base.number), view).await?;
+        Ok(RecordedFork { base, fork, calls, history: self.clone() })
     }
 
     pub async fn fork_proposal(

@@ -5,7 +5,6 @@
 import { Batcher, Deferred } from '../batcher.js';
 import { hasCode } from '../errors.js';
 import type { Field } from '../field.js';
-import type { Fork } from '../fork.js';
 import type { Genesis } from '../genesis.js';
 import type { View } from '../view.js';
 import type { Cache, Value } from './cache.js';
@@ -110,7 +109,7 @@ export class Base {
   }
 
   /** Whatever is wrong with the list or its answers only leaves keys unloaded. */
-  async load(fork: Fork, list: KeyList): Promise<void> {
+  async load(from: View, list: KeyList): Promise<void> {
     try {
       const keys: Key[] = [];
       for (const [tree, { name, kind }] of this.genesis.trees.entries()) {
@@ -123,10 +122,10 @@ export class Base {
       await this.state;
       let isListed = false;
       const read: Read = async (tree, fields) => {
-        const known = await fork.knownValues(tree, fields);
+        const known = await from.knownValues(tree, fields);
         if (!known && !isListed) this.fetches.roundTrips += 1;
         isListed ||= !known;
-        return known ?? fork.sharedValues(tree, fields);
+        return known ?? from.sharedValues(tree, fields);
       };
       await this.#fetchBy(read, keys);
     } catch {}

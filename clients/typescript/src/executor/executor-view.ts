@@ -9,6 +9,7 @@ import { ForkwoodError } from '../errors.js';
 import type { Fork } from '../fork.js';
 import { invalid, list, options, whole } from '../input.js';
 import type { ExpectedRoots, Header, Proposal, Roots } from '../types.js';
+import type { View } from '../view.js';
 import { Base, type Fetches, KEYS_PER_READ, type KeyList } from './base.js';
 import { Cache, type Value } from './cache.js';
 import { dryRun, type Execute } from './dry-run.js';
@@ -19,7 +20,9 @@ import { ExecutorState } from './state.js';
 import { ViewTrees } from './trees.js';
 import { Writer } from './writer.js';
 
-export interface ViewOptions extends Omit<ForkOptions, 'replayable'> {
+export interface ViewOptions extends Omit<ForkOptions, 'replayable'>, ViewSizes {}
+
+export interface ViewSizes {
   /**
    * The view keeps at least this many of the keys that it has read from the base, and at most twice
    * as many. It also bounds a key list. Default 262,144.
@@ -40,6 +43,8 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   /** Each seal replaces it, and reads that were called before go on with the old one. */
   #base: Base;
   readonly #writer: Writer;
+  /** Where key lists are loaded from while the fork is opening. */
+  #untilOpen: View | undefined;
 
   private constructor(
     private readonly client: Client,
@@ -68,12 +73,30 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
       'cachedKeys',
       'itemsPerWrite',
     );
-    const { cachedKeys = 1 << 18, itemsPerWrite = 2048, ...forFork } = given;
-    if (whole('cachedKeys', cachedKeys) * whole('itemsPerWrite', itemsPerWrite) === 0) {
-      throw invalid('`cachedKeys` and `itemsPerWrite` must be above 0');
-    }
-    const fork = await client.fork({ ...forFork, replayable: true });
-    return new ExecutorView(client, fork, cachedKeys, itemsPerWrite);
+    const { cachedKeys, itemsPerWrite, ...forFork } = given;
+    const sizes = sizesIn({ cachedKeys, itemsPerWrite });
+    return new ExecutorView(client, await client.fork({ ...forFork, replayable: true }), ...sizes);
+  }
+
+  /**
+   * Forks a block whose header is at hand, as from a commit or `watchTip`, and takes no round trip:
+   * the fork opens beside the view's first reads.
+   *
+   * If it cannot be opened, or `base` is not that block's header, every call fails from then on. Any
+   * call that needs the fork, such as `roots`, waits to learn that.
+   */
+  static at(client: Client, base: Header, given: ViewSizes = {}): ExecutorView {
+    const sizes = sizesIn(options('`at`', given, 'cachedKeys', 'itemsPerWrite'));
+    const [fork, opened] = client.forkAt(base);
+    const view = new ExecutorView(client, fork, ...sizes);
+    view.#untilOpen = client.atParentOf(fork, { toValidators: true });
+    opened.then(
+      () => {
+        view.#untilOpen = undefined;
+      },
+      (why) => view.fail(why),
+    );
+    return view;
   }
 
   get base(): Header {
@@ -85,7 +108,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     return this.fork.proposal;
   }
 
-  /** The id of the server that holds its fork at present. */
+  /** The id of the server that holds its fork at present. It throws until that is open. */
   get server(): number {
     return this.fork.server;
   }
@@ -190,7 +213,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    * wrong, partial or too long, or that cannot be fetched, costs only time.
    */
   load(keys: KeyList): Promise<void> {
-    return this.#base.load(this.fork, keys);
+    return this.#base.load(this.#untilOpen ?? this.fork, keys);
   }
 
   close(): Promise<void> {
@@ -237,4 +260,11 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     const [value] = await this.fork.values(tree, [fieldOf(key)]);
     return value?.toString('latin1') ?? null;
   }
+}
+
+function sizesIn({ cachedKeys = 1 << 18, itemsPerWrite = 2048 }): [number, number] {
+  if (whole('cachedKeys', cachedKeys) * whole('itemsPerWrite', itemsPerWrite) === 0) {
+    throw invalid('`cachedKeys` and `itemsPerWrite` must be above 0');
+  }
+  return [cachedKeys, itemsPerWrite];
 }

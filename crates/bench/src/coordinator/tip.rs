@@ -28,7 +28,7 @@ impl Coordinator {
             let statuses = self.client.status().await.into_iter().flat_map(|(_, status)| status);
             finalized = BlockNumber(statuses.map(|status| status.finalized).max().unwrap_or(0));
         }
-        let advance = Advance { links, finalized };
+        let advance = Advance { links, finalized, tip: Some(tip.clone()) };
         chain.advance(&advance, most_links);
         self.announce(Notice::Chain(advance));
         if self.workload.ahead == 0 || tip.number > *self.tip.borrow() {
@@ -52,7 +52,7 @@ impl Coordinator {
         };
         let Some(finalized) = block else { return Ok(()) };
         self.history.finalize(&self.client, finalized).await?;
-        let advance = Advance { links: Vec::new(), finalized };
+        let advance = Advance { links: Vec::new(), finalized, tip: None };
         self.chain.lock().await.advance(&advance, self.most_links());
         self.announce(Notice::Chain(advance));
         Ok(())

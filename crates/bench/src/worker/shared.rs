@@ -82,7 +82,7 @@ impl Shared {
 
     pub fn extend(&self, proposal: Pending) {
         let links = vec![(&proposal.header).into()];
-        self.add_links(&Advance { links, finalized: BlockNumber(0) }, Some(proposal));
+        self.add_links(&Advance { links, finalized: BlockNumber(0), tip: None }, Some(proposal));
     }
 
     fn add_links(&self, advance: &Advance, proposal: Option<Pending>) {
@@ -155,9 +155,12 @@ impl Shared {
         kind: ForkKind,
     ) -> Result<LiveFork> {
         let proposal = self.chain().pending_as(block).cloned();
-        let fork = match proposal {
-            Some(proposal) => self.history.fork_proposal(client, &proposal, kind).await?,
-            None => self.history.fork(client, block, kind).await?,
+        let is_wanted = |tip: &Header| kind == ForkKind::View && block == Some(tip.number);
+        let header = self.chain().tip.clone().filter(is_wanted);
+        let fork = match (proposal, header) {
+            (Some(proposal), _) => self.history.fork_proposal(client, &proposal, kind).await?,
+            (None, Some(header)) => self.history.view_at(client, header).await?,
+            (None, None) => self.history.fork(client, block, kind).await?,
         };
         let live = self.live_forks.fetch_add(1, Relaxed) + 1;
         let peak = &mut self.meter().tally().peak_live_forks;

@@ -1,7 +1,7 @@
 //! Key lists: what a builder has read, which its validators then fetch in one round trip.
 //!
 //! A list is asked for on the fork, since the servers that take validators' forks are the ones that
-//! have its answer.
+//! have its answer. While the fork is still opening, it is asked for on such a server.
 
 use super::ExecutorView;
 use super::base::{BaseReader, KEYS_PER_READ, TreeKeys};
@@ -104,9 +104,13 @@ impl BaseReader {
         if lists.is_empty() {
             return lists;
         }
-        let reads = reads_of(&lists, form).map(Op::Read).collect();
+        let reads = reads_of(&lists, form);
         self.count_round_trip(0);
-        let mut answers = writer.ask(reads, (0..lists.len()).collect()).await.into_iter();
+        let answers = match writer.is_open() {
+            true => writer.ask(reads.map(Op::Read).collect(), (0..lists.len()).collect()).await,
+            false => self.client.read_for(Purpose::Fork, parent, reads.collect()).await,
+        };
+        let mut answers = answers.into_iter();
         lists.retain(|(tree, keys)| {
             let answer = answers.next().expect("each read has a result");
             let is_loaded =

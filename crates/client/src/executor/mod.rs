@@ -24,9 +24,9 @@ use base::BaseReader;
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{
     Answer, AttemptId, BlockNumber, ChainVersion, Code, ExpectedRoots, Field, Header, Item, Op,
-    Read, Result, TreeId, TreeKind, TreeState,
+    Proposal, Read, Result, TreeId, TreeKind, TreeState,
 };
-use futures::{FutureExt, future::BoxFuture};
+use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use index::{Key, KeySet};
 use items::Written;
 use overlay::Overlay;
@@ -99,10 +99,39 @@ impl ExecutorView {
         Ok(Self::of(client, ReplayableFork::open(client, block).await?, ViewOptions::default()))
     }
 
+    /// Forks a block whose header is at hand, as from a commit or [`Client::watch_tip`], and takes
+    /// no round trip: the fork opens beside the view's first reads.
+    ///
+    /// If it cannot be opened, or `base` is not that block's header, every call fails from then on.
+    /// Any call that needs the fork, such as [`roots`](Self::roots), waits to learn that.
+    pub fn at(client: &Client, base: Header, options: ViewOptions) -> Result<Self> {
+        let why = format!("that is not the header of block {}", base.number);
+        let wrong = Code::InvalidArgument.because(why);
+        if base.trees.len() != client.genesis().trees.len() {
+            return Err(wrong);
+        }
+        let (opener, expected) = (client.clone(), base.clone());
+        let opening = async move {
+            let fork = ReplayableFork::open(&opener, Some(expected.number)).await?;
+            if *fork.base() == expected { Ok(fork) } else { Err(wrong) }
+        };
+        Ok(Self::start(client, maybe_done(opening.boxed()), base, None, options))
+    }
+
     /// A view on top of `fork`, which must have no writes since it was opened or last sealed.
     pub fn of(client: &Client, fork: ReplayableFork, options: ViewOptions) -> Self {
-        let header = fork.base().clone();
-        let (parent, overlay) = match fork.proposal() {
+        let (header, proposal) = (fork.base().clone(), fork.proposal().cloned());
+        Self::start(client, MaybeDone::Done(Ok(fork)), header, proposal, options)
+    }
+
+    fn start(
+        client: &Client,
+        fork: MaybeDone<BoxFuture<'static, Result<ReplayableFork>>>,
+        header: Header,
+        proposal: Option<Proposal>,
+        options: ViewOptions,
+    ) -> Self {
+        let (parent, overlay) = match &proposal {
             Some(proposal) => (proposal.id.into(), Overlay::new(&proposal.trees)),
             None => (header.number.into(), Overlay::new(&header.trees)),
         };
@@ -110,8 +139,7 @@ impl ExecutorView {
         let is_archived = client.is_archived(Some(parent));
         let reader = if is_archived { client.clone() } else { client.without_archives() };
         let base = BaseReader::new(reader, header, parent, options.cached_keys.max(1));
-        let fork = fork.rebuilding_when_lost();
-        let writer = Writer::spawn(client, fork, options.retry_timeout);
+        let writer = Writer::spawn(client, fork, proposal, options.retry_timeout);
         let items_per_write = options.items_per_write.max(1);
         Self::new(base, overlay, Mode::Real { writer, items_per_write })
     }

@@ -3,11 +3,11 @@
 use super::base::{PendingParent, Unanswered};
 use crate::interest::Interest;
 use crate::refusals::{Refusals, Report};
-use crate::replay::SentAhead;
+use crate::replay::{SentAhead, output_of};
 use crate::{Client, ReplayableFork};
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{Answer, AttemptId, Code, Error, Header, Op, Proposal, Result};
-use futures::{FutureExt, future::OptionFuture};
+use futures::future::{BoxFuture, FutureExt, MaybeDone, OptionFuture};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -38,6 +38,7 @@ pub(super) struct Writer {
 
 #[derive(Default)]
 struct Progress {
+    is_open: AtomicBool,
     /// Why the fork lacks a change that the view has.
     failure: OnceLock<Error>,
     /// The refusals of the changes that a caller waits for.
@@ -85,19 +86,36 @@ struct Ops {
 }
 
 impl Writer {
-    pub fn spawn(client: &Client, fork: ReplayableFork, retry_timeout: Duration) -> Self {
+    /// Jobs wait until `fork` is open. `proposal` is what that builds on.
+    pub fn spawn(
+        client: &Client,
+        fork: MaybeDone<BoxFuture<'static, Result<ReplayableFork>>>,
+        proposal: Option<Proposal>,
+        retry_timeout: Duration,
+    ) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
-        let progress =
-            Arc::new(Progress { proposal: fork.proposal().cloned().into(), ..Progress::default() });
+        let progress = Arc::new(Progress {
+            proposal: proposal.into(),
+            is_open: matches!(fork, MaybeDone::Done(_)).into(),
+            ..Progress::default()
+        });
         let (interest, unwanted) = Interest::new();
-        let task = Task { fork, retry_timeout, progress: progress.clone(), in_flight: None };
         let is_builder = client.cluster.may_commit && client.builds();
         let renewals = renew_while_used(progress.clone(), jobs.clone(), client.renewal_period());
+        let serve = async move |progress: Arc<Progress>| match output_of(fork).await {
+            Ok(fork) => {
+                progress.is_open.store(true, Relaxed);
+                let fork = fork.rebuilding_when_lost();
+                Task { fork, retry_timeout, progress, in_flight: None }.run(queue, is_builder).await
+            }
+            Err(error) => refuse_all(queue, progress.failure.get_or_init(|| error)).await,
+        };
+        let serving = serve(progress.clone());
         tokio::spawn(async {
             tokio::select! {
                 biased;
                 () = unwanted => {}
-                () = task.run(queue, is_builder) => {}
+                () = serving => {}
                 () = renewals => {}
             }
         });
@@ -128,6 +146,10 @@ impl Writer {
         if uses.is_multiple_of(USES_PER_CLOCK_READ) {
             self.check_for_starvation();
         }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.progress.is_open.load(Relaxed)
     }
 
     pub fn rebuilds(&self) -> u64 {
@@ -486,6 +508,20 @@ impl Task {
             answers.extend(self.fork.submit(ops[first..].to_vec()).await);
         }
         answers
+    }
+}
+
+/// Answers for a fork that did not open.
+async fn refuse_all(mut queue: mpsc::UnboundedReceiver<Job>, why: &Error) {
+    while let Some(job) = queue.recv().await {
+        match job {
+            Job::Ops(Ops { awaited, reply: Some(reply), .. }) => {
+                _ = reply.send(vec![Err(why.clone()); awaited.len()].into());
+            }
+            Job::Seal { reply, .. } => _ = reply.send(Err(why.clone()).into()),
+            Job::Commit { reply, .. } => _ = reply.send(Err(why.clone()).into()),
+            _ => {}
+        }
     }
 }
 

@@ -56,11 +56,9 @@ enum Standing {
 /// The answers to ops that were sent before their call.
 pub(crate) struct SentAhead(MaybeDone<BoxFuture<'static, Vec<Result<Answer>>>>);
 
-impl SentAhead {
-    async fn answers(mut self) -> Vec<Result<Answer>> {
-        (&mut self.0).await;
-        Pin::new(&mut self.0).take_output().expect("they are taken only here")
-    }
+pub(crate) async fn output_of<T>(mut future: MaybeDone<BoxFuture<'static, T>>) -> T {
+    (&mut future).await;
+    Pin::new(&mut future).take_output().expect("it is taken only here")
 }
 
 impl ReplayableFork {
@@ -306,7 +304,7 @@ impl ReplayableFork {
         sent: Option<SentAhead>,
     ) -> (Vec<Result<Answer>>, Option<Fork>) {
         let mut own = pin!(match sent {
-            Some(sent) => sent.answers().left_future(),
+            Some(sent) => output_of(sent.0).left_future(),
             None => self.fork.submit(ops.to_vec()).right_future(),
         });
         let answers = tokio::select! {
