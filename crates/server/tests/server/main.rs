@@ -25,6 +25,7 @@ mod refused_changes;
 mod replay;
 mod resume;
 mod revocation;
+mod round_trips;
 mod shared_connection;
 mod spare_copies;
 mod standard_grpc;
