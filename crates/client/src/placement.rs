@@ -21,10 +21,13 @@ use crate::{
 use forkwood_trees::{BlockNumber, Code, Parent, Result};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 /// Servers that are asked, and how often in all. Each time costs a round trip.
 const CANDIDATES: usize = 8;
 const OFFERS: usize = 22;
+/// The most that a client spends on the round trips of refusals. A busy server costs it less.
+const REFUSALS_TIME: Duration = Duration::from_millis(100);
 /// The first offer to each holds out for four idle cores, on which a builder hashes side by side.
 const FIRST_LIMIT_PERCENT: u64 = 25;
 /// Refusals after which the limit rises, to just above the least load that they showed. All who ask
@@ -119,14 +122,17 @@ impl Client {
         links.truncate(CANDIDATES);
         let mut too_busy_percent = FIRST_LIMIT_PERCENT;
         let mut refusals = Vec::new();
+        let mut round_trip =
+            links.iter().filter_map(|link| link.ping_time()).min().unwrap_or_default();
         for (link, offers) in links.iter().cycle().zip(1..=OFFERS) {
             if link.health.is_penalised() {
                 continue;
             }
             let turn = Turn::after_detours(link, 0);
+            let (may_refuse, asked) = (round_trip * offers as u32 <= REFUSALS_TIME, Instant::now());
             let offered = tokio::select! {
                 biased;
-                offered = self.offer(&turn, parent, Some(too_busy_percent)) => offered,
+                offered = self.offer(&turn, parent, may_refuse.then_some(too_busy_percent)) => offered,
                 () = link.health.falls_silent() => Err(Failure::Cut("it is silent".into())),
             };
             match offered {
@@ -135,6 +141,7 @@ impl Client {
                     return Some(fork);
                 }
                 Ok(Offer::Busy { load_percent }) => {
+                    round_trip = round_trip.min(asked.elapsed());
                     refusals.push(load_percent);
                     if refusals.len() >= OFFERS_PER_LIMIT && offers >= links.len() {
                         let least = refusals.drain(..).fold(load_percent, u64::min);

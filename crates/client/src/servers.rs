@@ -93,6 +93,12 @@ impl Link {
         .await
     }
 
+    /// The shortest ping on the last connection. Unlike [`Self::distance`] it sees through tunnels,
+    /// but includes the server's queues.
+    pub fn ping_time(&self) -> Option<Duration> {
+        self.dialled.try_lock().ok()?.as_ref()?.1.as_ref().ok()?.round_trip()
+    }
+
     /// Prefers this server to all others that are as near, from now on.
     pub fn favour(&self) {
         static FAVOURS: AtomicU64 = AtomicU64::new(1);

@@ -21,6 +21,7 @@ use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
+use std::time::Duration;
 
 const USER_AGENT: &str = concat!("forkwood-rust/", env!("CARGO_PKG_VERSION"));
 
@@ -87,6 +88,10 @@ fn number<T: std::str::FromStr + Default>(headers: &http::HeaderMap, name: &str)
 impl Connection {
     pub fn is_open(&self) -> bool {
         self.watch.ended_silent.get().is_none()
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.watch.window.lock().round_trip()
     }
 
     pub fn with_max_lag(self, max_lag_ms: Option<u64>) -> Self {

@@ -33,6 +33,11 @@ impl Window {
         self.round_trip = Some(self.round_trip.map_or(took, |least| least.min(took)));
     }
 
+    /// The shortest that a ping has taken.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
     /// Takes the number of bytes that have just arrived.
     pub fn note_received(&mut self, bytes: u64, now: Instant) {
         let Some(round_trip) = self.round_trip.filter(|it| *it >= NEAR) else {
