@@ -112,7 +112,31 @@ async function compare(seed: string, view: ExecutorView, plain: Fork, disturb: (
   assert.deepEqual((await view.commit(undefined, roots)).trees, roots, seed);
 }
 
-// This comes before any server is killed, since a client tells no server that has lately failed.
+test('a view at a header takes calls in order before its fork is open', async () => {
+  const [tip, key] = [await client.tip(), new Random('at').fields(1)[0] as Buffer];
+  await using view = ExecutorView.at(client, tip);
+  const [loaded, before] = [view.load({ nullifiers: [key] }), view.roots()];
+  view.insert('nullifiers', key);
+  const [roots, block] = await Promise.all([view.roots(), view.commit(), loaded]);
+  assert.deepEqual([await before, roots, view.fetches.keys], [tip.trees, block.trees, 1]);
+  assert.notDeepEqual(roots, tip.trees);
+});
+
+test('a view at a false header gives no roots and makes no block', async () => {
+  const tip = await client.tip();
+  assert.throws(() => ExecutorView.at(client, { ...tip, trees: {} }), { code: 'invalid_argument' });
+  for (const [change, code] of [
+    [{ metadata: Buffer.of(1) }, 'invalid_argument'],
+    [{ number: tip.number + 9 }, 'block_not_found'],
+  ] as const) {
+    await using view = ExecutorView.at(client, { ...tip, ...change });
+    const calls = [view.roots(), view.seal(), view.commit()];
+    await Promise.all(calls.map((call) => assert.rejects(call, { code })));
+    assert.throws(() => view.checkpoint(), { code });
+  }
+  assert.deepEqual(await client.tip(), tip);
+});
+
 test("a proposer's keys reach every server without a validator sending them", async () => {
   await using view = await ExecutorView.open(client);
   for (const transfer of ledger.draw(20)) await ledger.execute(view, transfer);

@@ -5,7 +5,7 @@ import http2 from 'node:http2';
 import { syncBuiltinESMExports } from 'node:module';
 import { after, test } from 'node:test';
 import { field, loadConfig } from '../src/index.js';
-import { forkwood, LocalCluster } from './support/cluster.js';
+import { forkwood, LocalCluster, until } from './support/cluster.js';
 import { Network } from './support/proxy.js';
 import { Random } from './support/random.js';
 
@@ -54,6 +54,25 @@ test('a slow download is not taken for a dead connection', async () => {
   network.downlinkBytesPerMs = 4;
   network.cut();
   assert.deepEqual(await fork.get('nullifiers', keys, { paths: true }), expected);
+});
+
+test("a distant client's window grows, so that a long answer needs no word from it", async () => {
+  await using network = await Network.before(cluster, { livenessMs: 10_000 });
+  await using observer = await cluster.connect();
+  network.roundTripMs = 300;
+  network.cut();
+  const fork = await network.client.fork();
+  const keys = new Random('window').fields(500);
+  const proofs = () => fork.get('nullifiers', keys, { paths: true });
+  for (let turn = 0; turn < 3; turn++) await proofs();
+  const reads = async () => (await observer.status(1)).counters.reads;
+  const [readsBefore, connections] = [await reads(), network.connections];
+  const last = proofs();
+  await until(async () => (await reads()) !== readsBefore);
+  network.loseRequests();
+  assert.equal((await last).length, keys.length);
+  assert.equal(network.connections, connections);
+  network.cut();
 });
 
 test('a connection that has no stream ids left is replaced', async (context) => {

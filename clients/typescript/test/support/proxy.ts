@@ -29,6 +29,8 @@ export class Network implements AsyncDisposable {
   uplinkBytesPerMs: number | undefined;
   /** Likewise for what the servers send. */
   downlinkBytesPerMs: number | undefined;
+  /** Delays what the servers send on new connections. */
+  roundTripMs = 0;
   connections = 0;
   /** What reached the servers on connections that have since been closed. */
   bytesOfClosed = 0;
@@ -63,7 +65,8 @@ export class Network implements AsyncDisposable {
       }
       const { uplinkBytesPerMs: up, downlinkBytesPerMs: down } = this;
       (up ? client.pipe(slowed(up, 4096)) : client).pipe(pair.server);
-      (down ? pair.server.pipe(slowed(down, 256)) : pair.server).pipe(client);
+      const replies = down ? pair.server.pipe(slowed(down, 256)) : pair.server;
+      (this.roundTripMs ? replies.pipe(delayed(this.roundTripMs)) : replies).pipe(client);
       if (address === this.muted) this.loseReplies(address);
       if (address === this.isolated) this.loseRequests(address);
       this.#intercept?.(pair);
@@ -151,5 +154,15 @@ function slowed(bytesPerMs: number, packetBytes: number): Duplex {
         yield piece;
       }
     }
+  });
+}
+
+function delayed(ms: number): Duplex {
+  return new Duplex({
+    read() {},
+    write(chunk, _, done) {
+      setTimeout(() => this.push(chunk), ms);
+      done();
+    },
   });
 }

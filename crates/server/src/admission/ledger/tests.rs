@@ -308,3 +308,13 @@ fn a_write_that_is_both_noted_and_counted_gets_no_claim_refused() {
     ledger.review(Instant::now());
     assert_eq!(answer(&mut ledger, asked), Some(Ok(())));
 }
+
+#[test]
+fn windows_share_half_of_the_free_room_and_a_frozen_client_has_none() {
+    let mut ledger = ledger();
+    (0..999).for_each(|_| ledger.enter(FIRST, Use::Fork).unwrap());
+    assert_eq!(ledger.room_per_stream_bytes(SECOND), ledger.limit_bytes(Level::Readers) / 2000);
+    freeze(&mut ledger, FIRST, Class::Small);
+    assert_eq!(ledger.room_per_stream_bytes(FIRST), 0);
+    assert!(ledger.room_per_stream_bytes(BUILDER) > MIB / 2);
+}
