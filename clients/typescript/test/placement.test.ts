@@ -39,10 +39,6 @@ test('a client uses the server on its own machine, which can be closed to all ot
   await using cluster = await LocalCluster.start();
   await cluster.configure([2], { local_clients_only: true });
   const { servers } = await loadConfig(cluster.configPath);
-  await until(async () => {
-    await using client = await cluster.connect({ servers: servers.slice(0, 1) });
-    return !client.validatorServers.includes(2);
-  });
   // Whatever is behind `via` is taken to be on another machine.
   const beside = async (own?: number) => {
     const far = servers.filter((_, index) => index + 1 !== own);
@@ -54,6 +50,7 @@ test('a client uses the server on its own machine, which can be closed to all ot
     });
     return [...new Set(await serversOfForks(client))].sort();
   };
+  await until(async () => !(await beside()).includes(2));
   assert.deepEqual([await beside(2), await beside(3), await beside()], [[2], [3], [1, 3]]);
 });
 
