@@ -57,6 +57,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [saying-what-is-meant](saying-what-is-meant.md) | How no request is misread, and Aztec nodes share a chain |
 | | [typescript-execution](typescript-execution.md) | How TypeScript executors and Aztec's callers avoid round trips |
 | | [executor-view](executor-view.md) | How an executor's dependent reads take two round trips a block |
+| | [round-trips](round-trips.md) | Where a distant slot's round trips went, and how windows grow with the link |
 | | [lone-requests](lone-requests.md) | What the client spends on a request that comes alone |
 | | [aztec-socket](aztec-socket.md) | How Aztec's own node and VM run on Forkwood |
 | | [aztec-held-heads](aztec-held-heads.md) | How no Aztec node drops another's blocks, or lands a change late |
