@@ -158,7 +158,6 @@ export class Fork extends View implements AsyncDisposable {
    * outlive its server.
    */
   async seal(): Promise<Proposal> {
-    this.#channel.link.checkHasProposals();
     const seal = new Seal(this.#trusted());
     this.#channel.seal(seal);
     this.#unheard.add(seal);

@@ -178,7 +178,7 @@ export class Pipeline implements Channel {
   }
 
   #refuseSeal(seal: Seal): boolean {
-    const refusal = unheardRefusal('seal', seal.trustsIn);
+    const refusal = this.link.refusalOfProposals ?? unheardRefusal('seal', seal.trustsIn);
     if (refusal) seal.refuse(refusal);
     return refusal !== undefined;
   }

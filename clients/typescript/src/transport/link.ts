@@ -73,8 +73,13 @@ export class Link {
   }
 
   /** Such a server would ignore a proposal's id, and answer for a block. */
+  get refusalOfProposals(): ForkwoodError | undefined {
+    const why = 'servers of release 0.1 have no proposals';
+    return this.cluster.protocolRevision ? undefined : invalid(why);
+  }
+
   checkHasProposals(): void {
-    if (!this.cluster.protocolRevision) throw invalid('servers of release 0.1 have no proposals');
+    if (this.refusalOfProposals) throw this.refusalOfProposals;
   }
 
   drawAgain(): void {
