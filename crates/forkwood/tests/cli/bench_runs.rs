@@ -79,6 +79,7 @@ fn every_setting_runs_without_a_wrong_answer_on_one_growing_chain() {
     run("key_shape=ascending key_skew=1.2 txs_per_write=[1,7,100] batch_jitter=0.5 pipeline=0");
     run("key_shape=descending witness=batch revert_share=0.3 roots_every=2 pipeline=3");
     run("key_shape=clustered divergent_share=0.5 start_spread_ms=5 notes_per_tx=0.3");
+    run("execution=transfers round_trip_ms=10 link_mbit_s=100");
     run("revert_share=0.3 replay_reverts=true txs_per_write=[7] failover=false");
     run("execution=transfers key_shape=clustered divergent_share=0.5 history_readers=1 \
          history_depth=3 reorg_every=2 racers=2 finalize_lag=4");
