@@ -38,6 +38,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [following-the-chain](following-the-chain.md) | How an indexer learns what happened, and what each block changed |
 | | [state-copy](state-copy.md) | How to copy a state from a peer that keeps folding |
 | | [proved-pieces](proved-pieces.md) | How repairs and copies trust no donor and destroy nothing, and how a state grows |
+| | [migration](migration.md) | How a strided base becomes extents, and what went with it |
 | | [tests-of-the-strided-base](tests-of-the-strided-base.md) | What became of each test of the first spread design |
 | | [spread-base](spread-base.md) | How several servers share one copy of the base |
 | | [all-keys](all-keys.md), [one-round](one-round.md) | How a request waits for the holders once and not twice |

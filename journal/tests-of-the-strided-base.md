@@ -42,6 +42,11 @@ both deciding and doing. Now the planner decides, so one old test often has two 
 | `each_holder_of_a_spread_base_gets_the_roots_…` | `a_top_alone_gets_the_roots_…`. Every seeded holder of a test is verified against the chain |
 | `a_broken_list_is_found_in_a_spread_base_…` | Same, since backups may still have parts |
 | The replica's `a_full_server_of_a_spread_base_…` | `a_full_server_is_passed_over_…` in `floor.rs` |
+| The server's three tests on a spread base, in `failover.rs` and `resume.rs` | Same, on servers with both roles |
+| `a_holder_opens_though_it_has_no_room_to_record_its_parts` | None: nothing is recorded |
+| `the_only_copy_of_parts_that_cannot_be_upgraded_…` | Same. The config is now left too, so the server does not start |
+| The unit tests of `peer_table.rs`, `laggards.rs`, and of parts in `last_copies.rs` | The planner's `scenarios.rs` and `stale_news.rs` |
+| `a_holder_whose_replies_are_late_recedes_…` | None: holders are [no longer ranked](migration.md#what-went-with-the-old-design) |
 | The second half of its `a_joiner_with_settings_that_cannot_work_…` | None: no setting of a server names a cut |
 
 ## Promises that changed

@@ -210,7 +210,7 @@ impl Layout {
             // Its disk is for old blocks, and so is its time.
             (config.archive, config.takes_clients) = (true, false);
         }
-        config.spread = None;
+        config.migration = None;
         adjust(&mut config)?;
         config.validate()?;
         self.write_server(&self.authority()?, config)?;

@@ -1,6 +1,7 @@
 //! The log entries that change the map. The order of variants and fields is a stored format.
 
 use crate::map::{CopyId, Floor, Holder, Holding, Map, Site, Stage, Version};
+use crate::migration::Migration;
 use crate::settings::Setting;
 use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, ServerId};
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,8 @@ pub enum Change {
     Forget(ExtentId, ServerId),
     /// The floor rises.
     Floor(Floor),
+    /// The settings become those of a strided base.
+    Inherit(Migration),
 }
 
 impl Map {
@@ -110,6 +113,10 @@ impl Map {
                 self.holdings_to_change(extent, holder).retain(|it| it.holder != holder);
             }
             Change::Floor(floor) => self.floor = floor,
+            Change::Inherit(Migration { copies, width, extent_level }) => {
+                self.set(&[Setting::Copies(copies.get()), Setting::Width(width.get())]);
+                self.level = extent_level;
+            }
         }
     }
 

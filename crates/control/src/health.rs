@@ -35,7 +35,7 @@ impl Health {
     pub fn lacking_bytes(&self) -> u64 {
         let lacking = |warning: &Warning| match *warning {
             Warning::LowOnRoom { lacking_bytes } => lacking_bytes,
-            Warning::Wide | Warning::Foreign { .. } => 0,
+            Warning::Wide | Warning::Foreign { .. } | Warning::Migrating { .. } => 0,
         };
         self.warnings.iter().map(lacking).sum()
     }
@@ -101,6 +101,13 @@ pub enum Warning {
         /// One of those holders.
         holder: ServerId,
     },
+    /// The holders have yet to take a strided base over, and layers pile up meanwhile.
+    Migrating {
+        /// The copies of extents that they have.
+        done: usize,
+        /// Those that they need.
+        total: usize,
+    },
 }
 
 impl fmt::Display for Warning {
@@ -110,7 +117,12 @@ impl fmt::Display for Warning {
                 f,
                 "the holders are running out of room, and commits are refused once they are full: \
                  start holders with at least {} GB of disk in all",
-                (lacking_bytes / Capacity::PACKED_PERCENT * 100).div_ceil(1_000_000_000)
+                Capacity::disk_for(*lacking_bytes).div_ceil(1_000_000_000)
+            ),
+            Self::Migrating { done, total } => write!(
+                f,
+                "the base is being migrated, and no layer goes until that ends: the holders have \
+                 {done} of {total} copies of its extents"
             ),
             Self::Foreign { copies, holder } => write!(
                 f,
@@ -154,6 +166,12 @@ impl Situation<'_> {
         }));
         let warn = |&holder| Warning::Foreign { copies: foreign.len(), holder };
         health.warnings.extend(foreign.first().map(warn));
+        if self.migration().is_some() {
+            let extents = self.extents_at(self.map.floor.fold_to);
+            let done = extents.iter().map(|&extent| self.ready(extent).count()).sum();
+            let total = extents.len() * usize::from(self.map.settings.copies);
+            health.warnings.push(Warning::Migrating { done, total });
+        }
         health
     }
 

@@ -1,6 +1,7 @@
 //! What each server tells the leader once a second, and the leader's table of it.
 
 use crate::map::{Site, Version};
+use crate::migration::Migration;
 use forkwood_trees::{BlockNumber, ExtentId, ServerId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -21,8 +22,10 @@ pub struct ForkServerReport {
     pub pinned: BlockNumber,
     /// The newest final block that it has on disk. It may need others' layers after that.
     pub synced: BlockNumber,
-    /// Whether it still has a base of its own, from which holders can fetch.
+    /// Whether it still has a base of its own, or parts of one, from which holders can fetch.
     pub has_base: bool,
+    /// From its config.
+    pub migration: Option<Migration>,
 }
 
 /// What a holder has, and has room for.
@@ -53,6 +56,11 @@ impl Capacity {
     /// How full a disk is packed. The rest is for slices, for fetching a damaged extent again
     /// beside itself, and for the time that an operator needs to add machines.
     pub(crate) const PACKED_PERCENT: u64 = 75;
+
+    /// The disk on which extents of this size fit.
+    pub fn disk_for(extent_bytes: u64) -> u64 {
+        extent_bytes / Self::PACKED_PERCENT * 100
+    }
 
     pub(crate) fn percent(self, percent: u64) -> u64 {
         self.disk_bytes / 100 * percent

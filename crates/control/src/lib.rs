@@ -14,6 +14,7 @@
 
 // Lowest first.
 mod chain;
+mod migration;
 mod settings;
 
 mod map;
@@ -35,6 +36,7 @@ pub use first_holders::FirstHolders;
 pub use health::{ExtentCounts, ExtentState, Health, Warning, ZoneHealth};
 pub use heartbeat::{Capacity, ForkServerReport, Have, Heartbeat, Heartbeats, HolderReport};
 pub use map::{CopyId, Floor, Holder, Holding, Map, Site, Stage, Version};
+pub use migration::Migration;
 pub use orders::{Fetch, Orders};
 pub use plan::deal;
 pub use settings::{Setting, Settings};

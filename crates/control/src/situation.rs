@@ -3,6 +3,7 @@
 use crate::chain::Chain;
 use crate::heartbeat::{Have, Heartbeat, Heartbeats, HolderReport};
 use crate::map::{Holding, Map, Stage};
+use crate::migration::Migration;
 use forkwood_trees::{BlockNumber, ExtentId, ServerId, TreeId};
 use std::collections::BTreeSet;
 
@@ -83,7 +84,13 @@ impl<'a> Situation<'a> {
             && self.extents_at(self.map.floor.fold_to).into_iter().any(is_short)
     }
 
-    /// The fork servers that can lend any extent.
+    /// While holders have yet to take a strided base over.
+    pub(crate) fn migration(self) -> Option<Migration> {
+        let of = |id| self.heartbeats.last(id)?.fork_server?.migration;
+        self.chain.fork_servers().into_iter().find_map(of).filter(|_| !self.map.is_spread())
+    }
+
+    /// The fork servers that can lend any extent, each alone or else between them.
     pub(crate) fn whole_bases(self) -> Vec<ServerId> {
         let report = |id| self.heartbeats.fresh(id)?.fork_server;
         let mut servers = self.chain.fork_servers();

@@ -18,6 +18,7 @@ pub struct Share {
 
 #[derive(Deserialize)]
 struct Holds {
+    copies: u16,
     #[serde(default)]
     holds: BTreeSet<PartId>,
 }
@@ -37,6 +38,10 @@ impl Share {
             share.spread.filter(|_| is_its_own)
         };
         Self { data_dir: data_dir.into(), spread: beside() }
+    }
+
+    pub fn is_the_only_copy(&self) -> bool {
+        self.spread.as_ref().is_some_and(|it| it.copies == 1 && !it.holds.is_empty())
     }
 
     pub fn holds(&self) -> Option<&BTreeSet<PartId>> {

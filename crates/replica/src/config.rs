@@ -1,7 +1,7 @@
 //! What a replica is told when it starts.
 
 use crate::revoked::KnownRevocations;
-use forkwood_control::{FirstHolders, Site};
+use forkwood_control::{FirstHolders, Migration, Site};
 use forkwood_proto::{proto::ServerStatus, wire::Traffic};
 use forkwood_trees::{Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
@@ -106,6 +106,8 @@ pub struct ReplicaConfig {
     pub first_holders: FirstHolders,
     /// If it keeps extents, as a voter or a follower may too.
     pub holder: Option<HolderConfig>,
+    /// If the cluster had a strided base.
+    pub migration: Option<Migration>,
     /// Counts the bytes on the connections that this server dials.
     pub dialled_traffic: Arc<Traffic>,
     pub store: forkwood_store::Options,
@@ -140,6 +142,7 @@ impl ReplicaConfig {
             has_new_authority: false,
             first_holders: FirstHolders::default(),
             holder: None,
+            migration: None,
             dialled_traffic: Arc::default(),
             store: Default::default(),
             leader_lease: Duration::from_millis(500),

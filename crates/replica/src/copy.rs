@@ -5,12 +5,10 @@ use crate::{
     node::{Node, blocking},
     peer::{Health, LOG_HOLD, Lane, Request},
     relay,
-    spreading::open_as_configured,
-    store_peers::{StorePeers, learn_members},
+    store_peers::{StorePeers, learn_members, open_store},
 };
 use forkwood_store::{
-    CopyError, NeedsCopy, OpenError, Options, Store, abandon_copy, copy_state, is_being_copied,
-    mend_store,
+    NeedsCopy, OpenError, Options, Store, abandon_copy, copy_state, is_being_copied, mend_store,
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::join_all;
@@ -44,6 +42,19 @@ pub enum Shut {
     Sound,
 }
 
+/// Why a try did not end with an open store.
+enum CopyError {
+    /// Only an operator can mend the settings or the directory.
+    Misfit(Error),
+    Failed(Error),
+}
+
+impl From<Error> for CopyError {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
 pub async fn run(node: Arc<Node>, shut: Shut) {
     let mut copier = Copier {
         node: node.clone(),
@@ -56,14 +67,11 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
     loop {
         sleep(CHECK_EVERY).await;
         let store = node.applier.store().ok();
-        let is_full = node.trouble().is_some() && node.room().is_some_and(|room| room.is_short());
-        store.iter().for_each(|store| store.note_disk_is_full(is_full));
         let need = store.as_ref().and_then(Store::needs_copy);
         needed_since = need.as_ref().and(needed_since.or(Some(Instant::now())));
         let has_store = store.is_some();
         let is_needed = match (store, &need) {
             (None, _) => *node.applier.wanted.borrow() > 0,
-            (_, Some(NeedsCopy::LeftBehind(_))) => true,
             _ if needed_since.is_some_and(|since| since.elapsed() > REPAIR_TIMEOUT) => true,
             _ => std::mem::take(&mut node.progress.lock().too_far_behind),
         };
@@ -80,7 +88,7 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
             );
         }
         // A copy that lacks the same block would not help.
-        let must_be_ahead = matches!(need, Some(NeedsCopy::NoLayer(_) | NeedsCopy::LeftBehind(_)));
+        let must_be_ahead = matches!(need, Some(NeedsCopy::NoLayer(_)));
         let lacked_room = last_failure.as_ref().is_some_and(|it: &Error| it.code == Code::Storage);
         let hold = async {
             sleep(if lacked_room { HOPEFUL_AFTER } else { Duration::ZERO }).await;
@@ -115,7 +123,7 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
 fn cause(need: Option<&NeedsCopy>) -> &str {
     use NeedsCopy::*;
     match need {
-        Some(Chain(why) | PeersMovedOn(why) | NoLayer(why) | LeftBehind(why)) => &why.message,
+        Some(Chain(why) | PeersMovedOn(why) | NoLayer(why)) => &why.message,
         None => "it is further behind than the voters' logs reach, which `log_keep_bytes` sets",
     }
 }
@@ -186,17 +194,12 @@ impl Copier {
         // The donor may lack parts of the base, which then come from holders that do not vote.
         learn_members(&node, [donor]).await;
         let peers = StorePeers::new(&node);
-        let top_only = node.roster.is_spread(&node.applier.position());
+        let had_a_share = config.migration.is_some() && config.holder.is_some();
+        let top_only = had_a_share || node.roster.is_spread(&node.applier.position());
         let options = Options { top_only, ..config.store.clone() };
-        let copy = copy_state(&config.data_dir, &options, peers.clone(), donor, fetched);
-        let copied =
-            Store::while_layers_are_kept(&config.store, node.me.id, peers, donor, copy).await;
+        let copied = copy_state(&config.data_dir, &options, peers, donor, fetched).await;
         self.had_donor_at = Instant::now();
-        copied.map_err(|error| match error {
-            // A follower with a whole base says nothing of how the cluster's base is cut.
-            CopyError::Misfit(error) if !is_voter(&node, donor) => CopyError::Failed(error),
-            error => error,
-        })?;
+        copied?;
         self.open().await?;
         self.failed_donors.clear();
         tracing::info!(donor = donor.0, applied = node.applier.applied(), "copied the state");
@@ -204,11 +207,11 @@ impl Copier {
     }
 
     async fn open(&mut self) -> Result<(), CopyError> {
-        let opened = open_as_configured(&self.node).await;
+        let opened = open_store(&self.node).await;
         let is_damaged = matches!(opened, Err(OpenError::Damaged(_)));
         self.shut = if is_damaged { Shut::Damaged } else { Shut::Untried };
         opened.map_err(|error| match error {
-            // Only an operator can mend the settings or the directory. A full disk may pass.
+            // A full disk may pass.
             OpenError::Refused(error) if error.code == Code::InvalidArgument => {
                 CopyError::Misfit(error)
             }

@@ -60,7 +60,6 @@ mod roster;
 mod round_trips;
 mod scrub;
 mod service;
-mod spreading;
 mod status;
 mod store_peers;
 mod strangers;

@@ -8,8 +8,7 @@ use crate::{
     node::{Node, blocking},
     raft::Host,
     relay, reserve, revoke, scrub,
-    spreading::open_as_configured,
-    store_peers::lacks_history,
+    store_peers::{lacks_history, open_store},
     voter,
 };
 use forkwood_store::{OpenError, Store, finish_copy};
@@ -33,7 +32,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     let mut shut = copy::Shut::Untried;
     // To copy a history takes long, so that is left to the task that copies states.
     if Store::exists(&node.config.data_dir) && !lacks_history(&node).await {
-        match open_as_configured(&node.shared).await {
+        match open_store(&node.shared).await {
             Err(OpenError::Damaged(error)) if node.config.members.len() > 1 => {
                 tracing::error!(%error, "the store is damaged; mending or copying it from a peer");
                 shut = copy::Shut::Damaged;
@@ -109,29 +108,12 @@ async fn become_current(node: Arc<Host>) {
             enlist(&node).await;
         }
         declare_archive(&node).await;
-        wait_for_holders(&node).await;
         {
             let mut progress = node.progress.lock();
             progress.current = true;
             progress.has_joined = true;
         }
         stores.changed().await.expect("the sender is part of this node");
-    }
-}
-
-/// While a whole base is being spread, the first holders could not answer for the other parts.
-async fn wait_for_holders(node: &Node) {
-    let mut has_waited = false;
-    while let Ok(store) = node.applier.store() {
-        let awaited = store.awaited_parts();
-        drop(store);
-        if awaited.is_empty() {
-            node.progress.lock().copying.take_if(|_| has_waited);
-            return;
-        }
-        node.progress.lock().copying = Some(format!("parts {awaited:?} have no holder yet"));
-        has_waited = true;
-        sleep(DISK_CHECK_EVERY).await;
     }
 }
 

@@ -73,7 +73,7 @@ impl HeardRoster {
     }
 
     /// [`Self::members`], and those of a store that has just been discarded. That store runs until
-    /// it is synced, and must not take the holders of its parts to have left.
+    /// it is synced, and must not take its peers to have left.
     pub fn members_for_store(&self, position: &Position, config: &ReplicaConfig) -> Vec<Member> {
         let discarded = position.members().filter(|_| position.last.is_none());
         self.members(position, config).into_iter().chain(discarded).unique_by(|it| it.id).collect()

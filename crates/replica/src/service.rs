@@ -4,7 +4,7 @@ use crate::{
     Role, abridge, codec, confirm, control, feed, gossip,
     holder::HolderNode,
     node::blocking,
-    peer::{Answerer, LackedParts, Links, Request},
+    peer::{Answerer, Links, Request},
     raft::{Floor, Host, lost, tail, tenure, to_leader},
     roster::Roster,
     submit, voter,
@@ -104,11 +104,6 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             encode(&node.applier.verdict_after(attempt, count).await?)
         }
         Request::Address => encode(&node.me.address),
-        Request::LackedParts => {
-            let store = node.applier.store()?;
-            let own = store.stats().missing_parts;
-            encode(&LackedParts { own, unreadable: store.awaited_parts() })
-        }
         Request::ReachesHolders => encode(&node.progress.lock().reaches_holders),
         Request::Holdings => encode(&voter::Holdings::of(node)?),
         Request::ToLeader { question, leader_only } => {

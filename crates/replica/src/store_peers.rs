@@ -1,7 +1,7 @@
 //! Opens the store and lends it the links, for its copies, its repairs and a spread base.
 
 use crate::{
-    Member, Role,
+    Role,
     applier::Applier,
     control::obeying::ask_leader,
     node::{Node, blocking},
@@ -36,8 +36,7 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     }
     let config = node.config.clone();
     // It must delete no layer before its map is read.
-    let floor = config.store.spread.is_none().then(Floor::default);
-    let options = Options { floor, ..config.store.clone() };
+    let options = Options { floor: Some(Floor::default()), ..config.store.clone() };
     let opened = blocking(move || Store::open_if_sound(&config.data_dir, options));
     let store = opened.await.map_err(OpenError::Refused)??;
     let position = Position::of(&store, &node.config).map_err(OpenError::Refused)?;
@@ -75,11 +74,12 @@ impl StorePeers {
         Arc::new(Self { node: Arc::downgrade(node) })
     }
 
-    fn other_members(&self) -> impl Iterator<Item = Member> {
-        self.node.upgrade().into_iter().flat_map(|node| {
+    fn is_a_member(&self, peer: ServerId) -> bool {
+        let lists = |node: Arc<Node>| {
             let members = node.roster.members_for_store(&node.applier.position(), &node.config);
-            members.into_iter().filter(move |member| member.id != node.me.id)
-        })
+            members.iter().any(|member| member.id == peer)
+        };
+        self.node.upgrade().is_some_and(lists)
     }
 }
 
@@ -99,19 +99,6 @@ impl Peers for StorePeers {
         ids
     }
 
-    fn members(&self) -> Vec<ServerId> {
-        self.other_members().map(|member| member.id).collect()
-    }
-
-    fn removed_voters(&self) -> Vec<ServerId> {
-        let node = self.node.upgrade();
-        node.map_or(Vec::new(), |node| node.applier.position().removed_voters().collect())
-    }
-
-    fn is_voter(&self, peer: ServerId) -> bool {
-        self.other_members().any(|member| member.id == peer && member.role == Role::Voter)
-    }
-
     fn ask(
         &self,
         to: ServerId,
@@ -128,7 +115,7 @@ impl Peers for StorePeers {
     /// A firewall can refuse connections too, so for a member that proves nothing.
     fn runs_no_store(&self, peer: ServerId, failure: &Error) -> bool {
         *failure == Applier::no_store()
-            || (*failure == Links::refused_by(peer) && !self.members().contains(&peer))
+            || (*failure == Links::refused_by(peer) && !self.is_a_member(peer))
     }
 
     /// The leader is asked each time, so this server's own deafness never passes for the peer's
@@ -141,7 +128,7 @@ impl Peers for StorePeers {
     ) -> BoxFuture<'static, bool> {
         let has_stopped = *failure == Links::refused_by(peer);
         let limit = if has_stopped { STOPPED_SILENCE } else { lease.saturating_add(NEWS_DELAY) };
-        let (node, has_left) = (self.node.upgrade(), !self.members().contains(&peer));
+        let (node, has_left) = (self.node.upgrade(), !self.is_a_member(peer));
         Box::pin(async move {
             let Some(node) = node.filter(|node| node.in_touch()) else { return false };
             let silent_ms = node.unless_stopped(ask_leader(&node, ToLeader::Silence(peer)));

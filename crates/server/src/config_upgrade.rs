@@ -1,48 +1,61 @@
-//! Takes the settings of earlier releases out of a `server.toml`, and leaves the rest as written.
+//! Replaces the `[spread]` table of releases up to 0.3.0, and leaves the rest of a config as written.
 
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Error, Result};
+use serde::Deserialize;
 use std::{fs, path::Path};
-use toml_edit::DocumentMut;
+use toml_edit::{DocumentMut, table, value};
 
-/// Each as its table and its key.
-const REMOVED_SETTINGS: [(&str, &str); 2] = [("spread", "whole_keys"), ("spread", "all_keys")];
+/// Those releases cut the base into this many parts for each of a copy's first servers.
+pub const PARTS_PER_HOLDER: u16 = 4;
 
-/// Returns the settings that it removed.
-pub fn upgrade_config(path: &Path) -> Result<Vec<String>> {
-    let (document, removed) = without_removed_settings(path)?;
-    if !removed.is_empty() {
-        Disk::default().rewrite(path, document.to_string().as_bytes())?;
-    }
-    Ok(removed)
+#[derive(Deserialize)]
+struct Released {
+    spread: Option<Spread>,
 }
 
-/// The file as [`upgrade_config`] would leave it.
-pub(crate) fn upgraded_text(path: &Path) -> Result<String> {
-    Ok(without_removed_settings(path)?.0.to_string())
+#[derive(Deserialize)]
+struct Spread {
+    parts: u16,
+    copies: u8,
+    copy: u16,
+    #[serde(default)]
+    holds: Vec<u16>,
+}
+
+/// Returns whether there was anything to change.
+pub fn upgrade_config(path: &Path) -> Result<bool> {
+    let (text, is_new) = upgraded(path)?;
+    if is_new {
+        Disk::default().rewrite(path, text.as_bytes())?;
+    }
+    Ok(is_new)
 }
 
 /// What to tell the user of a config that cannot be loaded, if it is that of an earlier release.
 pub(crate) fn advice(path: &Path) -> Option<Error> {
-    let (_, removed) = without_removed_settings(path).ok()?;
-    let (setting, path) = (removed.first()?, path.display());
+    let path = upgraded(path).ok()?.1.then_some(path.display())?;
     Some(Code::InvalidArgument.because(format!(
-        "{path}: `{setting}` is no longer a setting; run `forkwood upgrade --config {path}`"
+        "{path}: `[spread]` is no longer a setting; run `forkwood upgrade --config {path}`"
     )))
 }
 
-fn without_removed_settings(path: &Path) -> Result<(DocumentMut, Vec<String>)> {
+/// The file as [`upgrade_config`] would leave it, and whether that differs.
+pub(crate) fn upgraded(path: &Path) -> Result<(String, bool)> {
     let invalid = |error: &dyn std::fmt::Display| {
         Code::InvalidArgument.because(format!("{}: {error}", path.display()))
     };
     let text = fs::read_to_string(path).map_err(|error| invalid(&error))?;
+    let Released { spread } = toml::from_str(&text).map_err(|error| invalid(&error))?;
+    let Some(Spread { parts, copies, copy, holds }) = spread else { return Ok((text, false)) };
     let mut document: DocumentMut = text.parse().map_err(|error| invalid(&error))?;
-    let mut removed = Vec::new();
-    for (table, key) in REMOVED_SETTINGS {
-        let settings = document.get_mut(table).and_then(|item| item.as_table_like_mut());
-        if settings.and_then(|settings| settings.remove(key)).is_some() {
-            removed.push(format!("{table}.{key}"));
-        }
+    document.remove("spread");
+    if !holds.is_empty() {
+        document["holder"] = table();
+        document["holder"]["zone"] = value(copy.to_string());
     }
-    Ok((document, removed))
+    document["migration"] = table();
+    document["migration"]["copies"] = value(i64::from(copies));
+    document["migration"]["width"] = value(i64::from(parts.div_ceil(PARTS_PER_HOLDER)));
+    Ok((document.to_string(), true))
 }

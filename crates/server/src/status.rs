@@ -89,9 +89,6 @@ impl Node {
         add_counters(&mut status, counters);
         if let Ok(store) = self.replica.store() {
             add_store(&mut status, &store);
-        } else {
-            let holds = self.config.spread.iter().flat_map(|spread| &spread.holds);
-            status.missing_parts = holds.map(|part| part.number().into()).collect();
         }
         if let Some(holder) = self.replica.holder_status() {
             add_holder(&mut status, holder);
@@ -151,12 +148,6 @@ fn add_store(status: &mut ServerStatus, store: &Store) {
     status.folded = stats.folded.0;
     status.parts = stats.parts.iter().copied().map(u32::from).collect();
     status.disk_bytes = stats.base_bytes + stats.layer_bytes;
-    status.missing_parts = stats.missing_parts.into_iter().map(u32::from).collect();
-    if status.waiting_for.is_empty() && !status.missing_parts.is_empty() {
-        status.waiting_for = format!("it is fetching parts {:?}", status.missing_parts);
-    }
-    add_unassigned_parts(status, &stats.unassigned_parts);
-    add_counters(status, stats.whole_base_is_spare.map(|it| ("whole_base_is_spare", it.into())));
     if let Some(archive) = store.archive() {
         add_counters(
             status,
@@ -180,9 +171,7 @@ fn add_store(status: &mut ServerStatus, store: &Store) {
             ("keys_searched", stats.keys_searched),
             ("leaves_suggested", stats.leaves_suggested),
             ("scrubs", stats.scrubs),
-            ("base_parts", stats.base_parts.into()),
             ("audits", stats.audits),
-            ("fetched_part_bytes", stats.fetched_part_bytes),
             ("folded_bytes", stats.folded_bytes),
             ("pruned_pins", stats.pins),
             ("proposals", stats.proposals),
@@ -193,18 +182,6 @@ fn add_store(status: &mut ServerStatus, store: &Store) {
             ("proofs_failed", stats.proofs_failed),
         ],
     );
-}
-
-fn add_unassigned_parts(status: &mut ServerStatus, places: &[(u16, u16)]) {
-    if let Some((copy, part)) = places.first().filter(|_| status.waiting_for.is_empty()) {
-        status.waiting_for = format!(
-            "copy {copy} has no holder of part {part} that answers; unless a server is fetching it, \
-             start its holder, or add it to `holds` of a server there"
-        );
-    }
-    status.missing_parts.extend(places.iter().map(|&(_, part)| u32::from(part)));
-    status.missing_parts.sort_unstable();
-    status.missing_parts.dedup();
 }
 
 fn add_archive(status: &mut ServerStatus, archive: ArchiveSummary) {

@@ -69,11 +69,11 @@ mod holder;
 mod store;
 
 pub use archive::ArchiveSummary;
-pub use base::{Floor, Spread};
+pub use base::Floor;
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Candidate, Command, LayerSource, Links, NoPeers, Setting, Verdict};
 pub use copy::{
-    CopyError, abandon_copy, back_up_state, copy_archive, copy_state, finish_copy, is_being_copied,
+    abandon_copy, back_up_state, copy_archive, copy_state, finish_copy, is_being_copied,
     lacks_archive, mend_store,
 };
 pub use directory::{Claim, Contents, EXTENTS, HOW_TO_EMPTY, Inspected, RAFT, RAFT_LOG, Work};

@@ -1,6 +1,6 @@
 //! One store's own settings. The history window is not among them: it belongs to the chain.
 
-use crate::base::{Floor, Spread};
+use crate::base::Floor;
 use crate::directory::{Claim, DirectoryLock, Inspected};
 use crate::stopped::untied::check_volumes_fit;
 use forkwood_disk::{Disk, is_churning};
@@ -71,14 +71,14 @@ pub struct Options {
     pub direct_read_bytes: u64,
     /// Old headers and verdicts leave memory after this many commands.
     pub archive_every_events: u64,
-    /// This server's place in a spread base, or `None` if it holds a whole one.
-    pub spread: Option<Spread>,
     /// Whether holders keep the base's leaves. A store that is created, copied or restored then gets
     /// only the top, and one that is opened reads from them whatever parts it still has.
     pub top_only: bool,
     /// The floor until [`crate::Store::set_floor`] is called. A store deletes layers from the moment
     /// that it opens, so a server that may have holders must open it with the default floor.
     pub floor: Option<Floor>,
+    /// Whether the store may be one share of a strided base. Otherwise a missing part is damage.
+    pub migrates: bool,
     /// Gets the writes of each block that is published here or run here, cut as its builder cut
     /// them. Only those are sent that someone still held, and only if the channel has room.
     pub published_writes: Option<mpsc::Sender<Vec<Arc<Write>>>>,
@@ -151,9 +151,9 @@ impl Options {
             page_cache_bytes: None,
             direct_read_bytes: 0,
             archive_every_events: 256,
-            spread: None,
             top_only: false,
             floor: None,
+            migrates: false,
             published_writes: None,
             admit_copy: None,
             archive: false,
@@ -183,7 +183,7 @@ impl Options {
 
     pub(crate) fn lock_store(&self, dir: &Path) -> Result<(DirectoryLock, Inspected)> {
         let (lock, found) = DirectoryLock::of_store(dir, &self.disk, &self.claim)?;
-        check_volumes_fit(&lock.anchored(&self.disk), dir, self.spread.as_ref())?;
+        check_volumes_fit(&lock.anchored(&self.disk), dir)?;
         Ok((lock, found))
     }
 

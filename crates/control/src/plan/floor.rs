@@ -52,7 +52,8 @@ fn fold_to(now: Situation, quorum: usize) -> BlockNumber {
         reached_by(majority(voters.len()), synced).unwrap_or(from)
     });
     let to = saved.fold(unpinned, Ord::min);
-    let is_due = to.0 >= from.0 + BATCH_BLOCKS || now.chain.overdue() > from;
+    // A base that has restarted may lend only a later block, and its takers wait for that.
+    let is_due = quorum == 0 || to.0 >= from.0 + BATCH_BLOCKS || now.chain.overdue() > from;
     // A read searches every extent that has leaves at this block.
     let is_held = || fewest_ready(now, to).is_none_or(|fewest| fewest >= quorum);
     if to > from && is_due && is_held() { to } else { from }

@@ -17,8 +17,14 @@ use std::borrow::Cow;
 
 /// Each decides on the map as the ones before it left it. So the floor never counts on a holding
 /// that the same entry releases.
-const RULES: [fn(Situation) -> Vec<Change>; 5] =
-    [stages::holders, stages::strays, stages::holdings, floor::raise, moves::assign];
+const RULES: [fn(Situation) -> Vec<Change>; 6] = [
+    stages::inheritance,
+    stages::holders,
+    stages::strays,
+    stages::holdings,
+    floor::raise,
+    moves::assign,
+];
 
 impl Situation<'_> {
     /// What the leader should log now, if anything. It is meant to be called once a second.

@@ -6,6 +6,12 @@ use crate::map::{Holding, Stage};
 use crate::situation::Situation;
 use forkwood_trees::ExtentId;
 
+/// It takes effect in the entry by which the first holder joins.
+pub(super) fn inheritance(now: Situation) -> Vec<Change> {
+    let is_due = !now.map.has_floor() && now.heartbeats.fresh_holders().next().is_some();
+    Vec::from_iter(now.migration().filter(|_| is_due).map(Change::Inherit))
+}
+
 /// A holder joins by its first heartbeat. A retired one stays until it has stopped, or it would
 /// join again.
 pub(super) fn holders(now: Situation) -> Vec<Change> {

@@ -6,9 +6,12 @@ use crate::{
     share::Share,
 };
 use anyhow::{Context, Result};
-use forkwood_server::{ServerConfig, upgrade_config};
-use forkwood_store::{Contents, Inspected, Spread, Store};
-use forkwood_trees::Code;
+use forkwood_control::Capacity;
+use forkwood_disk::Disk;
+use forkwood_server::{PARTS_PER_HOLDER, ServerConfig, upgrade_config};
+use forkwood_store::{Contents, Inspected, Options, Store};
+use forkwood_trees::{Code, Error};
+use indicatif::DecimalBytes;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -30,37 +33,69 @@ impl Args {
                 .with_context(|| format!("{} is left as it is", dir.display()))?;
             return report(&dir);
         };
-        for setting in upgrade_config(path)? {
-            output::line(format_args!("Removed `{setting}` from {}.", path.display()))?;
+        let (share, config) = (Share::of_config(path)?, ServerConfig::read_upgraded(path)?);
+        let upgraded = upgrade_data(&share);
+        let cause = upgraded.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
+        let needs_a_peer =
+            cause.is_some_and(|it| it.code == Code::Corrupt) && config.members.len() > 1;
+        // The config changes last, so that after a failure the old release still starts.
+        if needs_a_peer && share.is_the_only_copy() {
+            let advice =
+                "no other server has this one's parts: go back to the release that wrote them";
+            return upgraded.context(advice);
         }
-        let config = ServerConfig::load(path)?;
-        let dir = config.data_dir.display();
-        let found = Inspected::of(&config.data_dir)?;
-        found.check_is_finished()?;
-        let will_be_copied = found.contents != Contents::Store && found.has_a_cut_copy();
-        if will_be_copied || matches!(found.contents, Contents::Empty | Contents::OtherFiles) {
-            return output::line(format_args!("{dir} holds no store, so it needs no upgrade."));
+        if (upgraded.is_ok() || needs_a_peer) && upgrade_config(path)? {
+            output::line(format_args!(
+                "Replaced `[spread]` in {}. The base migrates once the servers are started.",
+                path.display()
+            ))?;
         }
-        let is_incomplete = |error: &anyhow::Error| {
-            error
-                .downcast_ref()
-                .is_some_and(|error: &forkwood_trees::Error| error.code == Code::Corrupt)
-        };
-        let has_only_copy = |spread: &Spread| spread.copies == 1 && !spread.holds.is_empty();
-        let advice = match config.spread.as_ref().is_some_and(has_only_copy) {
-            true => "no other server has this one's parts: go back to the release that wrote them",
-            false => {
+        if needs_a_peer {
+            return upgraded.context(
                 "start this server as it is, and take any step that it names: it will copy the \
-                      state from a peer"
-            }
-        };
-        report(&config.data_dir).map_err(|error| {
-            match is_incomplete(&error) && config.members.len() > 1 {
-                true => error.context(advice),
-                false => error,
-            }
-        })
+                 state from a peer",
+            );
+        }
+        upgraded.and_then(|()| report_room(&config, &share.data_dir))
     }
+}
+
+fn upgrade_data(share: &Share) -> Result<()> {
+    let found = Inspected::of(&share.data_dir)?;
+    found.check_is_finished()?;
+    let will_be_copied = found.contents != Contents::Store && found.has_a_cut_copy();
+    if will_be_copied || matches!(found.contents, Contents::Empty | Contents::OtherFiles) {
+        let dir = share.data_dir.display();
+        return output::line(format_args!("{dir} holds no store, so it needs no upgrade."));
+    }
+    share.holds().map_or(Ok(()), |holds| Store::check_share_is_own(&share.data_dir, holds))?;
+    report(&share.data_dir)
+}
+
+/// The old parts stay until all extents are in place, so their disk must take its share twice.
+fn report_room(config: &ServerConfig, dir: &Path) -> Result<()> {
+    let (Some(migration), Some(holder), true) =
+        (config.migration, &config.holder, Store::exists(dir))
+    else {
+        return Ok(());
+    };
+    let store =
+        Store::open_as_donor(dir, Options { disk: Disk::read_only(), ..Options::default() })?;
+    let parts = f64::from(migration.width.get()) * f64::from(PARTS_PER_HOLDER);
+    let share = store.stats().parts.len() as f64 / parts;
+    let needed_bytes =
+        Capacity::disk_for(migration.extent_bytes(store.genesis(), &store.tip(), share));
+    let free_bytes = Disk::default().free_bytes(dir)?.min(holder.disk_bytes.unwrap_or(u64::MAX));
+    if share > 0.0 && needed_bytes > free_bytes {
+        output::line(format_args!(
+            "Its disk is too full to migrate its share. Add {1} to it, or start a holder with {0} \
+             in zone {2}: see `forkwood issue server --help`.",
+            DecimalBytes(needed_bytes),
+            DecimalBytes(needed_bytes - free_bytes),
+            holder.zone
+        ))?;
+    }
+    Ok(())
 }
 
 fn report(dir: &Path) -> Result<()> {

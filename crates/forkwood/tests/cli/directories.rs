@@ -1,8 +1,8 @@
 //! No server or command replaces what is not its own, or shares a directory with another.
 
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
-use forkwood_disk::{Disk, Moment, Simulator};
-use forkwood_store::{Options, Spread, Store};
+use forkwood_disk::{Disk, Moment};
+use forkwood_store::{Options, Store};
 use serde_json::json;
 use std::fs;
 
@@ -614,18 +614,4 @@ fn a_new_archive_stops_when_a_volume_is_mounted_on_its_history_and_takes_both_pa
     let roots = Vec::from_iter((0..=12).map(|block| json!({"op": "roots", "block": block})));
     let answers = || shell.script(CLUSTER, &roots);
     eventually("every block is read", || answers().iter().all(|it| it.get("error").is_none()));
-}
-
-#[test]
-fn a_holder_opens_though_it_has_no_room_to_record_its_parts() {
-    let shell = Shell::new();
-    let (data, spread) = (shell.path("data"), Some(Spread::dealt(1, 1, 2)));
-    let options = Options { spread, ..Options::default() };
-    Store::create(&data, &Default::default(), 2, &options, &|_| ()).unwrap();
-    let simulator = Simulator::new(&data).unwrap();
-    simulator.set_full_under(Some(&data.join("base/holds/3")));
-    drop(Store::open(&data, Options { disk: simulator.disk(), ..options }).unwrap());
-    // Half a record would hide this.
-    fs::remove_dir_all(data.join("base/part-5")).unwrap();
-    shell.fails("verify --data data", &["part-5 is missing"]);
 }

@@ -23,6 +23,7 @@ mod local_cluster;
 mod logs_and_signals;
 mod lost_voters;
 mod membership;
+mod migration;
 mod old_data;
 mod one_off;
 mod operating_holders;

@@ -11,14 +11,14 @@ use std::process::Command;
 
 /// A version whose binary wrote a directory of fixtures, with `fixtures/make`.
 #[derive(Clone, Copy, PartialEq)]
-struct Release(&'static str);
+pub struct Release(&'static str);
 
 const FORMAT_1: Release = Release("0.1.0");
 const FORMAT_2: Release = Release("0.2.0");
 /// The first whose volumes are tied to their directory.
-const WITH_TIES: Release = Release("0.3.0");
+pub const WITH_TIES: Release = Release("0.3.0");
 const OF_FORMAT_2: [Release; 2] = [FORMAT_2, WITH_TIES];
-const RELEASES: [Release; 3] = [FORMAT_1, FORMAT_2, WITH_TIES];
+pub const RELEASES: [Release; 3] = [FORMAT_1, FORMAT_2, WITH_TIES];
 
 #[test]
 fn voters_and_a_follower_with_a_whole_base() {
@@ -215,7 +215,7 @@ fn an_upgraded_config_keeps_its_owner() {
     let _only_root_may = chown(shell.path(config), Some(54321), None);
     let owner = || shell.path(config).metadata().unwrap().uid();
     let before = owner();
-    assert!(shell.ok(&format!("upgrade --config {config}")).contains("Removed"));
+    assert!(shell.ok(&format!("upgrade --config {config}")).contains("Replaced"));
     assert_eq!(owner(), before);
 }
 
@@ -242,20 +242,12 @@ fn holder_that_cannot_be_upgraded(copies: i64) -> (Shell, Vec<String>) {
 
 #[test]
 fn the_only_copy_of_parts_that_cannot_be_upgraded_is_left_for_the_old_release() {
-    let (shell, dirs) = holder_that_cannot_be_upgraded(1);
-    shell.fails("upgrade --config spread/node-4/server.toml", &["go back"]);
-    vouch_after_a_refused_start(&shell, "spread/node-4");
+    let (shell, _) = holder_that_cannot_be_upgraded(1);
     let base = || Moment::capture(&shell.path("spread/node-4/data/base")).unwrap();
-    let before = base();
-    let mut servers = Vec::from_iter(dirs.iter().map(|dir| shell.serve(dir)));
-    let log = || shell.read("spread/node-4/log");
-    let holder = &mut servers[3];
-    eventually("it stops or copies", || {
-        holder.try_wait().unwrap().is_some() || log().contains("copied")
-    });
-    assert!(log().contains("go back"), "{}", log());
-    assert!(base() == before);
-    servers.iter_mut().for_each(|server| drop(server.wait()));
+    let before = (base(), shell.read("spread/node-4/server.toml"));
+    shell.fails("upgrade --config spread/node-4/server.toml", &["go back"]);
+    shell.fails("serve --config spread/node-4/server.toml", &["forkwood upgrade"]);
+    assert!((base(), shell.read("spread/node-4/server.toml")) == before);
 }
 
 #[test]
@@ -308,14 +300,14 @@ fn lines_of(release: Release, file: &str) -> Vec<Value> {
 }
 
 /// The questions before this one only read.
-fn first_change(release: Release) -> usize {
+pub fn first_change(release: Release) -> usize {
     lines_of(release, "questions.jsonl")
         .iter()
         .position(|question| question["op"] == "rewind")
         .unwrap()
 }
 
-fn ready_servers(shell: &Shell, config: &str) -> usize {
+pub fn ready_servers(shell: &Shell, config: &str) -> usize {
     let printed = shell.output(&format!("status --cluster {config} --json"), b"").stdout;
     String::from_utf8(printed).unwrap().matches("\"ready\":true").count()
 }
@@ -324,7 +316,7 @@ fn unpack(release: Release, layout: &str) -> Shell {
     unpack_file(release, "data.tar.xz", &[layout])
 }
 
-fn unpack_file(release: Release, file: &str, only: &[&str]) -> Shell {
+pub fn unpack_file(release: Release, file: &str, only: &[&str]) -> Shell {
     let shell = Shell::new();
     let mut tar = Command::new("tar");
     tar.arg("-xJf").arg(fixture(release, file)).args(only).current_dir(shell.path(""));
@@ -333,7 +325,7 @@ fn unpack_file(release: Release, file: &str, only: &[&str]) -> Shell {
 }
 
 #[track_caller]
-fn assert_released_answers<R>(release: Release, shell: &Shell, target: &str, range: R)
+pub fn assert_released_answers<R>(release: Release, shell: &Shell, target: &str, range: R)
 where
     R: std::slice::SliceIndex<[Value], Output = [Value]> + Clone,
 {
@@ -399,7 +391,7 @@ fn serves_the_released_answers(release: Release, layout: &str) {
 }
 
 /// Gives the servers free ports and no certificates, and keeps their other released settings.
-fn move_to_addresses(shell: &Shell, dirs: &[String], addresses: &[String]) {
+pub fn move_to_addresses(shell: &Shell, dirs: &[String], addresses: &[String]) {
     let file = |dir: &String| format!("{dir}/server.toml");
     let mut configs: Vec<toml::Table> =
         dirs.iter().map(|dir| shell.read(&file(dir)).parse().unwrap()).collect();

@@ -2,7 +2,7 @@
 
 use forkwood_cluster::local::copy_tree;
 use forkwood_disk::{Disk, Moment, Simulator};
-use forkwood_store::{Spread, Store};
+use forkwood_store::{Store, base::PartId};
 use forkwood_trees::Code;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
@@ -27,7 +27,7 @@ fn upgrade(data: &Path, disk: &Disk) -> forkwood_trees::Result<bool> {
 
 #[test]
 fn power_may_fail_at_any_call_of_an_upgrade_and_of_its_repetition() {
-    let share = Spread::dealt(1, 3, 2).holds;
+    let share = [1, 3, 5, 7].map(PartId).into();
     for (name, holds) in [("embedded", None), ("spread/node-1/data", Some(&share))] {
         let (_dir, data) = unpack(name);
         let expected = Store::verify_share(&data, holds, &|_, _| ()).unwrap();

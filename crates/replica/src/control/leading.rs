@@ -176,12 +176,8 @@ fn check_may_hold(node: &Node, id: ServerId, address: &String) -> Result<()> {
     let oversight = node.oversight.lock();
     let holder = oversight.heartbeats.fresh(id).and_then(|it| it.holder.as_ref());
     let known = holder.map(|it| &it.site.address).or(member.as_ref().map(|it| &it.address));
-    let why = if let Some(other) = known.filter(|it| *it != address) {
-        format!("the server at {other} has id {id} too; `forkwood issue server` gives another")
-    } else if node.config.store.spread.is_some() {
-        "this cluster's base is cut into parts, and cannot be given to holders".into()
-    } else {
-        return Ok(());
-    };
+    let Some(other) = known.filter(|it| *it != address) else { return Ok(()) };
+    let why =
+        format!("the server at {other} has id {id} too; `forkwood issue server` gives another");
     Err(Code::InvalidArgument.because(why))
 }

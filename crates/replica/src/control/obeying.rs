@@ -88,7 +88,7 @@ fn report(node: &Node) -> Result<ForkServerReport> {
     let oldest = store.chain().oldest.number;
     node.oversight.lock().note_window(oldest, node.config.store.pin_deadline);
     let FloorNeeds { pinned, synced, has_base } = store.floor_needs();
-    Ok(ForkServerReport { pinned, synced, has_base })
+    Ok(ForkServerReport { pinned, synced, has_base, migration: node.config.migration })
 }
 
 async fn follow_map(node: &Node, mut silent: watch::Receiver<BTreeSet<ServerId>>) {
@@ -97,25 +97,39 @@ async fn follow_map(node: &Node, mut silent: watch::Receiver<BTreeSet<ServerId>>
     loop {
         let position = node.applier.position();
         let map = &position.map;
-        if let Ok(store) = node.applier.store()
-            && node.config.store.spread.is_none()
-        {
+        if let Ok(store) = node.applier.store() {
             let floor = Floor { fold_to: map.floor.fold_to, drop_to: map.floor.drop_to };
-            store.set_routes(
-                map.level,
-                routes::of(node.me.id, &position, &silent.borrow_and_update()),
-            );
+            let routes = routes::of(node.me.id, &position, &silent.borrow_and_update());
+            if map.is_spread() {
+                store.set_routes(map.level, routes);
+            }
             store.set_floor(map.has_floor().then_some(floor));
         }
         tokio::select! {
             _ = async { positions.wait_for(|now| now.map.version != map.version).await.map(drop) } => {}
+            () = read_from_bases(node), if !map.is_spread() => {}
             _ = stores.changed() => {}
             _ = silent.changed() => {}
         }
     }
 }
 
-/// Deletes the whole base once the holders have taken it over, and no older pin reads it.
+/// Until holders have the leaves, a server that lacks some reads them from the others' bases. It is
+/// one of a cluster that migrates.
+async fn read_from_bases(node: &Node) {
+    loop {
+        let members = node.roster.members(&node.applier.position(), &node.config);
+        let mut servers = Vec::from_iter(members.iter().map(|member| member.id));
+        // Each begins with itself, which shares the reads out.
+        servers.sort_by_key(|id| id.0.wrapping_sub(node.me.id.0));
+        if let Ok(store) = node.applier.store() {
+            store.read_from_bases_of(&servers).await;
+        }
+        sleep(HEARTBEAT_PERIOD).await;
+    }
+}
+
+/// Deletes its own base once the holders have taken it over, and no older pin reads it.
 async fn shed_base(node: &Node) {
     let mut stores = node.applier.store.subscribe();
     loop {

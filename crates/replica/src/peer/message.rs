@@ -90,8 +90,6 @@ pub enum Request {
     VerdictAfter { attempt: AttemptId, count: u64 },
     /// The first entries from `from` on, committed or not, of a log that has `last`: `Vec<Entry>`.
     LogTail { from: u64, last: LogId },
-    /// [`LackedParts`].
-    LackedParts,
     /// Whether the receiver reaches a holder of every extent: `bool`.
     ReachesHolders,
     /// `Holdings`.
@@ -104,15 +102,6 @@ pub enum Request {
     Status,
     /// Tells a server that only holds whether it is about to be stopped: `()`.
     Drain { attempt: AttemptId, is_draining: bool },
-}
-
-/// Of a spread base. Both are empty with a whole one.
-#[derive(Serialize, Deserialize)]
-pub struct LackedParts {
-    /// Those that the server is to hold, and has yet to fetch.
-    pub own: Vec<u16>,
-    /// Those that only whole bases have, from which it cannot read.
-    pub unreadable: Vec<u16>,
 }
 
 /// A [`Request::Submit`] or [`Request::Append`] whose published blocks lack their steps.

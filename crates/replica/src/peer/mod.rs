@@ -10,7 +10,7 @@ mod serving;
 pub use control::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, ToLeader};
 pub use dial::Socket;
 pub use links::{Answerer, Incoming, Lane, Links};
-pub use message::{Abridged, Ballot, Feed, Health, LOG_HOLD, LackedParts, Request};
+pub use message::{Abridged, Ballot, Feed, Health, LOG_HOLD, Request};
 pub use rpc::RPC_MARK;
 pub use serving::PeerService;
 

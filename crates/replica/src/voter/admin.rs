@@ -9,7 +9,7 @@ use super::{
 use crate::{
     AdminCommand, Losses, Role,
     consensus::{Action, MemberChange},
-    peer::{LackedParts, Lane, Request},
+    peer::{Lane, Request},
     position::Position,
     raft::{
         Host, Incarnation,
@@ -287,7 +287,7 @@ async fn prepare(node: &Host, run: &Incarnation, change: &MemberChange) -> Resul
     }
     voters_after(&position, change)?;
     match &change.add {
-        Some((id, address)) => bring_up(node, run, *id, address, change.remove.is_some()).await,
+        Some((id, address)) => bring_up(node, run, *id, address).await,
         None => Ok(()),
     }
 }
@@ -341,14 +341,8 @@ fn voters_after(position: &Position, change: &MemberChange) -> Result<BTreeSet<S
     Ok(next)
 }
 
-/// Sends the log to a server without counting it, until it is close behind and has its base.
-async fn bring_up(
-    node: &Host,
-    run: &Incarnation,
-    id: ServerId,
-    address: &str,
-    replaces: bool,
-) -> Result<()> {
+/// Sends the log to a server without counting it, until it is close behind.
+async fn bring_up(node: &Host, run: &Incarnation, id: ServerId, address: &str) -> Result<()> {
     let voters = run.voters(node);
     match voters.get_node(&id) {
         Some(known) if known.addr != address => {
@@ -368,44 +362,18 @@ async fn bring_up(
     let has_come_in = async || {
         probe(node, run, id, probe::TIMEOUT).await.map(|standing| standing.applied >= taken_in)
     };
-    let mut baseless_since = None;
     loop {
         run.awaited.lock().insert(id, Instant::now());
         let is_ready = is_fit(node, run, id, probe::TIMEOUT).await;
         if run.voters(node).get_node(&id).is_none() {
             return Err(invalid(format!("server {id} was removed while it caught up")));
         }
-        if is_ready?
-            && has_come_in().await?
-            && has_base(node, id, replaces, &mut baseless_since).await?
-        {
+        if is_ready? && has_come_in().await? {
             return Ok(());
         }
         run.confirmed_count().await?;
         tokio::time::sleep(CHECK_EVERY).await;
     }
-}
-
-/// Whether a newcomer can read every part, and has its own if it `replaces` a voter, which the operator
-/// may then destroy. It is refused once it has lacked parts for a while that it does not fetch.
-async fn has_base(
-    node: &Host,
-    id: ServerId,
-    replaces: bool,
-    baseless_since: &mut Option<Instant>,
-) -> Result<bool> {
-    let asked = node.links.call(id, Lane::Control, &Request::LackedParts, probe::TIMEOUT);
-    let LackedParts { own, unreadable } = asked.await?;
-    let unheld = Vec::from_iter(unreadable.iter().filter(|part| !own.contains(part)));
-    if unheld.is_empty() {
-        *baseless_since = None;
-    } else if baseless_since.get_or_insert_with(Instant::now).elapsed() > FITNESS_TIMEOUT {
-        return Err(invalid(format!(
-            "server {id} has a spread base, of which parts {unheld:?} have no holder; finish \
-             `forkwood grow` first, or start it on an empty directory without `[spread]` in its config"
-        )));
-    }
-    Ok(unreadable.is_empty() && (own.is_empty() || !replaces))
 }
 
 async fn check_address(node: &Host, run: &Incarnation, id: ServerId, address: &str) -> Result<()> {

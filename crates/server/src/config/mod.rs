@@ -5,11 +5,11 @@ mod sizes;
 pub(crate) use sizes::{CONNECTION_BYTES, Sizes};
 
 use crate::credentials::Revoked;
-use forkwood_control::Site;
+use forkwood_control::{Migration, Site};
 use forkwood_disk::Disk;
 use forkwood_proto::{TlsFiles, read_settings};
 use forkwood_replica::{HolderConfig, Member, ReplicaConfig, Role, default_voters_file};
-use forkwood_store::{Options, Spread};
+use forkwood_store::Options;
 use forkwood_trees::{BadSetting, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -63,8 +63,8 @@ pub struct ServerConfig {
     pub revoked: BTreeSet<Revoked>,
     /// With it the server keeps extents of the base. It may be a voter or a follower too.
     pub holder: Option<HolderSettings>,
-    /// Without it the server holds the whole base.
-    pub spread: Option<Spread>,
+    /// What `forkwood upgrade` has kept of the `[spread]` of an earlier release.
+    pub migration: Option<Migration>,
     #[serde(default)]
     pub limits: Limits,
     /// For tests that run a server on a simulated disk.
@@ -156,7 +156,7 @@ impl ServerConfig {
             tls: None,
             revoked: BTreeSet::new(),
             holder: None,
-            spread: None,
+            migration: None,
             limits: Limits::default(),
             disk: Disk::default(),
             busy_span: None,
@@ -167,7 +167,7 @@ impl ServerConfig {
 
     /// The config as [`crate::upgrade_config`] would leave it, with its paths as written.
     pub fn read_upgraded(path: &Path) -> Result<Self> {
-        let text = crate::config_upgrade::upgraded_text(path)?;
+        let text = crate::config_upgrade::upgraded(path)?.0;
         let config = forkwood_trees::parse_settings(&text, Self::validate);
         config.map_err(|error| forkwood_proto::in_file(path)(error.message))
     }
@@ -232,10 +232,9 @@ impl ServerConfig {
         let (role, zone) = (self.member()?.role, self.holder.as_ref().map(|it| &it.zone));
         let has_its_zone = zone.map_or(role != Role::Holder, |zone| !zone.is_empty());
         BadSetting::unless(has_its_zone, "holder.zone", "must name this holder's zone")?;
-        let may_archive = role == Role::Follower && self.spread.is_none() && zone.is_none();
-        let why = "is for a follower without `[spread]` or `[holder]`";
-        BadSetting::unless(may_archive || !self.archive, "archive", why)?;
-        self.spread.as_ref().map_or(Ok(()), Spread::validate)
+        let may_archive = role == Role::Follower && zone.is_none();
+        let why = "is for a follower without `[holder]`";
+        BadSetting::unless(may_archive || !self.archive, "archive", why)
     }
 
     /// This server's own entry in `members`.
@@ -277,8 +276,8 @@ impl ServerConfig {
             shortcut_bytes: default.shortcut_bytes,
             fold_batch_bytes: limits.fold_batch_bytes,
             scrub_bytes_per_s: limits.scrub_bytes_per_s.unwrap_or(default.scrub_bytes_per_s),
-            spread: self.spread.clone(),
             archive: self.archive,
+            migrates: self.migration.is_some(),
             ..default
         }
     }
@@ -288,6 +287,7 @@ impl ServerConfig {
         let mut config = ReplicaConfig::new(cluster, self.id, dir, self.members.clone());
         config.voters_file = self.voters_file.clone().unwrap_or(config.voters_file);
         config.dial = self.dial.clone();
+        config.migration = self.migration;
         let Member { address, role, .. } = self.member()?;
         config.holder = self.holder.clone().map(|HolderSettings { zone, disk_bytes }| {
             let quarters = if *role == Role::Holder { 3 } else { 2 };

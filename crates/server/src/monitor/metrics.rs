@@ -38,7 +38,6 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("folded_bytes", Counter, "folded_bytes", "Bytes written to the base"),
     ("scrubs", Counter, "scrubs", "Finished passes of the scrub over the disk"),
     ("audits", Counter, "audits", "Finished passes of hashing the base against the roots"),
-    ("fetched_part_bytes", Counter, "fetched_part_bytes", "Bytes received for parts of the base"),
     ("held_extents", Gauge, "held_extents", "Extents that it serves"),
     ("slice_bytes", Counter, "slice_bytes", "Bytes received as its slices of blocks"),
     ("slices_refused", Counter, "slices_refused", "Slices that did not hash to their block's root"),
@@ -203,8 +202,6 @@ impl Scrape {
         self.gauge("forks", "Live forks", s.forks);
         self.gauge("pins", "Distinct blocks that its forks and proposals hold", s.pins);
         self.gauge("fork_bytes", "Memory for forks' changes", s.fork_bytes);
-        let missing_parts = s.missing_parts.len() as u64;
-        self.gauge("missing_parts", "Parts that this server or a copy lacks", missing_parts);
     }
 
     fn add_spread(&mut self, map: &Map, health: &Health) {

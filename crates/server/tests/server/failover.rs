@@ -3,7 +3,6 @@
 use crate::{proxy::Proxy, support::*};
 use forkwood_client::{Client, ClientConfig, ReplayableFork};
 use forkwood_server::{ServerConfig, credentials::Access};
-use forkwood_store::Spread;
 use forkwood_trees::*;
 use futures::FutureExt;
 use std::time::Duration;
@@ -169,7 +168,8 @@ async fn a_slow_upload_is_not_taken_for_a_dead_connection() {
 #[tokio::test(flavor = "multi_thread")]
 async fn reads_leave_a_server_that_is_cut_off_from_the_holders() {
     let genesis = Genesis { seed: Some(Seed { seed: 1, leaves: 20_000 }), ..Genesis::default() };
-    let spread = |config: &mut ServerConfig| config.spread = Some(Spread::dealt(config.id.0, 1, 1));
+    let spread =
+        |config: &mut ServerConfig| config.holder = holder_in(1).filter(|_| config.id.0 == 1);
     let mut cluster = Cluster::founded_on(&genesis, 1, 1, spread).await;
     let [holder, other] = [0, 1].map(|at| cluster.configs[0].members[at].address.clone());
     let link = Proxy::on(holder.rsplit_once(':').unwrap().0, &holder).await;
@@ -191,7 +191,7 @@ async fn reads_leave_a_server_that_is_cut_off_from_the_holders() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cut_off_server_of_a_spread_base_sends_on_no_read_that_it_can_answer() {
-    let spread = |config: &mut ServerConfig| config.spread = Some(Spread::dealt(config.id.0, 2, 1));
+    let spread = |config: &mut ServerConfig| config.holder = holder_in(config.id.0);
     let mut cluster = Cluster::configured(1, 1, spread).await;
     let client = watchful_client(&cluster).await;
     cluster.stop(1).await;

@@ -3,7 +3,6 @@
 use crate::support::*;
 use forkwood_client::{Client, ClientConfig, proto};
 use forkwood_server::{ServerConfig, credentials::Access};
-use forkwood_store::Spread;
 use forkwood_trees::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::time::Duration;
@@ -60,7 +59,7 @@ async fn a_connection_that_goes_silent_is_replaced() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fork_whose_stream_breaks_under_a_running_request_can_resume_for_its_lease() {
     let genesis = Genesis { seed: Some(Seed { seed: 1, leaves: 200_000 }), ..Genesis::default() };
-    let spread = |config: &mut ServerConfig| config.spread = Some(Spread::dealt(config.id.0, 1, 2));
+    let spread = |config: &mut ServerConfig| config.holder = holder_in(1);
     let mut cluster = Cluster::founded_on(&genesis, 1, 1, spread).await;
     let (observer, channel) = (cluster.admin().await, cluster.channel("a", Access::Reader).await);
     let (fork, id) = RawFork::open(&channel).await;

@@ -2,10 +2,12 @@
 
 use crate::proxy::Proxy;
 use forkwood_client::{Client, ClientConfig, Fork, proto};
-use forkwood_cluster::Authority;
-use forkwood_server::{Limits, Member, Role, ServerConfig, credentials::Access};
-use forkwood_trees::{Field, Genesis, Result, ServerId, TreeId, Write};
-use std::{fs, net::TcpListener, ops::Range, time::Duration};
+use forkwood_cluster::{Authority, Seeding};
+use forkwood_control::FirstHolders;
+use forkwood_server::{HolderSettings, Limits, Member, Role, ServerConfig, credentials::Access};
+use forkwood_store::load::Seeded;
+use forkwood_trees::{ExtentLevel, Field, Genesis, Result, ServerId, TreeId, Write};
+use std::{collections::BTreeSet, fs, net::TcpListener, ops::Range, time::Duration};
 use tempfile::TempDir;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -67,11 +69,11 @@ impl Cluster {
             let files = cluster.authority.issue(home, &name, Access::Peer, hosts, 1).unwrap();
             config.tls = Some(files.beside(&home.join("server.toml")));
             edit(&mut config);
-            forkwood_server::found(&config, genesis, 256, &|_| ()).unwrap();
             cluster.configs.push(config);
             cluster.proxies.push(Proxy::to(address).await);
             cluster.running.push(None);
         }
+        cluster.found(genesis);
         (1..=servers).for_each(|id| cluster.start(id));
         let client = cluster.admin().await;
         for id in 1..=servers {
@@ -82,6 +84,28 @@ impl Cluster {
             .await;
         }
         cluster
+    }
+
+    /// With one copy of the base for each zone of holders, if there are any.
+    fn found(&self, genesis: &Genesis) {
+        let mut first = FirstHolders { extent_level: ExtentLevel::MIN, ..FirstHolders::default() };
+        for config in &self.configs {
+            let own = config.replica_config().unwrap().holder;
+            first.holders.extend(own.map(|own| (config.id, own.site)));
+        }
+        match BTreeSet::from_iter(first.holders.values().map(|site| &site.zone)).len() {
+            0 => first = FirstHolders::default(),
+            zones => {
+                first.settings.copies = zones as u8;
+                first.settings.width = (first.holders.len() / zones) as u16;
+            }
+        }
+        let seeding = Seeding::new(genesis, 256, Seeded::new(genesis).unwrap(), &first).unwrap();
+        for config in &self.configs {
+            let share = seeding.share_of(config.member().unwrap());
+            let create = |options: &_| seeding.create(&share, (&config.data_dir, options), &|_| ());
+            forkwood_server::found_with(config, first.clone(), create, |_| Ok(())).unwrap();
+        }
     }
 
     pub fn start(&mut self, id: u64) {
@@ -234,4 +258,8 @@ pub async fn gauge(cluster: &Cluster, name: &str) -> u64 {
     let metrics = monitor_page(cluster, "metrics").await;
     let line = metrics.lines().find(|line| line.starts_with(&format!("forkwood_{name}")));
     line.unwrap().rsplit_once(' ').unwrap().1.parse::<f64>().unwrap() as u64
+}
+
+pub fn holder_in(zone: u64) -> Option<HolderSettings> {
+    Some(HolderSettings { zone: zone.to_string(), disk_bytes: None })
 }

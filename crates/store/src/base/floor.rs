@@ -19,11 +19,21 @@ impl Base {
         *self.floor.lock()
     }
 
+    /// How far it may fold its own records. A share of a strided base stands still until it is
+    /// dropped, since the floor does not know how far the other shares are.
+    pub(super) fn own_floor(&self) -> Option<Floor> {
+        self.floor().map(|floor| if self.is_a_share() { Floor::default() } else { floor })
+    }
+
+    /// Whether it is strided, and other servers have some of its parts.
+    pub(crate) fn is_a_share(&self) -> bool {
+        matches!(self.cut(), Cut::Strided(_)) && !self.is_complete()
+    }
+
     /// A base that reads extents always has one, since their holders need its layers.
     pub(crate) fn set_floor(&self, floor: Option<Floor>) {
         let mut own = self.floor.lock();
-        let reads_extents = !self.searches_alone() && self.reports.is_none();
-        *own = floor.or(reads_extents.then(|| own.unwrap_or_default()));
+        *own = floor.or((!self.searches_alone()).then(|| own.unwrap_or_default()));
     }
 
     /// The names of the directories of its parts but the top, whether they are read or left over.

@@ -91,25 +91,21 @@ impl Base {
     /// [`Base::fold`], which lets other work go first whenever `throttle` says so.
     pub(crate) fn fold_throttled(&self, layers: Layers, throttle: Throttle) -> Result<()> {
         let Some(last) = layers.last() else { return Ok(()) };
-        let mut joining = self.writer.lock();
+        let _writer = self.writer.lock();
         // After a restart too, holders need slices of the blocks before `last`.
         let save_written_to =
             || self.top.set_written_to(self.floor().map(|_| self.top_written_to()));
         save_written_to()?;
         self.top.start(last)?;
-        joining.drop_foreign(layers);
-        self.admit(&mut joining);
 
-        let parts: Vec<_> =
-            self.held().into_iter().skip(1).chain(joining.parts.iter().cloned()).collect();
+        let parts = self.held().split_off(1);
         let due = between(layers, least_folded(&parts), self.horizon());
         let step = &due[..due.len().min(Self::MAX_LAYERS_PER_FOLD)];
         let later = between(layers, step.last().map(|layer| layer.number()), last.number());
         self.fold_parts(&parts, step, later, throttle)?;
 
-        let elsewhere = self.floor().map(|floor| floor.drop_to.min(floor.fold_to));
-        let elsewhere = elsewhere.or_else(|| Some(self.reports.as_ref()?.folded_by_majority(self)));
-        let needed = [least_folded(&parts), joining.fetching_from, elsewhere].into_iter().flatten();
+        let elsewhere = self.own_floor().map(|floor| floor.drop_to.min(floor.fold_to));
+        let needed = [least_folded(&parts), elsewhere].into_iter().flatten();
         let due = between(layers, Some(self.folded()), needed.fold(last.number(), Ord::min));
         for step in due[..due.len().min(Self::MAX_LAYERS_PER_FOLD)].chunks(LAYERS_GATHERED) {
             self.top_written_to.fetch_max(step.last().map_or(0, |it| it.number().0), SeqCst);
@@ -121,13 +117,12 @@ impl Base {
 
     /// How far this server may fold without failing another's reads.
     fn horizon(&self) -> BlockNumber {
-        let reported = || self.reports.as_ref().map_or(self.started(), |it| it.horizon(self));
-        self.floor().map_or_else(reported, |floor| floor.fold_to.min(self.started()))
+        self.own_floor().map_or(self.started(), |floor| floor.fold_to.min(self.started()))
     }
 
     /// Whether other servers have a say in how far it folds.
     pub(crate) fn waits_for_others(&self) -> bool {
-        self.floor().is_some() || self.reports.is_some()
+        self.floor().is_some()
     }
 
     /// How many of the layers that were last given to [`Base::fold`], or will be next, wait for

@@ -3,7 +3,6 @@
 use super::damage::Damage;
 use super::index::Indexes;
 use super::layout::Layout;
-use super::ownership::Joining;
 use super::part::Part;
 use super::parts::PartSet;
 use super::{Cut, PartId};
@@ -30,7 +29,7 @@ pub struct HeldParts {
     pub(super) parts: ArcSwap<PartTable>,
     pub(super) indexes: Indexes,
     /// Held by whoever writes to a part or changes `parts`. Readers never take it.
-    pub(super) writer: Mutex<Joining>,
+    pub(super) writer: Mutex<()>,
     pub(crate) damage: Mutex<Damage>,
     pub(super) written_bytes: AtomicU64,
     /// Steps that have moved keys to a lower level of an index.

@@ -1,4 +1,4 @@
-//! Which parts a directory should have, so that a check can miss one without the server's settings.
+//! Which parts of a strided base a directory should have, so that a check can miss one.
 
 use super::{Base, PartId};
 use forkwood_disk::Disk;
@@ -6,34 +6,10 @@ use forkwood_trees::{Code, Result};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-/// In the base's directory. It has an empty file for each part that the settings last gave it.
+/// In the base's directory. Release 0.3.0 left an empty file there for each part that it was given.
 pub(crate) const HOLDS: &str = "holds";
 
 impl Base {
-    /// The record serves only a check, so a full disk must not keep the store from serving.
-    pub(crate) fn record_holdings(&self) {
-        if let Err(error) = self.write_holdings() {
-            tracing::warn!(%error, "until the next start, `verify` may need this holder's config");
-            let _a_wrong_record_is_worse_than_none = self.disk.remove_all(&self.dir.join(HOLDS));
-        }
-    }
-
-    fn write_holdings(&self) -> Result<()> {
-        let Some(holders) = self.reports.as_ref().filter(|_| !self.disk.is_read_only()) else {
-            return Ok(());
-        };
-        let (dir, holds) = (self.dir.join(HOLDS), &holders.spread().holds);
-        let before = recorded(&self.dir)?;
-        if before.as_ref() == Some(holds) {
-            return Ok(());
-        }
-        let (before, path) = (before.unwrap_or_default(), |id: &PartId| dir.join(id.0.to_string()));
-        self.disk.create_dir(&dir)?;
-        holds.difference(&before).try_for_each(|id| self.disk.create(&path(id)).map(drop))?;
-        before.difference(holds).try_for_each(|id| self.disk.remove(&path(id)))?;
-        Ok(self.disk.sync_dir(&dir)?)
-    }
-
     /// The parts that were here when a key index was built. One may have been given up since.
     pub(crate) fn parts_ever_indexed(&self) -> BTreeSet<PartId> {
         let indexes = self.layouts.iter().filter_map(|layout| self.index(layout.tree));
@@ -50,7 +26,7 @@ pub(crate) fn check(
 ) -> Result<()> {
     let known = recorded(dir)?.or(configured.cloned());
     let remark = match known {
-        Some(_) => "its server fetches that from another copy when it runs",
+        Some(_) => "its leaves must come from another copy",
         None => {
             "if this is no backup, but a holder's share from an earlier release, name its config \
              with --config"
@@ -66,7 +42,7 @@ pub(crate) fn check(
 
 /// This file names the server that took the part over. It outlasts a restart, at which the settings
 /// may still list the part.
-pub(super) fn handed_over_path(dir: &Path, id: PartId) -> PathBuf {
+fn handed_over_path(dir: &Path, id: PartId) -> PathBuf {
     dir.join(id.to_string()).with_extension("handed-over")
 }
 

@@ -27,12 +27,10 @@ mod part_fold;
 pub(crate) mod parts;
 mod patch;
 pub(crate) mod piece;
-mod placement;
 pub(crate) mod query;
 mod read;
 mod records;
 mod remote_reads;
-mod reports;
 pub(crate) mod short;
 mod short_tiles;
 mod whole;
@@ -43,8 +41,6 @@ pub use held::HeldParts;
 pub(crate) use holders::{Effort, Holders};
 pub use layout::Record;
 pub use manifest::Folding;
-pub use placement::Spread;
-pub(crate) use reports::Reports;
 
 use fetched::Fetched;
 use forkwood_disk::Disk;
@@ -67,14 +63,13 @@ pub struct Base {
     top_written_to: AtomicU64,
     /// Why an index could not be opened. It is built again, but a check must still report it.
     pub(crate) index_fault: Option<Error>,
-    /// Why a part of a spread base could not be opened. Its files stay until it is fetched again.
+    /// Why a part of a strided base could not be opened. Its files stay.
     pub(crate) part_fault: Option<Error>,
     fetched: Arc<Fetched>,
     /// Set before the first part that is read from them ceases to be here.
     holders: OnceLock<Arc<dyn Holders>>,
-    /// Without one, or `reports`, the base folds and deletes whatever its own views allow.
+    /// Without one, the base folds and deletes whatever its own views allow.
     floor: Mutex<Option<Floor>>,
-    pub(crate) reports: Option<Arc<dyn Reports>>,
 }
 
 impl Deref for Base {
@@ -103,7 +98,6 @@ impl Base {
             fetched: Arc::default(),
             holders: OnceLock::new(),
             floor: Mutex::default(),
-            reports: None,
         };
         let is_whole = cut == Cut::Whole;
         for id in cut.ids().filter(|id| is_whole || dir.join(id.to_string()).exists()) {
@@ -123,9 +117,10 @@ impl Base {
 
     /// Refuses a base that lacks a part. It is damaged if it is known to have been whole.
     pub(crate) fn check_is_complete(&self, was_whole: bool) -> Result<()> {
+        let are_all_here = self.cut().ids().all(|id| self.part_dir(id).exists());
         if self.is_complete() {
             Ok(())
-        } else if was_whole || self.cut().ids().all(|id| self.part_dir(id).exists()) {
+        } else if was_whole || are_all_here && self.cut() != Cut::TopOnly {
             let lacking = "a part of the base is missing, or newer than its top";
             Err(self.part_fault.clone().unwrap_or_else(|| Code::Corrupt.because(lacking)))
         } else {
@@ -175,13 +170,8 @@ impl Base {
         BlockNumber(self.top_written_to.load(SeqCst))
     }
 
-    /// [`Base::folding`], with the sizes at that moment.
+    /// [`Base::folded`], [`Base::started`] and the sizes at one moment.
     pub(crate) fn manifest(&self) -> manifest::Manifest {
         self.top.manifest()
-    }
-
-    /// [`Base::folded`] and [`Base::started`] at one moment.
-    pub(crate) fn folding(&self) -> Folding {
-        self.top.folding()
     }
 }

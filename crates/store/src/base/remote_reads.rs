@@ -92,15 +92,11 @@ impl Base {
             .then(|| Query { with_path, ..Query::record(tree, group) })
     }
 
-    pub(crate) fn unheard_parts(&self) -> Vec<u16> {
-        self.reports.as_ref().map_or(Vec::new(), |holders| holders.unheard_parts(self))
-    }
-
     /// Whether a holder of each part is heard from, now or soon.
     pub(crate) async fn hears_holders_within(&self, patience: Duration) -> bool {
         let Some(holders) = self.holders.get() else { return false };
         let until_heard = async {
-            while !holders.are_heard(self) || !self.unheard_parts().is_empty() {
+            while !holders.are_heard(self) {
                 sleep(CHECK_HOLDERS_EVERY).await;
             }
         };

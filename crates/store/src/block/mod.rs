@@ -163,11 +163,9 @@ impl Block {
             return error;
         }
         let base = &self.storage.base;
-        let reported = || base.reports.as_ref().map(|reports| reports.pruned_below());
-        let floor = || base.floor().filter(|_| !base.searches_alone());
-        let pruned_below = || floor().map(|floor| floor.fold_to).or_else(reported);
+        let floor = base.floor().filter(|_| !base.searches_alone());
         if error.code == Code::BlockPruned
-            && pruned_below().is_some_and(|at| self.header.number >= at)
+            && floor.is_some_and(|it| self.header.number >= it.fold_to)
         {
             return Code::Unavailable.because(error.message);
         }

@@ -68,11 +68,6 @@ impl PartProgress {
         Self { manifest, trees_done: 0, pieces_done: 0, stripes_done: 0 }
     }
 
-    /// The stripes that are on the disk.
-    pub fn done(&self) -> u64 {
-        self.stripes_done
-    }
-
     pub fn is_complete(&self) -> bool {
         usize::from(self.trees_done) == self.manifest.sizes.len()
     }

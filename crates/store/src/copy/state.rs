@@ -5,7 +5,7 @@ use super::window::Borrower;
 use super::{CHUNK_BYTES, PartCopy, PartProgress, Workers};
 use crate::archive::Archive;
 use crate::base::manifest::{self, Manifest};
-use crate::base::{Cut, PartId};
+use crate::base::{Cut, Floor, PartId};
 use crate::chain_log::ChainLog;
 use crate::directory::Volumes;
 use crate::layer::files::LayerFiles;
@@ -15,8 +15,8 @@ use crate::peers::{Link, Peers, with_link};
 use crate::piece::{Donors, Proved};
 use crate::stopped::Stopped;
 use crate::stored::StoredState;
-use crate::{ChainSummary, Options, Spread};
-use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, ServerId, TreeId, TreeState};
+use crate::{ChainSummary, Options};
+use forkwood_trees::{BlockNumber, Code, Genesis, Result, ServerId, TreeId, TreeState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
@@ -49,7 +49,7 @@ struct Progress {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
-    /// A holder fetches its parts later, while it serves, and keeps those that it has.
+    /// It gets no leaves if other servers have them, and keeps any parts of a strided base.
     Join,
     /// The copy ends with the chain that the donor has during this call, whatever an earlier one
     /// left.
@@ -58,31 +58,8 @@ enum Purpose {
     Restore,
 }
 
-/// Why a copy did not end.
-#[derive(Debug)]
-pub enum CopyError {
-    /// The settings cut the base otherwise than the donor does, so no try with it can succeed.
-    Misfit(Error),
-    /// Any other failure, such as a peer's or the disk's. Another try may succeed.
-    Failed(Error),
-}
-
-impl<E: Into<Error>> From<E> for CopyError {
-    fn from(error: E) -> Self {
-        Self::Failed(error.into())
-    }
-}
-
-impl CopyError {
-    /// The cause, for a caller that treats both cases alike.
-    pub fn into_error(self) -> Error {
-        let (Self::Misfit(error) | Self::Failed(error)) = self;
-        error
-    }
-}
-
 /// Replaces any store in `dir` with a copy of the donor's, checked against its roots. Other files
-/// in `dir` stay, and so do a holder's parts. What the donor has damaged comes from the other
+/// in `dir` stay, and so do the parts of a strided base. What the donor has damaged comes from the other
 /// peers.
 ///
 /// The old store stays as it is until the copy is checked. Only if the disk cannot hold both does
@@ -95,7 +72,7 @@ pub async fn copy_state(
     peers: Arc<dyn Peers>,
     donor: ServerId,
     fetched: impl Fn(u64) + Send + Sync + 'static,
-) -> Result<ChainSummary, CopyError> {
+) -> Result<ChainSummary> {
     let (dir, options) = (dir.to_owned(), options.clone());
     with_link(peers, move |link| copy(&dir, &options, link, donor, &fetched, Purpose::Join)).await
 }
@@ -110,7 +87,7 @@ pub async fn back_up_state(
 ) -> Result<ChainSummary> {
     let (dir, options) = (dir.to_owned(), options.clone());
     let back_up = move |link: &Link| copy(&dir, &options, link, donor, &fetched, Purpose::Backup);
-    with_link(peers, back_up).await.map_err(CopyError::into_error)
+    with_link(peers, back_up).await
 }
 
 /// [`crate::restore_state`] from the only server of `from`, whose id is 0.
@@ -126,9 +103,7 @@ pub(crate) async fn restore(
     let restored = with_link(from.clone(), move |link| {
         let (dir, options) = (state_dir, state_options);
         let copied = copy(&dir, &options, link, ServerId(0), &*counter, Purpose::Restore);
-        copied
-            .map_err(CopyError::into_error)
-            .inspect_err(|_| drop(Staging::new(&options.disk, &dir).discard()))
+        copied.inspect_err(|_| drop(Staging::new(&options.disk, &dir).discard()))
     });
     let summary = restored.await?;
     if options.archive {
@@ -144,7 +119,7 @@ fn copy(
     donor: ServerId,
     fetched: &(dyn Fn(u64) + Sync),
     purpose: Purpose,
-) -> Result<ChainSummary, CopyError> {
+) -> Result<ChainSummary> {
     options.disk.create_dir(dir)?;
     let lock = options.lock(dir)?;
     lock.inspect()?.check_is_mounted()?;
@@ -162,7 +137,7 @@ fn copy(
     let copy = StateCopy {
         options,
         may_lack_leaves: match purpose {
-            Purpose::Join => options.spread.is_none() && !options.archive && !Archive::exists(dir),
+            Purpose::Join => !options.archive && !Archive::exists(dir),
             Purpose::Backup | Purpose::Restore => options.top_only,
         },
         staging,
@@ -182,17 +157,12 @@ struct StateCopy<'a> {
 }
 
 impl StateCopy<'_> {
-    fn run(&self, saved: Option<Progress>, purpose: Purpose) -> Result<ChainSummary, CopyError> {
+    fn run(&self, saved: Option<Progress>, purpose: Purpose) -> Result<ChainSummary> {
         let is_lent = saved.as_ref().map_or(Ok(false), |saved| self.can_resume(saved))?;
         let fits = |saved: &Progress| {
-            let has_parts = saved.parts.len() - 1;
             let parts = saved.parts[0].manifest.cut.parts();
-            self.takes_only_top(parts == 0) == (parts == 0)
-                && self
-                    .options
-                    .spread
-                    .as_ref()
-                    .map_or(has_parts == parts.into(), |it| it.parts == parts)
+            let lacks_leaves = saved.parts.len() <= parts.max(1).into();
+            self.takes_only_top(lacks_leaves) == lacks_leaves
         };
         let progress = match saved.filter(fits) {
             Some(saved) if is_lent => self.fetch(saved, purpose)?,
@@ -243,41 +213,24 @@ impl StateCopy<'_> {
         next_number(&self.staging.old).is_some_and(|old| Some(old) > next_number(&self.staging.new))
     }
 
-    fn start(&self, purpose: Purpose) -> Result<Progress, CopyError> {
+    fn start(&self, purpose: Purpose) -> Result<Progress> {
         let session = self.borrower.session;
         let Start { genesis, folded, parts: donors_parts, donor } =
             self.borrower.ask(CopyRequest::Start(session))?;
-        // Without settings it keeps the donor's cut, so that the copy can still be dealt to
-        // holders.
-        let parts = self.options.spread.as_ref().map_or(donors_parts, |spread| spread.parts);
-        let is_top = self.takes_only_top(donors_parts == 0);
-        let cut = if is_top { Cut::TopOnly } else { Cut::dealt(parts.max(1)) };
-        let unfit = |what| {
-            let why = format!("the donor is {what}, which keeps no layers for the holders");
-            Err(Code::Unavailable.because(why).into())
-        };
-        let held = match (&self.options.spread, purpose) {
-            (None, Purpose::Join) if cut == Cut::TopOnly && matches!(donor, DonorKind::Archive) => {
-                return unfit("an archive");
+        let is_a_share = matches!(donor, DonorKind::Share);
+        let dealt = Cut::dealt(donors_parts.max(1));
+        let (cut, held) = match (purpose, donor) {
+            _ if !self.takes_only_top(donors_parts == 0 || is_a_share) => {
+                (dealt, dealt.ids().collect())
             }
-            (None, _) => cut.ids().collect(),
-            (Some(spread), Purpose::Backup | Purpose::Restore) => {
-                spread.holds.iter().copied().collect()
+            (Purpose::Join, DonorKind::Share) if self.options.migrates => {
+                (dealt, self.parts_of_format_1(dealt))
             }
-            (Some(spread), Purpose::Join) => {
-                let Borrower { link, donor: id, .. } = self.borrower;
-                match donor {
-                    DonorKind::Archive => return unfit("an archive"),
-                    DonorKind::WholeAhead => return unfit("a whole base that may be ahead"),
-                    // Whole voters are what a growth starts from.
-                    DonorKind::Whole if !link.peers.is_voter(id) => {
-                        return unfit("a follower with a whole base");
-                    }
-                    DonorKind::Whole if spread.from_whole_base => {}
-                    _ => spread.check_fits(donors_parts).map_err(CopyError::Misfit)?,
-                }
-                self.parts_of_format_1(spread)?
+            (Purpose::Join, DonorKind::Archive) => {
+                let why = "the donor is an archive, which keeps no layers for the holders";
+                return Err(Code::Unavailable.because(why));
             }
+            _ => (Cut::TopOnly, Vec::new()),
         };
         self.staging.start_afresh()?;
         let ids = [PartId::TOP].into_iter().chain(held);
@@ -296,19 +249,12 @@ impl StateCopy<'_> {
 
     /// The holder's parts that an upgrade has left as they were. Beside a new top no release could
     /// read them, so the copy takes the old store's place only together with their replacements.
-    fn parts_of_format_1(&self, spread: &Spread) -> Result<Vec<PartId>, CopyError> {
+    fn parts_of_format_1(&self, cut: Cut) -> Vec<PartId> {
         let is_old = |id: &PartId| {
             let dir = self.staging.old.base.join(id.to_string());
             manifest::has_format_1(&self.options.disk, &dir, *id)
         };
-        let old = Vec::from_iter(spread.part_ids().filter(is_old));
-        if spread.copies == 1 && !old.is_empty() {
-            return Err(CopyError::Misfit(Code::InvalidArgument.because(
-                "this server's data could not be upgraded, and has the only copy of its parts; go \
-                 back to release 0.1.0, which can mend it, and upgrade again",
-            )));
-        }
-        Ok(old)
+        cut.ids().filter(is_old).collect()
     }
 
     fn fetch(&self, progress: Progress, purpose: Purpose) -> Result<Progress> {
@@ -453,12 +399,19 @@ impl StateCopy<'_> {
         let mut layers: Vec<_> = store.layer_set.layers.values().cloned().collect();
         layers.sort_by_key(|layer| layer.number());
         // No further than the donor: on a spread base, holders may still need the later layers.
-        let last_due = progress.layers_through.min(oldest);
-        let is_due = |block| block <= last_due && store.chain.read().is_canonical(block);
-        let due: Vec<_> = layers.iter().filter(|layer| is_due(layer.number())).cloned().collect();
+        let through = |last| {
+            let is_due = |block| block <= last && store.chain.read().is_canonical(block);
+            Vec::from_iter(layers.iter().filter(|layer| is_due(layer.number())).cloned())
+        };
+        let due = through(progress.layers_through.min(oldest));
         while due.last().is_some_and(|last| store.base.folded() < last.number()) {
             self.borrower.link.check_open()?;
             store.base.fold(&due)?;
+        }
+        if store.base.is_a_share() {
+            // The parts that it keeps may be folded further than the donor's. This writes no record.
+            store.base.set_floor(Some(Floor::default()));
+            store.base.fold(&through(oldest))?;
         }
         // An index takes about an eighth of the records' bytes, and as much again to sort.
         self.make_room(store.base.disk_bytes() / 4)?;
@@ -491,7 +444,7 @@ impl StateCopy<'_> {
     /// One that does not say whose it is loses its manifest, so that it is fetched again.
     fn disown_nameless_parts(&self, store: &Stopped) -> Result<()> {
         let disk = &self.options.disk;
-        for id in store.base.cut().ids().filter(|&id| !store.base.has(id)) {
+        for id in store.base.cut().ids().filter(|&id| store.base.part(id).is_err()) {
             let path = self.staging.old.base.join(id.to_string()).join(manifest::FILE_NAME);
             let old = Manifest::decode(&disk.read(&path).unwrap_or_default(), id);
             if old.is_ok_and(|old| old.state.is_none()) {

@@ -1,7 +1,7 @@
 //! The bulk loader: writes a base from its leaves, a stripe at a time on every core.
 //!
-//! It keeps one stripe a thread in memory, and one hash a stripe. A server of a spread base
-//! writes only its own parts. For the top it hashes the others too, unless it is told their roots.
+//! It keeps one stripe a thread in memory, and one hash a stripe. For a top alone it hashes
+//! every stripe too, unless it is told their roots.
 
 mod roots;
 mod source;
@@ -15,7 +15,7 @@ pub(crate) use tree::TreeLoader;
 
 use crate::base::ages::{LogEnd, Salt};
 use crate::base::manifest::{self, Manifest};
-use crate::base::{Base, Cut, Spread};
+use crate::base::{Base, Cut};
 use crate::base::{Folding, PartId, layout::Column, layout::Layout, part::column_path};
 use crate::directory::entries;
 use crate::names::is_tie;
@@ -36,22 +36,7 @@ pub fn load(
     source: &dyn LeafSource,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<Vec<TreeState>> {
-    load_spread(disk, dir, genesis, source, None, progress)
-}
-
-/// [`load`], but with `spread` only that server's share.
-pub fn load_spread(
-    disk: &Disk,
-    dir: &Path,
-    genesis: &Genesis,
-    source: &dyn LeafSource,
-    spread: Option<&Spread>,
-    progress: &(dyn Fn(u64) + Sync),
-) -> Result<Vec<TreeState>> {
-    spread.map_or(Ok(()), Spread::validate)?;
-    let cut = Cut::dealt(spread.map_or(1, |spread| spread.parts));
-    let held = spread.map_or(vec![PartId::WHOLE], |spread| spread.holds.iter().copied().collect());
-    load_parts(disk, dir, genesis, source, (cut, &held), progress)
+    load_parts(disk, dir, genesis, source, (Cut::Whole, &[PartId::WHOLE]), progress)
 }
 
 /// [`load`] for a store whose leaves holders keep. It writes only the top.

@@ -45,13 +45,11 @@ pub(crate) struct Start {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum DonorKind {
-    Spread,
-    /// Its base may be cut all the same, if it was copied from a spread one.
-    Whole,
+    /// It has only some parts of a strided base, or none.
+    Share,
     /// It folds without regard to any holder.
     Archive,
-    /// A whole base that has folded further than the holders, or cannot tell yet.
-    WholeAhead,
+    Other,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,11 +3,9 @@
 pub(crate) mod copy;
 mod link;
 pub(crate) mod publication;
-mod report;
 mod request;
 
 pub(crate) use link::{Link, with_link};
-pub(crate) use report::{Cut, Report};
 pub use request::layer_request;
 pub(crate) use request::{Request, SliceRequest, decode, decode_queries, encode};
 
@@ -29,21 +27,6 @@ pub enum Lane {
 pub trait Peers: Send + Sync + 'static {
     /// The other servers that are in the cluster, or may be.
     fn ids(&self) -> Vec<ServerId>;
-
-    /// Those of [`Peers::ids`] that belong to the cluster now. The others are only worth asking.
-    fn members(&self) -> Vec<ServerId> {
-        self.ids()
-    }
-
-    /// The voters that have been removed. One that is left running gets no more blocks.
-    fn removed_voters(&self) -> Vec<ServerId> {
-        Vec::new()
-    }
-
-    /// Whether a peer is one of the voters.
-    fn is_voter(&self, _peer: ServerId) -> bool {
-        true
-    }
 
     /// Dropping the future gives the request up. The caller sets the deadline.
     fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>>;

@@ -1,8 +1,8 @@
 //! What one store asks of another. Each request names the type of its reply.
 
+use super::Lane;
 use super::copy::{ArchiveRequest, CopyRequest};
 use super::publication::{Announcement, Content, SliceId};
-use super::{Lane, Report};
 use crate::base::damage::Suspect;
 use crate::base::piece::Piece;
 use crate::base::query::Query;
@@ -19,8 +19,8 @@ const MAX_REQUEST_QUERIES: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// The sender's report, for the receiver's: `Report`.
-    Report(Report),
+    /// [`Request::Read`] of the receiver's base, and not of the extents that it may hold beside it.
+    ReadParts(Vec<Bytes>),
     /// Lists of queries, each encoded as a `Vec<Query>`: one `Reply` for them all.
     Read(Vec<Bytes>),
     /// What the receiver has of the base: `Holdings`.
@@ -86,7 +86,7 @@ pub(crate) struct SliceRequest {
 impl Request {
     pub(super) fn lane(&self) -> Lane {
         match self {
-            Self::Report(_)
+            Self::ReadParts(_)
             | Self::Read(_)
             | Self::Holdings
             | Self::FinalHeader(_)

@@ -6,7 +6,7 @@
 use super::content::Packed;
 use super::{Content, Piece, Proved, Tier};
 use crate::base::damage::Suspect;
-use crate::base::{Cut, PartId};
+use crate::base::{Cut, PartId, parts::PartSet};
 use crate::peers::{Link, Request};
 use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId, TreeHasher};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -28,6 +28,12 @@ pub(crate) struct Holdings(Vec<(Cut, Vec<PartId>)>);
 impl Holdings {
     pub fn of(cut: Cut, parts: impl Iterator<Item = PartId>) -> Self {
         Self(vec![(cut, parts.collect())])
+    }
+
+    /// What it has that is not cut by extent, if anything.
+    pub fn into_parts(self) -> Option<(Cut, PartSet)> {
+        let (cut, parts) = self.0.into_iter().find(|(cut, _)| cut.parts() > 0)?;
+        Some((cut, parts.into_iter().collect()))
     }
 
     pub fn and(self, other: Self) -> Self {

@@ -43,7 +43,7 @@ impl Publications {
                 _has_failed = running.job.wait() => {}
             }
         });
-        while is_coming(view, &publication) {
+        while is_coming(&publication) {
             if sched::timeout(RECHECK_PERIOD, &mut opened).await.is_some() {
                 break;
             }
@@ -70,12 +70,9 @@ impl Publications {
 
 /// A publication that is only slow is still the quickest way. If its waiters gave up, each would
 /// add a whole block's work to the load that delays it, and then the next one.
-fn is_coming(view: &View, publication: &Publication) -> bool {
+fn is_coming(publication: &Publication) -> bool {
     let age = publication.since.elapsed();
-    let is_supplied = || match &view.block.storage.base.reports {
-        Some(holders) => !holders.responsive(vec![publication.announcement.origin]).is_empty(),
-        None => publication.steps.as_ref().is_some_and(|steps| steps.finished().is_some()),
-    };
+    let is_supplied = || publication.steps.as_ref().is_some_and(|it| it.finished().is_some());
     age < ORIGIN_TIMEOUT || (age < LIFETIME && is_supplied())
 }
 

@@ -48,7 +48,6 @@ impl Publications {
         let steps = link.map(|_| start_encoding_steps(view, &share));
         let proofs = start_reading_proofs(view, &share);
         let peers = link.map(|(_, link)| link.peers.ids()).unwrap_or_default();
-        let holders = storage.base.reports.as_ref();
         let announcement = Announcement {
             id: rand::random(),
             origin: link.map_or(ServerId(0), |(me, _)| *me),
@@ -58,7 +57,7 @@ impl Publications {
             bytes: counts.proof_bytes,
             segments_bytes: view.bytes(),
             sketch: Sketch::of(view).await,
-            relays: holders.map_or_else(|| peers.clone(), |it| it.responsive(peers.clone())),
+            relays: peers.clone(),
         };
         let (has_proved, layer) = oneshot::channel();
         let contents =

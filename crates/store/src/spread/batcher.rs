@@ -8,6 +8,7 @@
 //! long queue makes nobody ask twice, and overload does not feed itself.
 
 use super::round::{Errand, Round};
+use crate::base::Cut;
 use crate::base::manifest::StateDigest;
 use crate::base::query::Reply;
 use crate::chain::Chain;
@@ -30,8 +31,6 @@ const MESSAGES_IN_FLIGHT: [usize; 2] = [2, 8];
 /// whose last message takes many times as long as their first.
 const MIN_HEDGE_DELAYS: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(100)];
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
-/// Fewer replies than this in a report period say little about a holder's distance.
-const MIN_SAMPLES: u32 = 4;
 /// A holder whose reply was of no use is asked last for this long.
 const FAILURE_PENALTY: Duration = Duration::from_secs(1);
 /// A holder counts as down once it has answered nothing for this long after a reply was due.
@@ -46,8 +45,8 @@ pub(super) struct Wire {
 impl Wire {
     /// After a restore, a holder may have other blocks under the same numbers. A reply of a block
     /// past the window's oldest is let through, since each round refuses it.
-    async fn read(&self, holder: ServerId, lists: Vec<Bytes>) -> Result<Reply> {
-        let reply: Reply = self.link.ask(holder, &Request::Read(lists)).await?;
+    async fn read(&self, holder: ServerId, request: Request) -> Result<Reply> {
+        let reply: Reply = self.link.ask(holder, &request).await?;
         let chain = self.chain.read();
         let is_of_chain = |(block, state)| {
             let own = || chain.lineage(block).next().filter(|_| chain.is_canonical(block));
@@ -61,6 +60,7 @@ impl Wire {
 
 pub(super) struct Batcher {
     pub holder: ServerId,
+    request: fn(Vec<Bytes>) -> Request,
     state: Mutex<State>,
 }
 
@@ -86,11 +86,6 @@ struct State {
     queues: [Queue; 2],
     failed_at: Option<Instant>,
     replied_at: Option<Instant>,
-    /// A moving average over the exchanges of reports, which every holder has whether it is
-    /// being read or not, and over what [`note_reads`] makes of its reads.
-    distance: Option<Duration>,
-    /// The sum and the count of small messages' round trips since [`note_reads`] last took them.
-    recent: (Duration, u32),
 }
 
 #[derive(Default)]
@@ -156,8 +151,10 @@ impl Queue {
 }
 
 impl Batcher {
-    pub fn new(holder: ServerId) -> Self {
-        Self { holder, state: Mutex::default() }
+    pub fn new(holder: ServerId, cut: Cut) -> Self {
+        let request =
+            if matches!(cut, Cut::Extents(_)) { Request::Read } else { Request::ReadParts };
+        Self { holder, request, state: Mutex::default() }
     }
 
     /// Queues the round, and returns the earliest time at which it can be overdue.
@@ -197,13 +194,12 @@ impl Batcher {
     ) {
         loop {
             let lists = batch.iter().flat_map(|(round, errand, _)| round.encoded(errand.trees));
-            let reply = wire.read(self.holder, lists.collect()).await;
+            let reply = wire.read(self.holder, (self.request)(lists.collect())).await;
             let now = Instant::now();
             let (mut first_query, mut is_of_use) = (0, true);
             for (round, errand, queued_at) in &batch {
                 let wait = sent_at.saturating_duration_since(*queued_at);
-                is_of_use &=
-                    round.deliver(Some(self.holder), errand, reply.as_ref(), first_query, wait);
+                is_of_use &= round.deliver(self.holder, errand, reply.as_ref(), first_query, wait);
                 first_query += round.count(errand.trees) as u32;
             }
 
@@ -215,9 +211,6 @@ impl Batcher {
                 let average = &mut state.queues[lane].round_trip;
                 *average = (*average * 7 + round_trip) / 8;
                 state.replied_at = Some(now);
-                if lane == 0 {
-                    state.recent = (state.recent.0 + round_trip, state.recent.1 + 1);
-                }
             }
             let queue = &mut state.queues[lane];
             let at = queue.sent_at.iter().position(|&at| at == sent_at);
@@ -243,59 +236,11 @@ impl Batcher {
             Health::Sound
         }
     }
-
-    pub fn note_distance(&self, round_trip: Duration) {
-        let distance = &mut self.state.lock().distance;
-        // One stall says little about the next exchange.
-        let average = |old: Duration| (old * 7 + round_trip.min(old * 2)) / 8;
-        *distance = Some(distance.map_or(round_trip, average));
-    }
-
-    pub fn distance(&self) -> Option<Duration> {
-        self.state.lock().distance
-    }
-}
-
-/// Makes each holder that is being read seem as much further as its replies are later than the
-/// others'. A round waits for its slowest holder, and a report a second says little about one whose
-/// machine is busy. What delays all replies alike, such as this server's own load, is left out.
-pub(super) fn note_reads<'a>(batchers: impl Iterator<Item = &'a Batcher>) {
-    let mut in_use = Vec::new();
-    for batcher in batchers {
-        let mut state = batcher.state.lock();
-        let (sum, count) = std::mem::take(&mut state.recent);
-        if let Some(distance) = state.distance.filter(|_| count >= MIN_SAMPLES) {
-            in_use.push((batcher, sum / count, (sum / count).saturating_sub(distance)));
-        }
-    }
-    in_use.sort_unstable_by_key(|&(.., excess)| excess);
-    let Some(&(.., common)) = in_use.get(in_use.len().saturating_sub(1) / 2) else { return };
-    for (batcher, round_trip, _) in in_use {
-        batcher.note_distance(round_trip.saturating_sub(common).max(round_trip / 4));
-    }
-}
-
-#[test]
-fn a_holder_whose_replies_are_late_recedes_and_a_busy_asker_moves_none() {
-    let ms = Duration::from_millis;
-    let distances_after = |round_trips: [u64; 3]| {
-        let batchers = [1, 2, 3].map(|id| Batcher::new(ServerId(id)));
-        batchers.iter().for_each(|batcher| batcher.note_distance(ms(2)));
-        for _ in 0..100 {
-            for (batcher, round_trip) in batchers.iter().zip(round_trips) {
-                batcher.state.lock().recent = (ms(round_trip) * MIN_SAMPLES, MIN_SAMPLES);
-            }
-            note_reads(batchers.iter());
-        }
-        batchers.map(|batcher| batcher.distance().unwrap().as_secs_f64().mul_add(1e3, 0.5) as u64)
-    };
-    assert_eq!(distances_after([6, 6, 6]), [2, 2, 2]);
-    assert_eq!(distances_after([6, 6, 9]), [2, 2, 5]);
 }
 
 #[test]
 fn shared_messages_are_kept_apart_and_lone_rounds_never_wait() {
-    use crate::base::{Cut, Effort, PartId, layout::Layout, manifest::Manifest};
+    use crate::base::{Effort, PartId, layout::Layout, manifest::Manifest};
     use forkwood_trees::{TreeId, TreeKind};
     let layouts: Arc<[Layout]> =
         [Layout { tree: TreeId(0), kind: TreeKind::AppendOnly, cut: Cut::Whole }].into();

@@ -6,7 +6,7 @@
 
 use super::Reader;
 use super::batcher::{Batcher, Deadlines, Health, Wire};
-use super::round::{Errand, Round, Trees};
+use super::round::Round;
 use super::routes::Routes;
 use crate::base::fetched::Answers;
 use crate::base::parts::PartSet;
@@ -62,7 +62,7 @@ impl Reader {
             let _closing = CloseOnDrop(&round);
             self.rounds.fetch_add(1, Relaxed);
             let timed = sched::enter(Phase::Holders);
-            self.run(base, &routes, &round, effort, deadline).await?;
+            self.run(&routes, &round, effort, deadline).await?;
             let (answers, [to_leave, at_holder]) = round.finish();
             timed.end_round(to_leave, at_holder);
             if effort == Effort::Prefetch || answers.settled.iter().all(|&settled| settled) {
@@ -81,24 +81,13 @@ impl Reader {
     /// Returns when all is settled, no holder is left to wait for, or the deadline has passed.
     async fn run(
         &self,
-        base: &Base,
         routes: &Routes,
         round: &Arc<Round>,
         effort: Effort,
         deadline: Instant,
     ) -> Result<()> {
         let mut asking = Asking { wire: self.wire()?, routes, round, effort, asked: Vec::new() };
-        let own = round.to_search(&base.indexed_parts());
-        let searches_own = !own.is_empty();
-        if searches_own {
-            round.expect_reply();
-        }
-        let mut review_at = asking.ask(&round.parts_to_ask(&own));
-        if searches_own {
-            let reply = base.answer(&round.queries).await;
-            let errand = Errand { trees: Trees::of(&own), parts: own };
-            round.deliver(None, &errand, reply.as_ref(), 0, Duration::ZERO);
-        }
+        let mut review_at = asking.ask(&round.progress().needed);
         while round.is_open() {
             let (progress, now) = (round.progress(), Instant::now());
             asking.give_up_on(&progress.failed_holders);

@@ -3,7 +3,7 @@
 use super::batcher::{Batcher, Wire};
 use super::routes::{Holder, Routes};
 use crate::base::parts::PartSet;
-use crate::base::{Base, Cut, Effort, Holders, PartId, Spread, fetched::Answers, query::Query};
+use crate::base::{Base, Cut, Effort, Holders, PartId, fetched::Answers, query::Query};
 use crate::chain::Chain;
 use crate::peers::Link;
 use crate::piece::{Holdings, Piece};
@@ -37,8 +37,8 @@ pub(crate) struct Reader {
 
 impl Reader {
     /// It knows of no holder yet.
-    pub fn new(spread: Option<&Spread>) -> Self {
-        let cut = spread.map_or(Cut::Extents(ExtentLevel::MAX), |it| Cut::dealt(it.parts));
+    pub fn new() -> Self {
+        let cut = Cut::Extents(ExtentLevel::MAX);
         let (rounds, stranded_reads, wire) = Default::default();
         Self {
             routes: ArcSwap::from_pointee(Routes { cut, holders: Vec::new() }),
@@ -56,20 +56,28 @@ impl Reader {
         self.wire.get().ok_or_else(|| Code::Unavailable.because("the store has no peers yet"))
     }
 
-    /// A holder that stays keeps its queue, and what has been observed of it.
     pub fn route_extents(&self, level: ExtentLevel, mut routes: Vec<Route>) {
-        routes.retain(|route| !route.extents.is_empty());
         routes.sort_by_key(|route| route.is_silent);
+        let holder = |it: Route| (it.holder, it.extents.into_iter().collect(), it.is_silent);
+        self.route(Cut::Extents(level), routes.into_iter().map(holder));
+    }
+
+    /// Each holder comes with its parts and whether it is silent, the best first. One that stays
+    /// keeps its queue, and what has been observed of it.
+    pub fn route(&self, cut: Cut, holders: impl Iterator<Item = (ServerId, PartSet, bool)>) {
         let old = self.routes.load();
-        let batchers: HashMap<_, _> =
-            old.holders.iter().map(|it| (it.batcher.holder, &it.batcher)).collect();
-        let holder = |Route { holder, extents, is_silent }| {
-            let batcher = batchers.get(&holder).copied().cloned();
-            let batcher = batcher.unwrap_or_else(|| Arc::new(Batcher::new(holder)));
-            Holder::new(batcher, extents.into_iter().collect(), is_silent)
+        let staying = old.holders.iter().filter(|_| old.cut == cut);
+        let batchers: HashMap<_, _> = staying.map(|it| (it.batcher.holder, &it.batcher)).collect();
+        let holder = |(id, parts, is_silent)| {
+            let batcher = batchers.get(&id).copied().cloned();
+            Holder::new(
+                batcher.unwrap_or_else(|| Arc::new(Batcher::new(id, cut))),
+                parts,
+                is_silent,
+            )
         };
-        let holders = routes.into_iter().map(holder).collect();
-        self.routes.store(Arc::new(Routes { cut: Cut::Extents(level), holders }));
+        let holders = holders.map(holder).filter(|it| !it.parts.is_empty()).collect();
+        self.routes.store(Arc::new(Routes { cut, holders }));
     }
 
     /// What each holder of extents can lend.

@@ -144,14 +144,13 @@ impl Round {
         }
         // The asker's layers have every leaf of a newer extent, so none is waited for. But the
         // answers then hold only for as long as it keeps those layers.
-        let leaves_out_newer = matches!(cut, Cut::Extents(_));
         let state = State {
             settled: vec![false; queries.len()],
             open_keys,
             open_records,
             unsearched: PartSet::with_leaves(cut, &own.sizes),
             found: Vec::with_capacity(queries.len()),
-            folded: if leaves_out_newer { own.folding.folded } else { BlockNumber(u64::MAX) },
+            folded: own.folding.folded,
             failed: PartSet::default(),
             failed_holders: Vec::new(),
             awaited: 0,
@@ -194,17 +193,6 @@ impl Round {
         self.lists.iter().filter(move |list| trees.contains(list.tree))
     }
 
-    /// The ones among `parts` in which some key is still to be searched for.
-    pub fn to_search(&self, parts: &PartSet) -> PartSet {
-        self.state.lock().needed_for_keys().intersection(parts)
-    }
-
-    /// The parts that other servers must be asked for first, if this one searches `own` itself.
-    pub fn parts_to_ask(&self, own: &PartSet) -> PartSet {
-        let state = self.state.lock();
-        self.needed(&state).difference(own).union(&self.parts_of_records(&state))
-    }
-
     /// Counts one more reply as owed. Call it before the holder is asked.
     pub fn expect_reply(&self) {
         self.state.lock().awaited += 1;
@@ -218,12 +206,12 @@ impl Round {
         Progress { needed, failed, failed_holders, awaited: state.awaited }
     }
 
-    /// Takes the reply of a holder that was sent on `errand`, or with `None` this server's own.
+    /// Takes the reply of a holder that was sent on `errand`.
     /// This round's queries start at `first_query` among those that it answers. Returns false if
     /// the holder has failed.
     pub fn deliver(
         &self,
-        holder: Option<ServerId>,
+        holder: ServerId,
         errand: &Errand,
         reply: Result<&Reply, &Error>,
         first_query: u32,
@@ -246,7 +234,7 @@ impl Round {
         let needed = self.needed(&state);
         let failed = needed.intersection(&errand.parts);
         state.failed = state.failed.union(&failed);
-        state.failed_holders.extend(holder.filter(|_| !failed.is_empty()));
+        state.failed_holders.extend((!failed.is_empty()).then_some(holder));
         let is_stuck = state.awaited == 0;
         drop(state);
         if needed.is_empty() {

@@ -1,7 +1,7 @@
 //! Whose volumes a store has, if it is from before there were ties. Their content has to show it.
 
 use super::Stopped;
-use crate::base::{PartId, Spread, manifest};
+use crate::base::{PartId, manifest};
 use crate::directory::{BASE, Volumes};
 use crate::layer::files::LAYERS;
 use forkwood_disk::Disk;
@@ -14,25 +14,19 @@ pub(crate) const UPGRADE_MARKER: &str = "upgrade-checked";
 
 /// Refuses a volume without a tie unless the store opens on it. It only reads, and comes before any
 /// opening that writes.
-pub(crate) fn check_volumes_fit(disk: &Disk, dir: &Path, spread: Option<&Spread>) -> Result<()> {
+pub(crate) fn check_volumes_fit(disk: &Disk, dir: &Path) -> Result<()> {
     let volumes = Volumes::of(dir)?;
     if disk.is_read_only() || !volumes.are_in_doubt() {
         return Ok(());
     }
-    fit(&disk.reader(), dir, &volumes, spread).or_else(|fault| match fault.code {
+    fit(&disk.reader(), dir, &volumes).or_else(|fault| match fault.code {
         Code::Corrupt => volumes.check_are_tied(&fault),
         _ => Err(fault),
     })
 }
 
-fn fit(disk: &Disk, dir: &Path, volumes: &Volumes, spread: Option<&Spread>) -> Result<()> {
+fn fit(disk: &Disk, dir: &Path, volumes: &Volumes) -> Result<()> {
     let base = dir.join(BASE);
-    if let Some(spread) = spread
-        && volumes.is_in_doubt(BASE)
-        && is_another_share(spread, &disk.list(&base)?)
-    {
-        return Err(Code::Corrupt.because("it has other parts than its config names"));
-    }
     // An upgrade checks the old files against the chain's roots before it replaces any.
     let top = base.join(PartId::TOP.to_string());
     if manifest::has_format_1(disk, &top, PartId::TOP) || disk.exists(&dir.join(UPGRADE_MARKER))? {
@@ -49,11 +43,18 @@ fn fit(disk: &Disk, dir: &Path, volumes: &Volumes, spread: Option<&Spread>) -> R
     Ok(())
 }
 
-/// All holders have the same top. One that is taking parts over or giving them up differs from its
-/// config in one way only.
-fn is_another_share(spread: &Spread, names: &[String]) -> bool {
-    let parts = spread.part_ids().filter(|part| names.contains(&part.to_string()));
-    let parts = BTreeSet::from_iter(parts);
-    let may_be_whole = spread.from_whole_base && parts.iter().eq([&PartId(1)]);
-    !may_be_whole && !parts.is_subset(&spread.holds) && !parts.is_superset(&spread.holds)
+/// Refuses a base without a tie that has other parts than `holds`. All shares have the same top, and
+/// one that was taking parts over or giving them up differs from its config in one way only.
+pub(crate) fn check_share_fits(dir: &Path, holds: &BTreeSet<PartId>) -> Result<()> {
+    let volumes = Volumes::of(dir)?;
+    if !volumes.is_in_doubt(BASE) {
+        return Ok(());
+    }
+    let names = Disk::read_only().list(&dir.join(BASE))?;
+    let id = |name: &String| name.strip_prefix("part-")?.parse().ok().map(PartId);
+    let parts = BTreeSet::from_iter(names.iter().filter_map(id));
+    if parts.iter().eq([&PartId::WHOLE]) || parts.is_subset(holds) || parts.is_superset(holds) {
+        return Ok(());
+    }
+    volumes.check_are_tied(&Code::Corrupt.because("it has other parts than its config names"))
 }

@@ -16,7 +16,7 @@ pub struct FloorNeeds {
     pub pinned: BlockNumber,
     /// The newest block that has left the window or is its oldest, and whose layer is synced.
     pub synced: BlockNumber,
-    /// Whether it has every leaf on its own disk, and so can lend any extent.
+    /// Whether it has leaves to lend: a whole base, or parts of a strided one.
     pub has_base: bool,
 }
 
@@ -49,7 +49,7 @@ impl Store {
     pub fn floor_needs(&self) -> FloorNeeds {
         let base = &self.inner.storage.base;
         let synced = BlockNumber(self.inner.synced_final.load(Relaxed));
-        FloorNeeds { pinned: base.started(), synced, has_base: base.is_complete() }
+        FloorNeeds { pinned: base.started(), synced, has_base: !base.held_parts().is_empty() }
     }
 
     /// The final block up to which layers must go, if the rest are to fit the budget for pins, and
@@ -84,7 +84,7 @@ impl Store {
             let _no_fold_or_repair = inner.pruning.lock();
             let unbound =
                 || Code::InvalidArgument.because("a store without a floor keeps its base");
-            base.floor().filter(|_| inner.remote.is_none()).ok_or_else(unbound)?;
+            base.floor().ok_or_else(unbound)?;
             if let Some(extent) = inner.reader.unheard_extent(base) {
                 let why = format!("this server keeps its base, since no holder serves {extent}");
                 return Err(Code::Unavailable.because(why));

@@ -23,7 +23,6 @@ impl Store {
     /// commits, those that are kept for a peer's copy, and those kept for servers that lag.
     pub fn limit_to_spare_room(&self, bytes: u64) {
         self.inner.sessions.end_larger_than(bytes);
-        self.inner.limit_layers_for_successors(bytes);
         self.inner.storage.drafts.spare_bytes.store(bytes, Relaxed);
     }
 }
@@ -40,11 +39,10 @@ impl Inner {
                     genesis: self.storage.genesis.clone(),
                     folded: Header::clone(&folded),
                     parts: self.storage.base.cut().parts(),
-                    donor: match (&self.remote, &self.archived) {
-                        (Some(_), _) => DonorKind::Spread,
-                        (None, None) if self.may_be_ahead_of_holders() => DonorKind::WholeAhead,
-                        (None, None) => DonorKind::Whole,
-                        (None, Some(_)) => DonorKind::Archive,
+                    donor: match self.archived {
+                        Some(_) => DonorKind::Archive,
+                        None if self.storage.base.is_a_share() => DonorKind::Share,
+                        None => DonorKind::Other,
                     },
                 })
             }

@@ -14,6 +14,7 @@ mod indexing;
 mod kept;
 mod key_lists;
 mod lending;
+mod migrating;
 mod open;
 mod past;
 mod peering;
@@ -24,7 +25,6 @@ mod pruning;
 mod relaying;
 mod restoring;
 mod spare_copies;
-mod spreading;
 mod tending;
 mod upgrade;
 mod upkeep;
@@ -51,7 +51,7 @@ use crate::peers::Link;
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::Publications;
 use crate::sched::{self, Background};
-use crate::spread::{Reader, Remote, Successors};
+use crate::spread::Reader;
 use crate::storage::Storage;
 use crate::trail::TrailedBlock;
 use crate::view::{Snapshot, View};
@@ -86,9 +86,6 @@ pub(crate) struct Inner {
     reader: Arc<Reader>,
     /// The window's oldest block, as of the last sync that pruning has made.
     synced_final: AtomicU64,
-    /// `None` unless the base is strided over several servers.
-    pub remote: Option<Arc<Remote>>,
-    successors: Successors,
     pub sessions: CopySessions,
     pub archived: Option<past::Archived>,
     blocks: RwLock<Blocks>,
@@ -110,7 +107,6 @@ pub(crate) struct Inner {
     unrepaired: Mutex<Option<crate::repair::Unrepaired>>,
     /// Why the last block that was to be applied got no layer.
     missing_layer: Mutex<Option<Error>>,
-    pub fetched_part_bytes: AtomicU64,
     audits: AtomicU64,
     repairs: AtomicU64,
     scrubs: AtomicU64,
@@ -176,19 +172,8 @@ pub struct Stats {
     pub scrubs: u64,
     /// Finished passes of the scrub that hashed the base against the roots.
     pub audits: u64,
-    /// The bytes received for parts of a spread base since the store was opened.
-    pub fetched_part_bytes: u64,
     /// The parts of the base that this store serves. A whole base is one part.
     pub parts: Vec<u16>,
-    /// The parts of a spread base that it should hold, and has yet to fetch.
-    pub missing_parts: Vec<u16>,
-    /// The copies of a spread base that have no holder for a part, each with that part. Only a
-    /// holder that has heard from every server can tell.
-    pub unassigned_parts: Vec<(u16, u16)>,
-    /// How many parts the base is cut into.
-    pub base_parts: u16,
-    /// Whether holders could take over from this whole base now. `None` on a spread base.
-    pub whole_base_is_spare: Option<bool>,
 }
 
 impl Store {
@@ -311,17 +296,12 @@ impl Store {
             base_bytes: storage.base.disk_bytes(),
             folded_bytes: storage.base.written_bytes(),
             folded: layer_set.folded,
-            base_parts: storage.base.cut().parts(),
-            missing_parts: storage.base.missing().map(|part| part.number()).collect(),
-            unassigned_parts: inner.unassigned_parts(),
-            whole_base_is_spare: inner.is_whole_base_spare(),
             key_merges: storage.base.key_merges.load(Relaxed),
             holder_rounds: inner.reader.rounds.load(Relaxed),
             keys_searched: storage.base.keys_searched.load(Relaxed),
             leaves_suggested: storage.base.leaves_suggested.load(Relaxed),
             scrubs: inner.scrubs.load(Relaxed),
             audits: inner.audits.load(Relaxed),
-            fetched_part_bytes: inner.fetched_part_bytes.load(Relaxed),
             repairs: inner.repairs.load(Relaxed),
             parts: storage.base.held().iter().skip(1).map(|part| part.id.number()).collect(),
             blocks_adopted: inner.blocks_adopted.load(Relaxed),

@@ -14,9 +14,9 @@ use crate::directory::{
 };
 use crate::layer::files::{LAYERS, LayerFiles};
 use crate::layer::links::NodePointer;
-use crate::load::{Seeded, load_spread, load_top};
+use crate::load::{Seeded, load, load_top};
 use crate::options::Options;
-use crate::spread::{Reader, Remote};
+use crate::spread::Reader;
 use crate::stopped::Stopped;
 use crate::storage::Storage;
 use crate::stored::StoredState;
@@ -74,10 +74,10 @@ impl Store {
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<()> {
         let load = |disk: &Disk, base: &Path| {
-            let (source, spread) = (Seeded::new(genesis)?, options.spread.as_ref());
+            let source = Seeded::new(genesis)?;
             match options.top_only {
                 true => load_top(disk, base, genesis, &source, progress),
-                false => load_spread(disk, base, genesis, &source, spread, progress),
+                false => load(disk, base, genesis, &source, progress),
             }
         };
         Self::create_on_disk(dir, genesis, history_blocks, options, load)
@@ -151,28 +151,19 @@ impl Store {
         found: &Inspected,
     ) -> Result<Self> {
         crate::store::upgrade::upgrade_logging(&options.disk, dir)?;
-        let (Stopped { mut base, chain, files: layer_files, layer_set, .. }, chain_log) =
+        let (Stopped { base, chain, files: layer_files, layer_set, .. }, chain_log) =
             Stopped::with_chain_log(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
-        let reader = Arc::new(Reader::new(options.spread.as_ref()));
-        let remote = |spread| Arc::new(Remote::new(spread, reader.clone(), &options));
-        let remote = options.spread.clone().map(remote);
-        if let Some(remote) = &remote {
-            remote.spread.check_fits(base.cut().parts())?;
-            base.reports = Some(remote.clone());
-        }
+        let reader = Arc::new(Reader::new());
         let is_archive = options.archive || Archive::exists(dir);
-        // With no floor it would delete layers that the holders have yet to fold.
-        if base.cut() == Cut::TopOnly && !is_archive && !options.top_only && options.floor.is_none()
-        {
-            let why = format!("{} is only one share of a spread base", dir.display());
-            return Err(Code::InvalidArgument.because(why));
-        }
-        // A fork server that is made an archive has to get the leaves, as if it had lost them.
-        match remote.is_some() || options.top_only || (base.cut() == Cut::TopOnly && !is_archive) {
+        let floor = options.floor.filter(|_| !is_archive);
+        // With no floor it would delete layers that others have yet to fold. A fork server that is
+        // made an archive has to get the leaves, as if it had lost them.
+        let lacks_leaves = base.cut() == Cut::TopOnly || options.migrates && base.is_a_share();
+        match options.top_only || floor.is_some() && lacks_leaves {
             true => base.read_from(reader.clone()),
-            false => base.check_is_complete(Archive::exists(dir))?,
+            false => base.check_is_complete(is_archive)?,
         }
-        base.set_floor(options.floor.filter(|_| !is_archive));
+        base.set_floor(floor);
         found.mark_history(&options.disk, Archive::exists(dir))?;
         let archived = is_archive.then(|| {
             if !base.searches_alone() {
@@ -185,7 +176,7 @@ impl Store {
         found.mark_history(&options.disk, archived.is_some())?;
         let (chain, layers) = (chain.into_inner(), layer_set.layers);
         if let Some(fault) = &base.part_fault {
-            tracing::warn!("{}; the part will be fetched again", fault.message);
+            tracing::warn!("{}; the other copies of that part are used", fault.message);
         }
         if let Some(fault) = &base.index_fault {
             tracing::warn!("{}; building it again", fault.message);
@@ -201,7 +192,6 @@ impl Store {
                 layer_files.set_aside_from(chain.summary().next_number)?;
             }
             volumes.adopt(&options.disk)?;
-            base.record_holdings();
             layer_files.create_dir()?;
             layer_files.retain(|block| layers.contains_key(&block))?;
         }
@@ -217,9 +207,7 @@ impl Store {
             sessions: CopySessions::new(layer_set.folded),
             link: Default::default(),
             reader,
-            remote,
             synced_final: chain.oldest().number.0.into(),
-            successors: Default::default(),
             storage,
             chain_log,
             layer_files,
@@ -240,7 +228,6 @@ impl Store {
             indexing_error: Default::default(),
             unrepaired: Default::default(),
             missing_layer: Default::default(),
-            fetched_part_bytes: Default::default(),
             audits: Default::default(),
             scrubs: Default::default(),
             repairs: Default::default(),

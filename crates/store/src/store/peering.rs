@@ -1,21 +1,18 @@
-//! A store among others: answering their requests, and trading reports with them.
+//! A store among others: answering their requests.
 
 use super::{Inner, Store};
 use crate::command::Candidate;
 use crate::owner::Owner;
 use crate::peers::copy::CopyRequest;
 use crate::peers::publication::Announcement;
-use crate::peers::{Link, Peers, Report, Request, decode, decode_queries, encode};
+use crate::peers::{Link, Peers, Request, decode, decode_queries, encode};
 use crate::publish::PublicationId;
 use crate::sched::{self, Share};
-use crate::spread::report_period;
 use crate::stored::StoredState;
 use bytes::Bytes;
 use forkwood_trees::{Code, Parent, Result, ServerId};
-use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::task::JoinHandle;
 
 /// How long a publication waits for this server to apply its base.
 const BASE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -30,10 +27,6 @@ impl Store {
         self.inner.proposals.server.get_or_init(|| me);
         self.inner.publications.connect(me, link);
         self.inner.reader.connect(link, &self.inner.chain);
-        if let Some(remote) = &self.inner.remote {
-            remote.connect(me, link);
-            tokio::spawn(trade_reports(Arc::downgrade(&self.inner), link.clone()));
-        }
     }
 
     /// Answers what another store gave to its [`Peers::ask`]. Only trusted servers may be let in.
@@ -41,8 +34,8 @@ impl Store {
         let inner = self.inner.clone();
         let base = &self.inner.storage.base;
         match decode(&request)? {
-            Request::Report(report) => Ok(encode(&inner.trade_report(report)?)),
-            Request::Read(lists) => Ok(encode(&base.answer(&decode_queries(&lists)?).await?)),
+            Request::ReadParts(lists) => Ok(encode(&base.answer(&decode_queries(&lists)?).await?)),
+            Request::Read(_) => Err(Code::Unavailable.because("this server holds no extent")),
             Request::Holdings => Ok(encode(&inner.holdings())),
             Request::FinalHeader(block) => {
                 let find = move |it: StoredState| Ok(encode(&it.final_header(block)?.as_deref()));
@@ -127,23 +120,6 @@ impl Store {
 }
 
 impl Inner {
-    /// Takes in a peer's report, and gives this store's.
-    fn trade_report(&self, report: Report) -> Result<Report> {
-        let base = &self.storage.base;
-        match &self.remote {
-            Some(remote) => remote.hear(report).map(|()| remote.own_report(base)),
-            // The asker fills in the id. An archive holds nobody back.
-            None if self.archived.is_some() => Ok(Report::of_no_holder(ServerId(0), None)),
-            // This server reads from no holder, so its own pins and batches are nothing to them.
-            // It may yet give up its base, and they must then not be ahead of its window.
-            None => {
-                self.successors.hear(report);
-                let oldest = self.chain.read().oldest().number;
-                Ok(self.successors.own_report(oldest, &self.storage.options))
-            }
-        }
-    }
-
     /// Relays a peer's publication from now on, and prepares for it if its base is here soon.
     async fn hear_of(self: &Arc<Self>, announcement: &Announcement) -> Result<()> {
         self.publications.hear(&self.storage, announcement)?;
@@ -160,24 +136,5 @@ impl Inner {
             self.proposals.renew(&proposal, &owner);
         }
         self.publications.prepare(&view, announcement)
-    }
-}
-
-async fn trade_reports(inner: Weak<Inner>, link: Link) {
-    let mut trades = HashMap::<ServerId, JoinHandle<Result<()>>>::new();
-    while link.check_open().is_ok() {
-        let peers = link.peers.ids();
-        if let Some(inner) = inner.upgrade()
-            && let Some(remote) = &inner.remote
-        {
-            trades.retain(|_, trade| !trade.is_finished());
-            let own = remote.own_report(&inner.storage.base);
-            for peer in remote.due_for_reports(&own, &peers) {
-                let (remote, own) = (remote.clone(), own.clone());
-                let trade = async move { remote.trade_reports(peer, own).await };
-                trades.entry(peer).or_insert_with(|| tokio::spawn(trade));
-            }
-        }
-        tokio::time::sleep(report_period(peers.len())).await;
     }
 }

@@ -49,7 +49,6 @@ impl Inner {
     fn prune_once(&self, go_on: &(dyn Fn() -> bool + Sync)) -> Result<bool> {
         let mut waiting = self.pruning.lock();
         let is_archive_behind = self.extend_archive(&|| unless_closed(go_on()))?;
-        self.remote.iter().for_each(|it| it.note_window(self.chain.read().oldest().number));
         let mut plan = self.plan();
         if let Some(archived) = &self.archived {
             plan.fold.retain(|layer| layer.number() <= archived.last());
@@ -193,7 +192,7 @@ impl Inner {
         let (blocks, chain) = (self.blocks.read(), self.chain.read());
         let (pins, oldest) = (live_pins(&blocks), chain.oldest().number);
         let fold_to = shared_by(&pins, &chain);
-        let fold = self.foldable_through(&chain, fold_to);
+        let fold = self.layers_through(&chain, fold_to);
         let mut plan = Plan { fold, delete: Vec::new(), pinned: Vec::new() };
         for layer in self.storage.layer_set.load().layers.values() {
             let number = layer.number();
@@ -215,14 +214,7 @@ impl Inner {
     /// [`Plan::fold`], in a time that does not grow with the layers that are pinned.
     fn due_layers(&self) -> Vec<Arc<Layer>> {
         let (blocks, chain) = (self.blocks.read(), self.chain.read());
-        self.foldable_through(&chain, shared_by(&live_pins(&blocks), &chain))
-    }
-
-    fn foldable_through(&self, chain: &Chain, last: BlockNumber) -> Vec<Arc<Layer>> {
-        // A whole base that passed its successors could not be given up until they caught up.
-        let limit = self.successors.limit(chain.oldest().number, &self.storage.options);
-        let limit = limit.map_or(last, |folded| folded.max(self.storage.base.started()));
-        self.layers_through(chain, last.min(limit))
+        self.layers_through(&chain, shared_by(&live_pins(&blocks), &chain))
     }
 
     /// The unfolded canonical layers up to `last`, oldest first.
@@ -240,10 +232,8 @@ impl Inner {
         let pins = blocks.pruned.clone();
         drop(blocks);
         let base = &self.storage.base;
-        let reports = base.reports.as_ref().filter(|_| !pins.is_empty());
         // A whole base reads no holder, and folds its own leaves no further than its pins allow.
         let readable_from = base.floor().filter(|_| !base.searches_alone()).map(|it| it.fold_to);
-        let readable_from = readable_from.or_else(|| Some(reports?.readable_from(base)));
         let mut may_pass_budget = true;
         for (block, pruned_at) in pins {
             let Some(block) = block.upgrade() else { continue };
@@ -267,23 +257,6 @@ impl Inner {
                 "block {} is pruned, and its pin passed {limit}",
                 block.header.number
             ));
-        }
-    }
-
-    /// What is kept for a new holder or a laggard may pass neither the budget for pins nor
-    /// `room_bytes`.
-    pub(super) fn limit_layers_for_successors(&self, room_bytes: u64) {
-        let chain = self.chain.read();
-        let oldest = chain.oldest().number;
-        let too_much = |after| {
-            let mut kept = self.layers_through(&chain, oldest);
-            kept.retain(|layer| layer.number() > after);
-            self.budget_passed_by(&kept).is_some()
-                || kept.iter().map(|layer| layer.disk_bytes()).sum::<u64>() > room_bytes
-        };
-        match &self.remote {
-            Some(remote) => remote.pass_over_laggards(oldest, too_much),
-            None => self.successors.pass_over(too_much),
         }
     }
 

@@ -1,12 +1,10 @@
 //! Restoring, which is a copy whose donors are stores in this process.
 
 use super::Store;
-use crate::base::Spread;
 use crate::chain::ChainSummary;
 use crate::copy;
 use crate::options::Options;
 use crate::peers::{Lane, Peers};
-use crate::stopped::Stopped;
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
 use futures::future::BoxFuture;
@@ -18,10 +16,7 @@ impl Store {
     pub fn open_as_donor(dir: &Path, options: Options) -> Result<Self> {
         match Self::open(dir, Options { floor: Some(<_>::default()), ..options.clone() }) {
             Err(refusal) if refusal.code == Code::InvalidArgument => {
-                let Ok(share) = Stopped::open(&options.disk, dir) else { return Err(refusal) };
-                let (parts, holds) = (share.base.cut().parts(), Default::default());
-                let spread = Some(Spread { parts, holds, ..Spread::dealt(1, 1, 1) });
-                Self::open(dir, Options { spread, ..options })
+                Self::open(dir, Options { top_only: true, ..options }).or(Err(refusal))
             }
             opened => opened,
         }
@@ -29,7 +24,7 @@ impl Store {
 }
 
 /// [`crate::copy_state`] from the first of some open stores, such as a backup. The others give the
-/// parts that it lacks. With [`Options::spread`] it makes only that server's share, and with
+/// parts that it lacks. With [`Options::top_only`] it makes only the top, and with
 /// [`Options::archive`] it copies any archive too. After an error in the state it leaves nothing of
 /// the copy behind.
 pub async fn restore_state(

@@ -5,7 +5,6 @@ use crate::peers::Link;
 use crate::piece::Donors;
 use crate::repair::{Repair, Unrepaired};
 use crate::sched::{self, rest};
-use crate::spread::PartMover;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -29,9 +28,6 @@ pub enum NeedsCopy {
     PeersMovedOn(Error),
     /// The next block's layer can be neither pulled nor worked out.
     NoLayer(Error),
-    /// As [`NeedsCopy::NoLayer`], but the holders have folded past this store, so waiting cannot
-    /// help.
-    LeftBehind(Error),
 }
 
 impl Store {
@@ -41,18 +37,11 @@ impl Store {
         self.inner.damage_to_chain().or_else(unrepaired)
     }
 
-    /// Why only a copy can help this store, if that is so. All reasons but
-    /// [`NeedsCopy::LeftBehind`] may yet pass by themselves.
+    /// Why only a copy can help this store, if that is so. It may yet pass by itself.
     pub fn needs_copy(&self) -> Option<NeedsCopy> {
-        let (inner, base) = (&self.inner, &self.inner.storage.base);
+        let inner = &self.inner;
         if let Some(error) = inner.missing_layer.lock().clone() {
-            let readable_from = base.reports.as_ref().map(|holders| holders.readable_from(base));
-            let is_left_behind = readable_from.is_some_and(|block| block > base.started());
-            return Some(if is_left_behind {
-                NeedsCopy::LeftBehind(error)
-            } else {
-                NeedsCopy::NoLayer(error)
-            });
+            return Some(NeedsCopy::NoLayer(error));
         }
         match inner.unrepaired.lock().clone() {
             Some(Unrepaired::PeersMovedOn(error)) => Some(NeedsCopy::PeersMovedOn(error)),
@@ -98,22 +87,6 @@ impl Inner {
 
     fn donors<'a>(&self, link: &'a Link) -> Donors<'a> {
         Donors::new(link, None, &|_| ()).knowing(self.reader.holdings())
-    }
-
-    pub(super) fn settle_parts(&self, open: &AtomicBool) {
-        let Some(remote) = &self.remote else { return };
-        let settled = PartMover {
-            storage: &self.storage,
-            chain: &self.chain,
-            remote,
-            fetched_bytes: &self.fetched_part_bytes,
-        }
-        .settle();
-        let indexed = self.storage.base.index_all_parts(&self.storage.layer_set.load_full().layers);
-        if let Err(error) = settled.and(indexed) {
-            tracing::warn!(%error, "a part of the base could not be moved, and will be tried again");
-            drop(rest(RETRY_PAUSE, open));
-        }
     }
 
     /// Runs until the store closes.

@@ -54,9 +54,6 @@ impl Upkeep {
                 upkeep.every_tick("archive-scrub", Inner::keep_scrubbing_archive)?;
             }
         }
-        if options.spread.is_some() {
-            upkeep.every_tick("parts", Inner::settle_parts)?;
-        }
         Ok(upkeep)
     }
 
@@ -100,7 +97,6 @@ impl Inner {
 
     fn sweep(&self) {
         self.end_overdue_pins();
-        self.limit_layers_for_successors(u64::MAX);
         self.watch_pile();
         self.sessions.end_idle();
         self.publications.sweep();

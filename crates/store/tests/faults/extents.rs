@@ -4,6 +4,7 @@ mod bad_disks;
 mod copies;
 mod dead_holder;
 mod fork_servers;
+mod migrating;
 mod moves;
 mod pins;
 mod publishing;
@@ -169,7 +170,8 @@ impl Site {
             store.set_routes(self.fleet.level, self.fleet.routes());
             store.set_floor(Some(self.fleet.floor));
             store.prune().await.unwrap();
-            assert_eq!(store.stats().folded, self.fleet.floor.drop_to);
+            let is_a_share = store.stats().parts.len() > 1;
+            assert!(is_a_share || store.stats().folded == self.fleet.floor.drop_to);
         }
     }
 

@@ -4,7 +4,7 @@ use crate::history::{History, applied, falsify_first_note, flip, options, quick_
 use crate::net::{Hook, Net, eventually};
 use forkwood_disk::Simulator;
 use forkwood_store::peers::Lane;
-use forkwood_store::{CopyError, Options, Store, back_up_state, copy_state, finish_copy};
+use forkwood_store::{Options, Store, back_up_state, copy_state, finish_copy};
 use forkwood_trees::{Code, Field, Result, ServerId};
 use std::path::Path;
 use std::sync::Arc;
@@ -62,7 +62,6 @@ impl Donors {
         copy_state(dir, options, self.net.peers_of(ServerId(3)), ServerId(donor), count)
             .await
             .map(drop)
-            .map_err(CopyError::into_error)
     }
 
     /// Checks the copy, and that it can carry on with the history.

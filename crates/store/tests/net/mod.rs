@@ -28,8 +28,6 @@ pub struct Net {
     pub muted: Arc<Mutex<Option<ServerId>>>,
     /// A server that no request reaches, and that nobody waits for any more.
     pub away: Arc<Mutex<Option<ServerId>>>,
-    /// The one server that is no voter.
-    pub follower: Arc<Mutex<Option<ServerId>>>,
     /// Shared by the requests that are being answered.
     answering: Arc<tokio::sync::RwLock<()>>,
 }
@@ -70,10 +68,6 @@ impl Net {
 impl Peers for Port {
     fn ids(&self) -> Vec<ServerId> {
         self.0.stores.read().keys().copied().filter(|&id| id != self.1).collect()
-    }
-
-    fn is_voter(&self, peer: ServerId) -> bool {
-        *self.0.follower.lock() != Some(peer)
     }
 
     fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {

@@ -109,7 +109,7 @@ impl Donors {
         options: &Options,
         keeps_holders: bool,
     ) -> Result<()> {
-        let is_whole = !options.top_only && options.spread.is_none();
+        let is_whole = !options.top_only;
         let has_blocks = self.survivors.iter().any(Survivors::has_blocks_to_apply);
         if !options.top_only {
             self.check_has_leaves()?;
@@ -168,11 +168,10 @@ impl Donors {
             "its history ends before its state begins; only a server that is no archive can take it"
         );
         let stats = self.furthest().stats();
-        let (held, parts) = options.spread.as_ref().map_or((1, 1), |it| (it.holds.len(), it.parts));
         let base_bytes = if options.top_only { 0 } else { stats.base_bytes };
         let bytes = history.as_ref().map_or(0, |history| history.disk_bytes)
             + stats.layer_bytes
-            + base_bytes * held as u64 / u64::from(parts);
+            + base_bytes;
         let bar = progress::bytes("Restoring", bytes);
         let restored =
             restore_state(dir, options, self.stores.clone(), move |bytes| bar.inc(bytes));

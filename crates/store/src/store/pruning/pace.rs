@@ -101,8 +101,7 @@ impl Inner {
     /// fold, even if it answers. On a whole base only the kernel's limit on mappings is a reason.
     fn check_pile(&self) -> Result<()> {
         let (base, oldest) = (&self.storage.base, self.chain.read().oldest().number);
-        let short_part = base.reports.as_ref().and_then(|it| it.part_without_majority(base));
-        let short_part = short_part.or_else(|| self.reader.extent_without_majority(base));
+        let short_part = self.reader.extent_without_majority(base);
         let pile = self.layers_through(&self.chain.read(), oldest);
         let most = self.storage.options.pin_budget_layers.saturating_mul(2).max(MIN_PILE_LAYERS);
         let passed = match short_part {
@@ -117,8 +116,7 @@ impl Inner {
         let Some(budget) = passed else { return Ok(()) };
         let cause = match (short_part, self.pruning_error.lock().clone()) {
             (Some(part), _) => format!(
-                "no majority of the copies of {} answers; start its holders, or replace them",
-                part.extent().map_or_else(|| format!("part {}", part.0), |it| it.to_string())
+                "no majority of the copies of {part} answers; start its holders, or replace them",
             ),
             (None, Some(error)) => format!("folding fails: {}", error.message),
             (None, None) => {

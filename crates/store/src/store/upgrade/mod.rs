@@ -19,7 +19,8 @@ use crate::base::{PartId, holdings};
 use crate::chain_log::ChainLog;
 use crate::directory::{BASE, CHAIN, DirectoryLock};
 use crate::layer::files::{LAYERS, LayerFiles};
-use crate::stopped::{Stopped, untied::UPGRADE_MARKER as MARKER};
+use crate::stopped::Stopped;
+use crate::stopped::untied::{UPGRADE_MARKER as MARKER, check_share_fits};
 use crate::store::Store;
 use crate::verify::Verified;
 use forkwood_disk::Disk;
@@ -42,6 +43,12 @@ impl Store {
     /// Whether the store in `dir` has an older format, or its upgrade was interrupted.
     pub fn needs_upgrade(dir: &Path) -> bool {
         dir.join(MARKER).exists() || has_format_1(&Disk::read_only(), dir)
+    }
+
+    /// Refuses a share of a strided base, from before volumes had ties, whose volume has other parts
+    /// than `holds`.
+    pub fn check_share_is_own(dir: &Path, holds: &BTreeSet<PartId>) -> Result<()> {
+        check_share_fits(dir, holds)
     }
 
     /// Refuses a store of format 1 that lacks one of the parts `holds`, or without them, any part.

@@ -40,8 +40,7 @@ impl Site {
         let copy = tokio::spawn(async move {
             let copied = match is_backup {
                 true => back_up_state(&dir, &options, peers, donor, |_| ()).await,
-                false => (copy_state(&dir, &options, peers, donor, |_| ()).await)
-                    .map_err(|error| error.into_error()),
+                false => copy_state(&dir, &options, peers, donor, |_| ()).await,
             };
             copied.map(drop)
         });

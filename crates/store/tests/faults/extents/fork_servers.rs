@@ -296,7 +296,7 @@ async fn a_fork_server_turns_from_an_archive_to_another_donor() {
     let (options, peers) =
         (Options { top_only: true, ..site.options(3) }, site.fleet.net.peers_of(ServerId(3)));
     let copy = |id| copy_state(site.dirs[&3].path(), &options, peers.clone(), ServerId(id), |_| ());
-    assert!(copy(WHOLE).await.unwrap_err().into_error().message.contains("archive"));
+    assert!(copy(WHOLE).await.unwrap_err().message.contains("archive"));
     copy(BARE).await.unwrap();
     site.end().await;
 }

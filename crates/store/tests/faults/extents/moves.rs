@@ -1,10 +1,10 @@
 //! Extents are taken while everything folds, and no copy goes before its replacement is proved.
 
 use super::{BARE, PIECE, Site, WHOLE, extent, growing};
-use crate::history::{History, files, flip, quick_options};
+use crate::history::{History, files, flip};
 use crate::net::eventually;
 use forkwood_disk::Moment;
-use forkwood_store::{Condition, Holder, Options, Spread, Store};
+use forkwood_store::{Condition, Holder, Options, Store};
 use forkwood_trees::{Code, Field, ServerId, TreeId};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -31,13 +31,8 @@ impl Site {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn extents_come_from_a_whole_base_from_strided_parts_and_from_holders() {
     let mut site = Site::new(History::padded(50, 20_000, 24, 12).await, 13);
-    for id in [3, 4] {
-        let (dir, spread) = (tempdir().unwrap(), Some(Spread::dealt(id - 2, 1, 2)));
-        drop(site.history.create(dir.path(), &Options { spread, ..quick_options(dir.path()) }));
-        site.dirs.insert(id, dir);
-        let options = Options { top_only: true, ..site.options(id) };
-        site.stores.insert(id, Store::open(site.dirs[&id].path(), options).unwrap());
-        site.fleet.net.join(ServerId(id), &site.stores[&id]);
+    for (id, parts) in [(3, [1, 3, 5, 7]), (4, [2, 4, 6, 8])] {
+        site.start_share(id, &parts, 0).await;
     }
     for (taker, donors, end) in [(13, &[WHOLE][..], 8), (12, &[3, 4], 16), (11, &[12], 24)] {
         site.run_to(end - 4).await;

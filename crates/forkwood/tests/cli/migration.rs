@@ -1,0 +1,158 @@
+//! A strided base goes over to holders after `upgrade` and a start, wherever it was stopped.
+
+use crate::old_data::{
+    RELEASES, Release, WITH_TIES, assert_released_answers, move_to_addresses, ready_servers,
+    unpack_file,
+};
+use crate::support::{Shell, eventually, free_addresses};
+use std::process::Child;
+
+const CLIENT: &str = "--cluster client.toml";
+
+struct Old {
+    release: Release,
+    dirs: Vec<String>,
+    servers: Vec<Child>,
+    shell: Shell,
+}
+
+impl Old {
+    /// Upgrades all but the `dead` servers, to the smallest extents.
+    fn upgraded(release: Release, layout: &str, dead: &[usize]) -> Self {
+        let is_usual = ["spread", "all-keys"].contains(&layout);
+        let file = if is_usual { "data.tar.xz" } else { "interrupted.tar.xz" };
+        let shell = unpack_file(release, file, &[layout]);
+        let ids = 1..=std::fs::read_dir(shell.path(layout)).unwrap().count();
+        let dir = |id| format!("{layout}/node-{id}");
+        let addresses = Vec::from_iter(ids.clone().flat_map(|_| free_addresses::<1>()));
+        move_to_addresses(&shell, &Vec::from_iter(ids.clone().map(dir)), &addresses);
+        shell.write("client.toml", format!("servers = {addresses:?}"));
+        let dirs = Vec::from_iter(ids.filter(|id| !dead.contains(id)).map(dir));
+        for config in dirs.iter().map(|dir| format!("{dir}/server.toml")) {
+            shell.ok(&format!("upgrade --config {config}"));
+            let small =
+                shell.read(&config).replace("[migration]", "[migration]\nextent_level = 12");
+            shell.write(&config, small);
+        }
+        Self { release, dirs, servers: Vec::new(), shell }
+    }
+
+    fn start(&mut self) {
+        self.servers = self.dirs.iter().map(|dir| self.shell.serve(dir)).collect();
+    }
+
+    fn kill(&mut self) {
+        self.servers.iter_mut().for_each(|server| server.kill().unwrap());
+        self.servers.iter_mut().for_each(|server| drop(server.wait()));
+    }
+
+    /// The entries with this prefix, in that folder of all servers' data.
+    fn count(&self, folder: &str, prefix: &str) -> usize {
+        let list = |dir| std::fs::read_dir(self.shell.path(dir).join("data").join(folder));
+        let entries = self.dirs.iter().flat_map(list).flatten().flatten();
+        entries.filter(|it| it.file_name().to_string_lossy().starts_with(prefix)).count()
+    }
+
+    fn until_status_says(&self, words: &str) {
+        let status = || self.shell.output(&format!("status {CLIENT}"), b"").stdout;
+        eventually(words, || String::from_utf8(status()).unwrap().contains(words));
+    }
+
+    fn assert_migrates_to(mut self, copies: usize) {
+        eventually("no part is left", || self.count("base", "part-") == 0);
+        eventually("all serve", || ready_servers(&self.shell, "client.toml") == self.dirs.len());
+        eventually("no copy is surplus", || self.count("extents", "extent-1-0") == copies);
+        assert_released_answers(self.release, &self.shell, CLIENT, ..);
+        self.shell.commit_blocks(CLIENT, 900..=924);
+        eventually("the layers go", || self.count("layers", "") < 20 * self.dirs.len());
+        self.servers.iter_mut().for_each(|server| drop(server.stdin.take()));
+        for (server, dir) in self.servers.iter_mut().zip(&self.dirs) {
+            assert!(server.wait().unwrap().success());
+            self.shell.ok(&format!("verify --data {dir}/data"));
+        }
+    }
+}
+
+fn migrates(release: Release, layout: &str, copies: usize) {
+    let mut old = Old::upgraded(release, layout, &[]);
+    old.start();
+    old.assert_migrates_to(copies);
+}
+
+#[test]
+fn each_release_keeps_its_answers_and_its_number_of_copies() {
+    std::thread::scope(|scope| {
+        for release in RELEASES {
+            scope.spawn(move || migrates(release, "spread", 3));
+        }
+        migrates(RELEASES[0], "all-keys", 1);
+    });
+}
+
+#[test]
+fn blocks_that_are_only_in_the_logs_are_worked_out_from_the_old_parts() {
+    migrates(WITH_TIES, "crashed", 3);
+}
+
+#[test]
+fn one_copy_may_be_folded_less_than_the_others() {
+    migrates(WITH_TIES, "lagging", 3);
+}
+
+#[test]
+fn one_copy_may_be_dead() {
+    let mut old = Old::upgraded(WITH_TIES, "spread", &[3, 6]);
+    old.start();
+    old.until_status_says("admin lost");
+    old.shell.ok(&format!("admin lost 3 --yes {CLIENT}"));
+    eventually("no part is left", || old.count("base", "part-") == 0);
+    old.shell.ok(&format!("admin set dead_after_ms=20000 {CLIENT}"));
+    old.assert_migrates_to(3);
+}
+
+#[test]
+fn a_growth_need_not_be_finished_first() {
+    migrates(WITH_TIES, "growing", 3);
+}
+
+#[test]
+fn all_servers_are_killed_at_each_stage() {
+    let mut old = Old::upgraded(WITH_TIES, "spread", &[]);
+    let stages: [fn(&Old) -> bool; 4] = [
+        |old| old.count("", "extents") > 0,
+        |old| old.count("extents", "extent-") > 0,
+        |old| old.count("extents", "extent-") > 10,
+        |old| old.count("base", "part-") < 24,
+    ];
+    for has_begun in stages {
+        old.start();
+        eventually("the stage begins", || has_begun(&old));
+        old.kill();
+    }
+    old.start();
+    old.assert_migrates_to(3);
+}
+
+#[test]
+fn with_too_little_room_it_says_what_to_add_and_serves_from_the_old_parts_meanwhile() {
+    let mut old = Old::upgraded(WITH_TIES, "spread", &[]);
+    let (ample, full) = ("[holder]", "[holder]\ndisk_bytes = 1000");
+    let upgrade_with = |old: &Old, from, to| {
+        Vec::from_iter(old.dirs.iter().map(|dir| format!("{dir}/server.toml")).map(|config| {
+            old.shell.write(&config, old.shell.read(&config).replace::<&str>(from, to));
+            old.shell.ok(&format!("upgrade --config {config}")).contains("too full")
+        }))
+    };
+    assert_eq!(upgrade_with(&old, ample, full), [true; 6]);
+    old.start();
+    old.until_status_says("start holders with at least");
+    old.until_status_says("being migrated");
+    let reads = ..crate::old_data::first_change(old.release);
+    assert_released_answers(old.release, &old.shell, CLIENT, reads);
+    old.shell.fails(&format!("admin remove 4 {CLIENT}"), &["server 4"]);
+    old.kill();
+    assert_eq!(old.count("base", "part-"), 24);
+    assert_eq!(upgrade_with(&old, full, ample), [false; 6]);
+    old.start();
+    old.assert_migrates_to(3);
+}
