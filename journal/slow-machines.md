@@ -48,6 +48,19 @@ Cells are the slots from the fault on, in seconds. These are one run each, with 
 | Eight busy loops on its only core | 1.8, 3.6, 1.8, 4.0, 1.9, 1.6 | 1.7, 3.8, 1.8, 3.8, 0.5, 0.4 |
 | Its syncs take 300 ms | 0.7, 0.5, 0.5, 1.2, 1.0, 0.6 | 0.7, 0.4, 0.5, 1.0, 0.9, 0.5. It was found slow, which gained nothing |
 
+With the long hashing, at a load of 50, the server beside the busy loops had a probe of 9.4 ms against the others' 1.5, and the slots took 0.7, 2.8, 0.7, 0.5, 1.5 and 1.3 s.
+
+**A crash or a freeze** needed no change. With small blocks every 0.5 s and a load of 100, the worst slot took 0.2 s with no fault, and this with one:
+
+| Fault | Before | After |
+|---|---|---|
+| The leader is killed; two runs | 0.5; 0.8 | 0.8; 1.0 |
+| The leader freezes; two runs | 0.9; 1.2 | 1.0; 1.1 |
+| The validators' server is killed | 0.2 | 0.2 |
+| It freezes | 0.4 | 0.5 |
+
+That is within the 1.5 s that a fault may add. A server that freezes during a large upload [still costs up to 2.3 s](client-failover.md).
+
 A slot still waits until the slow server can fork its block, and slices of a published block still pass through it.
 
 ## Load reports stay out of the heartbeat
