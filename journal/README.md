@@ -63,6 +63,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [aztec-socket](aztec-socket.md) | How Aztec's own node and VM run on Forkwood |
 | | [aztec-held-heads](aztec-held-heads.md) | How no Aztec node drops another's blocks, or lands a change late |
 | | [write-digests](write-digests.md) | How validators avoid uploading the same block |
+| | [tree-digests](tree-digests.md) | How a validator names a published block, whatever its cuts and encoding |
 | | [placement](placement.md) | Which server takes a fork |
 | | [slow-machines](slow-machines.md) | How a slow machine is told from a busy one, and why load reports are not in the heartbeat |
 | Format 2 | [fresh-pages](fresh-pages.md) | How a read knows that a page is not stale, and mapping against reading |

@@ -1,4 +1,4 @@
-"""Forks the tip, writes, reads and commits, with nothing but code generated from the .proto.
+"""Builds, validates and commits a block, with a client that is generated from the .proto.
 
 Usage: python example.py client.toml
 """
@@ -12,7 +12,10 @@ from typing import Any
 
 import forkwood_pb2 as pb
 import grpc
+from blake3 import blake3
 from forkwood_pb2_grpc import ForkwoodStub
+
+ROOTS = pb.Op(roots=pb.Empty())
 
 
 def connect(config: dict[str, Any], directory: Path) -> grpc.Channel:
@@ -35,6 +38,34 @@ def checked(response: pb.ForkResponse) -> list[pb.Answer]:
     return list(response.answers)
 
 
+def digest(tree: int, base: pb.TreeState, steps: list[tuple[bytes, bytes]]) -> pb.TreeDigest:
+    """Names all the keys and values that a fork writes to a tree, as docs/protocol.md specifies."""
+    hasher = blake3(b"forkwood steps 1" + tree.to_bytes(8) + base.size.to_bytes(8) + base.root)
+    hasher.update(b"".join(key + value for key, value in steps))
+    return pb.TreeDigest(tree=tree, steps=len(steps), hash=hasher.digest())
+
+
+def validate(
+    server: ForkwoodStub, named: list[tuple[str, bytes]], tree: int, key: bytes
+) -> pb.Roots:
+    """Gives the roots of a block that adds one key to a set, and uploads it only if it must."""
+    requests: queue.SimpleQueue[pb.ForkRequest | None] = queue.SimpleQueue()
+    responses = server.Fork(iter(requests.get, None), metadata=named)
+    requests.put(pb.ForkRequest(open=pb.Open()))
+    base = next(responses).opened.base.trees[tree]
+    match = pb.Op(match=pb.Match(trees=[digest(tree, base, [(key, bytes(32))])]))
+    requests.put(pb.ForkRequest(seq=1, ops=[match, ROOTS]))
+    response = next(responses)
+    has_matched = response.answers[0].HasField("written")
+    print(f"the validator's digest has matched: {has_matched}")
+    if not has_matched:
+        write = pb.Op(write=pb.Write(trees=[pb.Items(tree=tree, keys=key)]))
+        requests.put(pb.ForkRequest(seq=2, ops=[write, ROOTS]))
+        response = next(responses)
+    requests.put(None)
+    return checked(response)[-1].roots
+
+
 def main(server: ForkwoodStub, cluster: str | None) -> None:
     # A server of another cluster, such as one restored at the same address, refuses such a call.
     named = [("forkwood-cluster-bin", cluster.encode())] if cluster else []
@@ -53,8 +84,12 @@ def main(server: ForkwoodStub, cluster: str | None) -> None:
     before, _, after = checked(next(responses))
     print(f"present before: {before.low_leaf.present}, after: {after.low_leaf.present}")
 
+    requests.put(pb.ForkRequest(seq=2, ops=[pb.Op(publish=pb.Publish()), ROOTS]))
+    roots = checked(next(responses))[-1].roots
+    print(f"the validator agrees: {validate(server, named, nullifiers, key) == roots}")
+
     attempt = secrets.token_bytes(16)
-    requests.put(pb.ForkRequest(seq=2, commit=pb.Commit(attempt=attempt)))
+    requests.put(pb.ForkRequest(seq=3, commit=pb.Commit(attempt=attempt)))
     try:
         verdict = next(responses).verdict
     except grpc.RpcError:

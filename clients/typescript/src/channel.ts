@@ -5,6 +5,7 @@ import type * as proto from './generated/forkwood.js';
 import type { PendingOp } from './request.js';
 import type { Routing } from './transport/cluster.js';
 import type { Link } from './transport/link.js';
+import type { Tree } from './types.js';
 
 /** Runs operations, seals and commits in the order of the calls. */
 export interface Channel {
@@ -19,6 +20,8 @@ export interface Channel {
   readonly ended: Promise<void>;
   /** The caller has `attempt`, so the next commit must be made under it or not at all. */
   keepAttempt?(): void;
+  /** Until the next seal, the writes are likely to be those of a published block. */
+  expectPublished?(kinds: readonly Tree['kind'][]): void;
   /** Renews the lease if the stream is whole. It waits for nothing, so it cannot lose the fork. */
   nudge(): void;
   submit(op: PendingOp): void;

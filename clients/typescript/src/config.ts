@@ -79,7 +79,7 @@ const KEYS = new Map<string, (value: unknown) => boolean>([
   ['liveness_ms', Number.isSafeInteger],
   ['retry_ms', Number.isSafeInteger],
   ['resume_ms', Number.isSafeInteger],
-  // The Rust client's. This one always sends whole writes.
+  // The Rust client's, which this one ignores.
   ['digests', (value) => typeof value === 'boolean'],
   ['via', isTableOfStrings],
   ['tls', (value) => isTableOfStrings(value) && keysOf(value) === 'ca,cert,key'],

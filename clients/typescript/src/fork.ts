@@ -81,6 +81,11 @@ export class Fork extends View implements AsyncDisposable {
   }
 
   /** @internal */
+  expectPublished(): void {
+    this.#channel.expectPublished?.(this.genesis.trees.map(({ kind }) => kind));
+  }
+
+  /** @internal */
   nudge(): void {
     this.#channel.nudge();
   }

@@ -5,6 +5,7 @@ import { ForkwoodError } from './errors.js';
 import type * as proto from './generated/forkwood.js';
 import type { PendingOp } from './request.js';
 import type { Link } from './transport/link.js';
+import type { Tree } from './types.js';
 
 export class Opening implements Channel {
   readonly ended: Promise<void>;
@@ -45,6 +46,10 @@ export class Opening implements Channel {
 
   keepAttempt(): void {
     this.#required.keepAttempt?.();
+  }
+
+  expectPublished(kinds: readonly Tree['kind'][]): void {
+    this.#inTurn((channel) => channel.expectPublished?.(kinds));
   }
 
   nudge(): void {

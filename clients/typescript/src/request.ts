@@ -4,7 +4,7 @@ import { Deferred } from './batcher.js';
 import { errorFromWire, ForkwoodError } from './errors.js';
 import { FIELD_BYTES } from './field.js';
 import * as proto from './generated/forkwood.js';
-import { encode } from './transport/codec.js';
+import { decode, encode } from './transport/codec.js';
 
 export type Op = NonNullable<proto.DeepPartial<proto.Op>['op']>;
 export type Answer = NonNullable<proto.Answer['answer']>;
@@ -59,6 +59,15 @@ export class PendingOp extends Deferred<Answer> implements Submission {
     this.refusal = refusal;
     this.reject(refusal);
   }
+}
+
+export function decodeOp({ bytes }: { bytes: Uint8Array }): NonNullable<proto.Op['op']> {
+  const message = Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length);
+  return decode(proto.ReadRequest, message).ops[0]?.op as NonNullable<proto.Op['op']>;
+}
+
+export function isRead(kind: Op['$case']): boolean {
+  return !['write', 'match', 'insert', 'checkpoint', 'revert', 'keep', 'publish'].includes(kind);
 }
 
 function fields(packed: Buffer | undefined): number {

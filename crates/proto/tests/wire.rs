@@ -59,7 +59,7 @@ impl Draw {
     fn op(&mut self) -> Op {
         let (tree, index) = (TreeId(self.0.random()), LeafIndex(self.number()));
         let batch = WitnessKind::Batch { subtree_height: self.below(3) as u8 };
-        match self.below(18) {
+        match self.below(19) {
             0 => Read::Roots.into(),
             1 => Read::Sizes.into(),
             2 => Read::Leaf { tree, index }.into(),
@@ -83,6 +83,9 @@ impl Draw {
                 Read::SharedValues { tree, keys }.into()
             }
             16 => Op::Publish,
+            17 => {
+                Op::Match(vec![TreeDigest { tree, steps: self.number(), hash: self.0.random() }; 3])
+            }
             _ => Op::Keep,
         }
     }

@@ -23,10 +23,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
-use tokio::sync::mpsc;
 
-/// The most published blocks whose writes wait to be made known by their digests.
-const PUBLISHED_BLOCKS_QUEUED: usize = 2;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Creates the data of one of a new cluster's servers. Without this, a server only ever joins.
@@ -83,8 +80,6 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     }
     let listener = Listener::bind(&config, gate.clone()).await?;
     let monitor = bind_monitor().await?;
-    let (sender, published_writes) = mpsc::channel(PUBLISHED_BLOCKS_QUEUED);
-    replica_config.store.published_writes = Some(sender);
     let admission = Admission::new(config.sizes());
     replica_config.store.admit_copy = Some(admission.clone().admit_copy());
     let mut shutdown = std::pin::pin!(shutdown);
@@ -113,7 +108,6 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     node.spawn(upkeep::run(node.clone(), health));
     node.spawn(crate::reclaiming::run(node.clone()));
     node.spawn(crate::load_reports::run(node.clone(), probe));
-    node.spawn(node.writes.clone().take_published(published_writes));
     node.spawn(crate::catching_up::run(node.clone()));
     node.spawn(listener.run(router));
     node.spawn_on(&node.control, monitor.run(monitor::Monitor::start(node.clone()), tasks));

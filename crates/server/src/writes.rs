@@ -1,12 +1,11 @@
-//! Recent writes by digest, so that the validators of a block need not each upload it.
+//! Recent writes by the hash of their bytes, so that validators that send a block in many small
+//! requests need not each upload it.
 //!
 //! Whoever guesses a write learns whether it is known. A committer's writes are blocks that are
-//! not proposed yet, so they are known to its own identity only, until it publishes them. Then they
-//! are known to all, also on the other servers that have validators.
+//! not proposed yet, so they are known to its own identity only.
 
 use crate::credentials::{Access, Identity};
 use forkwood_proto::wire::{self, WriteDigest};
-use forkwood_store::TimeSlice;
 use forkwood_trees::{Item, Result, Write};
 use parking_lot::RwLock;
 use std::{
@@ -14,7 +13,6 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::sync::mpsc;
 
 /// Keeps the lock brief when most writes are in use.
 const MOST_PASSED_OVER: usize = 64;
@@ -80,23 +78,6 @@ impl RecentWrites {
         // Dropped after the lock is released.
         let _forgotten = self.kept.write().add((digest, own), write.clone(), self.budget_bytes);
         Ok((write, false))
-    }
-
-    /// Makes the writes of each published block known to everyone.
-    pub async fn take_published(self: Arc<Self>, mut blocks: mpsc::Receiver<Vec<Arc<Write>>>) {
-        let mut time_slice = TimeSlice::new();
-        while let Some(writes) = blocks.recv().await {
-            for write in writes {
-                time_slice.yield_if_due().await;
-                let encoded = wire::encode_write(&write);
-                if wire::is_worth_a_digest(encoded.len()) {
-                    let key = (blake3::hash(&encoded).into(), Audience::default());
-                    // With two owners here it would look held by a request for ever.
-                    let write = Arc::new(Arc::unwrap_or_clone(write));
-                    let _forgotten = self.kept.write().add(key, write, self.budget_bytes);
-                }
-            }
-        }
     }
 }
 

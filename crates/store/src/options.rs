@@ -4,13 +4,12 @@ use crate::base::Floor;
 use crate::directory::{Claim, DirectoryLock, Inspected};
 use crate::stopped::untied::check_volumes_fit;
 use forkwood_disk::{Disk, is_churning};
-use forkwood_trees::{Result, Write};
+use forkwood_trees::Result;
 use futures::future::BoxFuture;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use sysinfo::{CGroupLimits, Process, ProcessRefreshKind, ProcessesToUpdate, System};
-use tokio::sync::mpsc;
 
 /// What a key takes in the window's index.
 pub const WINDOW_KEY_BYTES: u64 = 18;
@@ -79,9 +78,6 @@ pub struct Options {
     pub floor: Option<Floor>,
     /// Whether the store may be one share of a strided base. Otherwise a missing part is damage.
     pub migrates: bool,
-    /// Gets the writes of each block that is published here or run here, cut as its builder cut
-    /// them. Only those are sent that someone still held, and only if the channel has room.
-    pub published_writes: Option<mpsc::Sender<Vec<Arc<Write>>>>,
     /// For a server that shares its memory out among its clients.
     pub admit_copy: Option<AdmitCopy>,
     /// Whether to begin an archive, which keeps every canonical block from then on readable. It
@@ -154,7 +150,6 @@ impl Options {
             top_only: false,
             floor: None,
             migrates: false,
-            published_writes: None,
             admit_copy: None,
             archive: false,
             claim: Weak::new(),

@@ -6,6 +6,7 @@
 #![warn(missing_docs)]
 
 mod block;
+mod digest;
 mod error;
 mod events;
 mod expected_roots;
@@ -24,6 +25,7 @@ pub mod seed;
 mod settings;
 
 pub use block::{Header, MAX_METADATA_BYTES, TreeState};
+pub use digest::{ForkHasher, StepsHasher, TreeDigest};
 pub use error::{Code, Error, Result};
 pub use events::{
     ChainEvent, ChangesPage, EventCursor, EventKind, EventsFrom, EventsPage, TreeChanges,

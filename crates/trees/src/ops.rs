@@ -1,7 +1,7 @@
 //! The operations on a view, and their answers.
 
 use crate::{BlockNumber, Field, Item, Leaf, LeafIndex, TreeId, TreeState, Witness};
-use crate::{Entry, SharedKeys, Values};
+use crate::{Entry, SharedKeys, TreeDigest, Values};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -134,12 +134,21 @@ pub enum Op {
     /// Lets every client's forks share the work of this fork as it now stands. It changes no
     /// answer, and is answered by [`Answer::Written`].
     Publish,
+    /// Stands for the writes that would give these trees these digests, and is answered by
+    /// [`Answer::Written`]. Unless a published block starts with those steps, it is refused as
+    /// `invalid_argument`: send the writes then. A [`ForkHasher`](crate::ForkHasher) makes it.
+    Match(Vec<TreeDigest>),
 }
 
 impl Op {
     /// Whether it alters the fork's trees or checkpoints.
     pub fn is_change(&self) -> bool {
         !matches!(self, Self::Read(_) | Self::Publish)
+    }
+
+    /// Its content, if it is a write.
+    pub fn as_write(&self) -> Option<&Write> {
+        if let Self::Write(write) = self { Some(write) } else { None }
     }
 }
 

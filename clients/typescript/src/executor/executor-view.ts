@@ -20,6 +20,9 @@ import { ExecutorState } from './state.js';
 import { ViewTrees } from './trees.js';
 import { Writer } from './writer.js';
 
+/** A digest of more items matches nothing. */
+const MAX_HELD_ITEMS = 1 << 18;
+
 export interface ViewOptions extends Omit<ForkOptions, 'replayable'>, ViewSizes {}
 
 export interface ViewSizes {
@@ -28,7 +31,7 @@ export interface ViewSizes {
    * as many. It also bounds a key list. Default 262,144.
    */
   cachedKeys?: number;
-  /** How many items the view gathers before it sends them. Default 2,048. */
+  /** How many items the view gathers before it sends them, unless it has called `load`. Default 2,048. */
   itemsPerWrite?: number;
 }
 
@@ -45,6 +48,8 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   readonly #writer: Writer;
   /** Where key lists are loaded from while the fork is opening. */
   #untilOpen: View | undefined;
+  /** Until the next seal, a digest is likely to do for the items, so none is sent ahead. */
+  #holdsItemsBack = false;
 
   private constructor(
     private readonly client: Client,
@@ -153,6 +158,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     const cache = this.#base.cache.moveOnto(this.overlay.values);
     this.#base = new Base(this.genesis, state, cache, this.#base.fetches);
     this.overlay.values.clear();
+    this.#holdsItemsBack = false;
     return sealed;
   }
 
@@ -211,8 +217,12 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    * Fetches the keys of a **public** list, such as a proposal's, in one round trip. It names the list
    * by its digest, and takes a second to send it only if the server lacks it. A list that is
    * wrong, partial or too long, or that cannot be fetched, costs only time.
+   *
+   * The view then expects its writes to be the proposer's: it holds them back, and sends digests.
    */
   load(keys: KeyList): Promise<void> {
+    this.#holdsItemsBack = true;
+    this.fork.expectPublished();
     return this.#base.load(this.#untilOpen ?? this.fork, keys);
   }
 
@@ -247,7 +257,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   protected change<T>(change: () => T): T {
     this.#writer.checkMayChange();
     const changed = change();
-    if (this.overlay.hasSettled(this.itemsPerWrite)) {
+    if (this.overlay.hasSettled(this.#holdsItemsBack ? MAX_HELD_ITEMS : this.itemsPerWrite)) {
       this.#writer.flush();
       this.#writer.mustYield = true;
     }

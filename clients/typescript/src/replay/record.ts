@@ -4,9 +4,10 @@ import { isDeepStrictEqual } from 'node:util';
 import { errorFromWire, ForkwoodError } from '../errors.js';
 import type * as proto from '../generated/forkwood.js';
 import type { Pipeline } from '../pipeline.js';
-import type { Op, PendingOp } from '../request.js';
-
-const REPLAYED: Op['$case'][] = ['write', 'insert', 'checkpoint', 'revert', 'keep', 'publish'];
+import { decodeOp, isRead, type PendingOp } from '../request.js';
+import type { Tree } from '../types.js';
+import { ForkHasher } from './digests.js';
+import { MatchOp } from './match.js';
 
 interface Entry {
   bytes: Uint8Array;
@@ -17,17 +18,31 @@ interface Entry {
 export class Record {
   readonly #entries: Entry[] = [];
   #lastRoots: Entry | undefined;
+  #hasher: ForkHasher | undefined;
+  #hashedEntries = 0;
 
   /** `parent` is the proposal that the changes build on, if any. */
   constructor(readonly parent: proto.Proposal | undefined) {}
 
-  note({ kind, bytes }: PendingOp, { answer }: proto.Answer): void {
+  note(op: PendingOp, { answer }: proto.Answer): void {
     if (!answer || answer.$case === 'error') return;
-    if (REPLAYED.includes(kind)) this.#entries.push({ bytes });
+    const { kind, bytes } = op;
+    // A rebuild must not depend on the publication.
+    if (op instanceof MatchOp) this.#entries.push(...op.standsFor.map(({ bytes }) => ({ bytes })));
+    else if (!isRead(kind)) this.#entries.push({ bytes });
     if (answer.$case === 'roots' && !this.#entries.at(-1)?.roots) {
       this.#lastRoots = { bytes, roots: answer.value };
       this.#entries.push(this.#lastRoots);
     }
+  }
+
+  /** A hasher that has taken every change so far. `base` is the block under the parent. */
+  async hasher(kinds: readonly Tree['kind'][], base: proto.Header): Promise<ForkHasher> {
+    this.#hasher ??= await ForkHasher.on(kinds, (this.parent ?? base).trees);
+    for (const entry of this.#entries.slice(this.#hashedEntries))
+      this.#hasher.note(decodeOp(entry));
+    this.#hashedEntries = this.length;
+    return this.#hasher;
   }
 
   get length(): number {

@@ -16,10 +16,14 @@ import * as proto from '../generated/forkwood.js';
 import type { Parent, Pipeline } from '../pipeline.js';
 import { PendingOp } from '../request.js';
 import type { Link } from '../transport/link.js';
+import type { Tree } from '../types.js';
+import { Match } from './match.js';
 import { Record } from './record.js';
 
 /** New forks that are made in a row, with no answer between them, before a loss is reported. */
 const MAX_REBUILDS = 3;
+/** A smaller write is sent sooner than a match that misses is answered. */
+const MIN_MATCHED_BYTES = 16 << 10;
 
 export interface Spares extends Elsewhere {
   open(parent: Parent): Promise<Pipeline>;
@@ -45,8 +49,11 @@ export class Replayer implements Channel {
   #record: Record;
   /** Operations, or one seal, that `#current` has and has not answered. A set keeps its order. */
   readonly #forwarded = new Set<PendingOp | Seal>();
-  /** A seal, a commit or a close, which waits for all before it, and then whatever came after it. */
-  readonly #held: (PendingOp | Seal | Commit | 'close')[] = [];
+  /** A match, seal, commit or close, which waits for all before it, and then what came after it. */
+  readonly #held: (PendingOp | Match | Seal | Commit | 'close')[] = [];
+  #kinds: readonly Tree['kind'][] = [];
+  /** It doubles with each miss, so a block that was not published costs few of them. */
+  #minMatchedBytes = Number.POSITIVE_INFINITY;
   /** Whether the first of `#held` has started. */
   #isBusy = false;
   /** Set while an attempt to commit waits for its verdict. Asks another server for it. */
@@ -98,12 +105,22 @@ export class Replayer implements Channel {
     this.#current.nudge();
   }
 
+  expectPublished(kinds: readonly Tree['kind'][]): void {
+    [this.#kinds, this.#minMatchedBytes] = [kinds, MIN_MATCHED_BYTES];
+  }
+
   submit(op: PendingOp): void {
-    if (this.#held.length > 0) this.#held.push(op);
+    const last = this.#held.at(-1);
+    if (last instanceof Match && last.add(op)) return;
+    if (op.kind === 'write' && op.bytes.length >= this.#minMatchedBytes) {
+      this.#held.push(new Match(op));
+      this.#startHeld();
+    } else if (last) this.#held.push(op);
     else this.#forward(op);
   }
 
   seal(seal: Seal): void {
+    this.#minMatchedBytes = Number.POSITIVE_INFINITY;
     this.#held.push(seal);
     this.#startHeld();
   }
@@ -174,11 +191,18 @@ export class Replayer implements Channel {
     }
   }
 
-  #run(job: PendingOp | Seal | Commit | 'close'): Promise<unknown> {
+  #run(job: PendingOp | Match | Seal | Commit | 'close'): Promise<unknown> {
     if (job === 'close') return this.#finish(new ForkwoodError('fork_not_found', 'it was closed'));
+    if (job instanceof Match) return this.#match(job);
     if (job instanceof Commit) return this.#commit(job).then(job.resolve, job.reject);
     this.#forward(job);
     return job.promise.catch(() => {});
+  }
+
+  async #match(match: Match): Promise<void> {
+    const hasher = await this.#record.hasher(this.#kinds, this.base);
+    if (await match.run(hasher, (op) => this.#forward(op))) return;
+    this.#minMatchedBytes = Math.max(this.#minMatchedBytes, 2 * match.bytes);
   }
 
   #startHeld(): void {

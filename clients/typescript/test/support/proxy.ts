@@ -49,6 +49,11 @@ export class Network implements AsyncDisposable {
     return network;
   }
 
+  /** What the client has sent on the connections that are open. */
+  get uploadedBytes(): number {
+    return [...this.#pairs].reduce((sum, { client }) => sum + client.bytesRead, 0);
+  }
+
   async #listen(address: string): Promise<string> {
     const listener = createServer({ noDelay: true }, (client) => {
       if (this.down || address === this.unreachable) return void client.destroy();

@@ -87,6 +87,7 @@ impl View {
                 }
             }
             Op::Publish => Answer::Written,
+            Op::Match(_) => unreachable!("a history has the writes that a match stood for"),
             Op::Checkpoint => {
                 self.checkpoints.push(trees.clone());
                 self.depth()

@@ -45,12 +45,12 @@ impl ExecutorView {
 
     /// Fetches the keys of a **public** list, such as a proposal's. A server looks each such list
     /// up once, and a client takes a second round trip to send it only if the server lacks it. The
-    /// view then expects its writes to be the proposer's, and names them by their digests.
+    /// view then expects its writes to be the proposer's: it holds them back, and sends digests.
     ///
     /// A list that is wrong, partial or too long, or that cannot be fetched, costs only time.
     pub async fn load(&self, keys: &KeyList) {
         if let Ok(writer) = self.writer() {
-            writer.expect_known_writes();
+            self.expect_published(writer);
             self.0.base.load(writer, keys).await;
             writer.note_wait();
         }

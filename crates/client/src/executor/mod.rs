@@ -41,8 +41,8 @@ pub struct ViewOptions {
     /// The view keeps at least this many of the keys that it has read from the base, and at most
     /// twice as many, at about 80 bytes each. It also bounds a [`KeyList`].
     pub cached_keys: usize,
-    /// How many items the view gathers before it sends them. Views that agree on this send equal
-    /// writes for equal blocks, which a server then receives only once.
+    /// How many items the view gathers before it sends them. After [`ExecutorView::load`] it
+    /// gathers them until a call needs them on the server.
     pub items_per_write: usize,
     /// For how long the view tries again when no server can run its fork's ops, as during a restart
     /// or under overload. By default it tries only as a [`ReplayableFork`] does.
@@ -362,6 +362,14 @@ impl ExecutorView {
             && overlay.has_settled(*items_per_write)
         {
             writer.stream(overlay.take_queue());
+        }
+    }
+
+    fn expect_published(&self, writer: &Writer) {
+        if self.0.base.client.cluster.dialer.config.digests {
+            let mut local = self.0.local.lock();
+            local.overlay.holds_items_back = true;
+            writer.expect_published();
         }
     }
 

@@ -6,7 +6,7 @@
 use super::index::Key;
 use super::items::{Indexed, Items, Written};
 use super::known::{Known, States};
-use forkwood_trees::{Code, Item, Op, Result, TreeId, TreeState, Write};
+use forkwood_trees::{Code, Item, Op, Result, TreeDigest, TreeId, TreeState, Write};
 use std::sync::Arc;
 
 /// About a megabyte, which any server takes and a slow link carries.
@@ -25,6 +25,8 @@ pub(super) struct Overlay {
     queue: Vec<Op>,
     /// Whether a revert has been queued since [`Overlay::take_reverts`].
     has_queued_revert: bool,
+    /// Until the next seal, a digest is likely to do for the items, so none is sent ahead.
+    pub holds_items_back: bool,
     pub known: Known,
 }
 
@@ -44,6 +46,7 @@ impl Overlay {
             queued_depth: 0,
             queue: Vec::new(),
             has_queued_revert: false,
+            holds_items_back: false,
             known: Known::new(base),
         }
     }
@@ -108,6 +111,7 @@ impl Overlay {
     /// Whether at least so many items are fresh, and no checkpoint can revert any of them.
     #[inline]
     pub fn has_settled(&self, items: usize) -> bool {
+        let items = if self.holds_items_back { TreeDigest::MAX_STEPS as usize } else { items };
         self.fresh_items >= items && self.checkpoints.is_empty()
     }
 
@@ -133,6 +137,7 @@ impl Overlay {
     /// Forgets every tree's items, which must all be queued and beyond any revert.
     pub fn take_written(&mut self) -> Vec<Items> {
         assert!(self.fresh_items == 0 && self.checkpoints.is_empty());
+        self.holds_items_back = false;
         self.trees.iter_mut().map(std::mem::take).collect()
     }
 

@@ -160,6 +160,9 @@ impl ExecutorView {
             Op::Checkpoint => Some(Ok(Answer::Depth(overlay.checkpoint()))),
             Op::Revert => Some(overlay.revert().map(Answer::Depth)),
             Op::Keep => Some(overlay.keep().map(Answer::Depth)),
+            Op::Match(_) => {
+                Some(Err(Code::InvalidArgument.because("a view needs the writes, to read them")))
+            }
             Op::Write(write) if write.trees.iter().all(|(tree, it)| self.will_take(*tree, it)) => {
                 for (tree, items) in &write.trees {
                     let is_indexed = self.0.base.kind(*tree).is_ok_and(TreeKind::is_indexed);

@@ -55,7 +55,7 @@ struct Progress {
 
 enum Job {
     Ops(Ops),
-    ExpectKnownWrites,
+    ExpectPublished,
     Renew,
     /// Holds the later jobs back until some misses are answered, by the base or else by the fork.
     StandBy(oneshot::Receiver<Unanswered>),
@@ -169,8 +169,8 @@ impl Writer {
         self.progress.proposal.lock().clone()
     }
 
-    pub fn expect_known_writes(&self) {
-        self.send(Job::ExpectKnownWrites);
+    pub fn expect_published(&self) {
+        self.send(Job::ExpectPublished);
     }
 
     /// Sends changes that nobody waits for.
@@ -291,8 +291,8 @@ impl Task {
                         }
                         together.push(job);
                     }
-                    Job::ExpectKnownWrites => {
-                        self.fork.expect_known_writes();
+                    Job::ExpectPublished => {
+                        self.fork.expect_published();
                         limit = MAX_JOBS_PER_REQUEST;
                     }
                     Job::Renew => must_renew = true,

@@ -393,6 +393,9 @@ impl Pipeline {
                     self.by_digest = write_was_known && self.client.cluster.dialer.config.digests;
                     self.known_lead += if write_was_known { 1 } else { -1 };
                 }
+                if let ([Op::Match(_), ..], [Ok(_), ..]) = (&request.ops[..], &answers[..]) {
+                    self.known_lead = self.known_lead.max(0) + 1;
+                }
                 let mut ops = &request.ops[..];
                 for (count, reply) in request.replies {
                     let own = match count == answers.len() {

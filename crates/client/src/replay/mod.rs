@@ -1,5 +1,6 @@
 //! A fork that keeps a record of its changes, and so can move to another server.
 
+mod matching;
 mod record;
 mod seal;
 
@@ -9,6 +10,7 @@ use forkwood_trees::{
     Answer, AttemptId, BlockNumber, Code, Error, ExpectedRoots, Header, Op, Read, Result,
 };
 use futures::future::{BoxFuture, FutureExt, MaybeDone, Shared, maybe_done};
+use matching::Matching;
 use record::Record;
 use std::{
     future::pending,
@@ -29,6 +31,7 @@ pub struct ReplayableFork {
     fork: Fork,
     base: Header,
     record: Record,
+    matching: Option<Matching>,
     standing: Standing,
     /// Why it runs nothing more until its caller asks for a rebuild.
     loss: Option<Error>,
@@ -72,6 +75,7 @@ impl ReplayableFork {
             client: client.clone(),
             base: fork.base().clone(),
             record: Record::on(fork.proposal()),
+            matching: None,
             fork,
             standing: Standing::InStep,
             loss: None,
@@ -124,7 +128,9 @@ impl ReplayableFork {
     /// Sends the ops of a later call now. Make those calls in the same order, with no other between
     /// them, and drop what was sent ahead of a rebuild.
     pub(crate) fn send_ahead(&self, ops: Vec<Op>) -> Option<SentAhead> {
-        let takes_ops = matches!(self.standing, Standing::InStep) && self.loss.is_none();
+        let takes_ops = matches!(self.standing, Standing::InStep)
+            && self.loss.is_none()
+            && !self.will_try_match(&ops);
         takes_ops.then(|| SentAhead(maybe_done(self.fork.submit(ops).boxed())))
     }
 
@@ -144,13 +150,23 @@ impl ReplayableFork {
     ) -> impl Future<Output = Vec<Result<Answer>>> + Send {
         self.start_call(ops.iter().any(Op::is_change));
         async move {
-            let answers = self.run(ops, sent).await;
+            let answers = match sent {
+                None if self.will_try_match(&ops) => Box::pin(self.run_matching(ops)).await,
+                sent => self.run(ops, sent).await,
+            };
             self.is_changing = false;
             answers
         }
     }
 
     async fn run(&mut self, ops: Vec<Op>, sent: Option<SentAhead>) -> Vec<Result<Answer>> {
+        let answers = self.exchange(&ops, sent).await;
+        self.record.note(ops, &answers);
+        answers
+    }
+
+    /// Runs `ops`, and leaves it to the caller to record them.
+    async fn exchange(&mut self, ops: &[Op], sent: Option<SentAhead>) -> Vec<Result<Answer>> {
         let mut answers = match (self.prepare().await, &self.standing) {
             (_, Standing::Committing(..)) => {
                 let why = "a commit was abandoned: call it again to learn its outcome";
@@ -158,12 +174,12 @@ impl ReplayableFork {
             }
             (Err(error), _) => vec![Err(error); ops.len()],
             (Ok(()), Standing::InStep) => {
-                let (answers, rebuilt) = self.first_answers(&ops, sent).await;
+                let (answers, rebuilt) = self.first_answers(ops, sent).await;
                 rebuilt.into_iter().for_each(|fork| self.move_to(fork));
                 answers
             }
             // A commit may have won, so no second fork may exist.
-            (Ok(()), _) => self.fork.submit(ops.clone()).await,
+            (Ok(()), _) => self.fork.submit(ops.to_vec()).await,
         };
         for (op, answer) in ops.iter().zip(&answers) {
             match answer {
@@ -171,7 +187,6 @@ impl ReplayableFork {
                 answer => self.note_if_lost(answer),
             }
         }
-        self.record.note(ops, &answers);
         // A fork of a proposal may have been rebuilt on a later block.
         for answer in &mut answers {
             if let Ok(Answer::LeafBlock(blocks)) = answer {

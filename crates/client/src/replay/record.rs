@@ -11,7 +11,7 @@ pub(super) struct Record {
     /// The proposal that the changes build on.
     pub parent: Option<Proposal>,
     /// The changes, batched as they were submitted.
-    changes: Vec<Vec<Op>>,
+    pub changes: Vec<Vec<Op>>,
     /// The last that were read, and how many batches came before them.
     roots: Option<(usize, Answer)>,
 }

@@ -55,7 +55,7 @@ impl ReplayableFork {
         if let Some(fork) = rebuilt {
             self.move_to(fork);
         }
-        self.record = Record::on(Some(proposal.clone()));
+        (self.record, self.matching) = (Record::on(Some(proposal.clone())), None);
         Ok(proposal)
     }
 

@@ -76,6 +76,7 @@ impl ScriptPipe {
             Op::Revert => json!({"op": "revert"}),
             Op::Keep => json!({"op": "keep"}),
             Op::Publish => json!({"op": "publish"}),
+            Op::Match(_) => bail!("a script cannot name its writes by their digests"),
             Op::Read(read) => match read {
                 Read::Roots => json!({"op": "roots"}),
                 Read::Sizes | Read::Values { .. } | Read::SharedValues { .. } => {

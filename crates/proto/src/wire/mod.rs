@@ -22,9 +22,7 @@ pub use framing::{Broken, Inbox, Source};
 pub use messages::{
     CommitTerms, Request, RequestBody, Response, ResponseBody, encode_ops, encode_reads, frame,
 };
-pub use ops::{
-    WireOp, WriteDigest, decode_op, decode_write, encode_write, is_worth_a_digest, require_values,
-};
+pub use ops::{WireOp, WriteDigest, decode_op, decode_write, is_worth_a_digest, require_values};
 pub use socket::{Counted, Socket, Traffic, tune};
 pub use window::Window;
 
@@ -101,6 +99,7 @@ impl Weight {
             Op::Insert { items, .. } => {
                 Self { witnessed_items: items.len(), ..with(ops::items_bytes(items)) }
             }
+            Op::Match(digests) => with(64 * digests.len()),
             Op::Read(Read::Find { values, .. }) => {
                 Self { lookups: values.len(), ..with(32 * values.len()) }
             }

@@ -2,13 +2,18 @@
 
 use super::get::{decode_get, encode_get, encode_get_shared, encode_get_values};
 use super::protobuf::{Value, Writer, each, list, malformed, numbers, one_of, parse_exactly};
-use forkwood_trees::{Code, Field, Item, LeafIndex, Op, Read, Result, TreeId, WitnessKind, Write};
+use crate::proto;
+use forkwood_trees::{
+    Code, Field, Item, LeafIndex, Op, Read, Result, TreeDigest, TreeId, WitnessKind, Write,
+};
 
 /// The BLAKE3 hash of an encoded `Write`.
 pub type WriteDigest = [u8; 32];
 
 /// Lists of items in one write. A tree may have several.
 const MAX_LISTS: usize = 256;
+/// No genesis has more trees.
+const MAX_DIGESTS: usize = 16;
 
 /// An op whose write is still encoded, so that a server can look it up instead of decoding it.
 #[derive(Debug, PartialEq, Eq)]
@@ -48,14 +53,25 @@ pub fn decode_op(message: &[u8]) -> Result<WireOp<'_>> {
         10 => empty(Op::Checkpoint)?,
         11 => empty(Op::Revert)?,
         12 => empty(Op::Keep)?,
-        13 => {
-            let digest = body.try_into().map_err(|_| malformed("a digest takes 32 bytes"));
-            return digest.map(WireOp::KnownWrite);
-        }
+        13 => return decode_hash(body).map(WireOp::KnownWrite),
         14 => empty(Op::Publish)?,
         15 => Op::Read(decode_get(body)?),
+        16 => {
+            parse_exactly::<1>(body)?;
+            Op::Match(list(body, 1, MAX_DIGESTS, decode_digest)?)
+        }
         _ => return Err(malformed("unknown op")),
     }))
+}
+
+fn decode_digest(message: &[u8]) -> Result<TreeDigest> {
+    let [tree, steps, hash] = parse_exactly(message)?;
+    let hash = decode_hash(hash.bytes()?)?;
+    Ok(TreeDigest { tree: TreeId(small(tree, "tree")?), steps: steps.uint()?, hash })
+}
+
+fn decode_hash(bytes: &[u8]) -> Result<[u8; 32]> {
+    bytes.try_into().map_err(|_| malformed("a digest takes 32 bytes"))
 }
 
 fn decode_read(tag: u64, body: &[u8]) -> Result<Read> {
@@ -137,19 +153,6 @@ pub(super) fn encode_items(w: &mut Writer, tree: TreeId, items: &[Item]) {
     }
 }
 
-/// The `Write` message as clients send it, and as [`decode_write`] reads it.
-pub fn encode_write(write: &Write) -> Vec<u8> {
-    let mut w = Writer(Vec::new());
-    encode_lists(&mut w, write);
-    w.0
-}
-
-fn encode_lists(w: &mut Writer, write: &Write) {
-    for (tree, items) in &write.trees {
-        w.nested(1, |w| encode_items(w, *tree, items));
-    }
-}
-
 pub(super) fn encode_op(w: &mut Writer, op: &Op, by_digest: bool) {
     match op {
         Op::Read(read) => encode_read(w, read),
@@ -157,7 +160,9 @@ pub(super) fn encode_op(w: &mut Writer, op: &Op, by_digest: bool) {
             let (start, mut body) = (w.0.len(), 0..0);
             w.nested(8, |w| {
                 body.start = w.0.len();
-                encode_lists(w, write);
+                for (tree, items) in &write.trees {
+                    w.nested(1, |w| encode_items(w, *tree, items));
+                }
                 body.end = w.0.len();
             });
             // `nested` moves only bodies that are too short for a digest.
@@ -177,6 +182,14 @@ pub(super) fn encode_op(w: &mut Writer, op: &Op, by_digest: bool) {
         Op::Revert => w.bytes(11, &[]),
         Op::Keep => w.bytes(12, &[]),
         Op::Publish => w.bytes(14, &[]),
+        Op::Match(digests) => {
+            let encode = |&TreeDigest { tree, steps, hash }| proto::TreeDigest {
+                tree: tree.0.into(),
+                steps,
+                hash: hash.to_vec(),
+            };
+            w.message(16, &proto::Match { trees: digests.iter().map(encode).collect() });
+        }
     }
 }
 

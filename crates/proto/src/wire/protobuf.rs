@@ -176,7 +176,7 @@ pub fn numbers<T>(message: &[u8], tag: u64, convert: impl Fn(u64) -> T) -> Resul
     Ok(found)
 }
 
-/// Appends to a message. Tags are below 16, so a key is one byte.
+/// Appends to a message. But for [`Writer::message`], tags are below 16, so a key is one byte.
 pub struct Writer(pub Vec<u8>);
 
 impl Writer {
@@ -211,7 +211,7 @@ impl Writer {
     }
 
     pub fn message(&mut self, tag: u8, message: &impl prost::Message) {
-        self.bytes(tag, &message.encode_to_vec());
+        prost::encoding::message::encode(tag.into(), message, &mut self.0);
     }
 
     /// Writes a message whose length is known only afterwards, and is below 256 MiB. A long one

@@ -23,7 +23,7 @@ use std::{
 const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("reads", Counter, "reads", "Reads, on forks and at blocks"),
     ("writes", Counter, "writes", "Operations that change a fork"),
-    ("digests_missed", Counter, "digests_missed", "Writes named by a digest that was not known"),
+    ("digests_missed", Counter, "digests_missed", "Matches and named writes that were unknown"),
     ("forks_opened", Counter, "forks_opened", "Forks that were opened"),
     ("requests_stopped", Counter, "requests_stopped", "Requests whose client left half way"),
     ("forks_resumed", Counter, "forks_resumed", "Forks that were taken up on a new stream"),

@@ -92,6 +92,8 @@ impl Session {
         ops.truncate(runnable);
         let has_finished = matches!(ops.last(), Some(Op::Read(Read::Roots)));
         let changes_at: Vec<_> = (0..ops.len()).filter(|at| ops[*at].is_change()).collect();
+        let matches_at = changes_at.iter().copied().filter(|at| matches!(ops[*at], Op::Match(_)));
+        let matches_at: Vec<_> = matches_at.collect();
         let bytes_before = self.fork.bytes();
         let mut answers = self.fork.run_as(cpu, ops).await;
         if changes > 0 {
@@ -100,6 +102,9 @@ impl Session {
         }
         if batch.has_refusals() || changes_at.iter().any(|at| answers[*at].is_err()) {
             self.last_refusal = self.last_run + 1;
+        }
+        for _ in matches_at.into_iter().filter(|at| answers[*at].is_err()) {
+            self.node.counters.digests_missed.fetch_add(1, Relaxed);
         }
         self.busy.ran(has_finished);
         let frozen = "the fork is frozen until the outcome of its commit is known";

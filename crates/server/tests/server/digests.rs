@@ -1,9 +1,10 @@
-//! Naming a write by its digest saves uploads, and changes no answer.
+//! Naming writes by their digests saves uploads, and changes no answer.
 
 use crate::support::*;
-use forkwood_client::{Client, Fork};
+use forkwood_client::{Client, ExecutorView, Fork, KeyList};
 use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::*;
+use std::ops::Range;
 
 fn write(n: u64) -> Write {
     notes(n * 100 + 1..n * 100 + 101)
@@ -77,35 +78,93 @@ async fn nobody_else_learns_what_a_committer_has_written() {
     assert!(was_known("another-builder", Access::Committer).await);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn publishing_makes_a_block_s_writes_known_everywhere_and_no_others() {
-    let cluster = Cluster::of(3).await;
-    // A committer's question leaves no trace for the next one's.
-    let mut askers = 0;
-    let mut is_known = async |server, number| {
-        askers += 1;
-        let client = cluster.client(&format!("asker-{askers}"), Access::Committer).await.on(server);
-        let admin = cluster.admin().await;
-        let missed = counter(&admin, server, "digests_missed").await;
-        let fork = client.fork(None).await.unwrap();
-        fork.expect_known_writes();
-        fork.write(write(number)).await.unwrap();
-        counter(&admin, server, "digests_missed").await == missed
-    };
-    let write = |number| Op::from(write(number));
-    let builder = cluster.client("builder", Access::Committer).await.on(1);
-    let fork = builder.fork(None).await.unwrap();
-    let ops = vec![write(1), Op::Checkpoint, write(2), Op::Revert, write(3)];
-    assert!(fork.submit(ops).await.iter().all(Result::is_ok));
-    assert!(!is_known(1, 1).await && !is_known(2, 3).await);
-
-    assert!(fork.submit(vec![Op::Publish, write(4)]).await.iter().all(Result::is_ok));
-    for server in 1..=3 {
-        until(async || is_known(server, 3).await).await;
-        let mut known = Vec::new();
-        for number in 1..=4 {
-            known.push(is_known(server, number).await);
-        }
-        assert_eq!(known, [true, false, true, false], "on server {server}");
+/// Each transaction makes 160 bytes of writes.
+fn execute(view: &ExecutorView, transactions: Range<u64>) {
+    for number in transactions {
+        let key = Field::from_noise(number);
+        view.insert(TreeId::NULLIFIERS, key).unwrap();
+        view.append(TreeId::NOTES, key).unwrap();
+        view.append(TreeId::NOTES, Field::ZERO).unwrap();
+        view.put(TreeId::PUBLIC_DATA, Field::from(200 + number % 300), key).unwrap();
     }
+    view.put(TreeId::PUBLIC_DATA, Field::ZERO, Field::ZERO).unwrap();
+}
+
+async fn validator(client: &Client) -> ExecutorView {
+    let view = ExecutorView::open(client, None).await.unwrap();
+    view.load(&KeyList::default()).await;
+    view
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_matches_on_every_server_once_it_is_published_however_it_is_cut() {
+    let cluster = Cluster::of(3).await;
+    let admin = cluster.admin().await;
+    let builder = cluster.client("builder", Access::Committer).await.on(1);
+    let builder = ExecutorView::open(&builder, None).await.unwrap();
+    execute(&builder, 0..100);
+    builder.roots().await.unwrap();
+    execute(&builder, 100..5000);
+    let roots = builder.roots().await.unwrap();
+    // A committer's upload leaves no trace for the next one's.
+    let uploaded = async |name: &str, server| {
+        let received = async || admin.status_of(server).await.unwrap().bytes_received;
+        let view = validator(&cluster.client(name, Access::Committer).await.on(server)).await;
+        let before = received().await;
+        execute(&view, 0..10);
+        view.checkpoint().unwrap();
+        execute(&view, 6000..6100);
+        view.roots().await.unwrap();
+        view.revert().unwrap();
+        let repeated = Write::default().with(TreeId::NULLIFIERS, [Field::from_noise(0)]);
+        assert!(view.submit(vec![repeated.into()]).await[0].is_err());
+        execute(&view, 10..5000);
+        assert_eq!(view.roots().await.unwrap(), roots);
+        received().await - before
+    };
+    assert!(uploaded("rival", 1).await > 750_000);
+    builder.publish().await.unwrap();
+    for server in [3, 2, 1] {
+        assert!(uploaded("validator", server).await < 50_000, "on server {server}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_proposal_of_a_chain_matches_on_its_parent() {
+    let cluster = Cluster::of(3).await;
+    let client = cluster.client("builder", Access::Committer).await.on(1);
+    let reader = cluster.client("validator", Access::Reader).await.on(2);
+    let (builder, mut view) =
+        (ExecutorView::open(&client, None).await.unwrap(), validator(&reader).await);
+    for block in [0..500, 500..1000, 1000..1500] {
+        execute(&builder, block.clone());
+        let proposal = builder.seal().await.unwrap();
+        client.publish_proposal(proposal.id).await.unwrap();
+        view.load(&KeyList::default()).await;
+        execute(&view, block);
+        assert_eq!(view.roots().await.unwrap(), proposal.trees);
+        view = ExecutorView::open_proposal(&reader, proposal.id).await.unwrap();
+    }
+    assert_eq!(counter(&cluster.admin().await, 2, "digests_missed").await, 0);
+    assert!(cluster.admin().await.status_of(2).await.unwrap().bytes_received < 50_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_that_has_matched_is_rebuilt_without_the_publication() {
+    let mut cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let builder = ExecutorView::open(&client, None).await.unwrap();
+    execute(&builder, 0..1000);
+    let roots = builder.publish().await.unwrap();
+    let view = validator(&client).await;
+    execute(&view, 0..500);
+    view.roots().await.unwrap();
+    assert_eq!(counter(&client, 1, "digests_missed").await, 0);
+
+    cluster.stop(1).await;
+    cluster.start(1);
+    until(async || client.tip().await.is_ok()).await;
+    execute(&view, 500..1000);
+    assert_eq!(view.commit(Vec::new()).await.unwrap().trees, roots);
+    assert_eq!(view.rebuilds(), 1);
 }

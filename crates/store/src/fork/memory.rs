@@ -1,7 +1,7 @@
 //! What forks hold of memory, and what a request may add, for a server that shares it out.
 
 use crate::view::View;
-use forkwood_trees::{Item, Op, Read, TreeId, TreeKind};
+use forkwood_trees::{Item, Op, Read, TreeDigest, TreeId, TreeKind};
 use serde::{Deserialize, Serialize};
 
 /// A saved cursor for each tree.
@@ -65,6 +65,12 @@ impl Estimator {
                     cost.growth_bytes += self.write(*tree, items);
                     unhashed_items += items.len() as u64;
                     hashed_items = hashed_items.max(unhashed_items);
+                }
+                // Its steps are there already, but perhaps not their hashes.
+                Op::Match(digests) => {
+                    let steps = digests.iter().map(|digest| digest.steps);
+                    let steps = steps.filter(|steps| *steps <= TreeDigest::MAX_STEPS);
+                    unhashed_items += steps.sum::<u64>();
                 }
                 Op::Checkpoint => cost.growth_bytes += CHECKPOINT_BYTES,
                 // A path hashes only its own tree, so the count stays.

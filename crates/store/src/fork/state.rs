@@ -6,12 +6,12 @@ use crate::base::fetched::Retained;
 use crate::drafts::{Draft, Drafting};
 use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
-use crate::publish::{Publications, WriteLog};
+use crate::publish::Publications;
 use crate::sched::{Background, Share, TimeSlice};
 use crate::storage::charge::Charge;
 use crate::trail::{Cursor, Holding, UndoneHashes};
 use crate::view::{Deferred, MAX_CHANGES, View};
-use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState, Write};
+use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState};
 use smallvec::SmallVec;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -28,8 +28,6 @@ pub(super) struct State {
     checkpoints: Vec<Checkpoint>,
     /// One for each tree during a run of reverts. They fit no cursor that has moved on since.
     undone_hashes: Vec<UndoneHashes>,
-    /// Empty unless the owner can publish.
-    writes: WriteLog,
     /// The memory of writes that were reverted or refused, and that the trails keep for as long as
     /// this fork.
     pub undone_bytes: u64,
@@ -45,8 +43,6 @@ pub(super) struct State {
 /// open.
 struct Checkpoint {
     cursors: Vec<Cursor>,
-    /// The length of the fork's [`WriteLog`].
-    writes: usize,
     _charge: Charge,
     /// The charges of this checkpoint and of all before it.
     stack_bytes: u64,
@@ -55,7 +51,7 @@ struct Checkpoint {
 impl Checkpoint {
     /// A checkpoint at `view`. It is charged for the old hashes that the checkpoint before it keeps
     /// alive.
-    fn of(view: &View, writes: usize, previous: Option<&Self>) -> Result<Self> {
+    fn of(view: &View, previous: Option<&Self>) -> Result<Self> {
         let storage = &view.block.storage;
         storage.check_room_for_forks()?;
         let pairs = view.cursors.iter().zip(previous.iter().flat_map(|it| &it.cursors));
@@ -64,7 +60,6 @@ impl Checkpoint {
         let bytes = CHECKPOINT_BYTES + replaced.sum::<u64>();
         Ok(Self {
             cursors: view.cursors.clone(),
-            writes,
             _charge: storage.charge(bytes),
             stack_bytes: bytes + previous.map_or(0, |it| it.stack_bytes),
         })
@@ -84,7 +79,6 @@ impl State {
             publications,
             checkpoints: Vec::new(),
             undone_hashes: Vec::new(),
-            writes: WriteLog::default(),
             undone_bytes: 0,
             owner: Owner::default(),
             drafting: Weak::new(),
@@ -140,7 +134,7 @@ impl State {
 
     /// Waits for a publication that `ops` retrace, and fetches what they need from other servers.
     pub async fn prefetch(&self, ops: &[Op]) -> Retained {
-        let writes = ops.iter().filter_map(as_write);
+        let writes = ops.iter().filter_map(Op::as_write);
         self.publications.wait_if_retraced(&self.view, writes.clone()).await;
         self.view.prefetch(writes, ops.iter().filter_map(as_read)).await
     }
@@ -230,7 +224,7 @@ impl State {
 
     /// After an error the cursors are where they were.
     async fn change(&mut self, op: &Op, place: usize, deferred: &mut Deferred) -> Result<Answer> {
-        if matches!(op, Op::Write(_) | Op::Insert { .. } | Op::Revert) {
+        if matches!(op, Op::Write(_) | Op::Insert { .. } | Op::Match(_) | Op::Revert) {
             self.drafting = Weak::new();
             self.is_published = false;
         }
@@ -242,8 +236,15 @@ impl State {
                     let written = Box::pin(self.view.write(write)).await;
                     written.inspect_err(|_| self.go_back(saved))?;
                 }
-                if self.owner.publisher().is_some() {
-                    self.writes.push(write);
+                self.check_budget(0).map(|()| Answer::Written)
+            }
+            Op::Match(digests) => {
+                // A request holds memory while it runs, so it waits for one announcement at most.
+                let following =
+                    self.publications.follow_digests(&mut self.view, digests, place == 0);
+                if !Box::pin(following).await {
+                    let why = "no published block has these digests, so send the writes";
+                    return Err(Code::InvalidArgument.because(why));
                 }
                 self.check_budget(0).map(|()| Answer::Written)
             }
@@ -255,8 +256,7 @@ impl State {
                 self.check_budget(0).map(|()| answer)
             }
             Op::Checkpoint => {
-                let (writes, previous) = (self.writes.len(), self.checkpoints.last());
-                self.checkpoints.push(Checkpoint::of(&self.view, writes, previous)?);
+                self.checkpoints.push(Checkpoint::of(&self.view, self.checkpoints.last())?);
                 self.check_budget(0).map(|()| self.depth())
             }
             Op::Revert | Op::Keep => {
@@ -269,7 +269,6 @@ impl State {
                         Box::pin(saved.revert_from(tried, undone, &self.view.block)).await;
                         tried.leave_for_others(saved, &self.view.block);
                     }
-                    self.writes.truncate(saved.writes);
                     self.go_back(std::mem::take(&mut saved.cursors));
                 }
                 Ok(self.depth())
@@ -283,9 +282,7 @@ impl State {
         let is_done = self.is_published && self.drafting.strong_count() > 0;
         let Some(publisher) = self.owner.publisher().filter(|_| !is_done) else { return Ok(()) };
         let trees = self.view.roots().await?;
-        let writes = self.writes.writes();
-        let published =
-            self.publications.publish(&self.view, trees, writes, publisher, Share::current());
+        let published = self.publications.publish(&self.view, trees, publisher, Share::current());
         if let Some((drafting, ends)) = published.await {
             self.drafting = Arc::downgrade(&drafting);
             self.published = ends;
@@ -374,10 +371,6 @@ impl State {
             Ok(())
         }
     }
-}
-
-fn as_write(op: &Op) -> Option<&Write> {
-    if let Op::Write(write) = op { Some(write) } else { None }
 }
 
 pub(super) fn as_read(op: &Op) -> Option<&Read> {

@@ -1,7 +1,7 @@
 //! The messages that announce a published block, and that fetch its content.
 
 use bytes::Bytes;
-use forkwood_trees::{Parent, ServerId, TreeId, TreeState};
+use forkwood_trees::{Parent, ServerId, TreeDigest, TreeId, TreeState};
 use serde::{Deserialize, Serialize};
 
 /// All that a server needs to know to fetch a publication.
@@ -18,6 +18,8 @@ pub(crate) struct Announcement {
     /// About what those take, once it has been run.
     pub segments_bytes: u64,
     pub sketch: Sketch,
+    /// They only tell a match what to wait for. It is judged by the steps, once those have been run.
+    pub digests: Vec<TreeDigest>,
     /// The servers that pass its bytes on.
     pub relays: Vec<ServerId>,
 }
@@ -33,8 +35,6 @@ pub(crate) enum Content {
     Steps,
     /// The multiproof of the groups that one tree's steps touch.
     Proof(TreeId),
-    /// The block's items, cut as the builder's writes had them.
-    Writes,
     /// The body of the block's layer.
     Layer,
 }

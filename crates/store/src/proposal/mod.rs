@@ -167,7 +167,7 @@ impl Sealed {
         {
             let trees = self.block.header.trees.clone();
             if let Some((drafting, ends)) =
-                publications.publish(&view, trees, Vec::new(), publisher, Share::current()).await
+                publications.publish(&view, trees, publisher, Share::current()).await
             {
                 self.keep_layer(drafting, ends);
             }

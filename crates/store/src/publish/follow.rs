@@ -5,10 +5,10 @@ use super::{LIFETIME, Publication, Publications};
 use crate::sched;
 use crate::trail::Cursor;
 use crate::view::View;
-use forkwood_trees::{TreeId, Write};
+use forkwood_trees::{TreeDigest, TreeId, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A request with this many of the block's keys waits for the publication. A shorter one looks its
 /// keys up with its reads, and moves onto the publication later.
@@ -18,8 +18,39 @@ const ORIGIN_TIMEOUT: Duration = Duration::from_secs(2);
 const RECHECK_PERIOD: Duration = Duration::from_millis(250);
 /// A server runs this many further publications unasked after a fork here has retraced one.
 const RUNS_PER_DEMAND: u32 = 4;
+/// A proposal may overtake its announcement, so a match looks again for this long before it misses.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(50);
+const ANNOUNCEMENT_RECHECK_PERIOD: Duration = Duration::from_millis(10);
 
 impl Publications {
+    /// [`View::follow_digests`], which first waits for a block that was announced with these
+    /// digests, and if `is_patient`, briefly for the announcement.
+    pub async fn follow_digests(
+        &self,
+        view: &mut View,
+        digests: &[TreeDigest],
+        is_patient: bool,
+    ) -> bool {
+        let asked = Instant::now();
+        loop {
+            if let Some(publication) = self.announced_with(view, digests) {
+                self.run_on_demand(view, &publication, true).await;
+            }
+            let has_matched = view.follow_digests(digests).await;
+            if has_matched || !is_patient || asked.elapsed() >= ANNOUNCEMENT_TIMEOUT {
+                return has_matched;
+            }
+            sched::timeout(ANNOUNCEMENT_RECHECK_PERIOD, std::future::pending::<()>()).await;
+        }
+    }
+
+    /// The oldest, so that nobody can delay a block's validators by publishing it again.
+    fn announced_with(&self, view: &View, digests: &[TreeDigest]) -> Option<Arc<Publication>> {
+        let live = self.live.lock();
+        let mut on_base = live.iter().filter(|it| it.announcement.base == view.block.name());
+        on_base.find(|it| digests.iter().all(|one| it.announcement.digests.contains(one))).cloned()
+    }
+
     /// If `writes` retrace a block that has been announced, has it run here, and waits for that if
     /// they are long. Validators arrive before the block does, and each that went its own way would
     /// repeat the look-ups and the hashing that the publication brings.
@@ -29,21 +60,25 @@ impl Publications {
         writes: impl Iterator<Item = &'a Write> + Clone,
     ) {
         let Some((publication, samples)) = self.retraced(view, writes) else { return };
+        let is_long = samples * STEPS_PER_SAMPLE >= KEYS_WORTH_WAITING_FOR;
+        self.run_on_demand(view, &publication, is_long).await;
+    }
+
+    async fn run_on_demand(&self, view: &View, publication: &Arc<Publication>, waits: bool) {
         self.runs_in_demand.store(RUNS_PER_DEMAND, Relaxed);
-        if has_all_trees(view, &publication, &publication.ends.borrow()) {
+        if has_all_trees(view, publication, &publication.ends.borrow()) {
             return;
         }
-        let running = self.run(&view.on(view.block.clone()), &publication);
-        let is_long = samples * STEPS_PER_SAMPLE >= KEYS_WORTH_WAITING_FOR;
-        let Some(running) = running.filter(|_| is_long) else { return };
+        let running = self.run(&view.on(view.block.clone()), publication);
+        let Some(running) = running.filter(|_| waits) else { return };
         let mut ends = publication.ends.subscribe();
         let mut opened = Box::pin(async {
             tokio::select! {
-                _ = ends.wait_for(|ends| has_all_trees(view, &publication, ends)) => {}
+                _ = ends.wait_for(|ends| has_all_trees(view, publication, ends)) => {}
                 _has_failed = running.job.wait() => {}
             }
         });
-        while is_coming(&publication) {
+        while is_coming(publication) {
             if sched::timeout(RECHECK_PERIOD, &mut opened).await.is_some() {
                 break;
             }

@@ -16,10 +16,8 @@ mod receive;
 mod run;
 mod sketch;
 mod transfer;
-mod writes;
 
 pub use abridge::PublicationId;
-pub(crate) use writes::WriteLog;
 
 use crate::Options;
 use crate::drafts::{Draft, Drafting};
@@ -231,6 +229,7 @@ mod tests {
                 bytes,
                 segments_bytes: 2 * bytes,
                 sketch: Sketch::of(&view).await,
+                digests: Vec::new(),
                 relays: Vec::new(),
             };
             let source = Source::Here(HashMap::new());

@@ -1,9 +1,7 @@
 //! Publishing a fork of this server.
 
 use super::payload::encode_proof;
-use super::{
-    Announcement, Content, Publication, Publications, Source, admit, gone, has_room, writes,
-};
+use super::{Announcement, Content, Publication, Publications, Source, admit, gone, has_room};
 use crate::block::MultiProof;
 use crate::drafts::{Draft, Drafting};
 use crate::layer::write;
@@ -13,7 +11,7 @@ use crate::sched::{self, Background, Share};
 use crate::trail::Cursor;
 use crate::view::{View, encode_steps};
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Result, ServerId, TreeState, Write};
+use forkwood_trees::{BlockNumber, Result, ServerId, TreeDigest, TreeState};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use std::collections::HashMap;
@@ -28,12 +26,11 @@ const MAX_SENT_CHANGES: u64 = 1 << 18;
 impl Publications {
     /// Publishes a view that is hashed and has these `trees`. On return every fork of this server
     /// can follow it. Gives the making of its layer, and the ends of the published segments, or
-    /// `None` if there is no memory for that. `writes` are any of those that made the view.
+    /// `None` if there is no memory for that.
     pub async fn publish(
         &self,
         view: &View,
         trees: Vec<TreeState>,
-        writes: Vec<Arc<Write>>,
         publisher: &str,
         share: Share,
     ) -> Option<(Arc<Drafting>, Vec<Cursor>)> {
@@ -57,12 +54,11 @@ impl Publications {
             bytes: counts.proof_bytes,
             segments_bytes: view.bytes(),
             sketch: Sketch::of(view).await,
+            digests: if peers.is_empty() { Vec::new() } else { digests(view).await },
             relays: peers.clone(),
         };
         let (has_proved, layer) = oneshot::channel();
-        let contents =
-            steps.clone().map(|steps| contents(view, steps, &proofs, writes.clone(), layer));
-        writes::share(&storage.options, writes);
+        let contents = steps.clone().map(|steps| contents(view, steps, &proofs, layer));
         let source = Source::Here(contents.unwrap_or_default());
         let publication =
             Publication::new(storage, announcement.clone(), share.clone(), source, steps.clone());
@@ -81,6 +77,15 @@ impl Publications {
         *publication.running.lock() = Arc::downgrade(&drafting);
         Some((drafting, ends))
     }
+}
+
+async fn digests(view: &View) -> Vec<TreeDigest> {
+    let of_tree = |cursor: &Cursor| {
+        let (block, cursor) = (view.block.clone(), cursor.clone());
+        async move { Ok::<_, Infallible>(cursor.digest(&block).await) }
+    };
+    let Ok(digests) = sched::in_parallel(view.cursors.iter().map(of_tree).collect()).await;
+    digests
 }
 
 fn start_encoding_steps(view: &View, share: &Share) -> Background<Result<Bytes>> {
@@ -146,7 +151,6 @@ fn contents(
     view: &View,
     steps: Background<Result<Bytes>>,
     proofs: &[Background<Result<MultiProof>>],
-    writes: Vec<Arc<Write>>,
     layer: oneshot::Receiver<Vec<Bytes>>,
 ) -> HashMap<Content, Shared<BoxFuture<'static, Result<Bytes>>>> {
     let steps = async move { steps.wait().await };
@@ -154,12 +158,7 @@ fn contents(
         let pieces = layer.await.map_err(|_| gone())?;
         Ok(sched::off_thread(move || pieces.concat().into()).await)
     };
-    let writes = async { Ok(sched::off_thread(move || writes::encode(&writes)).await) };
-    let mut contents = vec![
-        (Content::Steps, steps.boxed()),
-        (Content::Writes, writes.boxed()),
-        (Content::Layer, layer.boxed()),
-    ];
+    let mut contents = vec![(Content::Steps, steps.boxed()), (Content::Layer, layer.boxed())];
     for (tree, proof) in view.block.storage.trees().zip(proofs.iter().cloned()) {
         let kind = view.block.hasher(tree).kind();
         let proof = async move { Ok(encode_proof(kind, proof.wait().await?).await) };

@@ -2,9 +2,7 @@
 
 use super::run::run;
 use super::transfer::Transfer;
-use super::{
-    Announcement, Content, Publication, Publications, Source, admit, gone, has_room, writes,
-};
+use super::{Announcement, Content, Publication, Publications, Source, admit, gone, has_room};
 use crate::drafts::{Draft, Drafting};
 use crate::layer::Layer;
 use crate::layer::digest::LayerDigest;
@@ -68,7 +66,6 @@ impl Publications {
         let Source::Elsewhere(transfer) = &publication.source else { return None };
         let mut running = publication.running.lock();
         if running.strong_count() == 0 {
-            writes::fetch(&view.block.storage.options, transfer.clone());
             let run = run(view.clone(), publication.clone(), transfer.clone(), self.runs.clone());
             *running = self.start_draft(view, publication, run);
         }

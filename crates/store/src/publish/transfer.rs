@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::runtime::Handle;
 
 const SLICE_BYTES: usize = 512 << 10;
 /// The slices fetched at once. More would only queue in the receiver's network, in front of its
@@ -75,10 +74,6 @@ impl Transfer {
     ) -> Arc<Self> {
         let relayed = Mutex::default();
         Arc::new(Self { link: link.clone(), me: *me, publication, origin, relays, relayed })
-    }
-
-    pub fn runtime(&self) -> &Handle {
-        &self.link.runtime
     }
 
     /// Waits until the origin has `content`, and fetches it.

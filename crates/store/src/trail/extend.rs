@@ -28,9 +28,9 @@ const SAME_LOOK_UP_TIMEOUT: Duration = Duration::from_secs(1);
 /// A place on a cursor's segment, with the fields of the same names.
 #[derive(Clone, Copy)]
 pub(crate) struct Position {
-    count: u32,
-    padding: u32,
-    size: u64,
+    pub(super) count: u32,
+    pub(super) padding: u32,
+    pub(super) size: u64,
 }
 
 impl Cursor {
@@ -97,7 +97,7 @@ impl Cursor {
         self.move_to(end);
     }
 
-    fn move_to(&mut self, end: Position) {
+    pub(super) fn move_to(&mut self, end: Position) {
         Position { count: self.count, padding: self.padding, size: self.size } = end;
         self.segment.note_follower();
     }

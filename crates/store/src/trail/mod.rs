@@ -11,6 +11,7 @@
 
 mod check;
 mod circuit;
+mod digests;
 mod early;
 mod extend;
 mod foresee;

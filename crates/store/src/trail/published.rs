@@ -6,7 +6,7 @@
 //! own changes and its next step are the start of that segment's.
 
 use super::segment::Segment;
-use super::{CHANGES_PER_STEP, Cursor, StepList, TrailedBlock};
+use super::{CHANGES_PER_STEP, Cursor, StepList, Trail, TrailedBlock};
 use crate::block::PartialTree;
 use crate::sched::TimeSlice;
 use forkwood_trees::{Item, Result, TreeId};
@@ -30,6 +30,15 @@ impl Audience {
 pub(super) struct Published {
     serial: u32,
     segment: Weak<Segment>,
+}
+
+impl Trail {
+    /// The newest serial, and the live segments that were published after `serial`, oldest first.
+    pub(super) fn published_after(&self, serial: u32) -> (u32, Vec<Arc<Segment>>) {
+        let trie = self.trie.lock();
+        let later = trie.published.iter().filter(|it| it.serial > serial);
+        (self.publications.load(Relaxed), later.filter_map(|it| it.segment.upgrade()).collect())
+    }
 }
 
 impl Cursor {
@@ -120,19 +129,10 @@ impl Cursor {
         if trail.publications.load(Relaxed) == self.ruled_out || trail.has_discarded(self) {
             return false;
         }
-        let (newest, segments) = {
-            let trie = trail.trie.lock();
-            let unseen = trie.published.iter().filter(|it| it.serial > self.ruled_out);
-            let segments: Vec<_> = unseen.filter_map(|it| it.segment.upgrade()).collect();
-            (trail.publications.load(Relaxed), segments)
-        };
+        let (newest, segments) = trail.published_after(self.ruled_out);
         for segment in segments.into_iter().rev() {
-            let there = Self { segment, ..self.clone() };
-            if there.clone().follow(&[step]) == 1 && self.has_the_changes_of(&there).await {
-                if self.segment.is_followed() && block.storage.has_memory_to_spare() {
-                    self.hand_points_to(&there.segment);
-                }
-                *self = there;
+            let mut there = Self { segment, ..self.clone() };
+            if there.follow(&[step]) == 1 && self.move_onto(block, there.segment).await {
                 return true;
             }
         }
@@ -141,12 +141,25 @@ impl Cursor {
         false
     }
 
+    /// Moves to the same place on a published segment, if that starts with this cursor's changes.
+    pub(super) async fn move_onto(&mut self, block: &TrailedBlock, segment: Arc<Segment>) -> bool {
+        let there = Self { segment, ..self.clone() };
+        if self.shares_segment_with(&there) {
+            return true;
+        }
+        if !self.has_the_changes_of(&there).await {
+            return false;
+        }
+        if self.segment.is_followed() && block.storage.has_memory_to_spare() {
+            self.hand_points_to(&there.segment);
+        }
+        *self = there;
+        true
+    }
+
     /// Whether a published segment has `step` next, as a cheap sign that this cursor will join it.
     pub(super) fn may_join_published(&self, block: &TrailedBlock, step: Item) -> bool {
-        let trie = block.trails[self.tree.at()].trie.lock();
-        let unseen = trie.published.iter().filter(|it| it.serial > self.ruled_out);
-        let segments: Vec<_> = unseen.filter_map(|it| it.segment.upgrade()).collect();
-        drop(trie);
+        let (_, segments) = block.trails[self.tree.at()].published_after(self.ruled_out);
         segments.into_iter().any(|segment| Self { segment, ..self.clone() }.follow(&[step]) == 1)
     }
 

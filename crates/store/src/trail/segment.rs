@@ -1,6 +1,7 @@
 //! One unbranched run of a trail.
 
 use super::Audience;
+use super::digests::Mark;
 use super::log::{CHANGE_BYTES, Change, Log};
 use super::points::Hashes;
 use crate::base::fetched::Retained;
@@ -12,6 +13,7 @@ use smallvec::SmallVec;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
+use tokio::sync::OnceCell;
 
 /// Freeing more changes than this takes longer than a slice.
 pub(super) const MANY_CHANGES: u32 = 512;
@@ -61,6 +63,8 @@ pub(super) struct Segment {
     pub is_published: bool,
     /// On a published segment, all that hashing any of its points needs from the block.
     pub proved: OnceLock<Arc<PartialTree>>,
+    /// On a published segment, once a fork has looked for a digest in it.
+    pub marks: OnceCell<Vec<Mark>>,
     /// On a spread base, the paths of the leaves that it changes, for hashing and proving them.
     paths: Mutex<Vec<Retained>>,
     /// A branch lives while a fork uses it. Each may be followed by merged copies, which take its
@@ -89,6 +93,7 @@ impl Segment {
             log: RwLock::new(Log::new(first)),
             is_published: false,
             proved: OnceLock::new(),
+            marks: OnceCell::new(),
             paths: Mutex::default(),
             branches: Mutex::default(),
             extending: SingleFlight::new(),

@@ -5,7 +5,9 @@ use crate::block::Block;
 use crate::sched::{self, TimeSlice};
 use crate::trail::{Change, Cursor, StepList, TrailedBlock};
 use bytes::{Buf, BufMut, Bytes};
-use forkwood_trees::{Code, Field, Genesis, Item, Result, TreeId, TreeKind, TreeSpec, Write};
+use forkwood_trees::{
+    Code, Field, Genesis, Item, Result, TreeDigest, TreeId, TreeKind, TreeSpec, Write,
+};
 use futures::future::try_join_all;
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -81,6 +83,19 @@ impl View {
         for ((tree, items), end) in lists().zip(ends) {
             self.cursors[tree.at()].extend_to(end, items.len());
         }
+        true
+    }
+
+    /// Moves each tree to where published steps have its digest, or else changes nothing.
+    pub async fn follow_digests(&mut self, digests: &[TreeDigest]) -> bool {
+        let mut cursors = self.cursors.clone();
+        for digest in digests {
+            let Some(cursor) = cursors.get_mut(digest.tree.at()) else { return false };
+            if !cursor.follow_digest(&self.block, digest).await {
+                return false;
+            }
+        }
+        self.cursors = cursors;
         true
     }
 

@@ -5,6 +5,7 @@
 mod draw;
 #[path = "../fleet/mod.rs"]
 mod fleet;
+mod matching;
 mod naive;
 #[path = "../net/mod.rs"]
 mod net;

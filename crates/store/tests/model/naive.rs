@@ -250,6 +250,7 @@ impl State {
             Op::Read(read) => return self.read(read).ok_or(vec![Code::InvalidArgument]),
             Op::Write(_) | Op::Insert { .. } => return self.change(op),
             Op::Publish => return Ok(Answer::Written),
+            Op::Match(_) => unreachable!("the model is given the writes that a match stands for"),
             Op::Checkpoint => self.checkpoints.push(self.trees.clone()),
             Op::Revert => self.trees = self.checkpoints.pop().ok_or(vec![Code::NoCheckpoint])?,
             Op::Keep => drop(self.checkpoints.pop().ok_or(vec![Code::NoCheckpoint])?),

@@ -13,15 +13,15 @@ use forkwood_trees::{
 const TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
 const ITEMS: usize = 600;
 
-fn reader() -> Owner {
+pub fn reader() -> Owner {
     Owner::Reader("reader".into())
 }
 
-fn committer(name: &str) -> Owner {
+pub fn committer(name: &str) -> Owner {
     Owner::Committer(name.into())
 }
 
-fn fork_of(world: &World, owner: Owner) -> Pair {
+pub fn fork_of(world: &World, owner: Owner) -> Pair {
     let mut pair = world.fork_tip();
     pair.fork.set_owner(owner).unwrap();
     pair

@@ -5,7 +5,9 @@ use crate::history::History;
 use crate::net::eventually;
 use forkwood_store::peers::Lane;
 use forkwood_store::{Command, Fork, NoPeers, Options, Owner, Store};
-use forkwood_trees::{AttemptId, BlockNumber, Code, Field, Item, Op, Read, TreeId, Write};
+use forkwood_trees::{
+    AttemptId, BlockNumber, Code, Field, ForkHasher, Item, Op, Read, TreeId, Write,
+};
 use futures::future::{FutureExt, join_all};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -79,6 +81,14 @@ async fn validators_that_come_before_the_block_ask_no_holder_and_only_their_serv
         eventually("all have heard of it", async || fetches.load(Relaxed) >= expected).await;
         let validate = async |number: u32| {
             let mut fork = fork_as(store, &format!("validator {number}"));
+            if number.is_multiple_of(2) {
+                let hasher = ForkHasher::new(store.genesis(), &fork.base().trees);
+                let named = hasher.match_for(ops.iter().filter_map(Op::as_write)).unwrap();
+                return assert_eq!(
+                    fork.run(&[named, Read::Roots.into()]).await.last(),
+                    built.last()
+                );
+            }
             let mut answers = fork.run(&ops[..1]).await;
             answers.extend(fork.run(&ops[1..]).await);
             assert_eq!(answers, built);

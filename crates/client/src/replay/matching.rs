@@ -1,0 +1,82 @@
+//! Naming long runs of writes by their digests, for a fork that executes a published block again.
+//!
+//! The record keeps the writes themselves, so a rebuild does not depend on the publication.
+
+use super::ReplayableFork;
+use forkwood_trees::{Answer, ForkHasher, Op, Result, Write};
+use std::ops::Range;
+
+/// Fewer items are sent sooner than a match that misses is answered.
+const MIN_ITEMS: usize = 256;
+
+pub(super) struct Matching {
+    hasher: ForkHasher,
+    /// How many of the record's batches the hasher has taken.
+    noted_batches: usize,
+    /// It doubles with each miss, so a block that was not published costs few of them.
+    min_items: usize,
+}
+
+impl Matching {
+    /// The first run of writes that is worth a match.
+    fn first_run(&self, ops: &[Op]) -> Option<Range<usize>> {
+        let mut end = 0;
+        ops.chunk_by(|a, b| a.as_write().is_some() && b.as_write().is_some()).find_map(|run| {
+            end += run.len();
+            let items: usize = run.iter().filter_map(Op::as_write).map(Write::item_count).sum();
+            (items >= self.min_items).then_some(end - run.len()..end)
+        })
+    }
+}
+
+impl ReplayableFork {
+    /// Until the next seal, its writes are likely to be those of a published block.
+    pub(crate) fn expect_published(&mut self) {
+        let base = self.record.parent.as_ref().map_or(&self.base.trees, |parent| &parent.trees);
+        let hasher = ForkHasher::new(self.client.genesis(), base);
+        self.matching.get_or_insert(Matching { hasher, noted_batches: 0, min_items: MIN_ITEMS });
+    }
+
+    pub(super) fn will_try_match(&self, ops: &[Op]) -> bool {
+        self.matching.as_ref().is_some_and(|matching| matching.first_run(ops).is_some())
+    }
+
+    /// Gives the answers that running `ops` would.
+    pub(super) async fn run_matching(&mut self, mut ops: Vec<Op>) -> Vec<Result<Answer>> {
+        let mut answers = Vec::with_capacity(ops.len());
+        while let Some(run) = self.matching.as_ref().and_then(|it| it.first_run(&ops)) {
+            if run.start > 0 {
+                answers.extend(self.run(ops.drain(..run.start).collect(), None).await);
+            }
+            let Some(matched) = self.try_match(&ops, run.len()).await else { break };
+            self.record.note(ops.drain(..matched.len()).collect(), &matched);
+            answers.extend(matched);
+        }
+        if !ops.is_empty() {
+            answers.extend(self.run(ops, None).await);
+        }
+        answers
+    }
+
+    /// The answers to the first `count` ops, which are writes, and to the reads behind them. After
+    /// a miss it gives `None`, and the fork is unchanged.
+    async fn try_match(&mut self, ops: &[Op], count: usize) -> Option<Vec<Result<Answer>>> {
+        let (matching, batches) = (self.matching.as_mut()?, &self.record.changes);
+        batches[matching.noted_batches..].iter().flatten().for_each(|op| matching.hasher.note(op));
+        matching.noted_batches = batches.len();
+        let writes = Vec::from_iter(ops[..count].iter().filter_map(Op::as_write));
+        let mut request = vec![matching.hasher.match_for(writes.iter().copied())?];
+        request.extend(ops[count..].iter().take_while(|op| matches!(op, Op::Read(_))).cloned());
+
+        let mut answers = self.exchange(&request, None).await;
+        if answers[0].as_ref().is_err_and(|error| error.code.is_about_content()) {
+            let items: usize = writes.into_iter().map(Write::item_count).sum();
+            self.matching.as_mut()?.min_items = 2 * items;
+            // The other validators have missed too, and one upload will do for all.
+            self.expect_known_writes();
+            return None;
+        }
+        answers.splice(..1, vec![answers[0].clone(); count]);
+        Some(answers)
+    }
+}

@@ -1,0 +1,150 @@
+//! The digest of a tree's steps since its base, as docs/protocol.md specifies it.
+//!
+//! A *step* is an item to put in a tree, or the empty item for one position of padding. A tree's
+//! state is a function of its base and its steps, so equal digests mean equal roots.
+
+use crate::{Genesis, Item, Op, TreeId, TreeKind, TreeState, WitnessKind, Write};
+use serde::{Deserialize, Serialize};
+
+const TAG: &[u8; 16] = b"forkwood steps 1";
+/// BLAKE3 is several times faster on long inputs.
+const BYTES_PER_UPDATE: usize = 64 << 10;
+
+/// Names all that a fork has written to one tree, however the writes were cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TreeDigest {
+    /// The tree that was written to.
+    pub tree: TreeId,
+    /// How many steps the hash covers.
+    pub steps: u64,
+    /// BLAKE3 of the base and those steps.
+    pub hash: [u8; 32],
+}
+
+impl TreeDigest {
+    /// A digest of more steps matches nothing.
+    pub const MAX_STEPS: u64 = 1 << 18;
+}
+
+/// Makes a [`TreeDigest`] from steps.
+#[derive(Clone)]
+pub struct StepsHasher {
+    tree: TreeId,
+    steps: u64,
+    hasher: blake3::Hasher,
+}
+
+impl StepsHasher {
+    /// Starts at the state that `tree` has in the fork's base.
+    pub fn new(tree: TreeId, base: TreeState) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(TAG).update(&u64::from(tree.0).to_be_bytes());
+        hasher.update(&base.size.to_be_bytes()).update(base.root.as_bytes());
+        Self { tree, steps: 0, hasher }
+    }
+
+    /// How many steps it has taken.
+    pub fn steps(&self) -> u64 {
+        self.steps
+    }
+
+    /// The digest of the steps so far.
+    pub fn digest(&self) -> TreeDigest {
+        TreeDigest { tree: self.tree, steps: self.steps, hash: self.hasher.finalize().into() }
+    }
+}
+
+impl Extend<Item> for StepsHasher {
+    fn extend<I: IntoIterator<Item = Item>>(&mut self, steps: I) {
+        let mut bytes = Vec::new();
+        for step in steps {
+            bytes.extend_from_slice(step.key.as_bytes());
+            bytes.extend_from_slice(step.value.as_bytes());
+            self.steps += 1;
+            // The base takes the room of one step, and BLAKE3 is quickest on aligned pieces.
+            if (self.steps + 1).is_multiple_of((BYTES_PER_UPDATE / size_of::<Item>()) as u64) {
+                self.hasher.update(&bytes);
+                bytes.clear();
+            }
+        }
+        self.hasher.update(&bytes);
+    }
+}
+
+/// Follows a fork's changes, to give the [`Op::Match`] that stands for its next writes.
+pub struct ForkHasher {
+    kinds: Vec<TreeKind>,
+    trees: Vec<StepsHasher>,
+    checkpoints: Vec<Vec<StepsHasher>>,
+}
+
+impl ForkHasher {
+    /// `base` has the trees of the block or proposal that the fork builds on.
+    pub fn new(genesis: &Genesis, base: &[TreeState]) -> Self {
+        let trees = base.iter().zip(0..).map(|(it, tree)| StepsHasher::new(TreeId(tree), *it));
+        let kinds = genesis.trees.iter().map(|spec| spec.kind).collect();
+        Self { kinds, trees: trees.collect(), checkpoints: Vec::new() }
+    }
+
+    /// Takes an op that has succeeded on the fork. For a match, give the writes that it stood for.
+    ///
+    /// It cannot see the padding that a batch insert leaves for an update. That tree's digests then
+    /// have less padding than the fork, and so match nothing.
+    pub fn note(&mut self, op: &Op) {
+        match op {
+            Op::Write(write) => take_write(&self.kinds, &mut self.trees, write),
+            Op::Insert { tree, items, witness } => {
+                self.trees[tree.at()].extend(steps(items, *witness != WitnessKind::Sequential));
+            }
+            Op::Checkpoint => self.checkpoints.push(self.trees.clone()),
+            Op::Revert => self.trees = self.checkpoints.pop().expect("the revert has succeeded"),
+            Op::Keep => drop(self.checkpoints.pop()),
+            Op::Read(_) | Op::Publish | Op::Match(_) => {}
+        }
+    }
+
+    /// The match for `writes`, if they came next. `None` if one is refused whatever the fork holds.
+    pub fn match_for<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) -> Option<Op> {
+        let mut trees = self.trees.clone();
+        for write in writes {
+            if write.trees.iter().any(|(tree, _)| tree.at() >= trees.len()) {
+                return None;
+            }
+            take_write(&self.kinds, &mut trees, write);
+        }
+        let changed = trees.iter().zip(&self.trees).filter(|(new, old)| new.steps > old.steps);
+        Some(Op::Match(changed.map(|(new, _)| new.digest()).collect()))
+    }
+}
+
+fn take_write(kinds: &[TreeKind], trees: &mut [StepsHasher], write: &Write) {
+    for (tree, items) in &write.trees {
+        trees[tree.at()].extend(steps(items, kinds[tree.at()] != TreeKind::IndexedMap));
+    }
+}
+
+fn steps(items: &[Item], empty_items_pad: bool) -> impl Iterator<Item = Item> {
+    items.iter().copied().filter(move |item| empty_items_pad || !item.is_empty())
+}
+
+#[test]
+fn the_digests_are_those_of_the_protocol_s_manual() {
+    use crate::Field;
+    let item = |key: u64, value: u64| Item { key: Field::from(key), value: Field::from(value) };
+    let hash = |tree, steps: Vec<Item>| {
+        let mut hasher = StepsHasher::new(TreeId(tree), TreeState { root: 7.into(), size: 128 });
+        steps.chunks(1500).for_each(|steps| hasher.extend(steps.iter().copied()));
+        hex::encode(hasher.digest().hash)
+    };
+    let hashes = [
+        hash(0, vec![item(1, 0), Item::EMPTY, item(2, 0)]),
+        hash(2, vec![item(1, 2), item(1, 3)]),
+        hash(1, (1..=3000).map(|key| item(key, 0)).collect()),
+    ];
+    let expected = [
+        "acab6da9d36f707b5075bbbcfcff0d4a6b6dafa19683aa24982bb99f6a70a411",
+        "a05fd5b7ef8b87d7ee0e1e08ffa35398c7d6a5ae1096ae249263a2dc0ac4efef",
+        "baef1121c80b1f079a9c9d7afdb3e520874be3635bbba272c3a7b386fe818b22",
+    ];
+    assert_eq!(hashes, expected);
+}
