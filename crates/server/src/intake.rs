@@ -223,6 +223,22 @@ impl Body {
     pub fn last_arrival(&self) -> Instant {
         self.queue.lock().last_arrival
     }
+
+    pub fn has_unread(&self) -> bool {
+        self.queue.lock().bytes > 0
+    }
+
+    /// Adds the queued bytes to `copy`, until that has about `most_bytes`. They stay queued.
+    pub fn copy_unread(&self, copy: &mut Vec<u8>, most_bytes: usize) {
+        let queue = self.queue.lock();
+        copy.reserve(queue.bytes.min(most_bytes));
+        for piece in &queue.pieces {
+            if copy.len() >= most_bytes {
+                break;
+            }
+            copy.extend_from_slice(piece);
+        }
+    }
 }
 
 impl Drop for Body {

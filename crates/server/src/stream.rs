@@ -71,6 +71,15 @@ impl Stream {
         self.inbox.next_length().await
     }
 
+    pub fn has_unread(&self) -> bool {
+        self.inbox.has_unread() || self.inbox.source().has_unread()
+    }
+
+    /// Copies of the requests that have arrived whole, within about this many bytes.
+    pub fn peek(&self, bytes: usize) -> impl Iterator<Item = Bytes> {
+        self.inbox.peek(move |copy| self.inbox.source().copy_unread(copy, bytes))
+    }
+
     /// The next request if it is this short at most, with its ops left unread.
     pub async fn receive_short(&mut self, bytes: usize) -> Result<Option<Request<()>>, Broken> {
         if self.next_length().await?.is_none_or(|length| length > bytes) {

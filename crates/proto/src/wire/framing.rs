@@ -75,6 +75,25 @@ impl<S: Source> Inbox<S> {
         &self.stream
     }
 
+    /// Whether bytes have been taken from the stream that no message has had yet.
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Copies of the next whole messages, given `waiting`, which adds the stream's next bytes to a
+    /// list. Call it between messages.
+    pub fn peek(&self, waiting: impl FnOnce(&mut Vec<u8>)) -> impl Iterator<Item = Bytes> {
+        debug_assert_eq!(self.prefix_filled, 0);
+        let mut bytes = self.unread.to_vec();
+        waiting(&mut bytes);
+        let mut bytes = Bytes::from(bytes);
+        std::iter::from_fn(move || {
+            let (_compressed, length) =
+                (bytes.try_get_u8().ok()?, bytes.try_get_u32().ok()? as usize);
+            (length <= bytes.len()).then(|| bytes.split_to(length))
+        })
+    }
+
     /// The length of the next message, or `None` at the stream's orderly end.
     pub async fn next_length(&mut self) -> Result<Option<usize>, Broken> {
         while self.prefix_filled < PREFIX_BYTES {

@@ -300,6 +300,16 @@ impl Ledger {
         Ok(())
     }
 
+    /// Counts `bytes` if no claim waits, and every level then holds at most half of its limit.
+    pub fn take_spare(&mut self, client: ClientId, usage: Use, bytes: u64) -> bool {
+        let has_plenty = |at| self.held(at).total_bytes() + bytes <= self.limit_bytes(at) / 2;
+        let is_spare = !self.has_waiters() && client.levels().all(has_plenty);
+        if is_spare {
+            self.add(client, usage, bytes);
+        }
+        is_spare
+    }
+
     /// Whether this is one of the first connections or calls of a client that has forks or proposals,
     /// without which it could not resume, commit or end them. The next review makes room for it.
     fn is_way_back(&self, claim: &Claim) -> bool {

@@ -235,6 +235,12 @@ impl Holder {
         self.ledger().lock().room_per_stream_bytes(self.account.id)
     }
 
+    /// Memory for what only saves time, if there is plenty. It never waits.
+    pub fn take_spare(self: &Arc<Self>, bytes: u64) -> Option<Permit> {
+        let is_taken = self.ledger().lock().take_spare(self.account.id, Use::Message, bytes);
+        is_taken.then(|| self.permit(Use::Message, bytes))
+    }
+
     /// A permit for no bytes yet, which [`Permit::resize`] can grow.
     pub fn for_messages(self: &Arc<Self>) -> Permit {
         self.permit(Use::Message, 0)

@@ -3,6 +3,7 @@
 
 mod commit;
 mod open;
+mod queued;
 mod run;
 mod seal;
 mod sent;
@@ -153,6 +154,7 @@ impl Session {
     }
 
     async fn await_resume(&mut self) -> Result<Infallible, Stop> {
+        self.fork.forget_look_aheads();
         unless_signalled(&mut self.signals, sleep(COSTLY_RESPONSE_LIFE)).await?;
         self.sent.forget_costly();
         unless_signalled(&mut self.signals, std::future::pending()).await
@@ -276,6 +278,7 @@ impl Session {
                 // To wait while keeping memory could close a circle of waits. Without it, all that
                 // is risked is the fork, should its connection break just now.
                 self.sent.forget_costly();
+                self.fork.forget_look_aheads();
                 unless_signalled(&mut self.signals, memory).await?
             }
         };

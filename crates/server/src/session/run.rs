@@ -40,6 +40,7 @@ impl Session {
         let (cpu, timeline) = self.caller.cpu.timed(started);
         let write_was_known = batch.write_was_known;
         let kinds = Kinds::of(&batch.ops);
+        self.look_ahead(stream, &batch.ops, &cpu);
         let answers = self.run_while_wanted(stream, batch, &cpu).await?;
         self.last_ended = Instant::now();
 

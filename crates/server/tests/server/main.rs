@@ -14,6 +14,7 @@ mod fork_order;
 mod held_heads;
 mod last_resort;
 mod limits;
+mod look_ahead;
 mod lost_forks;
 mod misread_input;
 mod neighbours;

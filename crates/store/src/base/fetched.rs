@@ -2,14 +2,15 @@
 //!
 //! Reads find it by position or by key, so the code above the base passes nothing down. Each
 //! entry counts the [`Retained`] handles that keep it, and nothing is kept on the chance of a
-//! later use. A request asks the holders whether its records are here or not, so its timing says
-//! nothing of what other forks have fetched.
+//! later use. A request asks the holders whether its records are here or not, and finds only its
+//! own client's searches. So its timing says nothing of what other clients have fetched.
 
 use super::Record;
 use super::layout::{Layout, STRIPE_LEVEL};
 use super::query::{Query, Wanted};
 use crate::keys::{Candidates, Search};
 use crate::record::{NODE_BYTES, NodeAt, group_bytes, group_level};
+use crate::sched;
 use forkwood_trees::{BlockNumber, Field, LeafIndex, TreeId};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -41,8 +42,8 @@ pub(crate) struct Found {
     pub records: Box<[u8]>,
 }
 
-/// A search: its tree, its kind, its key, and whether its leaves came with their paths.
-type SearchId = (TreeId, Search, Field, bool);
+/// A search: its tree, its kind, its key, whether its leaves came with their paths, and its client.
+type SearchId = (TreeId, Search, Field, bool, usize);
 
 pub(crate) struct Fetched {
     shards: Box<[Mutex<Shard>]>,
@@ -93,6 +94,17 @@ impl Answers {
         }
         all
     }
+
+    /// The answers to each `size` of the queries in turn.
+    pub fn into_chunks(self, size: usize) -> Vec<Self> {
+        let Self { settled, found, folded } = self;
+        let blank = |settled: &[bool]| Self { settled: settled.into(), found: Vec::new(), folded };
+        let mut chunks = Vec::from_iter(settled.chunks(size).map(blank));
+        for found in found {
+            chunks[found.query / size].found.push(Found { query: found.query % size, ..found });
+        }
+        chunks
+    }
 }
 
 impl Default for Fetched {
@@ -119,11 +131,11 @@ impl Fetched {
         retained: &mut Retained,
     ) {
         retained.fetched.get_or_insert_with(|| self.clone());
-        let folded = answers.folded;
+        let (folded, client) = (answers.folded, sched::current_client_id());
         let searches = queries.iter().zip(answers.candidates()).zip(&answers.settled);
         for ((query, candidates), _) in searches.filter(|(_, settled)| **settled) {
             let Wanted::Key(search, key) = query.wanted else { continue };
-            let id = (query.tree, search, key, query.with_path);
+            let id = (query.tree, search, key, query.with_path, client);
             let mut shard = self.shard(key).lock();
             let handles = shard.searches.get(&id).map_or(0, |other| other.handles) + 1;
             shard.searches.insert(id, FetchedSearch { candidates, folded, handles });
@@ -176,8 +188,9 @@ impl Fetched {
     /// An answer stays usable for as long as this server has every layer after its holders' fold.
     pub fn candidates(&self, query: &Query, own_folded: BlockNumber) -> Option<Candidates> {
         let Wanted::Key(search, key) = query.wanted else { return None };
+        let id = (query.tree, search, key, query.with_path, sched::current_client_id());
         let shard = self.shard(key).lock();
-        let found = shard.searches.get(&(query.tree, search, key, query.with_path))?;
+        let found = shard.searches.get(&id)?;
         (found.folded >= own_folded).then(|| found.candidates.clone())
     }
 

@@ -23,11 +23,16 @@ impl Base {
     pub(crate) async fn prefetch(&self, queries: &[Query]) -> Retained {
         let mut retained = Retained::default();
         let keep = |_, queries: &[Query], answers| {
-            self.fetched.keep(&self.layouts, queries, answers, &mut retained);
+            self.keep(queries, answers, &mut retained);
             Ok(())
         };
         let _each_read_finds_its_own_error = self.ask(queries, Effort::Prefetch, keep).await;
         retained
+    }
+
+    /// Keeps `answers` at hand for as long as `retained` lives.
+    pub(crate) fn keep(&self, queries: &[Query], answers: Answers, retained: &mut Retained) {
+        self.fetched.keep(&self.layouts, queries, answers, retained);
     }
 
     /// Hands `decode` the records at `places`, from what is at hand or else from their holders.
@@ -66,7 +71,7 @@ impl Base {
             for (&place, candidates) in open[first..].iter().zip(answers.candidates()) {
                 all[place] = Some(candidates);
             }
-            self.fetched.keep(&self.layouts, queries, answers, retained);
+            self.keep(queries, answers, retained);
             Ok(())
         };
         self.ask(&asked, Effort::Insist, take).await?;
@@ -112,6 +117,15 @@ impl Base {
         self.fetched.retain(layout, leaves.map(|index| index >> group_level(layout.kind)))
     }
 
+    pub(crate) async fn ask_in_one_round(
+        &self,
+        queries: &[Query],
+        effort: Effort,
+    ) -> Result<Answers> {
+        let lacking = || Code::Unavailable.because("a part of the base is not here");
+        self.holders.get().ok_or_else(lacking)?.read(self, queries, effort).await
+    }
+
     /// Shows `take` each round's queries and answers, with the place of its first query.
     async fn ask(
         &self,
@@ -122,11 +136,9 @@ impl Base {
         if queries.is_empty() {
             return Ok(());
         }
-        let lacking = || Code::Unavailable.because("a part of the base is not here");
-        let holders = self.holders.get().ok_or_else(lacking)?;
         let round = |first: usize| async move {
             let queries = &queries[first..queries.len().min(first + QUERIES_PER_ROUND)];
-            (first, queries, holders.read(self, queries, effort).await)
+            (first, queries, self.ask_in_one_round(queries, effort).await)
         };
         let firsts = stream::iter((0..queries.len()).step_by(QUERIES_PER_ROUND));
         let mut rounds = firsts.map(round).buffer_unordered(ROUNDS_AT_ONCE);

@@ -1,6 +1,7 @@
 //! A fork: a view that takes operations in order, with checkpoints, a lease and a budget.
 
 mod memory;
+mod queued;
 mod seal;
 mod state;
 mod together;
@@ -120,6 +121,7 @@ impl Fork {
                     let _at_hand = state.prefetch(stretch).await;
                     state.run(&ops[..answers.len() + stretch.len()], &mut answers).await?;
                 }
+                state.count_down_foreseen();
                 state.view.cursors.iter().for_each(|cursor| cursor.hash_early(&state.view.block));
                 Ok(state)
             };

@@ -10,9 +10,10 @@ use crate::publish::Publications;
 use crate::sched::{Background, Share, TimeSlice};
 use crate::storage::charge::Charge;
 use crate::trail::{Cursor, Holding, UndoneHashes};
-use crate::view::{Deferred, MAX_CHANGES, View};
+use crate::view::{Deferred, LookAhead, MAX_CHANGES, View};
 use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState};
 use smallvec::SmallVec;
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -24,7 +25,9 @@ pub(super) struct State {
     pub view: View,
     /// The proposal whose block the view is on.
     parent: Option<Arc<Sealed>>,
-    publications: Arc<Publications>,
+    pub publications: Arc<Publications>,
+    /// The coming requests that have been looked ahead to, from the next on.
+    pub foreseen: VecDeque<Foreseen>,
     checkpoints: Vec<Checkpoint>,
     /// One for each tree during a run of reverts. They fit no cursor that has moved on since.
     undone_hashes: Vec<UndoneHashes>,
@@ -37,6 +40,16 @@ pub(super) struct State {
     /// The ends of the segments that it last published, whose memory it answers for.
     published: Vec<Cursor>,
     is_published: bool,
+}
+
+/// Consecutive requests that have been looked ahead to.
+pub(super) struct Foreseen {
+    /// `None` if they need nothing of the base.
+    pub look_ahead: Option<LookAhead>,
+    pub requests_left: usize,
+    /// Whether the keys of their writes were asked for.
+    pub has_keys: bool,
+    pub _memory: Box<dyn Send + Sync>,
 }
 
 /// The saved cursors of a fork. It counts against the budget for all forks for as long as it is
@@ -77,6 +90,7 @@ impl State {
             view,
             parent,
             publications,
+            foreseen: VecDeque::new(),
             checkpoints: Vec::new(),
             undone_hashes: Vec::new(),
             undone_bytes: 0,
@@ -136,7 +150,8 @@ impl State {
     pub async fn prefetch(&self, ops: &[Op]) -> Retained {
         let writes = ops.iter().filter_map(Op::as_write);
         self.publications.wait_if_retraced(&self.view, writes.clone()).await;
-        self.view.prefetch(writes, ops.iter().filter_map(as_read)).await
+        let look_ahead = self.foreseen.front().and_then(|it| it.look_ahead.as_ref());
+        self.view.prefetch(writes, ops.iter().filter_map(as_read), look_ahead).await
     }
 
     /// An error ends the fork. The operations that have no answer by then did not run.

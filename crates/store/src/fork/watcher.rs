@@ -82,6 +82,11 @@ impl ForkWatcher {
         cursors.map(|cursor| u64::from(cursor.unhashed_changes())).sum()
     }
 
+    /// `None` if the fork is lost or running. Keep it brief, since it holds a lock.
+    pub(super) fn with_state<T>(&self, brief: impl FnOnce(&mut State) -> T) -> Option<T> {
+        self.0.slot.lock().state.as_mut().map(brief)
+    }
+
     /// The time since the fork's lease was last renewed.
     pub fn idle(&self) -> Duration {
         self.0.slot.lock().last_use.elapsed()

@@ -85,6 +85,15 @@ impl Publications {
         }
     }
 
+    /// Whether `writes` go on along a block that has been announced.
+    pub fn are_retraced<'a>(
+        &self,
+        view: &View,
+        writes: impl Iterator<Item = &'a Write> + Clone,
+    ) -> bool {
+        self.retraced(view, writes).is_some()
+    }
+
     /// The newest publication that `writes` go on along, and how many of its samples they have.
     fn retraced<'a>(
         &self,

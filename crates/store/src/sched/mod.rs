@@ -61,6 +61,11 @@ pub(crate) fn idle_cores() -> usize {
     cores().saturating_sub(Work::running()).min(machine::idle_cores())
 }
 
+/// Whose work this thread is doing, as a number. It is 0 for the store's own.
+pub(crate) fn current_client_id() -> usize {
+    Work::current().map_or(0, |work| work.client_id())
+}
+
 /// Keeps long work within its slices.
 #[derive(Default)]
 pub struct TimeSlice {

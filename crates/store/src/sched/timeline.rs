@@ -103,6 +103,10 @@ impl Timeline {
         state.split
     }
 
+    pub(super) fn count_round(&self) {
+        self.state.lock().split.rounds.count += 1;
+    }
+
     fn change(&self, now: Instant, change: impl FnOnce(&mut State)) {
         let mut state = self.state.lock();
         state.advance(now);

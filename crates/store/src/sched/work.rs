@@ -4,6 +4,7 @@ use super::bulk;
 use super::fair_queue::LongStep;
 use super::timeline::{Observed, Timeline};
 use super::{SLICE, since_epoch_ns};
+use futures::future::{FutureExt, RemoteHandle};
 use parking_lot::Mutex;
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -70,6 +71,19 @@ impl Share {
     /// Runs a request in place, and moves it to the bulk threads if it turns out long.
     pub(crate) async fn run<T: Send + 'static>(&self, request: Boxed<T>) -> T {
         Work::new(Some(self.clone()), false).run(self.observe(request)).await
+    }
+
+    /// Starts `job` like a further request of this client. Dropping the result cancels it.
+    pub(crate) fn run_beside<T: Send + 'static>(&self, job: Boxed<T>) -> RemoteHandle<T> {
+        let share = Self { usage: self.usage.clone(), timeline: None };
+        let (running, handle) = async move { share.run(job).await }.remote_handle();
+        tokio::spawn(running);
+        handle
+    }
+
+    /// Counts a round to the holders that the request starts, and does not wait for.
+    pub(crate) fn count_round(&self) {
+        self.timeline.iter().for_each(|timeline| timeline.count_round());
     }
 
     /// Runs a request that is known to be long.

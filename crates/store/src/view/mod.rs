@@ -2,14 +2,16 @@
 
 mod deferred;
 mod insert;
+mod look_ahead;
 mod prefetch;
 mod read;
 mod tree;
 mod write;
 
 pub(crate) use deferred::Deferred;
+pub(crate) use look_ahead::{BYTES_PER_QUERY, LookAhead};
 use prefetch::OPS_PER_PREFETCH;
-pub(crate) use prefetch::stretches;
+pub(crate) use prefetch::{MAX_READ_AHEAD, stretches};
 pub(crate) use write::{MAX_CHANGES, Steps, decode_steps, encode_steps, take_field};
 pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
 
@@ -155,7 +157,7 @@ impl Snapshot {
         let read = async move {
             let mut answers = Vec::with_capacity(reads.len());
             for reads in reads.chunks(OPS_PER_PREFETCH) {
-                let _at_hand = self.0.prefetch([].into_iter(), reads.iter()).await;
+                let _at_hand = self.0.prefetch([].into_iter(), reads.iter(), None).await;
                 self.0.read(&Vec::from_iter(reads), &mut answers).await;
             }
             // `block_pruned` is for good, and another server or the next store may have the block.

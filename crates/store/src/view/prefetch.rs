@@ -5,6 +5,7 @@
 //! is fetched before the request runs.
 
 use super::View;
+use super::look_ahead::LookAhead;
 use crate::base::fetched::Retained;
 use crate::base::query::Query;
 use crate::keys::Search;
@@ -15,7 +16,7 @@ const MAX_QUERIES: usize = 4096;
 /// Bounds what is fetched for a request's writes, whose paths their trail goes on to keep.
 const MAX_WRITTEN_ITEMS: usize = 8192;
 /// What one request sends to the disk ahead of time. Its own batches of reads are no larger.
-const MAX_READ_AHEAD: usize = 512;
+pub(crate) const MAX_READ_AHEAD: usize = 512;
 /// The operations that are prefetched together.
 pub(super) const OPS_PER_PREFETCH: usize = 2048;
 
@@ -40,6 +41,7 @@ impl View {
         &self,
         writes: impl Iterator<Item = &'a Write> + Clone,
         reads: impl Iterator<Item = &'a Read>,
+        look_ahead: Option<&LookAhead>,
     ) -> Retained {
         let base = &self.block.storage.base;
         if base.searches_alone() {
@@ -50,23 +52,47 @@ impl View {
         }
         let mut queries = Vec::new();
         reads.for_each(|read| self.add_queries(read, &mut queries));
-        // A write changes its low leaves, so hashing will need the nodes beside their paths.
         let written = self.keys_to_look_up(writes.clone());
-        let to_change =
-            |(tree, key)| Query { with_path: true, ..Query::key(tree, Search::Low, key) };
         queries.extend(written.map(to_change).take(MAX_WRITTEN_ITEMS));
-        // Hashing new leaves needs the nodes beside the tree's end. Only the base's last stripe has
-        // any.
         for cursor in &self.cursors {
             let mut lists = writes.clone().flat_map(|write| &write.trees);
-            if let Some(end) = base.position_query(cursor.tree, self.block.size(cursor.tree), true)
+            if let Some(end) = self.beside_end(cursor.tree)
                 && let Some((_, items)) = lists.find(|(tree, _)| *tree == cursor.tree)
                 && !cursor.may_follow_published(&self.block, items)
             {
                 queries.push(end);
             }
         }
-        Box::pin(base.prefetch(&queries)).await
+        match look_ahead {
+            Some(look_ahead) => Box::pin(look_ahead.prefetch(base, &queries)).await,
+            None => Box::pin(base.prefetch(&queries)).await,
+        }
+    }
+
+    /// Adds what [`View::prefetch`] may ask for a request whose turn has yet to come.
+    pub fn add_later_queries<'a>(
+        &self,
+        writes: impl Iterator<Item = &'a Write>,
+        reads: impl Iterator<Item = &'a Read>,
+        with_keys: bool,
+        queries: &mut Vec<Query>,
+    ) {
+        reads.for_each(|read| self.add_queries(read, queries));
+        for (tree, items) in writes.flat_map(|write| &write.trees) {
+            let Ok(spec) = self.spec(*tree) else { continue };
+            queries.extend(self.beside_end(*tree).filter(|end| !queries.contains(end)));
+            if with_keys && spec.kind.is_indexed() {
+                let room = MAX_QUERIES.saturating_sub(queries.len());
+                let filled = items.iter().take(room).filter(|item| !item.is_empty());
+                queries.extend(filled.map(|item| to_change((*tree, item.key))));
+            }
+        }
+    }
+
+    /// Hashing new leaves needs the nodes beside the tree's end. Only the base's last stripe has
+    /// any.
+    fn beside_end(&self, tree: TreeId) -> Option<Query> {
+        self.block.storage.base.position_query(tree, self.block.size(tree), true)
     }
 
     /// Starts the reads of several writes, which would otherwise wait for the disk one after
@@ -82,9 +108,7 @@ impl View {
         }
         let mut queries = Vec::new();
         reads.take(MAX_READ_AHEAD).for_each(|read| self.add_queries(read, &mut queries));
-        for (tree, key) in written {
-            queries.push(Query { with_path: true, ..Query::key(tree, Search::Low, key) });
-        }
+        queries.extend(written.into_iter().map(to_change));
         queries.truncate(MAX_READ_AHEAD);
         self.block.storage.base.read_ahead(&queries).await;
     }
@@ -124,4 +148,9 @@ impl View {
         }
         (search != Search::Low && !key.is_zero()).then(|| Query::key(tree, search, key))
     }
+}
+
+/// A write changes its low leaves, so hashing will need the nodes beside their paths.
+fn to_change((tree, key): (TreeId, Field)) -> Query {
+    Query { with_path: true, ..Query::key(tree, Search::Low, key) }
 }

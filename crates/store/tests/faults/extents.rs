@@ -4,6 +4,7 @@ mod bad_disks;
 mod copies;
 mod dead_holder;
 mod fork_servers;
+mod look_ahead;
 mod migrating;
 mod moves;
 mod pins;

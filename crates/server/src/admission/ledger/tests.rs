@@ -318,3 +318,16 @@ fn windows_share_half_of_the_free_room_and_a_frozen_client_has_none() {
     assert_eq!(ledger.room_per_stream_bytes(FIRST), 0);
     assert!(ledger.room_per_stream_bytes(BUILDER) > MIB / 2);
 }
+
+#[test]
+fn spare_memory_ends_at_half_of_a_limit_and_while_any_claim_waits() {
+    let mut ledger = ledger();
+    while ledger.take_spare(FIRST, Use::Message, MIB) {}
+    let own = Level::Client(FIRST);
+    assert_eq!(ledger.held(own).total_bytes() / MIB, ledger.limit_bytes(own) / 2 / MIB);
+
+    assert!(ledger.take_spare(BUILDER, Use::Message, MIB));
+    let upload = Claim { usage: Use::Upload, ..response(SECOND, Class::Upload, 300 * MIB) };
+    assert_eq!([(); 2].map(|()| is_granted_at_once(&mut ledger, upload)), [true, false]);
+    assert!(!ledger.take_spare(BUILDER, Use::Message, MIB));
+}

@@ -27,7 +27,7 @@ fn block(number: u64) -> Vec<Op> {
     (0..WRITES).map(write).chain([Read::Roots.into()]).collect()
 }
 
-fn fork_as(store: &Store, name: &str) -> Fork {
+pub fn fork_as(store: &Store, name: &str) -> Fork {
     let mut fork = store.fork(None).unwrap();
     fork.set_owner(Owner::Committer(name.into())).unwrap();
     fork

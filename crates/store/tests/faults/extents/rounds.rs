@@ -7,7 +7,7 @@ use forkwood_trees::{Answer, Field, LeafIndex, Op, Read, SharedKeys, TreeId, Wri
 use futures::future::join_all;
 use std::time::Duration;
 
-const REQUESTS: u64 = 40;
+pub const REQUESTS: u64 = 40;
 pub const SHAPES: [(&str, KeyShape); 5] = [
     ("random", Field::from_noise),
     ("ascending", ascending),
@@ -17,7 +17,7 @@ pub const SHAPES: [(&str, KeyShape); 5] = [
 ];
 
 impl Site {
-    fn sum(&self, of: fn(HolderStats) -> u64) -> u64 {
+    pub fn sum(&self, of: fn(HolderStats) -> u64) -> u64 {
         self.fleet.up().into_iter().map(|id| of(self.fleet.holder(id).stats())).sum()
     }
 }
@@ -37,7 +37,7 @@ async fn key_at(store: &Store, tree: TreeId, index: u64) -> Field {
 }
 
 /// A write of new keys, and reads of every kind: old and recent, present and absent.
-async fn request(reference: &Store, shape: KeyShape, number: u64) -> Vec<Op> {
+pub async fn request(reference: &Store, shape: KeyShape, number: u64) -> Vec<Op> {
     let new = |n: u64| shape(1_000_000 + 100 * number + n);
     let write = Write::default().with(TreeId::NULLIFIERS, (0..20).map(new));
     let mut ops = vec![Op::from(write.with(TreeId::NOTES, (20..30).map(new)))];
@@ -140,7 +140,7 @@ async fn a_request_that_repeats_many_known_writes_sends_no_keys() {
     site.end().await;
 }
 
-fn nullifiers(keys: std::ops::Range<u64>) -> Op {
+pub fn nullifiers(keys: std::ops::Range<u64>) -> Op {
     Write::default().with(TreeId::NULLIFIERS, keys.map(|n| Field::from_noise(4_000_000 + n))).into()
 }
 
