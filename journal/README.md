@@ -43,6 +43,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [spread-base](spread-base.md) | How several servers share one copy of the base |
 | | [all-keys](all-keys.md), [one-round](one-round.md) | How a request waits for the holders once and not twice |
 | | [look-ahead](look-ahead.md) | How queued requests share a round that none of them waits for |
+| | [quickest-copy](quickest-copy.md) | When a server leaves its own copy, and when it asks two |
 | | [slow-holders](slow-holders.md) | How overload stays stable, and what does not shorten a round |
 | | [sliced-delivery](sliced-delivery.md) | How a published block reaches 48 servers, and what those without validators skip |
 | | [validators-before-the-block](validators-before-the-block.md) | Why validators asked the holders, and uploaded what was published |

@@ -7,6 +7,7 @@
 //! A holder is judged by the messages that it has, never by how long a round has queued here. So a
 //! long queue makes nobody ask twice, and overload does not feed itself.
 
+use super::pace::Pace;
 use super::round::{Errand, Round};
 use crate::base::Cut;
 use crate::base::manifest::StateDigest;
@@ -15,7 +16,7 @@ use crate::chain::Chain;
 use crate::peers::{Link, Request};
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -86,6 +87,7 @@ struct State {
     queues: [Queue; 2],
     failed_at: Option<Instant>,
     replied_at: Option<Instant>,
+    pace: Pace,
 }
 
 #[derive(Default)]
@@ -103,8 +105,12 @@ struct Queue {
 /// One message's rounds.
 type Batch = Vec<(Arc<Round>, Errand, Instant)>;
 
+pub(super) fn is_large(round: &Round) -> bool {
+    round.queries.len() >= LARGE_ROUND_QUERIES
+}
+
 fn lane_of(round: &Round) -> usize {
-    usize::from(round.queries.len() >= LARGE_ROUND_QUERIES)
+    usize::from(is_large(round))
 }
 
 impl State {
@@ -211,6 +217,9 @@ impl Batcher {
                 let average = &mut state.queues[lane].round_trip;
                 *average = (*average * 7 + round_trip) / 8;
                 state.replied_at = Some(now);
+                if lane == 0 {
+                    state.pace.note(now - sent_at, batch.len(), now);
+                }
             }
             let queue = &mut state.queues[lane];
             let at = queue.sent_at.iter().position(|&at| at == sent_at);
@@ -221,6 +230,10 @@ impl Batcher {
                 None => return,
             }
         }
+    }
+
+    pub fn pace(&self) -> MappedMutexGuard<'_, Pace> {
+        MutexGuard::map(self.state.lock(), |state| &mut state.pace)
     }
 
     pub fn health(&self, now: Instant) -> Health {

@@ -5,7 +5,7 @@
 //! ask them for the same again, in smaller rounds.
 
 use super::Reader;
-use super::batcher::{Batcher, Deadlines, Health, Wire};
+use super::batcher::{Batcher, Deadlines, Health, Wire, is_large};
 use super::round::Round;
 use super::routes::Routes;
 use crate::base::fetched::Answers;
@@ -139,7 +139,11 @@ impl Asking<'_> {
         let worst = if self.effort == Effort::Insist { Health::Down } else { Health::Doubtful };
         let earlier = Vec::from_iter(self.asked.iter().map(|asked| asked.batcher.holder));
         let (now, mut overdue_at) = (Instant::now(), None);
-        for (batcher, errand) in self.routes.choose(parts, &earlier, worst, now) {
+        let mut chosen = self.routes.choose(parts, &earlier, worst, now);
+        if earlier.is_empty() && !is_large(self.round) {
+            self.routes.add_seconds(&mut chosen, now);
+        }
+        for (batcher, errand) in chosen {
             let parts = errand.parts.clone();
             self.round.expect_reply();
             overdue_at = overdue_at.max(Some(batcher.ask(self.wire, self.round, errand, now)));

@@ -1,11 +1,14 @@
 //! A request waits for the holders once, and makes them read about one leaf for each key.
 
-use super::Site;
+use super::{BARE, Site};
 use crate::history::{History, KeyShape, ascending};
 use forkwood_store::{HolderStats, Options, Store};
 use forkwood_trees::{Answer, Field, LeafIndex, Op, Read, SharedKeys, TreeId, Write};
-use futures::future::join_all;
+use futures::future::{FutureExt, join_all};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+use tokio::time::sleep;
 
 pub const REQUESTS: u64 = 40;
 pub const SHAPES: [(&str, KeyShape); 5] = [
@@ -192,5 +195,32 @@ async fn holders_that_are_overloaded_are_asked_for_nothing_twice() {
     };
     join_all((0..32).map(write)).await;
     assert_eq!(store.stats().holder_rounds - before, 32 * 8);
+    site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_that_is_slow_and_never_overdue_loses_its_rounds_to_the_next_copy() {
+    let history = History::new(66, 30_000, 0, 1, Field::from_noise).await;
+    let site = Site::with_copies(history, 12, &[3, 4]).await;
+    let messages = Arc::new([3, 4].map(|_| AtomicU64::new(0)));
+    let counted = messages.clone();
+    *site.fleet.net.hook.lock() = Some(Arc::new(move |holder, _| {
+        counted.get((holder.0 as usize).wrapping_sub(3)).map(|it| it.fetch_add(1, Relaxed));
+        sleep(Duration::from_millis(if holder.0 == 3 { 60 } else { 20 })).map(Ok).boxed()
+    }));
+    // Each message has several rounds, so no tail of this machine's doubles them.
+    let chain = async |chain: u64| {
+        let (mut fork, mut expected) =
+            (site.stores[&BARE].fork(None).unwrap(), site.history.reference.fork(None).unwrap());
+        for index in (0..100).map(|n| LeafIndex(100 * n + chain)) {
+            let ops = [Read::Path { tree: TreeId::NOTES, index }.into()];
+            assert_eq!(fork.run(&ops).await, expected.run(&ops).await);
+        }
+    };
+    join_all((0..8).map(chain)).await;
+    messages.iter().for_each(|count| count.store(0, Relaxed));
+    join_all((0..8).map(chain)).await;
+    let [slow, quick] = messages.each_ref().map(|count| count.load(Relaxed));
+    assert!(slow > 0 && slow * 8 < quick, "{slow} and {quick} messages");
     site.end().await;
 }

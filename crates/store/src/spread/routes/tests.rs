@@ -1,0 +1,118 @@
+//! Chains of rounds to twelve copies of 13 holders with uneven delays, on a simulated clock.
+
+use super::*;
+use forkwood_trees::{ExtentId, ExtentLevel, TreeId};
+use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
+
+const WIDTH: u64 = 13;
+const COPIES: u64 = 12;
+const ROUNDS: u32 = 3000;
+
+struct Simulation {
+    routes: Routes,
+    now: Instant,
+    draws: u64,
+    /// The rounds in each message.
+    sharing: usize,
+}
+
+/// Means for a round.
+#[derive(Debug, Default)]
+struct Outcome {
+    ms: f64,
+    /// If it had gone to the own copy alone.
+    own_ms: f64,
+    messages: f64,
+    own_messages: f64,
+}
+
+impl Simulation {
+    fn new(sharing: usize) -> Self {
+        let cut = Cut::Extents(ExtentLevel::MAX);
+        let holder = |id| {
+            let extent = ExtentId { tree: TreeId::NOTES, number: (id % WIDTH) as u32 };
+            Holder::new(Batcher::new(ServerId(id), cut).into(), PartSet::from_iter([extent]), false)
+        };
+        let routes = Routes { cut, holders: (0..WIDTH * COPIES).map(holder).collect() };
+        Self { routes, now: Instant::now(), draws: 0, sharing }
+    }
+
+    /// A reply takes 2.5 to 3.5 ms, and what `extra_ms` makes of its holder and a random fraction.
+    fn run(&mut self, name: &str, extra_ms: impl Fn(u64, f64) -> f64) -> Outcome {
+        let Self { routes, now, draws, sharing } = self;
+        let mut draw = || {
+            *draws += 1;
+            xxh3_64(&draws.to_le_bytes()) as f64 / u64::MAX as f64
+        };
+        let mut delay_ms = |holder| 2.5 + draw() + extra_ms(holder, draw());
+        let all = routes.holders.iter().fold(PartSet::default(), |all, it| all.union(&it.parts));
+        let (mut outcome, weight) = (Outcome::default(), 1.0 / f64::from(ROUNDS));
+        for _ in 0..ROUNDS {
+            let mut chosen = routes.choose(&all, &[], Health::Down, *now);
+            routes.add_seconds(&mut chosen, *now);
+            let mut first_ms = [f64::INFINITY; WIDTH as usize];
+            for (batcher, _) in chosen {
+                let (holder, ms) = (batcher.holder.0, delay_ms(batcher.holder.0));
+                batcher.pace().note(Duration::from_secs_f64(ms / 1e3), *sharing, *now);
+                let first_ms = &mut first_ms[(holder % WIDTH) as usize];
+                *first_ms = first_ms.min(ms);
+                outcome.messages += weight;
+                outcome.own_messages += weight * f64::from(holder < WIDTH);
+            }
+            let ms = first_ms.into_iter().fold(0.0, f64::max);
+            outcome.ms += weight * ms;
+            outcome.own_ms += weight * (0..WIDTH).map(&mut delay_ms).fold(0.0, f64::max);
+            *now += Duration::from_secs_f64(ms / 1e3);
+        }
+        println!("{name}, {sharing} to a message: {outcome:.2?}");
+        outcome
+    }
+}
+
+#[test]
+fn a_server_keeps_to_its_own_copy_unless_another_is_much_quicker() {
+    let mut simulation = Simulation::new(1);
+    for outcome in [
+        simulation.run("even", |_, _| 0.0),
+        simulation.run("all slow", |_, _| 6.0),
+        simulation.run("a little further", |holder, _| 0.5 * f64::from(holder < WIDTH)),
+    ] {
+        // Trials add 3%, and a step looks like a tail for a moment.
+        assert!(outcome.own_messages > 12.9 && outcome.messages < 13.6, "{outcome:?}");
+    }
+}
+
+#[test]
+fn only_a_slow_holder_s_extents_move_and_they_come_back() {
+    for sharing in [1, 15] {
+        let mut simulation = Simulation::new(sharing);
+        let slow = simulation.run("one slow", |holder, _| 6.0 * f64::from(holder == 5));
+        assert!(slow.own_ms > 8.9 && slow.ms < 3.6, "{slow:?}");
+        assert!((11.9..12.2).contains(&slow.own_messages) && slow.messages < 13.5, "{slow:?}");
+        let both = simulation.run("its second too", |it, _| 6.0 * f64::from(it == 5 || it == 18));
+        assert!(both.ms < 4.2 && both.messages < 13.5, "{both:?}");
+        let well = simulation.run("well again", |_, _| 0.0);
+        assert!(well.own_messages > 12.8, "{well:?}");
+    }
+}
+
+#[test]
+fn a_distant_copy_is_left_for_the_next() {
+    let outcome = Simulation::new(1).run("far", |holder, _| 3.0 * f64::from(holder < WIDTH));
+    assert!(outcome.ms < 3.6 && outcome.messages < 13.5, "{outcome:?}");
+}
+
+#[test]
+fn long_tails_get_a_second_copy_while_they_last_unless_rounds_queue() {
+    let stall_ms = |draw| 8.0 * f64::from(draw < 0.1);
+    let mut simulation = Simulation::new(1);
+    let one = simulation.run("one tail", |holder, draw| f64::from(holder == 5) * stall_ms(draw));
+    assert!(one.ms < one.own_ms - 0.4 && one.messages < 14.5, "{one:?}");
+    let all = simulation.run("all tails", |_, draw| stall_ms(draw));
+    assert!(all.ms < 0.7 * all.own_ms, "{all:?}");
+    let after = simulation.run("tails gone", |_, _| 0.0);
+    assert!(after.messages < 13.7, "{after:?}");
+    let busy = Simulation::new(15).run("all tails", |_, draw| stall_ms(draw));
+    assert!(busy.messages < 13.5, "{busy:?}");
+}
