@@ -31,6 +31,7 @@ pub fn status(node: &HolderNode) -> ServerStatus {
         ("slices_refused", stats.slices_refused),
         ("repairs", stats.repairs),
         ("scrubs", stats.scrubs),
+        ("key_merges", stats.key_merges),
         ("keys_searched", stats.keys_searched),
         ("leaves_suggested", stats.leaves_suggested),
     ];

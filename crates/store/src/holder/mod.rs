@@ -101,6 +101,8 @@ pub struct HolderStats {
     pub has_suspects: bool,
     /// Finished passes of the scrub.
     pub scrubs: u64,
+    /// Merges of two levels of a key index.
+    pub key_merges: u64,
     /// Keys that it has searched an index for.
     pub keys_searched: u64,
     /// Leaves that the index suggested for those keys, and that then had to be read.
@@ -180,6 +182,7 @@ impl Holder {
             repairs: inner.repairs.load(Relaxed),
             has_suspects: !here.damage.lock().is_empty(),
             scrubs: inner.scrubs.load(Relaxed),
+            key_merges: here.key_merges.load(Relaxed),
             keys_searched: here.keys_searched.load(Relaxed),
             leaves_suggested: here.leaves_suggested.load(Relaxed),
         }
