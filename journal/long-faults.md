@@ -29,3 +29,15 @@ The script of the zone that came back and could not read the tip is now `lost_ho
 
 - [A fetch that began again and again](bugs/fetch-begins-below-the-floor.md). The planner's simulator had not shown it.
 - [A holder that could not start](bugs/holder-exits-without-its-own-file.md).
+
+## Planted bugs
+
+Five were tried, in one build in which a variable switched each on.
+
+| Planted | Caught as |
+|---|---|
+| A wrong slice is folded unchecked | 2,452 wrong answers in a run of 15 s |
+| A release before the successor is proved, with one copy | Needless errors, and two extents that stay unreadable |
+| Layers go without a quorum, with one copy | Every extent stays unreadable after hung disks |
+| The floor ignores pins | 27 forks that ended early |
+| A reader uses the reply of a holder that is behind | **Missed** in four runs, with old, full and hung disks. Our guess is that the map takes such a holder off the routes before a reader has dropped the layers. Its patch is not kept |
