@@ -21,14 +21,14 @@ export class NamedView extends View {
   /** @internal */
   constructor(
     genesis: Genesis,
-    private readonly state: Parent,
+    private readonly parent: Parent,
     private readonly route: Route,
   ) {
     super(genesis);
-    const head = encode(proto.ReadRequest, state);
+    const head = encode(proto.ReadRequest, parent);
     const send = (request: Request) =>
       route(async (link, maxLagMs) => {
-        if (state.proposal) link.checkHasProposals();
+        if (parent.proposal) link.checkHasProposals();
         const parts = [head, ...request.parts];
         const { answers } = await link.unary('Read', parts, proto.ReadResponse, maxLagMs);
         if (!request.settle(answers)) {
@@ -47,7 +47,7 @@ export class NamedView extends View {
     const form = proto.Get_Form.SHARED_VALUES;
     const value = { tree: this.genesis.id(tree), keys: pack(keys), form };
     const request = encode(proto.ReadRequest, {
-      ...this.state,
+      ...this.parent,
       ops: [{ op: { $case: 'get', value } }],
     });
     return this.route(async (link, maxLagMs) => {

@@ -31,7 +31,13 @@ async function plainGet(fork: Fork, tree: string, key: Buffer) {
 }
 
 /** Takes the same random steps on both, with `disturb` now and then, and commits the view. */
-async function compare(seed: string, view: ExecutorView, plain: Fork, disturb: () => unknown) {
+async function compare(
+  seed: string,
+  view: ExecutorView,
+  plain: Fork,
+  disturb: (plainsParent?: string) => unknown,
+) {
+  let plainsParent: string | undefined;
   const random = new Random(seed);
   // Few enough to repeat, with zero, the genesis's own and those of earlier blocks among them.
   const key = () => field(random.pick([0, 100, 5000]) + random.below(40));
@@ -98,6 +104,7 @@ async function compare(seed: string, view: ExecutorView, plain: Fork, disturb: (
       const [ours, theirs] = await Promise.all([view.seal(), plain.seal()]);
       assert.deepEqual(ours.trees, theirs.trees, seed);
       await client.commitProposal(ours.id);
+      plainsParent = theirs.id;
     },
     () =>
       view.dryRun([key()], async (state, slot) =>
@@ -106,7 +113,7 @@ async function compare(seed: string, view: ExecutorView, plain: Fork, disturb: (
   ];
   for (let step = 1; step <= 400; step++) {
     await random.pick(steps)();
-    if (step % 150 === 0) await disturb();
+    if (step % 150 === 0) await disturb(plainsParent);
   }
   const roots = await plain.roots();
   assert.deepEqual((await view.commit(undefined, roots)).trees, roots, seed);
@@ -165,7 +172,9 @@ test('any steps give the answers and roots of a plain fork, through evictions an
 test('and through the death of its servers', async () => {
   await using view = await ExecutorView.open(client, { cachedKeys: 5, itemsPerWrite: 3 });
   await using plain = await client.fork({ replayable: true });
-  await compare('deaths', view, plain, async () => {
+  await compare('deaths', view, plain, async (plainsParent) => {
+    // Its proposals are never committed, and an unpublished one is lost with its server.
+    if (plainsParent && plain.server === view.server) await client.publishProposal(plainsParent);
     await cluster.signal(view.server, 'SIGKILL');
     await view.roots();
     await cluster.up();

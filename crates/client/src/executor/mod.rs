@@ -99,7 +99,7 @@ impl ExecutorView {
         Ok(Self::of(client, ReplayableFork::open(client, block).await?, ViewOptions::default()))
     }
 
-    /// Forks a block whose header is at hand, as from a commit or [`Client::watch_tip`], and takes
+    /// Forks a block whose header is at hand, as from a commit or [`Client::subscribe_tip`], and takes
     /// no round trip: the fork opens beside the view's first reads.
     ///
     /// If it cannot be opened, or `base` is not that block's header, every call fails from then on.
