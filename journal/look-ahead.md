@@ -45,7 +45,7 @@ In the first run with the look-ahead, the host kept the machine's cores waiting 
 
 The cost is a tenth more searches. A look-ahead cannot tell which reads the writes before them will answer, and requests that overtake it ask again.
 
-Not measured: separate machines, the full peak, and a cold whole base. There the same list, cut to 512, goes to the disk, and only while the process meets thousands of cold pages a second.
+In these runs a publication still made its writes known to the validators' servers, and a stream's window could not grow. Not measured: separate machines, the full peak, and a cold whole base. There the same list, cut to 512, goes to the disk, and only while the process meets thousands of cold pages a second.
 
 ## What it leaves
 

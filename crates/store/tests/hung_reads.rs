@@ -3,10 +3,10 @@
 //! have their own, and take turns.
 
 use forkwood_disk::{Disk, Simulator};
-use forkwood_store::{Options, Store};
+use forkwood_store::{Options, Share, Store};
 use forkwood_trees::{AttemptId, Code, Field, Genesis, LeafIndex, Op, Read, Seed, TreeId, Write};
 use parking_lot::Mutex;
-use std::{path::Path, sync::mpsc, time::Duration};
+use std::{path::Path, sync::Arc, sync::mpsc, time::Duration};
 
 /// A little more than a commit has once it is proved.
 const PATIENCE: Duration = Duration::from_secs(12);
@@ -107,5 +107,35 @@ fn a_seal_and_a_snapshot_whose_cold_reads_hang_are_answered() {
 
         drop(hang);
         assert!(snapshot.read(&reads).await.iter().all(Result::is_ok));
+    });
+}
+
+#[test]
+fn only_a_cold_base_is_looked_ahead_to_and_no_earlier_request_waits_for_those_reads() {
+    on_a_store(async |store, write, hang_reads| {
+        let mut fork = store.fork(None).unwrap();
+        assert!(!fork.waits_for_base());
+        let leaf =
+            |n: u64| Op::from(Read::Leaf { tree: TreeId::NULLIFIERS, index: LeafIndex(16 * n) });
+        let reads = Vec::from_iter((0..500).map(leaf));
+        let churn = async {
+            while !fork.waits_for_base() {
+                drop(hang_reads());
+                fork.run(&reads).await;
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::time::timeout(5 * PATIENCE, churn).await.expect("it met too few cold pages");
+
+        let hang = hang_reads();
+        let (next, later, memory) = ([Read::Sizes.into()], vec![Op::from(write)], Arc::new(()));
+        let queued = |nth| (nth == 0).then(|| later.clone());
+        let reserve = |bytes| (bytes > 0).then(|| memory.clone());
+        fork.look_ahead(&Share::default(), &next, queued, reserve);
+        assert!(fork.run(&next).await[0].is_ok());
+        assert_eq!(Arc::strong_count(&memory), 2);
+        drop(hang);
+        assert!(fork.run(&later).await[0].is_ok());
+        assert_eq!(Arc::strong_count(&memory), 1);
     });
 }
