@@ -48,3 +48,28 @@ Each client hashes its record for replay, which has just the acknowledged change
 The record keeps the writes and not the match. A replay therefore uploads them; to try the match there too was not built.
 
 After a miss, only a run of twice its length is tried. To give up at once would lose the whole block to one reverted try, and never to give up would cost an unpublished block a round trip at each cut.
+
+## What is left of the old way
+
+**Known writes stay.** The default workload's validators read from their forks between 296 small writes, so they cannot hold those back. Without known writes the servers [receive 663 MB a slot](write-digests.md).
+A match for each small write would hash up to 2,048 steps a tree, and would serve no unpublished block (reasoned, not built). Known writes are also what a Rust view falls back on after a miss.
+
+**A publication's copy of the writes is deleted,** with the fork's list of them and the second encoding on each server. That costs the default workload the first readers' uploads again, as the last row shows.
+
+## Measured
+
+Three local servers, 2 million leaves and one builder, with `a7e07da` before and this change after, in turns. The machine's load was between 100 and 500, so the bytes count for more than the CPU, and slot times for nothing.
+
+| A slot, on all servers | Before | After |
+|---|---|---|
+| Transfers, 20 validators: CPU, s | 2.48, 2.34 | 2.25, 2.39 |
+| 820 validators: CPU, s | 5.58, 4.41 | 3.72, 3.86 |
+| **So each further validator, ms** | **3.9, 2.6** | **1.8, 1.8** |
+| Default workload: CPU, s | 11.2, 14.7, 14.2 | 12.5, 16.4, 14.3, 12.6 |
+| Default workload: received, and requests that were sent again | 45 to 46 MB, none | 54 to 56 MB, 0.8% |
+
+No match missed, and no answer was wrong. A third round of transfers did not finish under that load. The default workload's CPU is within its noise, but may be a few percent up; it needs a quiet machine.
+
+The roofline is 0.5 ms a validator, which is the sending of its key list's 290 kB. In a profile with 400 validators, matching is not among the servers' first 40 symbols.
+The largest costs on the threads that serve clients are fresh pages (0.3 ms a validator, if all are theirs), encoding the list's values anew (0.08), copies (0.06) and TLS (0.05). The rest is not explained.
+Sending one shared encoding of those values would be the next step.
