@@ -40,3 +40,12 @@ a thousand holders on one machine. The old design had 10,011 connections at 96 s
 | What is not there is not counted | `spread::a_holder_without_a_state…`, `…of_a_removed_voter_are_listed…`, `last_copies::a_dead_holders_parts…` | Their namesakes, on `extents.short` and `extents.unreadable` |
 | No removal sheds a copy unasked | Two tests in `spread` and three in `last_copies` | Their namesakes. Where the old command refused, the new one may move the data, so they check that it arrived. A dead holder no longer goes unasked either |
 | A holder takes no other's files, and `verify` notices a lost share | `volumes::nor_does_a_holder…`, `backup::a_holder_that_has_lost…` | The same, on `extents/` |
+
+An independent model tester compared these with their old forms, and restored two checks:
+
+| Lost | Restored in |
+|---|---|
+| A new server gets the names that only some config revokes. The heir revokes by command | `hosts::a_new_server_is_given_the_names…` |
+| Beside a removed voter, all five other servers fold. The heir looked only at the floor | `spread::a_removed_voter_that_is_left_running…` |
+
+The heir of `a_server_that_cannot_read_the_base…` has no server that cannot read. The new design's way to get there, [holders that nobody can call](bugs/holders-that-nobody-can-call.md), was a bug, and now has tests.

@@ -67,3 +67,15 @@ Two old safeguards had no counterpart.
 
 - **Layers were kept for a laggard though the disk was short.** They are now overdue once they take more than is spare.
 - **Commits were refused only if an extent's holders were silent.** With holders that answer but do not fold, or an extent that none has room for, layers could pile up to 32,768, and their keys are in memory. The limit is now twice the budget for pins.
+
+## The second check
+
+An independent model tester compared the tests above, and the fault tests on real processes, with their old forms. Three layouts had lost their test, and have it again:
+
+| Lost | Restored as |
+|---|---|
+| A *voter* with a full disk is passed over and catches up. The heir had only a follower | `so_is_a_full_voter` in `floor.rs` |
+| Servers with both roles are passed over under pauses and partitions | `faults::random_faults::servers_with_both_roles_that_the_floor_passes_…` |
+| Such servers lose power together with a follower that holds nothing | `faults::power_cuts::and_every_follower_that_holds_no_part` |
+
+The others are as strict, apart from the changed promises above, and from the seven layers that a floor which rises by batches may leave. `faults::growth` no longer runs `verify` itself, since its rig does.

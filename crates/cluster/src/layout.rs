@@ -198,6 +198,10 @@ impl Layout {
     ) -> Result<Member> {
         let (id, mut config) = (self.next_id()?, self.template(role)?);
         let member = Member { id, address, role };
+        if role == Role::Holder {
+            // The last holder's config lacks the voters that have been issued since.
+            config.members = self.template(Role::Voter)?.members;
+        }
         config.members.retain(|other| other.role == Role::Voter && other.address != member.address);
         config.members.push(member.clone());
         (config.id, config.listen) = (member.id, None);

@@ -25,6 +25,8 @@ pub enum Entry {
     SetLevel(ExtentLevel),
     /// The operator takes back an [`Entry::Retire`].
     Reinstate(ServerId),
+    /// [`Entry::Retire`], after which the operator may destroy the holder at once.
+    GiveUp(ServerId),
 }
 
 /// One decision of the planner.
@@ -63,7 +65,13 @@ impl Map {
             Entry::SetLevel(level) => self.level = *level,
             Entry::Retire(id) => self.retire(*id),
             Entry::Reinstate(id) => {
-                self.holders.entry(*id).and_modify(|holder| holder.is_retiring = false);
+                self.holders
+                    .entry(*id)
+                    .and_modify(|holder| (holder.is_retiring, holder.is_given_up) = (false, false));
+            }
+            Entry::GiveUp(id) => {
+                self.retire(*id);
+                self.holders.entry(*id).and_modify(|holder| holder.is_given_up = true);
             }
         }
         true
@@ -78,9 +86,17 @@ impl Map {
     }
 
     fn set(&mut self, settings: &[Setting]) {
+        let copies_before = self.settings.copies;
         settings.iter().for_each(|&setting| self.settings.set(setting));
+        if self.settings.copies >= copies_before {
+            return;
+        }
         for holding in self.extents.values_mut().flatten() {
             holding.copy.take_if(|copy| copy.0 >= self.settings.copies);
+            // A heartbeat counts for seconds after a crash, so those that stay must report anew.
+            if let (Some(_), Some(holder)) = (holding.copy, self.holders.get_mut(&holding.holder)) {
+                (holding.since, holder.version) = (self.version, self.version);
+            }
         }
     }
 
@@ -96,8 +112,10 @@ impl Map {
     pub(crate) fn change(&mut self, change: &Change) {
         match *change {
             Change::Join(id, ref site) => {
-                let is_retiring = self.holders.get(&id).is_some_and(|it| it.is_retiring);
-                let holder = Holder { site: site.clone(), is_retiring, version: self.version };
+                let before = self.holders.get(&id).map(|it| (it.is_retiring, it.is_given_up));
+                let (is_retiring, is_given_up) = before.unwrap_or_default();
+                let holder =
+                    Holder { site: site.clone(), is_retiring, is_given_up, version: self.version };
                 self.holders.insert(id, holder);
             }
             Change::Remove(id) => _ = self.holders.remove(&id),

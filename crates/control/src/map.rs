@@ -59,6 +59,8 @@ pub struct Holder {
     pub site: Site,
     /// Whether the operator has asked for its removal.
     pub is_retiring: bool,
+    /// Whether the operator has been told that it can be stopped, whatever it still has.
+    pub is_given_up: bool,
     /// When its holdings last changed, which is the version of its orders.
     pub version: Version,
 }
@@ -73,8 +75,8 @@ pub struct Holding {
     pub copy: Option<CopyId>,
     /// Whether it can be read.
     pub stage: Stage,
-    /// When it entered the map. A holder that has saved no version this new may yet obey an
-    /// earlier order to release the extent, so its word on it does not count.
+    /// When it entered the map, or `copies` last fell. A holder that has saved no version this new
+    /// may yet obey an earlier order to release the extent, or be dead, so its word does not count.
     pub since: Version,
 }
 

@@ -11,6 +11,7 @@ use std::{
 #[derive(Default)]
 pub struct Oversight {
     pub heartbeats: Heartbeats,
+    pub callers: Callers,
     /// Of each holder's last heartbeat to this server.
     pub figures: BTreeMap<ServerId, HolderFigures>,
     /// For each holder, as of the last plan.
@@ -41,5 +42,59 @@ impl Oversight {
         {
             self.expired = block;
         }
+    }
+}
+
+/// The holders that send heartbeats, and whether some voter can call each of them.
+#[derive(Default)]
+pub struct Callers {
+    all: BTreeMap<ServerId, Caller>,
+    round: usize,
+}
+
+struct Caller {
+    address: String,
+    /// Whether it has sent a heartbeat since it was last called. The dead are left alone.
+    is_heard: bool,
+    /// In a row.
+    missed_calls: u32,
+}
+
+impl Callers {
+    const MOST_MISSED_CALLS: u32 = 5;
+    /// Of those that took their last call.
+    const CALLS_PER_ROUND: usize = 8;
+
+    /// Returns whether its report counts. That of a holder which `is_new` to the map does only
+    /// once it has taken a call.
+    pub fn hear(&mut self, id: ServerId, address: &str, is_new: bool) -> bool {
+        let at_first = if is_new { Self::MOST_MISSED_CALLS } else { 0 };
+        let known = self.all.get(&id).filter(|it| it.address == address);
+        let missed_calls = known.map_or(at_first, |it| it.missed_calls);
+        self.all.insert(id, Caller { address: address.into(), is_heard: true, missed_calls });
+        !self.is_unreached(id)
+    }
+
+    pub fn is_unreached(&self, id: ServerId) -> bool {
+        self.all.get(&id).is_some_and(|it| it.missed_calls >= Self::MOST_MISSED_CALLS)
+    }
+
+    /// Whom to call in the next round, and where.
+    pub fn due(&mut self) -> Vec<(ServerId, String)> {
+        let rounds = self.all.len().div_ceil(Self::CALLS_PER_ROUND);
+        self.round += 1;
+        let mut due = Vec::new();
+        for (turn, (&id, it)) in (self.round..).zip(&mut self.all) {
+            if (it.missed_calls > 0 || turn % rounds == 0) && std::mem::take(&mut it.is_heard) {
+                due.push((id, it.address.clone()));
+            }
+        }
+        due
+    }
+
+    pub fn note_call(&mut self, id: ServerId, is_reached: bool) {
+        let note =
+            |it: &mut Caller| it.missed_calls = if is_reached { 0 } else { it.missed_calls + 1 };
+        self.all.entry(id).and_modify(note);
     }
 }

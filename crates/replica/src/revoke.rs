@@ -39,7 +39,8 @@ async fn member_named(node: &Host, name: &Revoked, name_in: NameIn) -> Option<Se
         name.names(&shown.map_or(format!("node-{id}"), |it| name_in(&it))).then_some(id)
     };
     let position = node.applier.position();
-    let holders = position.map.holders.keys().copied().filter(|&id| position.map.counts_on(id));
+    let kept = position.map.holders.iter().filter(|(_, it)| !it.is_given_up).map(|(&id, _)| id);
+    let holders = kept.filter(|&id| position.map.counts_on(id));
     let ids = BTreeSet::from_iter(position.members().map(|member| member.id).chain(holders));
     join_all(ids.into_iter().map(if_named)).await.into_iter().flatten().next()
 }

@@ -104,6 +104,9 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             encode(&node.applier.verdict_after(attempt, count).await?)
         }
         Request::Address => encode(&node.me.address),
+        Request::Reaches { id, address } => {
+            encode(&control::calling_back::reaches(node, id, &address).await)
+        }
         Request::ReachesHolders => encode(&node.progress.lock().reaches_holders),
         Request::Holdings => encode(&voter::Holdings::of(node)?),
         Request::ToLeader { question, leader_only } => {

@@ -8,11 +8,21 @@ use forkwood_trees::{ExtentId, ServerId};
 fn about_to_release() -> (World, ServerId, ExtentId) {
     let mut world = World::new(Layout::roomy(3, 1), 0);
     world.has_builders = false;
-    world.commit(&Entry::Set(vec![Setting::Copies(2)]));
+    lower_copies(&mut world, 2);
     plan(&mut world);
     let leaving = world.map.all_holdings().find(|(_, it)| it.stage == Stage::Leaving);
     let (extent, id) = leaving.map(|(extent, it)| (extent, it.holder)).unwrap();
     (world, id, extent)
+}
+
+/// The holders that stay say so, and the leader has yet to act on that.
+fn lower_copies(world: &mut World, copies: u8) {
+    world.commit(&Entry::Set(vec![Setting::Copies(copies)]));
+    for (id, orders) in world.situation().orders() {
+        world.holder(id).take(orders);
+        let heartbeat = world.heartbeat(id);
+        world.heartbeats.hear(id, heartbeat);
+    }
 }
 
 /// Lets the leader decide all that it can with no further news.
@@ -25,7 +35,7 @@ fn plan(world: &mut World) {
 #[test]
 fn a_plan_does_nothing_after_another_entry() {
     let mut world = World::new(Layout::roomy(3, 1), 0);
-    world.commit(&Entry::Set(vec![Setting::Copies(1)]));
+    lower_copies(&mut world, 1);
     let release = world.situation().plan().unwrap();
     world.commit(&Entry::Set(vec![Setting::Copies(3)]));
     let before = world.map.clone();
@@ -68,9 +78,9 @@ fn a_restored_cluster_repeats_no_release() {
 #[test]
 fn a_new_leader_releases_nothing_on_what_the_last_one_heard() {
     let mut world = World::new(Layout::roomy(3, 1), 0);
+    lower_copies(&mut world, 2);
     world.heartbeats.take_over();
     world.in_use().into_iter().for_each(|id| world.stop(id, HOUR));
-    world.commit(&Entry::Set(vec![Setting::Copies(2)]));
     for _ in 0..MINUTE / STEP {
         world.step();
         assert!(world.map.all_holdings().all(|(_, it)| it.stage == Stage::Serving));
@@ -85,7 +95,7 @@ fn the_floor_does_not_count_on_a_copy_that_the_same_entry_releases() {
     world.run_until(HOUR, |world| world.layers() >= crate::chain::BUDGET);
     world.holder(first).hung_until = u64::MAX;
     world.chain.commit(None);
-    world.commit(&Entry::Set(vec![Setting::Copies(1)]));
+    lower_copies(&mut world, 1);
     plan(&mut world);
     assert!(world.map.all_holdings().any(|(_, it)| it.stage == Stage::Leaving));
     assert_eq!(world.fewest_copies(|id| id == first), 1);

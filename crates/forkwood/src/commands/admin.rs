@@ -6,6 +6,7 @@ use crate::{output, progress};
 use anyhow::{Context, Result, ensure};
 use forkwood_client::proto::{Losses, Replacement, Settings};
 use forkwood_client::{AdminCommand, Client, Server};
+use forkwood_trees::{Code, Error};
 use std::{collections::BTreeMap, time::Duration};
 
 #[derive(clap::Subcommand)]
@@ -197,10 +198,11 @@ async fn set(
     }
     let overview = client.leaders_overview().await?;
     let copies = |values: &BTreeMap<String, String>| values.get("copies")?.parse::<u8>().ok();
+    let voters = overview.servers.iter().filter(|row| row.voter).count();
     let mut losses = Losses::default();
     if let (Some(from), Some(to @ 1..)) = (copies(&overview.settings), copies(&values))
         && to < from
-        && overview.spread.is_some()
+        && (overview.spread.is_some() || usize::from(to) < voters)
     {
         let consequence =
             format!("Each extent goes from {from} copies to {to}. The others are deleted.");
@@ -218,8 +220,8 @@ pub async fn take_out(
     command: AdminCommand,
     losses: Losses,
 ) -> Result<()> {
+    let mut told = None;
     if !losses.parts {
-        let mut told = None;
         let progress = |left| {
             if told.is_none() {
                 eprintln!("The move goes on if this is interrupted. Repeat the command to finish.");
@@ -230,7 +232,12 @@ pub async fn take_out(
         };
         client.retire(leaver, progress).await?;
     }
-    send_accepting(client, command, losses).await
+    let outcome = send_accepting(client, command, losses).await;
+    let error = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
+    if told.is_some() && error.is_some_and(|error| error.code == Code::InvalidArgument) {
+        send(client, AdminCommand::Reinstate(leaver)).await?;
+    }
+    outcome
 }
 
 fn takes_forks(client: &Client, id: u64) -> bool {

@@ -95,3 +95,15 @@ fn cluster_down_does_not_claim_to_stop_servers_that_it_cannot_find() {
     shell.ok("init --dir c --voters 127.0.0.1:1");
     shell.fails("cluster down --dir c", &["pid_file"]);
 }
+
+#[test]
+fn a_new_server_is_given_the_names_that_any_config_revokes() {
+    let shell = Shell::new();
+    shell.ok("init --dir c --voters 127.0.0.1:1 --followers 127.0.0.1:2");
+    for (file, name) in [("c/node-1/server.toml", "other"), ("c/node-2/server.toml", "thief")] {
+        shell.write(file, format!("revoked = [\"{name}\"]\n{}", shell.read(file)));
+    }
+    let said = shell.ok("issue server 127.0.0.1:3 --holder --zone 1 --offline --dir c");
+    let config = shell.read("c/node-3/server.toml");
+    assert!(["other", "thief"].iter().all(|it| said.contains(it) && config.contains(it)));
+}

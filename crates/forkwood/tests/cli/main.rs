@@ -11,6 +11,7 @@ mod directories;
 mod draining;
 mod export;
 mod extents;
+mod failing_holders;
 mod former_voters;
 mod gathering;
 mod greedy_clients;

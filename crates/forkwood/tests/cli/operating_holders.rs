@@ -1,6 +1,6 @@
 //! An operator looks at holders, stops them and removes them.
 
-use crate::support::{CLUSTER, Shell, eventually, http_get};
+use crate::support::{CLUSTER, Shell, eventually, free_addresses, http_get};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
 
@@ -127,4 +127,40 @@ fn a_voter_that_holds_is_replaced_only_once_its_extents_have_moved() {
     shell.ok("cluster add --dir c --voter --zone z --replace 5");
     shell.commit_blocks(CLUSTER, 1..=1);
     assert!(row(&shell, 6)["counters"]["held_extents"].as_u64() > Some(0));
+}
+
+#[test]
+fn fewer_copies_than_the_whole_bases_must_be_confirmed_before_any_holder_starts() {
+    let shell = Shell::with_cluster("");
+    shell.fails(&admin("set copies=1"), &["from 3 copies to 1", "not confirmed"]);
+    shell.ok(&admin("set copies=1 --yes"));
+}
+
+#[test]
+fn a_holder_whose_extents_were_given_up_counts_for_no_drain_and_can_be_revoked() {
+    let shell = three_holders();
+    shell.ok(&admin("remove 2 --drop-parts"));
+    shell.fails(&admin("drain 3"), &["has 1 of the 2 copies"]);
+    shell.ok(&admin("revoke node-2"));
+    shell.ok("cluster add --dir c --holder");
+    shell.until_spread_over(3..=5);
+}
+
+#[test]
+fn a_server_whose_removal_is_refused_stays_a_holder() {
+    let shell = Shell::with_cluster("--voters 1 --parts 2 --leaves 20000");
+    shell.fails(&admin("remove 1"), &["the last voter"]);
+    assert_eq!(row(&shell, 1)["retiring"], false);
+    shell.until_spread_over(1..=2);
+}
+
+#[test]
+fn a_holder_joins_though_every_voter_that_the_last_one_knew_has_been_replaced() {
+    let shell = three_holders();
+    shell.ok("cluster add --dir c --voter --replace 1");
+    let [address] = free_addresses();
+    shell.ok(&format!("issue server {address} --holder --zone 1 --dir c"));
+    assert!(shell.read("c/node-6/server.toml").contains("id = 5"));
+    let _holder = [shell.serve("c/node-6")];
+    eventually("it has joined", || row(&shell, 6)["ready"] == true);
 }

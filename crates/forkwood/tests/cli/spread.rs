@@ -246,7 +246,11 @@ fn a_removed_voter_that_is_left_running_holds_back_no_fold() {
     let shell = Shell::with_cluster("--parts 2 --history-blocks 2");
     shell.ok(&format!("admin remove 3 --drop-parts {CLUSTER}"));
     shell.commit_blocks(CLUSTER, 1..=20);
-    shell.until_dropped_to(12);
+    eventually("the others fold", || {
+        let status = shell.status();
+        let servers = status["servers"].as_array().into_iter().flatten();
+        servers.filter(|it| it["id"] != 3 && it["folded"].as_u64() >= Some(11)).count() == 5
+    });
 }
 
 #[test]

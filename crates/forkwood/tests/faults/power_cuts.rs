@@ -23,6 +23,12 @@ async fn so_does_every_holder_of_a_spread_base() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn and_every_follower_that_holds_no_part() -> Result<()> {
+    let options = LocalOptions { parts: 2, followers: 1, ..seeded(20_000) };
+    cut_power_to_all(Rig::new(options).await?).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn and_every_server_with_only_one_role() -> Result<()> {
     let options = LocalOptions { holders: 4, followers: 1, ..seeded(20_000) };
     cut_power_to_all(Rig::with_reserve(options, 0).await?).await

@@ -59,10 +59,19 @@ async fn followers_that_hold_no_part_break_no_promise() -> Result<()> {
     rig.finish(load).await.map(drop)
 }
 
-/// With so short a deadline, most of these faults get a server and its pins passed over.
 #[tokio::test(flavor = "multi_thread")]
 async fn servers_that_the_floor_passes_break_no_promise() -> Result<()> {
-    let options = LocalOptions { holders: 6, followers: 1, history_blocks: 3, ..seeded(20_000) };
+    pass_servers_over(LocalOptions { holders: 6, ..seeded(20_000) }).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_with_both_roles_that_the_floor_passes_break_no_promise() -> Result<()> {
+    pass_servers_over(LocalOptions { parts: 2, ..seeded(20_000) }).await
+}
+
+/// With so short a deadline, most of these faults get a server and its pins passed over.
+async fn pass_servers_over(spread: LocalOptions) -> Result<()> {
+    let options = LocalOptions { followers: 1, history_blocks: 3, ..spread };
     let rig = Rig::configured(options, |config| {
         (config.limits.lease_ms, config.limits.pin_deadline_ms) = (Some(1000), Some(1000));
     })

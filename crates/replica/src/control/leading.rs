@@ -1,6 +1,6 @@
 //! The leader's side: it hears the heartbeats, logs the planner's entries and gives the orders.
 
-use super::{chain::consider, overview};
+use super::{calling_back, chain::consider, overview};
 use crate::{
     codec::encode,
     consensus::{Action, Leadership, Submission},
@@ -29,6 +29,7 @@ pub async fn run(node: Arc<Host>) {
         tokio::select! {
             _ = watched::until(&node.leader, |now| *now != Some(leader)) => {}
             () = lead(&node, leader) => {}
+            () = calling_back::run(&node) => {}
         }
     }
 }
@@ -150,13 +151,22 @@ async fn note_folded(node: &Node, block: BlockNumber) -> Result<()> {
 fn hear(
     node: &Node,
     from: ServerId,
-    heartbeat: Heartbeat,
+    mut heartbeat: Heartbeat,
     figures: Option<HolderFigures>,
 ) -> Result<Briefing> {
     if let Heartbeat { fork_server: None, holder: Some(report) } = &heartbeat {
         check_may_hold(node, from, &report.site.address)?;
     }
+    let is_new = !node.applier.position().map.holders.contains_key(&from);
     let mut oversight = node.oversight.lock();
+    let unreached =
+        heartbeat.holder.take_if(|it| !oversight.callers.hear(from, &it.site.address, is_new));
+    if let (Some(report), None) = (unreached, heartbeat.fork_server) {
+        let address = report.site.address;
+        return Err(
+            Code::InvalidArgument.because(format!("no voter has reached it at {address} yet"))
+        );
+    }
     oversight.figures.extend(figures.map(|it| (from, it)));
     let mut briefing = oversight.briefings.get(&from).cloned().unwrap_or_default();
     briefing.leader = node.me.id;

@@ -1,5 +1,6 @@
 //! A fork server's part in spreading the base over holders. `forkwood_control` makes the decisions.
 
+pub mod calling_back;
 mod chain;
 pub mod leading;
 pub mod obeying;

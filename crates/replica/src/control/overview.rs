@@ -108,11 +108,15 @@ fn set_status(row: &mut ServerRow, status: Result<ServerStatus>) {
 async fn with_holders(node: &Node, mut overview: ClusterOverview) -> Result<ClusterOverview> {
     overview.leader = Some(node.me.id.0);
     let (figures, store) = (node.oversight.lock().figures.clone(), node.applier.store()?);
+    let mut unreached = Vec::from_iter(overview.servers.iter().map(|row| ServerId(row.id)));
+    unreached.retain(|&id| node.oversight.lock().callers.is_unreached(id));
     consider(node, move |now| {
         let health = now.health();
         for row in &mut overview.servers {
             let id = ServerId(row.id);
-            if row.only_holds {
+            if row.only_holds && unreached.contains(&id) {
+                set_status(row, Err(Code::Unavailable.because("no voter reaches its address")));
+            } else if row.only_holds {
                 set_status(row, last_heard(now, id, figures.get(&id)));
             }
             if let (Some(holder), Some(&count)) = (&mut row.holder, health.stranded.get(&id)) {

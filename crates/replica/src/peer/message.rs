@@ -7,7 +7,7 @@ use crate::{
     status::Order,
 };
 use forkwood_store::PublicationId;
-use forkwood_trees::{AttemptId, HeadHold};
+use forkwood_trees::{AttemptId, HeadHold, ServerId};
 use openraft::{
     alias::SnapshotMetaOf,
     raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse},
@@ -102,6 +102,8 @@ pub enum Request {
     Status,
     /// Tells a server that only holds whether it is about to be stopped: `()`.
     Drain { attempt: AttemptId, is_draining: bool },
+    /// Whether the receiver can call this holder: `bool`.
+    Reaches { id: ServerId, address: String },
 }
 
 /// A [`Request::Submit`] or [`Request::Append`] whose published blocks lack their steps.

@@ -60,7 +60,7 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
         AdminCommand::AddVoter { id, address } => (Some((id, address)), None),
         AdminCommand::Remove { id } if node.applier.position().only_holds(id) => {
             let check = || departures::check_is_emptied(node, id, order.accepted);
-            return change_map(node, &run, attempt, Entry::Retire(id), check).await;
+            return change_map(node, &run, attempt, Entry::GiveUp(id), check).await;
         }
         AdminCommand::Remove { id } => (None, Some(id)),
         AdminCommand::ReplaceVoter { old, new } if old == new.id || new.role != Role::Voter => {
@@ -231,7 +231,7 @@ async fn decide(
         return refuse(node, attempt, error).await;
     }
     if let Some(id) = change.remove.filter(|&id| node.applier.position().map.counts_on(id)) {
-        submit(node, Action::Control { attempt: None, entry: Entry::Retire(id) }).await?;
+        submit(node, Action::Control { attempt: None, entry: Entry::GiveUp(id) }).await?;
     }
     submit(node, Action::ChangeMembers { attempt, change: change.clone() }).await
 }

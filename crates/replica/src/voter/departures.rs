@@ -14,9 +14,12 @@ use std::collections::BTreeSet;
 /// Fails if the entry sheds copies unasked, names no holder, or starts a retirement that cannot end.
 pub async fn check_entry(node: &Node, entry: Entry, accepted: Losses) -> Result<()> {
     consider(node, move |now| match entry {
-        Entry::Set(settings) if now.map.is_in_use() && !accepted.parts => {
+        Entry::Set(settings) if !accepted.parts => {
             let has = now.map.settings.copies;
-            let lowers = settings.iter().any(|it| matches!(*it, Setting::Copies(to) if to < has));
+            // The first holders to start take the place of the voters' whole bases.
+            let voters = now.chain.voter_sets().into_iter().flatten().unique().count();
+            let sheds = |to| to < has && (now.map.is_in_use() || usize::from(to) < voters);
+            let lowers = settings.iter().any(|it| matches!(*it, Setting::Copies(to) if sheds(to)));
             let why = format!("is {has}, and a lower value deletes copies; that must be confirmed");
             Ok(BadSetting::unless(!lowers, "copies", why)?)
         }
@@ -75,6 +78,7 @@ async fn check_holder_may_stop(
     let twins = map.extents_of(id).flat_map(|it| map.holdings(it)).map(|it| it.holder);
     let twins = twins.unique().filter(|twin| *twin != id).collect();
     stopping.extend(unready(node, twins).await);
+    stopping.extend(map.holders.iter().filter(|(_, it)| it.is_given_up).map(|(&id, _)| id));
     consider(node, move |now| now.check_may_stop(id, &stopping)).await?
 }
 

@@ -5,7 +5,7 @@ use crate::harness::{Cluster, HISTORY_BLOCKS, sample};
 use crate::holders::{Running, spread};
 use forkwood_control::Entry;
 use forkwood_disk::Simulator;
-use forkwood_replica::{Phase, ReplicaConfig};
+use forkwood_replica::{AdminCommand, Phase, ReplicaConfig};
 use forkwood_trees::{AttemptId, BlockNumber, ExtentLevel, ServerId};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -104,6 +104,23 @@ async fn a_full_server_is_passed_over_by_the_budget_or_the_time_and_catches_up_o
         assert_catches_up(&cluster, &disk).await;
     };
     tokio::join!(run(by_budget, 2), run(by_time, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_is_a_full_voter() {
+    let (cluster, full) =
+        (Cluster::founded(3, 0, |it| it.store.pin_budget_layers = 2).await, FOLLOWER);
+    let disk = simulate(&cluster, full);
+    cluster.start_all(1..=3).await;
+    let small = Entry::SetLevel(ExtentLevel::MIN);
+    cluster.replica(VOTER).change_map(AttemptId(1), small).await.unwrap();
+    cluster.admin(VOTER, AdminCommand::HandOver { to: Some(VOTER) }).await.unwrap();
+    commit(&cluster, 2 * HISTORY_BLOCKS).await;
+    let _holders = spread(&cluster).await;
+    disk.set_full_under(Some(&cluster.data_dir(full)));
+    commit(&cluster, 16).await;
+    until_folded_but_for(&cluster, 2).await;
+    assert_catches_up(&cluster, &disk).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -65,6 +65,16 @@ impl Inner {
         self.set_aside(extent, Standing::Unusable(error))
     }
 
+    /// Open files outlive their directory, so no read notices its loss. The caller holds `work`.
+    pub(super) fn give_up_on_the_missing(&self) -> Result<()> {
+        for ExtentCopy { extent, place, .. } in self.copies(|it| it.standing == Standing::Good) {
+            if !self.files.has(extent, place) {
+                self.give_up_on(extent, Code::Corrupt.because("its directory is missing"))?;
+            }
+        }
+        Ok(())
+    }
+
     /// An index without extents would stay at its block, which may be of another chain.
     pub(super) fn discard_unused_indexes(&self) -> Result<()> {
         let served = self.here.held_parts();

@@ -18,6 +18,7 @@ impl Inner {
         let journal = &mut self.work.lock();
         let spooled = self.spool_slices(link, floor);
         self.confirm(link, floor)?;
+        self.give_up_on_the_missing()?;
         self.finish_fold(journal, Some(link))?;
         let good = || self.copies(|entry| entry.standing == Standing::Good).into_iter();
         let served = good().map(|copy| copy.extent).filter(|&extent| self.is_served(extent));
