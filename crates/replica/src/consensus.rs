@@ -3,7 +3,7 @@
 use crate::revoked::Revocations;
 use bytes::Bytes;
 use forkwood_store::{Candidate, Command};
-use forkwood_trees::{AttemptId, ServerId};
+use forkwood_trees::{AttemptId, BlockNumber, ServerId};
 use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -59,6 +59,11 @@ pub enum Action {
         attempt: Option<AttemptId>,
         entry: forkwood_control::Entry,
     },
+    /// An archive says how far back it reaches.
+    ArchivedFrom {
+        id: ServerId,
+        first: BlockNumber,
+    },
 }
 
 /// Adds a voter, removes a server of any kind, or both at once.
@@ -84,6 +89,7 @@ impl Action {
             Self::AddFollower { .. }
             | Self::RemoveFollower { .. }
             | Self::SetArchive { .. }
+            | Self::ArchivedFrom { .. }
             | Self::Revoke { .. } => None,
         }
     }

@@ -6,6 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 const NAMESAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const DECLARE_EVERY: Duration = Duration::from_secs(1);
 
 /// A follower joins by being started. Once removed, it stays out until it is started again.
 pub async fn enlist(node: &Arc<Host>) {
@@ -59,14 +60,36 @@ fn id_is_taken(node: &Host, address: &str) -> Error {
     ))
 }
 
-/// Returns once the log says rightly whether this member keeps an archive, or its store is closed.
-/// So no server forgets an archive that is down.
+/// Returns once the log says rightly whether this member keeps an archive, and from which block, or
+/// its store is closed. So no server forgets an archive that is down, or that runs without its volume.
 pub async fn declare_archive(node: &Host) {
-    let id = node.me.id;
-    while let Ok(is_archive) = node.applier.store().map(|store| store.is_archive())
-        && node.applier.position().archives.contains(&id) != is_archive
-        && submit(node, Action::SetArchive { id, is_archive }).await.is_err()
-    {
-        tokio::time::sleep(RETRY_PAUSE).await;
+    while let Some(news) = news_of_archive(node) {
+        if submit(node, news).await.is_err() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
     }
+}
+
+/// An archive gets older blocks from others while it runs.
+pub async fn keep_archive_declared(node: Arc<Host>) {
+    loop {
+        tokio::time::sleep(DECLARE_EVERY).await;
+        if node.progress.lock().current {
+            declare_archive(&node).await;
+        }
+    }
+}
+
+fn news_of_archive(node: &Host) -> Option<Action> {
+    let (id, store, position) = (node.me.id, node.applier.store().ok()?, node.applier.position());
+    if !position.followers.contains_key(&id) && position.voters.get_node(&id).is_none() {
+        return None;
+    }
+    let is_archive = store.is_archive();
+    if position.archives.contains(&id) != is_archive {
+        return Some(Action::SetArchive { id, is_archive });
+    }
+    let first = *store.archive()?.blocks.first()?.start();
+    let is_news = position.registry.archived_from.get(&id).is_none_or(|known| first < *known);
+    is_news.then_some(Action::ArchivedFrom { id, first })
 }

@@ -36,6 +36,8 @@ fn actions() {
     assert_stored_as(Action::SetArchive { id: ServerId(4), is_archive: true }, "040401");
     let names = ["b".to_owned().try_into().unwrap()].into_iter().collect();
     assert_stored_as(Action::Revoke { names, by: Some("a".into()) }, "05010162010161");
+    let first = forkwood_trees::BlockNumber(9);
+    assert_stored_as(Action::ArchivedFrom { id: ServerId(4), first }, "070409");
 }
 
 #[test]
@@ -112,4 +114,16 @@ fn a_stamp() {
     let with_registry = [&stamp, &b"\x11{\"revoked\":[\"b\"]}"[..]].concat();
     let revoked = Position::from_stamp(&with_registry).unwrap().registry.revoked;
     assert_eq!(Vec::from_iter(revoked.into_iter().map(String::from)), ["b"]);
+}
+
+#[test]
+fn only_a_leap_of_the_terms_skips_numbers() {
+    let in_term = |term| LogId::new(Leadership { term, node_id: ServerId(2) }, 9);
+    let skipped = |before, next| {
+        let mut position = Position::default();
+        position.last = Some(in_term(before));
+        position.numbers_skipped_by(in_term(next))
+    };
+    assert_eq!(skipped(3, 1_000_000_000), forkwood_trees::BlockNumber::LEAP);
+    assert_eq!(skipped(1_000_000_000, 1_000_000_001), 0);
 }

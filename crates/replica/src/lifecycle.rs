@@ -2,7 +2,7 @@
 
 use crate::{
     ReplicaConfig, Role, agreement, confirm, control, copy, directory, disk_watch,
-    enlist::{declare_archive, enlist},
+    enlist::{declare_archive, enlist, keep_archive_declared},
     feed, gossip,
     holder::Holding,
     node::{Node, blocking},
@@ -67,6 +67,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     node.spawn(gossip::run(node.shared.clone()));
     node.spawn(gossip::hail_lost_followers(node.shared.clone()));
     node.spawn(become_current(node.clone()));
+    node.spawn(keep_archive_declared(node.clone()));
     node.spawn(reserve::run(node.shared.clone()));
     node.spawn(watch_disk(node.shared.clone()));
     node.spawn(control::leading::run(node.clone()));

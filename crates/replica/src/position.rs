@@ -187,6 +187,11 @@ impl Position {
                 next.archives.extend(is_archive.then_some(id));
                 Cow::Owned(Command::Nothing)
             }
+            Some(&Action::ArchivedFrom { id, first }) => {
+                let oldest = next.registry.archived_from.entry(id).or_insert(first);
+                *oldest = first.min(*oldest);
+                Cow::Owned(Command::Nothing)
+            }
             Some(Action::Revoke { names, by }) => {
                 if by.as_ref().is_none_or(|by| self.registry.revoked.check(by).is_ok()) {
                     next.registry.revoked.add(names);
@@ -221,6 +226,7 @@ impl Position {
         next.followers.retain(|id, _| next.voters.get_node(id).is_none());
         next.archives
             .retain(|id| next.followers.contains_key(id) || next.voters.get_node(id).is_some());
+        next.registry.archived_from.retain(|id, _| next.archives.contains(id));
         (next, command)
     }
 

@@ -1,8 +1,9 @@
 //! What the log has decided about the cluster, beyond who its members are.
 
 use crate::{revoked::Revocations, voter_sets::VoterSets};
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// It ends a stamp as JSON, so a new field needs no migration: older stamps give it its default.
 /// A stamp is saved again from its start to its last changed byte, so fields should change seldom.
@@ -12,6 +13,12 @@ pub struct Registry {
     /// Up to the last change of members. `Position::voter_sets` adds the present ones.
     pub voter_sets: VoterSets,
     pub revoked: Revocations,
+    /// The oldest block that each archive has ever had.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub archived_from: BTreeMap<ServerId, BlockNumber>,
+    /// Whether a restore has given blocks other numbers than the log knows them by.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_renumbered: bool,
 }
 
 impl Registry {

@@ -90,3 +90,36 @@ fn a_dead_holders_extents_are_short_also_for_a_leader_that_has_never_heard_it() 
     shell.until_spread_over(4..=6);
     holder.wait().unwrap();
 }
+
+/// The last server is the only archive, and is killed once it alone has the first blocks.
+fn killed_archive(voters: u64) -> Shell {
+    let shell = Shell::with_cluster(&format!("--voters {voters} --archives 1 --history-blocks 2"));
+    shell.commit_blocks(CLUSTER, 1..=6);
+    (1..=voters + 1).for_each(|id| until_status(&shell, id, "folded", json!(5)));
+    shell.kill(&format!("c/node-{}/pid", voters + 1));
+    shell
+}
+
+#[test]
+fn an_archive_that_runs_without_its_volume_is_not_taken_for_an_empty_one() {
+    let shell = killed_archive(1);
+    std::fs::rename(shell.path("c/node-2/data"), shell.path("unmounted")).unwrap();
+    let mut archive = shell.serve("c/node-2");
+    until_status(&shell, 2, "ready", json!(true));
+    shell.fails(&format!("admin remove 2 {CLUSTER}"), &["not mounted", "block 0"]);
+    shell.ok(&format!("admin remove 2 --drop-history {CLUSTER}"));
+    archive.wait().unwrap();
+}
+
+#[test]
+fn an_archive_that_has_become_a_voter_keeps_its_history_too() {
+    let shell = killed_archive(3);
+    let path = shell.path("c/node-4/server.toml");
+    let config = std::fs::read_to_string(&path).unwrap().replace("archive = true\n", "");
+    std::fs::write(&path, config.replace("\"follower\"", "\"voter\"")).unwrap();
+    let config = forkwood_server::ServerConfig::read_upgraded(&path).unwrap();
+    let mut voter = shell.serve("c/node-4");
+    shell.ok(&format!("admin add-voter 4 {} {CLUSTER}", config.member().unwrap().address));
+    shell.fails(&format!("admin remove 4 {CLUSTER}"), &["has old blocks", "block 0"]);
+    voter.wait().unwrap();
+}

@@ -43,8 +43,10 @@ pub async fn check(
     accepted: Losses,
 ) -> Result<()> {
     let position = node.applier.position();
-    // Only a follower can be an archive.
-    if !is_migrating(node) && !position.followers.contains_key(&leaver) {
+    // A follower is listed before it has said whether it is an archive.
+    let may_archive =
+        position.followers.contains_key(&leaver) || position.archives.contains(&leaver);
+    if !is_migrating(node) && !may_archive {
         return Ok(());
     }
     let ask = async |id| match id == node.me.id {
@@ -56,11 +58,18 @@ pub async fn check(
     let staying = Vec::from_iter(staying.into_iter().flatten());
     let refuse = |why| Err(Code::InvalidArgument.because(format!("server {leaver} {why}")));
 
-    let all = position.archives.contains(&leaver).then_some(BlockNumber(0)..=window_start);
-    let archived = answer.as_ref().map_or(all.as_slice(), |it| &it.archived);
-    let lost = first_block_lost(archived, &staying).filter(|block| *block < window_start);
+    let (has, archived) = match (&answer, position.registry.archived_from.get(&leaver)) {
+        (None, _) => {
+            let all = position.archives.contains(&leaver).then_some(BlockNumber(0)..=window_start);
+            ("does not answer, and may have", Vec::from_iter(all))
+        }
+        (Some(shown), Some(first)) if !shown.archived.iter().any(|it| it.contains(first)) => {
+            ("has had, maybe on a volume that is not mounted now,", vec![*first..=window_start])
+        }
+        (Some(shown), _) => ("has", shown.archived.clone()),
+    };
+    let lost = first_block_lost(&archived, &staying).filter(|block| *block < window_start);
     if let Some(block) = lost.filter(|_| !accepted.history) {
-        let has = if answer.is_some() { "has" } else { "does not answer, and may have" };
         return refuse(format!(
             "{has} old blocks that no other sound archive shows, such as block {block}; wait until \
              another has copied them, or give them up for good with --drop-history"
