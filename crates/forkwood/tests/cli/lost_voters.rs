@@ -66,3 +66,27 @@ fn a_second_command_beside_a_restored_data_directory_gives_no_number_twice() {
     shell.ok("cluster up --dir c");
     assert_eq!(shell.json(&format!("tip {CLUSTER} --json")), tip);
 }
+
+/// Voters 1 and 2 are put back as whole machines, so only the follower can tell.
+#[test]
+fn the_command_is_refused_while_a_follower_has_blocks_that_the_voters_lack() {
+    let shell = Shell::with_cluster("--followers 1");
+    shell.commit_blocks(CLUSTER, 1..=1);
+    shell.ok("cluster down --dir c");
+    let machines = ["node-1", "node-2"].map(|name| [shell.path("c").join(name), shell.path(name)]);
+    for paths in &machines {
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    }
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 2..=2);
+    eventually("the follower has it", || shell.status()["servers"][3]["tip"] == 2);
+    (1..=3).for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
+    for [machine, snapshot] in machines {
+        std::fs::remove_dir_all(&machine).unwrap();
+        std::fs::rename(snapshot, machine).unwrap();
+    }
+
+    let servers = start_waiting(&shell, [1, 2], "[3] have not answered");
+    shell.fails(&format!("admin lost 3 {CLUSTER} --yes"), &["server 4 has", "`forkwood restore`"]);
+    kill(servers);
+}

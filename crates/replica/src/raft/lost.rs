@@ -9,9 +9,11 @@ use super::{
     survey::{self, Floor, Heard, Standing},
 };
 use crate::{
-    consensus::Vote,
+    applier::Digest,
+    consensus::{LogId, Vote},
     node::Node,
     peer::{Lane, Request},
+    store_peers::learn_members,
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::{join_all, try_join_all};
@@ -37,6 +39,8 @@ pub async fn declare(
     if lost.is_empty() {
         return Err(refused("no voter is named".into()));
     }
+    // Asked first, so that a sound majority has this entry by the time that it answers.
+    let furthest = furthest_applied(node, run, lost).await;
     let first = hear_all(node, run).await;
     let vote = survey::fence(&first, lost).map_err(refused)?;
     // A repeat must not depose the leader that the first has made possible.
@@ -46,6 +50,13 @@ pub async fn declare(
     }
     if first.values().any(|standing| !runs.contains(&standing.run)) {
         return Err(restarted());
+    }
+    if let Some((_, id)) = furthest.filter(|(entry, _)| Some(*entry) > longest) {
+        return Err(refused(format!(
+            "server {id} has committed entries that all the voters that answer lack, so those that \
+             are silent or have lost data are no minority. If they cannot be brought back, {}",
+            survey::RESTORE
+        )));
     }
 
     tracing::warn!(?lost, "an operator says that these voters are lost; fencing them off");
@@ -63,6 +74,27 @@ pub async fn declare(
         ask(node, *id, request, async { resume(run, standing.run, floor) }).await
     };
     join_all(first.iter().map(resume_one)).await.into_iter().collect()
+}
+
+/// The newest entry that another member has applied. A follower has no vote, but may be the only
+/// one to show that voters have gone back in time.
+async fn furthest_applied(
+    node: &Node,
+    run: &Incarnation,
+    lost: &BTreeSet<ServerId>,
+) -> Option<(LogId, ServerId)> {
+    let answering = Vec::from_iter(run.answers.lock().keys().copied());
+    learn_members(node, answering).await;
+    let members = node.roster.members(&node.applier.position(), &node.config);
+    let others =
+        members.iter().map(|it| it.id).filter(|id| *id != node.me.id && !lost.contains(id));
+    let others = Vec::from_iter(others);
+    let request = &Request::Digest { applied: u64::MAX };
+    let ask = |id| async move {
+        let digest = node.links.call::<Option<Digest>>(id, Lane::Control, request, probe::TIMEOUT);
+        Some((digest.await.ok()??.last?, id))
+    };
+    join_all(others.into_iter().map(ask)).await.into_iter().flatten().max()
 }
 
 async fn hear_all(node: &Node, run: &Incarnation) -> Heard {

@@ -74,7 +74,7 @@ type VoterSet = BTreeSet<ServerId>;
 
 /// No server has this id, so a vote for it elects no one.
 const NOBODY: ServerId = ServerId(0);
-const RESTORE: &str = "`forkwood restore` founds a new cluster from the data that is left";
+pub const RESTORE: &str = "`forkwood restore` founds a new cluster from the data that is left";
 
 /// At least what the voter can have promised. It takes this vote as its own, and until its log
 /// is this long it does not campaign and votes only for candidates whose log is.
