@@ -25,6 +25,7 @@ pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Co
         return Ok((if next.series() > 0 { before } else { position }, Command::Nothing));
     }
     if !config.has_new_authority {
+        check_retires_all(config, &before)?;
         position.registry.revoked = before.registry.revoked.clone();
     }
     if keeps_holders(&before) {
@@ -40,6 +41,23 @@ pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Co
     ));
     position.founding = blake3::hash(&origin).as_bytes()[..position.founding.len()].to_vec();
     Ok((position, Command::SkipNumbers { count: leap(next, config.cluster.as_bytes())? }))
+}
+
+/// `init --keep-authority` revokes the servers from 1 to the last that its directory knows. A later
+/// one would still be admitted, and may share its name with a new one.
+fn check_retires_all(config: &ReplicaConfig, before: &Position) -> Result<()> {
+    let revokes =
+        |id: u64| config.revocations.borrow().revoked.check(&format!("node-{id}")).is_err();
+    let members = before.members().map(|member| member.id).chain(before.removed_voters());
+    match members.chain(before.map.holders.keys().copied()).max() {
+        Some(last) if revokes(1) && !revokes(last.0) => Err(Code::InvalidArgument.because(format!(
+            "the cluster `{}` has had server {last}, which this config does not revoke. Run `init` \
+             again, with --keep-authority of that cluster's newest directory. If that is lost, first \
+             write {last}, or any higher id that was issued, to authority/last-id in an older one",
+            before.cluster
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// A restore says so by leaving the new cluster's first map in the stamp.

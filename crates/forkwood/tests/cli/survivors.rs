@@ -3,7 +3,7 @@
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_client::{ClientConfig, TlsFiles};
 use forkwood_disk::Moment;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::process::Child;
 
 const NEW: &str = "--cluster new/client.toml";
@@ -147,4 +147,33 @@ fn a_kept_authority_admits_the_old_clients_but_no_revoked_one_and_no_old_server(
     let _fresh = refound(&shell, "fresh", &voters::<1>(), "c/node-3/data");
     shell.ok("issue client leaked --role reader --dir fresh");
     shell.ok("tip --cluster fresh/clients/leaked/client.toml");
+}
+
+#[test]
+fn an_authority_is_not_kept_from_a_directory_that_does_not_know_all_the_old_servers() {
+    let shell = Shell::with_cluster("--voters 1");
+    kill_after(&shell, 1, 0);
+    let keeping = |dir| format!("{} --keep-authority {dir}", voters::<1>());
+    let _second = refound(&shell, "new", &keeping("c"), "c/node-1/data");
+    shell.ok(&format!("backup {NEW} --to saved"));
+
+    shell.ok(&format!("init --dir wrong {}", keeping("c")));
+    shell.ok("restore --from saved --config wrong/node-2/server.toml");
+    shell.fails("found --config wrong/node-2/server.toml", &["server 2", "--keep-authority"]);
+    let _third = refound(&shell, "right", &keeping("new"), "saved");
+}
+
+#[test]
+fn an_archive_that_is_behind_the_furthest_survivor_gives_the_blocks_of_its_window_too() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 4");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    let reads = Vec::from_iter((0..=7).map(|block| json!({"op": "roots", "block": block})));
+    let roots = shell.script(CLUSTER, &reads);
+    kill_after(&shell, 2, 8);
+    shell.ok(&format!("rewind --to 7 --yes {CLUSTER}"));
+    shell.commit_blocks(CLUSTER, 9..=20);
+    kill_after(&shell, 1, 20);
+    shell.ok("restore --from c/node-1/data c/node-2/data --data gathered");
+    assert_eq!(shell.script("--data gathered", &reads), roots);
+    shell.ok("verify --data gathered");
 }

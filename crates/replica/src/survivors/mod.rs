@@ -70,6 +70,13 @@ impl Survivors {
         // As in an election: no other log has a committed entry that this one lacks.
         let newest = logs.into_iter().max_by_key(|log| log.entries.last().map(|last| last.log_id));
         let mut committed = newest.map_or_else(Vec::new, |log| log.entries);
+        if position.registry.is_renumbered && !committed.is_empty() {
+            return Err(Code::InvalidArgument.because(format!(
+                "an earlier restore has renumbered blocks in {}, so the log that goes on from them \
+                 does not fit; name the directories that it was restored from in its place",
+                stores[furthest].0.display()
+            )));
+        }
         let count = committed.iter().position(|entry| Some(entry.log_id) == known);
         let in_doubt = committed.split_off(count.map_or(0, |last| last + 1));
         Ok(Self { furthest, position, committed, in_doubt })
@@ -112,6 +119,7 @@ impl Survivors {
             let first = store.chain().next_number;
             let ends = (&position.cluster, position.last, in_doubt.last().map(|last| last.log_id));
             let leap = succession::leap(first, &codec::encode(&ends))?;
+            position.registry.is_renumbered = true;
             store
                 .apply(position.stamp(), &Command::SkipNumbers { count: leap }, &NoPeers)
                 .await??;

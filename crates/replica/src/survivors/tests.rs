@@ -94,3 +94,17 @@ async fn another_clusters_server_and_a_damaged_log_are_refused() {
         .unwrap();
     assert_eq!(refusal("c"), Some(Code::Corrupt));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_log_is_applied_to_a_state_whose_blocks_have_other_numbers_by_now() {
+    let commits = candidates(1..4).await.into_iter().map(|it| (1, Command::Commit(it)));
+    let commits = Vec::from_iter(commits);
+    let (early, late) = (voter(commits[..2].into()).await, voter(commits).await);
+    let (gathered, dir) = new_store();
+    Survivors::read(&[(early.path(), stamp("c"))]).unwrap().apply_to(&gathered).await.unwrap();
+    let refusal = |voter: &TempDir| {
+        let stores = [(dir.path(), gathered.stamp()), (voter.path(), stamp("c"))];
+        Survivors::read(&stores).err().map(|error| error.code)
+    };
+    assert_eq!((refusal(&early), refusal(&late)), (None, Some(Code::InvalidArgument)));
+}

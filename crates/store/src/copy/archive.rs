@@ -51,7 +51,8 @@ pub async fn copy_archive(
 ) -> Result<bool> {
     let (dir, options) = (dir.to_owned(), options.clone());
     with_link(peers, move |link| {
-        let offers = Offer::ask_all(link)?;
+        let mut offers = Offer::ask_all(link)?;
+        offers.iter_mut().for_each(|offer| offer.includes_window = true);
         if offers.is_empty() {
             return Ok(false);
         }
@@ -75,6 +76,8 @@ pub(crate) struct Offer {
     link: Link,
     donor: ServerId,
     span: LentSpan,
+    /// Whether to ask for later layers too. A stopped donor never moves its window into a span.
+    includes_window: bool,
 }
 
 impl Offer {
@@ -84,7 +87,8 @@ impl Offer {
         let ask = |donor| {
             let spans = link.ask::<Vec<LentSpan>>(donor, &Request::Archive(ArchiveRequest::Spans));
             let link = link.clone();
-            let offer = move |span| Self { link: link.clone(), donor, span };
+            let offer =
+                move |span| Self { link: link.clone(), donor, span, includes_window: false };
             async move { spans.await.map(|spans| Vec::from_iter(spans.into_iter().map(offer))) }
         };
         let asked = join_all(link.peers.ids().into_iter().map(ask));
@@ -198,7 +202,7 @@ impl ArchiveCopy<'_> {
         })
     }
 
-    fn take_base(&self, Offer { link, donor, span: lent }: &Offer) -> Result<Held> {
+    fn take_base(&self, Offer { link, donor, span: lent, .. }: &Offer) -> Result<Held> {
         let files = lent.files.as_ref().map_err(Clone::clone)?;
         let layers = self.layers_between(lent.origin, lent.first)?.ok_or_else(|| {
             Code::Corrupt.because(format!("the archive of server {donor} is of another chain"))
@@ -283,7 +287,9 @@ impl ArchiveCopy<'_> {
                 Err(error) => outcome = Err(error),
             }
         }
-        outcome
+        let windows = self.offers.iter().filter(|it| it.includes_window && it.span.last < block);
+        let mut pulled = windows.filter_map(|it| pull_layer(&it.link, it.donor, block).ok());
+        pulled.find(|it| it.check_belongs_to(header).is_ok()).map_or(outcome, |it| Ok(Some(it)))
     }
 
     pub fn header(&self, block: BlockNumber) -> Result<Arc<Header>> {

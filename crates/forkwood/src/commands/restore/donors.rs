@@ -8,7 +8,8 @@ use forkwood_replica::{Renumbered, Survivors};
 use forkwood_store::{
     ChainSummary, Floor, Holder, Options, RAFT, RAFT_LOG, Store, SurvivingLeaves, restore_state,
 };
-use forkwood_trees::{Code, Error, ExtentLevel};
+use forkwood_trees::{BlockNumber, Code, Error, ExtentLevel, Header};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 pub struct Donors {
@@ -176,9 +177,27 @@ impl Donors {
         let restored =
             restore_state(dir, options, self.stores.clone(), move |bytes| bar.inc(bytes));
         let restored = restored.await.map_err(|error| self.explain(error))?;
-        if let Some(history) = history {
-            check_has_history(Store::open(dir, options.clone())?, &history.blocks)?;
+        if history.is_some() {
+            check_has_history(Store::open(dir, options.clone())?, &self.archived()?)?;
         }
         Ok(restored)
+    }
+
+    /// The blocks of all the sound histories, but for those that were dropped after one had stopped.
+    fn archived(&self) -> Result<Vec<RangeInclusive<BlockNumber>>> {
+        let mut blocks = Vec::new();
+        for store in &self.stores {
+            let Some(history) = store.archive().filter(|it| it.damage.is_none()) else { continue };
+            let mut last = store.tip();
+            while last.height.0 > 0 && !self.is_canonical(&last)? {
+                last = store.header(last.parent)?;
+            }
+            blocks.extend(history.blocks.iter().map(|it| *it.start()..=last.number.min(*it.end())));
+        }
+        Ok(blocks)
+    }
+
+    fn is_canonical(&self, block: &Header) -> Result<bool> {
+        Ok(self.furthest().canonical_at(block.height)?.is_some_and(|it| it.number == block.number))
     }
 }
