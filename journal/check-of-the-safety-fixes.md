@@ -36,4 +36,4 @@ Not attacked: the TypeScript client, a spread base, and cut links.
 ## What it found
 
 [A removal](bugs/removal-sheds-unshown-history.md), [`admin lost`](bugs/lost-ignores-followers.md), [a kept authority](bugs/authority-kept-from-an-old-directory.md), and restores
-[beside an archive](bugs/restore-lacks-an-archives-window.md) or [a gathered state](bugs/log-applied-to-renumbered-blocks.md).
+[beside an archive](bugs/restore-lacks-an-archives-window.md) or [a gathered state](bugs/log-applied-to-renumbered-blocks.md). Earlier voters also [stopped a later one](bugs/earlier-voters-stop-a-later-one.md).

@@ -9,6 +9,7 @@ use crate::{
     node::{Node, blocking},
     peer::{Lane, Request},
     relay,
+    roster::Roster,
 };
 use forkwood_store::HOW_TO_EMPTY;
 use forkwood_trees::{Code, Error, Result, ServerId};
@@ -85,7 +86,12 @@ async fn watch(node: &Node) -> Finding {
         {
             continue;
         }
-        let ask = |id| async move { (id, agrees_with(node, id).await) };
+        let ask = |id| async move {
+            match agrees_with(node, id).await {
+                Some(false) if !may_contradict(node, id).await => (id, None),
+                answer => (id, answer),
+            }
+        };
         match judge(&join_all(position.voters.voter_ids().map(ask)).await) {
             Finding::Agrees => tied_rounds = 0,
             Finding::Tied(_) if tied_rounds < MOST_TIED_ROUNDS => tied_rounds += 1,
@@ -111,6 +117,13 @@ async fn agrees_with(node: &Node, peer: ServerId) -> Option<bool> {
     let own =
         node.applier.digest_up_to(theirs.applied).filter(|it| it.applied == theirs.applied)?;
     Some(own == theirs)
+}
+
+/// A peer that has gone back to before this voter was added is the one that must give way.
+async fn may_contradict(node: &Node, peer: ServerId) -> bool {
+    let (me, position) = (node.me.id, node.applier.position());
+    let roster = node.links.call::<Roster>(peer, Lane::Control, &Request::Roster, PEER_TIMEOUT);
+    !position.is_voter(me) || roster.await.is_ok_and(|it| !it.is_from_before_voter(me, &position))
 }
 
 /// Compares with committed voters that this server has only been told of. They may be too far ahead

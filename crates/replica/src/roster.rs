@@ -39,6 +39,12 @@ impl Roster {
         }
     }
 
+    /// Whether its voters are earlier than those of `position`, and lack `id`.
+    pub fn is_from_before_voter(&self, id: ServerId, position: &Position) -> bool {
+        self.membership < position.membership()
+            && !self.members.iter().any(|it| it.id == id && it.role == Role::Voter)
+    }
+
     /// Of what a holder uses, which most entries leave as it is.
     pub fn digest(&self) -> [u8; 32] {
         blake3::hash(&codec::encode(&(&self.members, &self.archives, &self.revoked))).into()

@@ -112,3 +112,25 @@ async fn a_leader_that_was_only_cut_off_while_the_voters_changed_goes_on() {
     cluster.wire.cut(&[former], &others);
     cluster.assert_all_at(&*cluster.commit(newcomer).await).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn founders_that_have_yet_to_give_way_stop_no_later_voter() {
+    let ((cluster, header), founders) = (with_a_second_chain(3, 7).await, ids(1..=3));
+    // A later leader's entry makes even a short chain differ.
+    while cluster.status(FIRST).term <= cluster.status(ServerId(4)).term + 1 {
+        cluster.admin(FIRST, AdminCommand::HandOver { to: None }).await.unwrap();
+    }
+    cluster.commit(FIRST).await;
+    cluster.kill(ServerId(7)).await;
+    cluster.wire.heal();
+    // They answer, but can ask nobody whether they have gone back.
+    cluster.wire.cut_calls(&founders, &ids(1..=7));
+    // Longer than a tie lasts.
+    tokio::time::sleep(std::time::Duration::from_secs(14)).await;
+    for id in ids(4..=6) {
+        assert!(cluster.replica(id).store().is_ok(), "{}", cluster.status(id).reason);
+    }
+    cluster.wire.heal();
+    cluster.start(ServerId(7)).await;
+    assert_give_way(&cluster, 3, &header).await;
+}
