@@ -3,28 +3,11 @@
 //! A *step* is an item to put in a tree, or the empty item for one position of padding. A tree's
 //! state is a function of its base and its steps, so equal digests mean equal roots.
 
-use crate::{Genesis, Item, Op, TreeId, TreeKind, TreeState, WitnessKind, Write};
-use serde::{Deserialize, Serialize};
+use crate::{Genesis, Item, Op, TreeDigest, TreeId, TreeKind, TreeState, WitnessKind, Write};
 
 const TAG: &[u8; 16] = b"forkwood steps 1";
 /// BLAKE3 is several times faster on long inputs.
 const BYTES_PER_UPDATE: usize = 64 << 10;
-
-/// Names all that a fork has written to one tree, however the writes were cut.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TreeDigest {
-    /// The tree that was written to.
-    pub tree: TreeId,
-    /// How many steps the hash covers.
-    pub steps: u64,
-    /// BLAKE3 of the base and those steps.
-    pub hash: [u8; 32],
-}
-
-impl TreeDigest {
-    /// A digest of more steps matches nothing.
-    pub const MAX_STEPS: u64 = 1 << 18;
-}
 
 /// Makes a [`TreeDigest`] from steps.
 #[derive(Clone)]
@@ -125,26 +108,4 @@ fn take_write(kinds: &[TreeKind], trees: &mut [StepsHasher], write: &Write) {
 
 fn steps(items: &[Item], empty_items_pad: bool) -> impl Iterator<Item = Item> {
     items.iter().copied().filter(move |item| empty_items_pad || !item.is_empty())
-}
-
-#[test]
-fn the_digests_are_those_of_the_protocol_s_manual() {
-    use crate::Field;
-    let item = |key: u64, value: u64| Item { key: Field::from(key), value: Field::from(value) };
-    let hash = |tree, steps: Vec<Item>| {
-        let mut hasher = StepsHasher::new(TreeId(tree), TreeState { root: 7.into(), size: 128 });
-        steps.chunks(1500).for_each(|steps| hasher.extend(steps.iter().copied()));
-        hex::encode(hasher.digest().hash)
-    };
-    let hashes = [
-        hash(0, vec![item(1, 0), Item::EMPTY, item(2, 0)]),
-        hash(2, vec![item(1, 2), item(1, 3)]),
-        hash(1, (1..=3000).map(|key| item(key, 0)).collect()),
-    ];
-    let expected = [
-        "acab6da9d36f707b5075bbbcfcff0d4a6b6dafa19683aa24982bb99f6a70a411",
-        "a05fd5b7ef8b87d7ee0e1e08ffa35398c7d6a5ae1096ae249263a2dc0ac4efef",
-        "baef1121c80b1f079a9c9d7afdb3e520874be3635bbba272c3a7b386fe818b22",
-    ];
-    assert_eq!(hashes, expected);
 }

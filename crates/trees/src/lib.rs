@@ -25,7 +25,7 @@ pub mod seed;
 mod settings;
 
 pub use block::{Header, MAX_METADATA_BYTES, TreeState};
-pub use digest::{ForkHasher, StepsHasher, TreeDigest};
+pub use digest::{ForkHasher, StepsHasher};
 pub use error::{Code, Error, Result};
 pub use events::{
     ChainEvent, ChangesPage, EventCursor, EventKind, EventsFrom, EventsPage, TreeChanges,
@@ -40,7 +40,9 @@ pub use hasher::TreeHasher;
 pub use hold::{ChainMarks, ChainVersion, HeadHold};
 pub use ids::{AttemptId, BlockNumber, ForkId, Height, LeafIndex, ProposalId, ServerId, TreeId};
 pub use leaf::{Item, Leaf};
-pub use ops::{Answer, BatchWitness, LowLeaf, Op, Read, SequentialWitness, WitnessKind, Write};
+pub use ops::{
+    Answer, BatchWitness, LowLeaf, Op, Read, SequentialWitness, TreeDigest, WitnessKind, Write,
+};
 pub use proof::Witness;
 pub use proposal::{MAX_PROPOSAL_DEPTH, Parent, Proposal};
 pub use settings::{BadSetting, parse_settings, without_surplus};

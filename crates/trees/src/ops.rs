@@ -1,7 +1,7 @@
 //! The operations on a view, and their answers.
 
 use crate::{BlockNumber, Field, Item, Leaf, LeafIndex, TreeId, TreeState, Witness};
-use crate::{Entry, SharedKeys, TreeDigest, Values};
+use crate::{Entry, SharedKeys, Values};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -107,6 +107,22 @@ pub enum WitnessKind {
         /// The levels that [`BatchWitness::subtree_path`] leaves out. Alignment is not checked.
         subtree_height: u8,
     },
+}
+
+/// Names all that a fork has written to one tree, however the writes were cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TreeDigest {
+    /// The tree that was written to.
+    pub tree: TreeId,
+    /// How many steps the hash covers.
+    pub steps: u64,
+    /// BLAKE3 of the base and those steps.
+    pub hash: [u8; 32],
+}
+
+impl TreeDigest {
+    /// A digest of more steps matches nothing.
+    pub const MAX_STEPS: u64 = 1 << 18;
 }
 
 /// One operation on a fork.

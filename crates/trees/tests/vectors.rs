@@ -1,6 +1,8 @@
-//! Hashes and genesis roots that Aztec's world state 4.1.2 computes.
+//! Hashes and genesis roots that Aztec's world state 4.1.2 computes, and the manual's digests.
 
-use forkwood_trees::{Field, Genesis, Leaf, TreeHasher, TreeId, TreeSpec};
+use forkwood_trees::{
+    Field, Genesis, Item, Leaf, StepsHasher, TreeHasher, TreeId, TreeSpec, TreeState,
+};
 
 fn field(text: &str) -> Field {
     text.parse().unwrap()
@@ -85,4 +87,25 @@ fn separators_go_in_front_and_padding_still_hashes_to_zero() {
     assert_eq!(set.zero(1), hash([node, zero, zero]));
     assert_eq!(set.leaves(&leaves), [zero, hash([leaf, key, next_key, zero])]);
     assert_eq!(map.leaves(&leaves), [zero, hash([leaf, key, value, next_key, zero])]);
+}
+
+#[test]
+fn the_digests_are_those_of_the_protocol_s_manual() {
+    let item = |key: u64, value: u64| Item { key: Field::from(key), value: Field::from(value) };
+    let hash = |tree, steps: Vec<Item>| {
+        let mut hasher = StepsHasher::new(TreeId(tree), TreeState { root: 7.into(), size: 128 });
+        steps.chunks(1500).for_each(|steps| hasher.extend(steps.iter().copied()));
+        hex::encode(hasher.digest().hash)
+    };
+    let hashes = [
+        hash(0, vec![item(1, 0), Item::EMPTY, item(2, 0)]),
+        hash(2, vec![item(1, 2), item(1, 3)]),
+        hash(1, (1..=3000).map(|key| item(key, 0)).collect()),
+    ];
+    let expected = [
+        "acab6da9d36f707b5075bbbcfcff0d4a6b6dafa19683aa24982bb99f6a70a411",
+        "a05fd5b7ef8b87d7ee0e1e08ffa35398c7d6a5ae1096ae249263a2dc0ac4efef",
+        "baef1121c80b1f079a9c9d7afdb3e520874be3635bbba272c3a7b386fe818b22",
+    ];
+    assert_eq!(hashes, expected);
 }

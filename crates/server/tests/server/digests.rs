@@ -99,7 +99,6 @@ async fn validator(client: &Client) -> ExecutorView {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_block_matches_on_every_server_once_it_is_published_however_it_is_cut() {
     let cluster = Cluster::of(3).await;
-    let admin = cluster.admin().await;
     let builder = cluster.client("builder", Access::Committer).await.on(1);
     let builder = ExecutorView::open(&builder, None).await.unwrap();
     execute(&builder, 0..100);
@@ -108,9 +107,8 @@ async fn a_block_matches_on_every_server_once_it_is_published_however_it_is_cut(
     let roots = builder.roots().await.unwrap();
     // A committer's upload leaves no trace for the next one's.
     let uploaded = async |name: &str, server| {
-        let received = async || admin.status_of(server).await.unwrap().bytes_received;
         let view = validator(&cluster.client(name, Access::Committer).await.on(server)).await;
-        let before = received().await;
+        let before = cluster.proxy(server).uploaded_bytes();
         execute(&view, 0..10);
         view.checkpoint().unwrap();
         execute(&view, 6000..6100);
@@ -120,7 +118,7 @@ async fn a_block_matches_on_every_server_once_it_is_published_however_it_is_cut(
         assert!(view.submit(vec![repeated.into()]).await[0].is_err());
         execute(&view, 10..5000);
         assert_eq!(view.roots().await.unwrap(), roots);
-        received().await - before
+        cluster.proxy(server).uploaded_bytes() - before
     };
     assert!(uploaded("rival", 1).await > 750_000);
     builder.publish().await.unwrap();
@@ -146,7 +144,8 @@ async fn each_proposal_of_a_chain_matches_on_its_parent() {
         view = ExecutorView::open_proposal(&reader, proposal.id).await.unwrap();
     }
     assert_eq!(counter(&cluster.admin().await, 2, "digests_missed").await, 0);
-    assert!(cluster.admin().await.status_of(2).await.unwrap().bytes_received < 50_000);
+    let uploaded = cluster.proxy(2).uploaded_bytes();
+    assert!(uploaded < 50_000, "{uploaded}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,6 +13,7 @@ use tokio::{
 #[derive(Clone, Copy, Default)]
 struct State {
     accepted: u64,
+    uploaded_bytes: u64,
     is_closed: bool,
     is_paused: bool,
     /// These count connections in the order of their coming.
@@ -58,6 +59,12 @@ impl Proxy {
 
     pub fn connections_accepted(&self) -> u64 {
         self.state.borrow().accepted
+    }
+
+    /// What clients have sent. The server's own count also has its peers' traffic.
+    #[allow(dead_code, reason = "`call_rules` does not use it")]
+    pub fn uploaded_bytes(&self) -> u64 {
+        self.state.borrow().uploaded_bytes
     }
 
     /// Breaks the open connections. New ones work.
@@ -135,7 +142,11 @@ async fn relay(client: TcpStream, server: String, state: Arc<watch::Sender<State
         socket.into_split()
     });
     let mut changes = state.subscribe();
-    let is_request_held = || {
+    let is_request_held = |bytes: usize| {
+        state.send_if_modified(|state| {
+            state.uploaded_bytes += bytes as u64;
+            false
+        });
         let State { tripwire_below, requests_held_below, .. } = *state.borrow();
         if number < tripwire_below {
             state.send_modify(|state| state.cut_below = state.cut_below.max(tripwire_below));
@@ -145,7 +156,7 @@ async fn relay(client: TcpStream, server: String, state: Arc<watch::Sender<State
     tokio::select! {
         _ = changes.wait_for(|state| number < state.cut_below) => {}
         _ = copy(from_client, to_server, &state, is_request_held, || state.borrow().uplink_bytes_per_s) => {}
-        _ = copy(from_server, to_client, &state, || number < state.borrow().replies_held_below, || None) => {}
+        _ = copy(from_server, to_client, &state, |_| number < state.borrow().replies_held_below, || None) => {}
     }
 }
 
@@ -153,7 +164,7 @@ async fn copy(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
     state: &watch::Sender<State>,
-    is_held: impl Fn() -> bool,
+    is_held: impl Fn(usize) -> bool,
     bytes_per_s: impl Fn() -> Option<u32>,
 ) {
     let mut buffer = vec![0; 16 << 10];
@@ -162,7 +173,7 @@ async fn copy(
             tokio::time::sleep(Duration::from_secs(count as u64) / rate).await;
         }
         state.subscribe().wait_for(|state| !state.is_paused).await.unwrap();
-        if !is_held() && to.write_all(&buffer[..count]).await.is_err() {
+        if !is_held(count) && to.write_all(&buffer[..count]).await.is_err() {
             return;
         }
     }
