@@ -36,7 +36,9 @@ fn fewer_copies_leave_one_though_the_holder_that_was_to_stay_has_just_been_lost(
     shell.ok(&format!("admin set copies=1 dead_after_ms=8000 --yes {CLUSTER}"));
     sleep(A_WHILE);
     assert_reads(&shell);
-    shell.until_spread_over([3]);
+    let is_empty = |dir| shell.extents_in(dir) == 0;
+    eventually("just one of the others has it", || is_empty("c/node-3") != is_empty("c/node-4"));
+    assert_reads(&shell);
 }
 
 #[test]
