@@ -40,6 +40,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [proved-pieces](proved-pieces.md) | How repairs and copies trust no donor and destroy nothing, and how a state grows |
 | | [migration](migration.md) | How a strided base becomes extents, and what went with it |
 | | [tests-of-the-strided-base](tests-of-the-strided-base.md) | What became of each test of the first spread design |
+| | [second-look-at-changed-tests](second-look-at-changed-tests.md) | Whether the tests that migration, restoring and slow machines changed are as strict |
 | | [spread-base](spread-base.md) | How several servers share one copy of the base |
 | | [all-keys](all-keys.md), [one-round](one-round.md) | How a request waits for the holders once and not twice |
 | | [look-ahead](look-ahead.md) | How queued requests share a round that none of them waits for |

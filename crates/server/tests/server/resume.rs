@@ -77,7 +77,10 @@ async fn a_fork_whose_stream_breaks_under_a_running_request_can_resume_for_its_l
     tokio::time::sleep(Duration::from_secs(12)).await;
     let mut resumed = RawFork::resume(&channel, &id, 0).await;
     assert!(resumed.next().await.unwrap().opened.is_some());
-    assert_eq!(resumed.next().await.unwrap().answers.len(), 6);
+    let answers = resumed.next().await.unwrap().answers;
+    let failed =
+        answers.iter().map(|it| matches!(it.answer, Some(proto::answer::Answer::Error(_))));
+    assert_eq!(Vec::from_iter(failed), [true, false].repeat(3), "each read must have waited");
 }
 
 #[tokio::test(flavor = "multi_thread")]
