@@ -4,10 +4,13 @@ use crate::old_data::{
     RELEASES, Release, WITH_TIES, assert_released_answers, move_to_addresses, ready_servers,
     unpack_file,
 };
+use crate::restoring_holders::{found_and_serve, init, mv, restore};
 use crate::support::{Shell, eventually, free_addresses};
 use std::process::Child;
 
 const CLIENT: &str = "--cluster client.toml";
+const AMPLE: &str = "[holder]";
+const FULL: &str = "[holder]\ndisk_bytes = 1000";
 
 struct Old {
     release: Release,
@@ -41,6 +44,34 @@ impl Old {
         self.servers = self.dirs.iter().map(|dir| self.shell.serve(dir)).collect();
     }
 
+    fn stop(&mut self) {
+        self.servers.iter_mut().for_each(|server| drop(server.stdin.take()));
+        self.servers.iter_mut().for_each(|server| assert!(server.wait().unwrap().success()));
+    }
+
+    /// Edits each config, and returns whether `upgrade` then calls its disk too full.
+    fn upgrade_with(&self, from: &str, to: &str) -> Vec<bool> {
+        Vec::from_iter(self.dirs.iter().map(|dir| format!("{dir}/server.toml")).map(|config| {
+            self.shell.write(&config, self.shell.read(&config).replace(from, to));
+            self.shell.ok(&format!("upgrade --config {config}")).contains("too full")
+        }))
+    }
+
+    /// A migration that has begun, and has no room to go on.
+    fn stalled() -> Self {
+        let mut old = Self::upgraded(WITH_TIES, "spread", &[]);
+        assert_eq!(old.upgrade_with(AMPLE, FULL), [true; 6]);
+        old.start();
+        old.until_status_says("start holders with at least");
+        old.until_status_says("being migrated");
+        old
+    }
+
+    fn assert_reads(&self, target: &str) {
+        let reads = ..crate::old_data::first_change(self.release);
+        assert_released_answers(self.release, &self.shell, target, reads);
+    }
+
     fn kill(&mut self) {
         self.servers.iter_mut().for_each(|server| server.kill().unwrap());
         self.servers.iter_mut().for_each(|server| drop(server.wait()));
@@ -65,9 +96,8 @@ impl Old {
         assert_released_answers(self.release, &self.shell, CLIENT, ..);
         self.shell.commit_blocks(CLIENT, 900..=924);
         eventually("the layers go", || self.count("layers", "") < 20 * self.dirs.len());
-        self.servers.iter_mut().for_each(|server| drop(server.stdin.take()));
-        for (server, dir) in self.servers.iter_mut().zip(&self.dirs) {
-            assert!(server.wait().unwrap().success());
+        self.stop();
+        for dir in &self.dirs {
             self.shell.ok(&format!("verify --data {dir}/data"));
         }
     }
@@ -135,24 +165,62 @@ fn all_servers_are_killed_at_each_stage() {
 
 #[test]
 fn with_too_little_room_it_says_what_to_add_and_serves_from_the_old_parts_meanwhile() {
-    let mut old = Old::upgraded(WITH_TIES, "spread", &[]);
-    let (ample, full) = ("[holder]", "[holder]\ndisk_bytes = 1000");
-    let upgrade_with = |old: &Old, from, to| {
-        Vec::from_iter(old.dirs.iter().map(|dir| format!("{dir}/server.toml")).map(|config| {
-            old.shell.write(&config, old.shell.read(&config).replace::<&str>(from, to));
-            old.shell.ok(&format!("upgrade --config {config}")).contains("too full")
-        }))
-    };
-    assert_eq!(upgrade_with(&old, ample, full), [true; 6]);
-    old.start();
-    old.until_status_says("start holders with at least");
-    old.until_status_says("being migrated");
-    let reads = ..crate::old_data::first_change(old.release);
-    assert_released_answers(old.release, &old.shell, CLIENT, reads);
+    let mut old = Old::stalled();
+    old.assert_reads(CLIENT);
     old.shell.fails(&format!("admin remove 4 {CLIENT}"), &["server 4"]);
     old.kill();
     assert_eq!(old.count("base", "part-"), 24);
-    assert_eq!(upgrade_with(&old, full, ample), [false; 6]);
+    assert_eq!(old.upgrade_with(FULL, AMPLE), [false; 6]);
     old.start();
     old.assert_migrates_to(3);
+}
+
+#[test]
+fn a_server_that_joins_meanwhile_keeps_the_layers_that_the_old_parts_need() {
+    let mut old = Old::stalled();
+    old.stop();
+    // As `issue server` writes it.
+    let file = "spread/node-6/server.toml";
+    let mut config: toml::Table = old.shell.read(file).parse().unwrap();
+    config.remove("migration");
+    old.shell.write(file, config.to_string());
+    std::fs::remove_dir_all(old.shell.path("spread/node-6/data")).unwrap();
+    old.start();
+    let shell = &old.shell;
+    eventually("all serve", || ready_servers(shell, "client.toml") == 6);
+    let status = || shell.json(&format!("status {CLIENT} --json"));
+    for blocks in [900..=911, 912..=923] {
+        let tip = status()["servers"][0]["tip"].as_u64().unwrap();
+        shell.commit_blocks(CLIENT, blocks);
+        eventually("the floor passes", || status()["floor"]["drop_to"].as_u64() > Some(tip));
+    }
+    let address = &config["members"][5]["address"];
+    shell.write("new.toml", format!("servers = [{address}]\nprefer = {address}"));
+    shell.commit_blocks("--cluster new.toml", 924..=924);
+    let layers =
+        |id| shell.path(format!("spread/node-{id}/data/layers")).read_dir().unwrap().count();
+    assert!(layers(6) > 24);
+}
+
+#[test]
+fn the_holders_are_kept_though_the_only_survivor_still_has_its_parts() {
+    let mut old = Old::stalled();
+    old.assert_reads(CLIENT);
+    old.stop();
+    // As before its first orders.
+    old.shell.sh("", "cp -a spread/node-3/data survivor && rm -rf survivor/extents/*");
+    old.upgrade_with(FULL, AMPLE);
+    old.start();
+    eventually("no part is left", || old.count("base", "part-") == 0);
+    old.stop();
+    let shell = &old.shell;
+    init(shell, "new", 1, 6, "");
+    for (dir, id) in old.dirs.iter().zip(2..) {
+        mv(shell, &format!("{dir}/data/extents"), &format!("new/node-{id}/data/extents"));
+    }
+    shell.ok("restore --from survivor new/node-2/data new/node-5/data --data whole");
+    old.assert_reads("--data whole");
+    (1..=7).for_each(|id| drop(shell.ok(&restore("survivor", "new", id))));
+    let _servers = found_and_serve(shell, "new", 1..=7);
+    old.assert_reads("--cluster new/client.toml");
 }

@@ -62,7 +62,7 @@ fn until_dropped(shell: &Shell, server: &str, block: u64) {
     eventually("the holders have folded that layer", || !layer.exists());
 }
 
-fn mv(shell: &Shell, from: &str, to: &str) {
+pub fn mv(shell: &Shell, from: &str, to: &str) {
     std::fs::create_dir_all(shell.path(to).parent().unwrap()).unwrap();
     std::fs::rename(shell.path(from), shell.path(to)).unwrap();
 }
@@ -263,4 +263,48 @@ fn blocks_that_are_only_in_a_log_are_worked_out_from_the_holders_or_refused() {
     eventually("all agree", || {
         (0..3).all(|at| status(&shell, "new")["servers"][at]["ready"] == true)
     });
+}
+
+/// A lost cluster with small extents, whose holder 2 is in place for `new`. Returns its answers.
+fn lost_with_one_holder_left() -> (Shell, Vec<Value>) {
+    let shell =
+        Shell::with_cluster("--voters 1 --holders 2 --copies 2 --leaves 60000 --extent-level 14");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    let expected = answers(&shell, CLUSTER);
+    shell.ok("cluster down --dir c");
+    init(&shell, "new", 1, 2, "--copies 2 --leaves 60000 --extent-level 12");
+    mv(&shell, "c/node-2/data", "new/node-2/data");
+    (shell, expected)
+}
+
+#[test]
+fn a_holder_that_is_founded_with_another_size_of_extents_counts_for_no_copy() {
+    let (shell, _) = lost_with_one_holder_left();
+    (1..=2).for_each(|id| drop(shell.ok(&restore("c/node-1/data", "new", id))));
+    let mut servers = found_and_serve(&shell, "new", 1..=3);
+    let is_counted = || status(&shell, "new")["extents"]["short"] == 0;
+    eventually("it stops or counts", || servers[2].try_wait().unwrap().is_some() || is_counted());
+    assert!(!is_counted() && shell.read("new/node-3/log").contains("move it aside"));
+    mv(&shell, "new/node-3/data/extents", "aside");
+    servers[2] = shell.serve("new/node-3");
+    shell.ok(&format!("admin set dead_after_ms=20000 {NEW}"));
+    eventually("it has fetched a copy", is_counted);
+}
+
+#[test]
+fn a_kept_holder_may_be_among_its_own_sources() {
+    let (shell, _) = lost_with_one_holder_left();
+    assert!(shell.ok(&restore("c/node-1/data new/node-2/data", "new", 2)).contains("Kept"));
+}
+
+#[test]
+fn a_holder_is_kept_though_it_never_ran_in_the_lost_cluster() {
+    let (shell, expected) = lost_with_one_holder_left();
+    (1..=2).for_each(|id| drop(shell.ok(&restore("c/node-1/data", "new", id))));
+    shell.ok("found --config new/node-1/server.toml");
+    init(&shell, "third", 1, 1, "--copies 1");
+    mv(&shell, "new/node-2/data", "third/node-2/data");
+    (1..=2).for_each(|id| drop(shell.ok(&restore("new/node-1/data", "third", id))));
+    let _servers = found_and_serve(&shell, "third", 1..=2);
+    assert_eq!(answers(&shell, "--cluster third/client.toml"), expected);
 }

@@ -103,7 +103,9 @@ async fn follow_map(node: &Node, mut silent: watch::Receiver<BTreeSet<ServerId>>
             if map.is_spread() {
                 store.set_routes(map.level, routes);
             }
-            store.set_floor(map.has_floor().then_some(floor));
+            // A top alone that has joined a migration reads the old parts, which are folded no further.
+            let obeys = if store.is_top_only() { map.is_spread() } else { map.has_floor() };
+            store.set_floor(obeys.then_some(floor));
         }
         tokio::select! {
             _ = async { positions.wait_for(|now| now.map.version != map.version).await.map(drop) } => {}

@@ -98,6 +98,16 @@ async fn create(node: &Arc<HolderNode>, charter: Charter) -> Result<()> {
         });
         node.install(made.await?.inspect_err(|error| node.halt(error.clone()))?)?;
     }
+    // They would pass for copies of the cluster's extents of the same names.
+    if node.store()?.level() != level {
+        let misfit = Code::InvalidArgument.because(format!(
+            "{} has extents of another size than this cluster's; move it aside, and start the \
+             server again without founding it",
+            node.config.extents_dir().display()
+        ));
+        node.halt(misfit.clone());
+        return Err(misfit);
+    }
     node.save(|stamp| stamp.founding = founding).await
 }
 

@@ -58,7 +58,8 @@ impl KeptExtents {
     pub fn new(holder: &Holder, lost: &str, (cluster, id): (&str, ServerId)) -> Result<Self> {
         let Stamp { cluster: present, founding, mut former, .. } =
             Stamp::of(holder)?.unwrap_or_default();
-        if !founding.is_empty() {
+        // It may have been down for all of the lost cluster's life.
+        if !founding.is_empty() || present == lost {
             former.insert(present.clone());
         }
         let why = if former.contains(cluster) {

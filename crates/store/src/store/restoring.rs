@@ -8,6 +8,7 @@ use crate::peers::{Lane, Peers};
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
 use futures::future::BoxFuture;
+use itertools::Itertools;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -20,6 +21,15 @@ impl Store {
             }
             opened => opened,
         }
+    }
+
+    /// Whether one of these has a whole base, or they have every part of a strided one between them.
+    pub fn have_every_leaf(stores: &[Self]) -> bool {
+        let bases = stores.iter().map(|store| &store.inner.storage.base);
+        let parts = bases.flat_map(|base| {
+            base.held_parts().iter().map(|id| (base.cut().parts(), id)).collect_vec()
+        });
+        parts.unique().counts_by(|(of, _)| of).into_iter().any(|(of, held)| held == usize::from(of))
     }
 }
 

@@ -44,7 +44,10 @@ impl Donors {
         );
         let survivors = Survivors::read(&stamps)?;
         stores.swap(0, survivors.furthest);
-        let (is_on_holders, level) = (stores[0].is_top_only(), survivors.map().level);
+        // The others may have ended a migration, and deleted their parts, after this one stopped.
+        let was_migrating = survivors.map().has_floor() && !Store::have_every_leaf(&stores);
+        let (is_on_holders, level) =
+            (stores[0].is_top_only() || was_migrating, survivors.map().level);
         let mut leaves = None;
         if is_on_holders {
             let holders = sources.iter().map(Source::holder).collect::<Result<Vec<_>>>()?;
@@ -74,7 +77,7 @@ impl Donors {
     }
 
     pub fn may_have_leaves(&self) -> bool {
-        self.leaves().is_some() || !self.stores.iter().all(Store::is_top_only)
+        self.leaves().is_some() || !self.is_on_holders || Store::have_every_leaf(&self.stores)
     }
 
     pub fn check_has_leaves(&self) -> Result<()> {

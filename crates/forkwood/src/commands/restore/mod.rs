@@ -8,7 +8,7 @@ mod target;
 use anyhow::{Context, Result, bail};
 use donors::Donors;
 use forkwood_replica::KeptExtents;
-use forkwood_store::{Claim, Contents, EXTENTS, Holder, Options, Work};
+use forkwood_store::{Claim, Contents, EXTENTS, Holder, Options, Store, Work};
 use report::{Extents, Report};
 use source::Source;
 use std::path::PathBuf;
@@ -35,7 +35,14 @@ impl Args {
             (Some(config), _) => Target::of_config(config)?,
             (None, data) => Target::whole(data.context("one of the options is required")?),
         };
-        let sources = self.from.iter().map(|dir| Source::claim(dir)).collect::<Result<Vec<_>>>()?;
+        // A holder that is kept may be among them, and lends its extents anyway.
+        let own = target
+            .dir
+            .canonicalize()
+            .ok()
+            .filter(|dir| Holder::exists(&dir.join(EXTENTS)) && !Store::exists(dir));
+        let others = self.from.iter().filter(|dir| own.is_none() || dir.canonicalize().ok() != own);
+        let sources = others.map(|dir| Source::claim(dir)).collect::<Result<Vec<_>>>()?;
         let absolute = |dir: &PathBuf| Ok(dir.canonicalize()?.display().to_string());
         let from = self.from.iter().map(absolute).collect::<Result<Vec<_>>>()?.join(", ");
         let (data, name) = (target.dir.clone(), target.dir.display().to_string());

@@ -45,7 +45,7 @@ impl Source {
 
     pub fn holder(&self) -> Result<Option<Holder>> {
         let dir = self.dir.join(EXTENTS);
-        let opened = dir.try_exists()?.then(|| Holder::open(&dir, reading()));
+        let opened = Holder::exists(&dir).then(|| Holder::open(&dir, reading()));
         opened.transpose().with_context(|| format!("cannot open {}", dir.display()))
     }
 }
