@@ -207,6 +207,16 @@ fn the_holders_are_kept_though_the_only_survivor_still_has_its_parts() {
     let mut old = Old::stalled();
     old.assert_reads(CLIENT);
     old.stop();
+    keeps_the_holders_with_server_3_as_it_is(old);
+}
+
+#[test]
+#[should_panic(expected = "needs a holder of each part")]
+fn the_holders_are_kept_though_the_only_survivor_has_missed_the_whole_migration() {
+    keeps_the_holders_with_server_3_as_it_is(Old::upgraded(WITH_TIES, "spread", &[]));
+}
+
+fn keeps_the_holders_with_server_3_as_it_is(mut old: Old) {
     // As before its first orders.
     old.shell.sh("", "cp -a spread/node-3/data survivor && rm -rf survivor/extents/*");
     old.upgrade_with(FULL, AMPLE);
