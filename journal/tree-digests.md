@@ -58,17 +58,18 @@ A match for each small write would hash up to 2,048 steps a tree, and would serv
 
 ## Measured
 
-Three local servers, 2 million leaves and one builder, with `a7e07da` before and this change after, in turns. The machine's load was between 100 and 500, so the bytes count for more than the CPU, and slot times for nothing.
+Three local servers, 2 million leaves and one builder, with `a7e07da` before and this change after, in turns. The first two figures of each cell are from a machine at a load of 25 to 100, and the others at 100 to 500. So slot times are left out.
 
 | A slot, on all servers | Before | After |
 |---|---|---|
-| Transfers, 20 validators: CPU, s | 2.48, 2.34 | 2.25, 2.39 |
-| 820 validators: CPU, s | 5.58, 4.41 | 3.72, 3.86 |
-| **So each further validator, ms** | **3.9, 2.6** | **1.8, 1.8** |
-| Default workload: CPU, s | 11.2, 14.7, 14.2 | 12.5, 16.4, 14.3, 12.6 |
-| Default workload: received, and requests that were sent again | 45 to 46 MB, none | 54 to 56 MB, 0.8% |
+| Transfers, 20 validators: CPU, s | 2.41, 2.68; 2.48, 2.34 | 2.29, 2.75; 2.25, 2.39 |
+| 820 validators: CPU, s | 3.74, 4.12; 5.58, 4.41 | 3.02, 3.70; 3.72, 3.86 |
+| **So each further validator, ms** | **1.7, 1.8**; 3.9, 2.6 | **0.9, 1.2**; 1.8, 1.8 |
+| The generator's CPU for those 820, s | 8.7, 8.9; 11.0, 9.1 | 9.1, 9.7; 9.8, 10.2 |
+| Default workload: CPU, s | 11.9, 13.7; 11.2, 14.7, 14.2 | 12.7, 12.7; 12.5, 16.4, 14.3, 12.6 |
+| Default workload: received, and requests that were sent again | 45 to 46 MB, none | 54 to 58 MB, about 1% |
 
-No match missed, and no answer was wrong. A third round of transfers did not finish under that load. The default workload's CPU is within its noise, but may be a few percent up; it needs a quiet machine.
+No match missed, and no answer was wrong. One further run of the old program gave no report at the highest load. The default workload's CPU is within its noise. A validator's own process may spend up to 1 ms more.
 
 The roofline is 0.5 ms a validator, which is the sending of its key list's 290 kB. In a profile with 400 validators, matching is not among the servers' first 40 symbols.
 The largest costs on the threads that serve clients are fresh pages (0.3 ms a validator, if all are theirs), encoding the list's values anew (0.08), copies (0.06) and TLS (0.05). The rest is not explained.
