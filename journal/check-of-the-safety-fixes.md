@@ -20,6 +20,8 @@ It did not run the old tests again. **No promise that still stands has lost its 
 | `golden::a_stamp` lost its assertion that an election after a leap skips no numbers | Not listed anywhere. It is back, as `only_a_leap_of_the_terms_skips_numbers` |
 | `restore` from a running server says "in use", and `assert_all_at` walks numbers from 0 | Not listed either. Both follow from the design, and are as strict |
 
+Another such tester read the same hunks up to fa687d42, and found each promise's test as strict. Neither compared the deleted [tests of the strided base](tests-of-the-strided-base.md) with their replacements.
+
 ## Attacks that held
 
 All ran on real processes of 48e09599, through the command line.
@@ -37,3 +39,5 @@ Not attacked: the TypeScript client, a spread base, and cut links.
 
 [A removal](bugs/removal-sheds-unshown-history.md), [`admin lost`](bugs/lost-ignores-followers.md), [a kept authority](bugs/authority-kept-from-an-old-directory.md), and restores
 [beside an archive](bugs/restore-lacks-an-archives-window.md) or [a gathered state](bugs/log-applied-to-renumbered-blocks.md). Earlier voters also [stopped a later one](bugs/earlier-voters-stop-a-later-one.md).
+
+One small thing stands, with no test. A restore from a gathered directory with renumbered blocks names the first missing block by its number after the leap. The first restore names it rightly.

@@ -8,6 +8,8 @@
 
 **Fix.** It first asks every member what it has applied, and refuses if that is past the longest log. An applied entry is committed, so a sound majority is never refused.
 
+**A wrong guess.** That passed its test, and the tester's script still failed: its voters did not know the follower either. So the load reports that followers send count too, as `so_it_is_if_the_voters_have_forgotten_that_follower_too` demands.
+
 **Test.** `cli::lost_voters::the_command_is_refused_while_a_follower_has_blocks_that_the_voters_lack`.
 
 **Cost.** A silent follower delays the command by up to 1.5 s.

@@ -68,9 +68,8 @@ fn a_second_command_beside_a_restored_data_directory_gives_no_number_twice() {
 }
 
 /// Voters 1 and 2 are put back as whole machines, so only the follower can tell.
-#[test]
-fn the_command_is_refused_while_a_follower_has_blocks_that_the_voters_lack() {
-    let shell = Shell::with_cluster("--followers 1");
+fn assert_a_follower_bars_the_command(joins_later: bool) {
+    let shell = Shell::with_cluster(if joins_later { "" } else { "--followers 1" });
     shell.commit_blocks(CLUSTER, 1..=1);
     shell.ok("cluster down --dir c");
     let machines = ["node-1", "node-2"].map(|name| [shell.path("c").join(name), shell.path(name)]);
@@ -78,6 +77,9 @@ fn the_command_is_refused_while_a_follower_has_blocks_that_the_voters_lack() {
         assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
     }
     shell.ok("cluster up --dir c");
+    if joins_later {
+        shell.ok("cluster add --dir c");
+    }
     shell.commit_blocks(CLUSTER, 2..=2);
     eventually("the follower has it", || shell.status()["servers"][3]["tip"] == 2);
     (1..=3).for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
@@ -87,6 +89,20 @@ fn the_command_is_refused_while_a_follower_has_blocks_that_the_voters_lack() {
     }
 
     let servers = start_waiting(&shell, [1, 2], "[3] have not answered");
+    if joins_later {
+        // It calls them once a second, and no status shows a stranger's report.
+        std::thread::sleep(std::time::Duration::from_secs(8));
+    }
     shell.fails(&format!("admin lost 3 {CLUSTER} --yes"), &["server 4 has", "`forkwood restore`"]);
     kill(servers);
+}
+
+#[test]
+fn the_command_is_refused_while_a_follower_has_blocks_that_the_voters_lack() {
+    assert_a_follower_bars_the_command(false);
+}
+
+#[test]
+fn so_it_is_if_the_voters_have_forgotten_that_follower_too() {
+    assert_a_follower_bars_the_command(true);
 }

@@ -17,6 +17,7 @@ use crate::{
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::{join_all, try_join_all};
+use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -41,6 +42,7 @@ pub async fn declare(
     }
     // Asked first, so that a sound majority has this entry by the time that it answers.
     let furthest = furthest_applied(node, run, lost).await;
+    let reports = node.load_reports.recent();
     let first = hear_all(node, run).await;
     let vote = survey::fence(&first, lost).map_err(refused)?;
     // A repeat must not depose the leader that the first has made possible.
@@ -51,7 +53,10 @@ pub async fn declare(
     if first.values().any(|standing| !runs.contains(&standing.run)) {
         return Err(restarted());
     }
-    if let Some((_, id)) = furthest.filter(|(entry, _)| Some(*entry) > longest) {
+    let asked = furthest.filter(|(entry, _)| Some(*entry) > longest).map(|(_, id)| id);
+    // The voters may have lost the entry that added a follower, but it still calls them.
+    let told = reports.into_iter().find(|(_, it)| it.next_entry > Some(longest.next_index()));
+    if let Some(id) = asked.or(told.map(|(id, _)| id)) {
         return Err(refused(format!(
             "server {id} has committed entries that all the voters that answer lack, so those that \
              are silent or have lost data are no minority. If they cannot be brought back, {}",
