@@ -7,10 +7,15 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 /// More than this takes milliseconds to copy into fresh memory.
 const LARGE_BYTES: usize = 4 << 20;
 
+const WRITABLE: &str = "these types have no part that postcard cannot write";
+
+pub fn encoded_bytes(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect(WRITABLE)
+}
+
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    let writable = "these types have no part that postcard cannot write";
-    let bytes = postcard::experimental::serialized_size(value).expect(writable);
-    copying(bytes, || postcard::to_extend(value, Vec::with_capacity(bytes))).expect(writable)
+    let bytes = encoded_bytes(value);
+    copying(bytes, || postcard::to_extend(value, Vec::with_capacity(bytes))).expect(WRITABLE)
 }
 
 pub fn decode<T: DeserializeOwned>(what: &str, mut bytes: &[u8]) -> Result<T> {

@@ -9,6 +9,11 @@ pub const HANG: Duration = Duration::from_secs(4);
 /// How fast a large entry is to be logged, fetched as a layer several times its size, and synced.
 const SLOWEST_BYTES_PER_S: f64 = (2 << 20) as f64;
 
+/// The further time that an entry of this size may take.
+pub fn time_for(entry_bytes: u64) -> Duration {
+    Duration::from_secs_f64(entry_bytes as f64 / SLOWEST_BYTES_PER_S)
+}
+
 /// The further time that any job may take while a large entry is on its way, since it may wait
 /// behind that one. Entries do not add up, or a busy server would never be seen to hang.
 #[derive(Default)]
@@ -16,7 +21,7 @@ pub struct Allowance(Mutex<Option<(Instant, Duration)>>);
 
 impl Allowance {
     pub fn expect(&self, entry_bytes: u64) {
-        let time = Duration::from_secs_f64(entry_bytes as f64 / SLOWEST_BYTES_PER_S);
+        let time = time_for(entry_bytes);
         if time >= self.now() {
             *self.0.lock() = Some((Instant::now(), time));
         }

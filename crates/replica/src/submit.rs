@@ -1,8 +1,9 @@
 //! Gets an action into the log from any server, and waits until it is applied here.
 
 use crate::{
-    Revocations,
+    Revocations, codec,
     consensus::{Action, Leadership, Submission},
+    pace,
     peer::{Lane, Request},
     raft::{FULL_DISK_PATIENCE, Host, Incarnation, tenure, to_leader},
 };
@@ -21,8 +22,10 @@ pub async fn submit(node: &Host, action: Action) -> Verdict {
 
 /// As [`submit`], but the leader refuses it if `by` is revoked.
 pub async fn submit_by(node: &Host, action: Action, by: Option<&str>) -> Verdict {
+    // To give up ends the transfer, and a repeat would begin it again.
+    let limit = TIMEOUT + pace::time_for(codec::encoded_bytes(&action) as u64);
     let settled = async { Ok(settle(node, action, by).await) };
-    node.within(TIMEOUT, settled).await.map_err(|e| Code::OutcomeUnknown.because(e.message))?
+    node.within(limit, settled).await.map_err(|e| Code::OutcomeUnknown.because(e.message))?
 }
 
 async fn settle(node: &Host, action: Action, by: Option<&str>) -> Verdict {

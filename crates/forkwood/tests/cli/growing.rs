@@ -147,7 +147,9 @@ fn on_real_hosts_a_whole_base_stays_until_every_copy_is_there_and_holders_learn_
     shell.until_spread_over(2..=3);
     until_base_is_gone(&shell, 1);
     assert_true_to_a_whole_base(&shell, CLUSTER, 20);
-    assert_eq!(shell.status().to_string().matches(r#""revoked":["thief"]"#).count(), 3);
+    for holder in ["c/node-2", "c/node-3"] {
+        shell.sh(holder, "grep -q thief data/extents/holder");
+    }
 }
 
 #[test]

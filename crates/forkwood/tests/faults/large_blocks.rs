@@ -57,6 +57,24 @@ async fn the_leader_stays_while_large_blocks_cross_a_slow_link() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_block_commits_that_takes_longer_to_reach_the_leader_than_a_small_one_may() -> Result<()>
+{
+    let rig = Rig::new(three_voters()).await?;
+    let origin = rig.voters_by_rank().await?[1];
+    let config = ClientConfig { liveness_ms: 120_000, ..rig.cluster.client_config()? };
+    let fork = Client::connect(&config).await?.on(origin.0).fork(None).await?;
+    for first in (1..=1 << 20).step_by(1 << 16) {
+        fork.write(notes(first..first + (1 << 16))).await?;
+    }
+    let roots = fork.roots().await?;
+    // Its 32 MiB then take 11 s.
+    rig.network.throttle(|from, _| from == Party::Server(origin), 3_000_000);
+    assert_eq!(eventually(|| fork.commit(vec![])).await?.trees, roots);
+    rig.discard();
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_leader_stays_while_the_largest_block_crosses_slow_links_and_disks() -> Result<()> {
     let rig = Rig::configured(three_voters(), |c| c.limits.memory_bytes = Some(MEMORY_BYTES));
     let (rig, mut servers) = (rig.await?, Vec::new());

@@ -2,8 +2,9 @@
 //! voter, since it is ready as long as its relay is.
 
 use crate::{
-    Role, abridge,
+    Role, abridge, codec,
     node::Node,
+    pace,
     peer::{Health, Lane, Request},
     relay,
 };
@@ -43,7 +44,8 @@ pub async fn send(
 
 /// Sends a [`Request::Submit`] straight to `to`.
 pub async fn pass_on(node: &Node, to: ServerId, request: Request) -> Result<bool> {
-    abridge::call(node, to, request, TIMEOUT).await
+    let limit = TIMEOUT + pace::time_for(codec::encoded_bytes(&request) as u64);
+    abridge::call(node, to, request, limit).await
 }
 
 /// A voter that cannot call the leader is not ready, so it needs none.
