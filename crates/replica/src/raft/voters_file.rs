@@ -53,6 +53,8 @@ fn decode(bytes: &[u8]) -> Result<(String, Recorded)> {
 
 /// It replaces a damaged file, but not another cluster's. It blocks.
 pub fn write(config: &ReplicaConfig, files: &Files, recorded: &Recorded) -> io::Result<()> {
+    // A write that outlived its replica could replace the file of the next one in this process.
+    let _locked = config.store.claim.upgrade().ok_or(io::ErrorKind::Interrupted)?;
     let present = std::fs::read(&config.voters_file).ok().and_then(|bytes| decode(&bytes).ok());
     if let Some((other, ..)) = present.filter(|(cluster, ..)| *cluster != config.cluster) {
         return Err(io::Error::other(format!(
