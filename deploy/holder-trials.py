@@ -43,12 +43,15 @@ class Cluster:
         return self.start("bench", "--yes", "--json", *sets, *self.bench_options)
 
     def status(self) -> Report:
-        return json.loads(self.run("status --json"))
+        return dict(json.loads(self.run("status --json")))
 
     def until(self, holds: Callable[[Report], bool]) -> Report:
         while not holds(status := self.status()):
             time.sleep(0.2)
         return status
+
+    def until_block(self, block: int) -> Report:
+        return self.until(lambda it: it["servers"][0].get("tip", 0) >= block)
 
 
 def finish(process: subprocess.Popen[bytes]) -> bytes:
@@ -70,7 +73,7 @@ def holders(status: Report) -> list[Report]:
 
 def is_settled(status: Report) -> bool:
     extents = status["extents"]
-    return status["floor"]["quorum"] > 0 and extents["short"] == extents["moving"] == 0
+    return bool(status["floor"]["quorum"]) and not extents["short"] + extents["moving"]
 
 
 def slices(cluster: Cluster, count: int) -> Report:
@@ -107,7 +110,7 @@ def loss(cluster: Cluster, count: int) -> Report:
     cluster.run("cluster add --holder --zone 1")
     cluster.run("admin set dead_after_ms=5000")
     bench = cluster.bench("slots=22")
-    victim = holders(cluster.until(lambda it: it["servers"][0]["tip"] >= WINDOW + 2))[0]
+    victim = holders(cluster.until_block(WINDOW + 2))[0]
     os.kill(victim["pid"], signal.SIGKILL)
     shutil.rmtree(cluster.dir / f"node-{victim['id']}")
     cluster.until(lambda it: holders(it)[-1]["extents"] > 0)
@@ -122,7 +125,7 @@ def growth(cluster: Cluster, count: int) -> Report:
     cluster.up("--leaves 150000 --extent-level 15")
     bench = cluster.bench("slots=36")
     for added in range(count):
-        cluster.until(lambda it, due=added // 3 * 5: it["servers"][0]["tip"] > due)
+        cluster.until_block(added // 3 * 5 + 1)
         cluster.run("cluster add --holder")
         if added == 0:
             # Later holders take after this config.
