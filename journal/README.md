@@ -55,6 +55,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [relayed-pieces](relayed-pieces.md) | How a backup, an archive or a new server gets a state that is on holders |
 | | [keeping-holders](keeping-holders.md) | How extents outlive their cluster |
 | | [planner](planner.md) | Who decides where a spread state's data is |
+| | [trials-of-the-holders](trials-of-the-holders.md) | Whether the spread base meets its targets on one machine, and what it costs a whole one |
 | | [holders-as-servers](holders-as-servers.md) | How the planner and the holders became processes, and what became of `grow` and its tests |
 | Clients | [transport](transport.md), [typescript-transport](typescript-transport.md) | How forks travel over gRPC, and survive a broken connection |
 | | [client-failover](client-failover.md) | How a client rides out a silent server |

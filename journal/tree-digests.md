@@ -74,3 +74,7 @@ No match missed, and no answer was wrong. One further run of the old program gav
 The roofline is 0.5 ms a validator, which is the sending of its key list's 290 kB. In a profile with 400 validators, matching is not among the servers' first 40 symbols.
 The largest costs on the threads that serve clients are fresh pages (0.3 ms a validator, if all are theirs), encoding the list's values anew (0.08), copies (0.06) and TLS (0.05). The rest is not explained.
 Sending one shared encoding of those values would be the next step.
+
+## A test that went with its mechanism
+
+`publishing_makes_a_block_s_writes_known_everywhere_and_no_others` checked the publication's copy of the writes. `a_block_matches_on_every_server…` now checks "everywhere", and `only_the_start_of_what_is_published_matches` checks "no others".
