@@ -77,4 +77,4 @@ Sending one shared encoding of those values would be the next step.
 
 ## A test that went with its mechanism
 
-`publishing_makes_a_block_s_writes_known_everywhere_and_no_others` checked the publication's copy of the writes. `a_block_matches_on_every_server…` now checks "everywhere", and `only_the_start_of_what_is_published_matches` checks "no others".
+`publishing_makes_a_block_s_writes_known_everywhere_and_no_others` checked the publication's copy of the writes. `a_block_matches_on_every_server…` now checks "everywhere", and `only_the_start_of_what_is_published_matches` checks "no others". A second reader found them as strict.

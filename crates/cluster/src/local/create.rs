@@ -69,7 +69,7 @@ impl LocalOptions {
 
 impl LocalCluster {
     /// Makes a cluster's directory. It blocks, and starts nothing. `progress` is
-    /// [`Store::create`]'s.
+    /// told the leaves so far.
     pub fn create(
         dir: &Path,
         program: &Path,
