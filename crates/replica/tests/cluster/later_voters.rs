@@ -130,7 +130,9 @@ async fn founders_that_have_yet_to_give_way_stop_no_later_voter() {
     for id in ids(4..=6) {
         assert!(cluster.replica(id).store().is_ok(), "{}", cluster.status(id).reason);
     }
-    cluster.wire.heal();
+    // Without it the later voters are no majority, and a founder stops only until its next start.
     cluster.start(ServerId(7)).await;
+    cluster.until("it has read its log", || cluster.status(ServerId(7)).log_bytes > 0).await;
+    cluster.wire.heal();
     assert_give_way(&cluster, 3, &header).await;
 }
