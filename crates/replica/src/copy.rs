@@ -2,10 +2,11 @@
 
 use crate::{
     directory::mark_as_own,
+    learning::learn_members,
     node::{Node, blocking},
     peer::{Health, LOG_HOLD, Lane, Request},
     relay,
-    store_peers::{StorePeers, learn_members, open_store},
+    store_peers::{StorePeers, open_store},
 };
 use forkwood_store::{
     NeedsCopy, OpenError, Options, Store, abandon_copy, copy_state, is_being_copied, mend_store,

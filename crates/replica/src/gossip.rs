@@ -7,11 +7,11 @@
 
 use crate::{
     Role,
+    learning::learn_members,
     load_reports::{GossipTable, SILENCE},
     node::Node,
     peer::{Lane, Request},
     relay,
-    store_peers::learn_members,
 };
 use forkwood_trees::ServerId;
 use futures::future::join_all;

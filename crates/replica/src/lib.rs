@@ -6,9 +6,10 @@
 //! ```text
 //! replica, lifecycle, service, founding     the way in, and the answers to peers
 //! admin, enlist, revoke, voter, submit, confirm, feed   what needs Raft
+//! copy, store_peers                         getting a store, and its way to the peers
 //! control, holder                           planning for the holders, and a server that is one
 //! raft                                      one run of Raft, and the survey before it
-//! abridge, copy, scrub, agreement, reserve, gossip, spreading, store_peers, layers, relay
+//! abridge, scrub, agreement, reserve, gossip, learning, layers, relay
 //! survivors, succession                     a new cluster from an old one's data
 //! directory                                 whose the data directory is
 //! node                                      the state that all tasks share
@@ -38,6 +39,7 @@ mod golden;
 mod gossip;
 mod holder;
 mod layers;
+mod learning;
 mod lifecycle;
 mod load_reports;
 mod log;

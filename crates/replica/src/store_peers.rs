@@ -5,10 +5,9 @@ use crate::{
     applier::Applier,
     control::obeying::ask_leader,
     node::{Node, blocking},
-    peer::{Lane, Links, Request, ToLeader},
+    peer::{Links, ToLeader},
     position::Position,
     relay,
-    roster::Roster,
 };
 use bytes::Bytes;
 use forkwood_store::{
@@ -16,14 +15,13 @@ use forkwood_store::{
     peers::{self, Peers},
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
 use std::{
     collections::BTreeSet,
     sync::{Arc, Weak},
     time::Duration,
 };
 
-const ROSTER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest that a heartbeat of a server which is well takes to reach the leader.
 const NEWS_DELAY: Duration = Duration::from_secs(10);
 /// Long enough to tell a server that has stopped from a link that refuses connections, and short
@@ -54,13 +52,6 @@ pub async fn lacks_history(node: &Node) -> bool {
     // A store that cannot be read says so when it is opened.
     let lacks = blocking(move || lacks_archive(&config.data_dir, &config.store)).await;
     lacks.flatten().unwrap_or(false)
-}
-
-/// Only the store knows the followers, so a server whose store is not open must ask for them.
-pub async fn learn_members(node: &Node, from: impl IntoIterator<Item = ServerId>) {
-    let ask = |id| node.links.call::<Roster>(id, Lane::Control, &Request::Roster, ROSTER_TIMEOUT);
-    let rosters = join_all(from.into_iter().map(ask)).await;
-    rosters.into_iter().flatten().for_each(|roster| node.note_roster(roster));
 }
 
 /// The store's way to its peers. The pointer is weak, because the node owns the store that owns

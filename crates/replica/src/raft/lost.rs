@@ -11,9 +11,9 @@ use super::{
 use crate::{
     applier::Digest,
     consensus::{LogId, Vote},
+    learning::learn_members,
     node::Node,
     peer::{Lane, Request},
-    store_peers::learn_members,
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::{join_all, try_join_all};

@@ -4,13 +4,13 @@ use crate::{
     agreement::{self, Finding},
     applier::Digest,
     consensus::Voters,
+    learning::learn_members,
     node::blocking,
     raft::{
         Host, Incarnation,
         probe::{self, probe},
         voters_file,
     },
-    store_peers::learn_members,
 };
 use forkwood_trees::{Code, Header, Result};
 use futures::future::join_all;
