@@ -9,3 +9,5 @@
 **Fix.** Only reports that are on time count, and a member that has never been heard has nothing. A claim no longer counts, since a server may still list a part that it has left to the dead one. So a part that is being fetched is missing on every holder.
 
 **Test.** `a_dead_holders_parts_are_missing_also_on_a_holder_that_has_never_heard_it` of the command line.
+
+Its script reads the strided parts, which are gone. On extents the test is `cli::last_copies::a_dead_holders_extents_are_short…`.

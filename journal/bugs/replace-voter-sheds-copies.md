@@ -9,3 +9,5 @@
 **Fix.** A holder leaves only once [its own copy has its parts elsewhere](../last-copies.md), or with `--drop-parts`. The refusal gives the options for a server that would take them.
 
 **Tests.** The first three in the command line's `last_copies.rs`.
+
+Its script reads the strided parts, which are gone. On extents the tests are `cli::last_copies::a_voter_is_replaced_only_once…` and `cli::spread::a_voter_that_has_the_only_copy…`.
