@@ -68,9 +68,11 @@ impl Situation<'_> {
         counts
     }
 
-    /// A new leader's refusal is not final, since it may have yet to hear of a holder.
+    /// A new leader's refusal is not final, since it may have yet to hear of a holder. Nor is any while
+    /// a new holder has yet to say how much room it has.
     fn refuse(self, why: String) -> Result<()> {
-        let is_final = self.heartbeats.is_complete();
+        let is_new = |&id| self.report(id).is_some_and(|it| it.capacity == Default::default());
+        let is_final = self.heartbeats.is_complete() && !self.map.holders.keys().any(is_new);
         Err(if is_final { Code::InvalidArgument } else { Code::Unavailable }.because(why))
     }
 }

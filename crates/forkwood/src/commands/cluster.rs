@@ -179,6 +179,9 @@ async fn add(
     let role = member.role;
     let joining = progress::spinner("Joining");
     cluster.start(id)?;
+    if cluster.config(id)?.holder.is_some() && !cluster.only_holds(id) {
+        await_place_in_map(&cluster, &client, id).await?;
+    }
     let new = Server { id: id.0, address: member.address, voter };
     if let Some(old) = replace {
         let command = AdminCommand::ReplaceVoter(Replacement { old, new: Some(new) });
@@ -195,6 +198,16 @@ async fn add(
     }
     drop(joining);
     output::line(format_args!("Server {id} has joined as a {role}."))
+}
+
+/// Until then its room does not count, so no other holder can leave its extents to it.
+async fn await_place_in_map(cluster: &LocalCluster, client: &Client, id: ServerId) -> Result<()> {
+    while client.leaders_overview().await?.server(id.0).is_none_or(|row| row.holder.is_none()) {
+        let log = cluster.log_path(id);
+        ensure!(cluster.pid(id).is_some(), "server {id} has stopped; see {}", log.display());
+        tokio::time::sleep(POLL_PAUSE).await;
+    }
+    Ok(())
 }
 
 /// Waits until a new archive, which serves meanwhile, has the blocks of every sound one that answers.
