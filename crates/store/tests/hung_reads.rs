@@ -11,12 +11,18 @@ use std::{path::Path, sync::Arc, sync::mpsc, time::Duration};
 /// A little more than a commit has once it is proved.
 const PATIENCE: Duration = Duration::from_secs(12);
 
-fn make_cold(path: &Path) {
+/// A test must meet thousands of cold pages a second, which a slow sync of each file would prevent.
+fn make_cold(path: &Path, may_be_dirty: bool) {
     if path.is_dir() {
-        return path.read_dir().unwrap().for_each(|entry| make_cold(&entry.unwrap().path()));
+        return path
+            .read_dir()
+            .unwrap()
+            .for_each(|entry| make_cold(&entry.unwrap().path(), may_be_dirty));
     }
     let file = Disk::default().open(path).unwrap();
-    file.sync().unwrap();
+    if may_be_dirty {
+        file.sync().unwrap();
+    }
     file.drop_cached_pages();
 }
 
@@ -31,9 +37,10 @@ fn on_a_store(test: impl AsyncFnOnce(Store, Write, &dyn Fn() -> mpsc::Sender<()>
     let options = Options { disk, hash_cache_bytes: 0, scrub_bytes_per_s: 0, ..Options::default() };
     let genesis = Genesis { seed: Some(Seed { seed: 1, leaves: 20_000 }), ..Genesis::default() };
     Store::create(dir.path(), &genesis, 8, &options, &|_| ()).unwrap();
-    make_cold(&base);
+    make_cold(&base, true);
+    let is_first = std::cell::Cell::new(true);
     let hang_reads = || {
-        make_cold(&base);
+        make_cold(&base, is_first.take());
         let (hang, until_dropped) = mpsc::channel();
         tokio::task::spawn_blocking(move || until_dropped.recv());
         hang
