@@ -142,16 +142,14 @@ impl Layout {
         Ok(())
     }
 
-    /// Hashes the seed, once for all the servers. `progress` is told the leaves so far.
-    pub fn write_seed_roots(
-        &self,
-        genesis: &Genesis,
-        progress: &(dyn Fn(u64) + Sync),
-    ) -> Result<()> {
-        let roots = StripeRoots::of_seed(genesis, progress)?.to_bytes();
-        let write =
-            |id| Disk::default().write_atomic(&self.server_dir(id).join(ROOTS_FILE), &roots);
-        Ok(self.server_ids()?.into_iter().try_for_each(write)?)
+    /// The servers' files are links to one, since it takes 8 MB for a billion leaves.
+    pub fn write_seed_roots(&self, roots: &StripeRoots) -> Result<()> {
+        let mut paths =
+            self.server_ids()?.into_iter().map(|id| self.server_dir(id).join(ROOTS_FILE));
+        let first = paths.next().expect("the list is never empty");
+        Disk::default().write_atomic(&first, &roots.to_bytes())?;
+        let link = |path| fs::hard_link(&first, &path).with_context(|| format!("{path:?}"));
+        paths.try_for_each(link)
     }
 
     /// Tells each founder of all the holders, so that it can work out its own share.

@@ -4,7 +4,6 @@ use crate::arguments::{default_history_blocks, history_blocks, read_genesis};
 use crate::{output, progress};
 use anyhow::Result;
 use forkwood_cluster::{Seeding, layout};
-use forkwood_disk::Disk;
 use forkwood_server::ServerConfig;
 use forkwood_store::load::{Seeded, StripeRoots};
 use forkwood_store::{Options, Store};
@@ -69,7 +68,5 @@ fn source(genesis: &Genesis, roots: &Path) -> forkwood_trees::Result<Seeded> {
     if !roots.try_exists()? {
         return Ok(source);
     }
-    let known = StripeRoots::from_bytes(&Disk::read_only().read(roots)?, genesis)
-        .map_err(|error| error.code.because(format!("{}: {}", roots.display(), error.message)))?;
-    Ok(source.knowing(known))
+    Ok(source.knowing(StripeRoots::read(roots, genesis)?))
 }

@@ -7,6 +7,7 @@ use forkwood_cluster::Dealing;
 use forkwood_cluster::layout::Layout;
 use forkwood_control::FirstHolders;
 use forkwood_server::{Member, Role, ServerConfig};
+use forkwood_store::load::StripeRoots;
 use forkwood_trees::{ExtentLevel, ServerId};
 use std::collections::HashSet;
 use std::net::IpAddr;
@@ -48,6 +49,10 @@ pub struct Args {
     /// Seed block 0 with this many generated leaves, for load tests
     #[arg(long, value_name = "N")]
     leaves: Option<u64>,
+    /// Take the seed's hashes from a server's `seed-roots` of an earlier `init` with the same leaves.
+    /// Hashing them takes 50 CPU-minutes for a billion
+    #[arg(long, value_name = "FILE", requires = "leaves")]
+    seed_roots: Option<PathBuf>,
     /// Where each server keeps its state; a relative path starts at its config
     #[arg(long, value_name = "DIR", default_value = "data")]
     data_dir: PathBuf,
@@ -87,6 +92,8 @@ impl Args {
             extent_level: self.extent_level,
         };
         let first = dealing.deal(&members)?;
+        let read_roots = |path| StripeRoots::read(path, &genesis);
+        let known_roots = self.seed_roots.as_deref().map(read_roots).transpose()?;
         layout.write_servers(&members, &first, &genesis, |config| {
             config.data_dir = self.data_dir.clone();
             listen_where_reachable(config)
@@ -96,7 +103,8 @@ impl Args {
         }
         if !first.holders.is_empty() && genesis.seed.is_some() {
             let bar = progress::seeding(&genesis);
-            layout.write_seed_roots(&genesis, &|leaves| bar.set_position(leaves))?;
+            let hash = || StripeRoots::of_seed(&genesis, &|leaves| bar.set_position(leaves));
+            layout.write_seed_roots(&known_roots.map_or_else(hash, Ok)?)?;
         }
         let client = layout.write_admin()?;
         let rows = members.into_iter().map(|Member { id, address, role }| {

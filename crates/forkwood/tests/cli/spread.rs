@@ -92,6 +92,11 @@ fn init_deals_the_extents_and_each_host_seeds_its_own() {
         shell.ok(&format!("found --config c/node-{id}/server.toml"));
         shell.ok(&format!("verify --data c/node-{id}/data"));
     }
+    let again = "--voters a --holders b,c,d --seed-roots c/node-2/seed-roots --leaves";
+    shell.fails(&format!("init --dir again {again} 70000"), &["seed-roots", "another genesis"]);
+    shell.ok(&format!("init --dir again {again} 60000"));
+    shell.ok("found --config again/node-3/server.toml");
+    shell.ok("verify --data again/node-3/data");
     shell.ok("init --dir other --voters a --followers b --parts 2 --leaves 70000");
     std::fs::copy(shell.path("other/node-1/seed-roots"), shell.path("c/node-1/seed-roots"))
         .unwrap();

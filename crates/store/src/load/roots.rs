@@ -5,9 +5,11 @@ use super::{LeafSource, Seeded, subtree};
 use crate::base::layout;
 use crate::peers::{decode, encode};
 use crate::record;
+use forkwood_disk::Disk;
 use forkwood_trees::{Code, Field, Genesis, Result, TreeHasher, TreeSpec};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The roots of stripes that were hashed earlier, so that a load need not hash their leaves again.
@@ -40,6 +42,12 @@ impl StripeRoots {
     /// The encoding that [`StripeRoots::from_bytes`] reads.
     pub fn to_bytes(&self) -> Vec<u8> {
         record::sealed(&encode(self))
+    }
+
+    /// [`StripeRoots::from_bytes`] of a file, with errors that name it.
+    pub fn read(path: &Path, genesis: &Genesis) -> Result<Self> {
+        Self::from_bytes(&Disk::read_only().read(path)?, genesis)
+            .map_err(|error| error.code.because(format!("{}: {}", path.display(), error.message)))
     }
 
     /// Refuses the roots of another genesis.
