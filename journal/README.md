@@ -14,6 +14,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [batched-reads](batched-reads.md) | What a validator's ten reads cost, and why |
 | | [previews](previews.md), [publishing](publishing.md) | How a server runs a block before its validators do, and nobody learns of it sooner |
 | | [proposals](proposals.md) | How a chain builds on blocks that are not committed |
+| | [proposers](proposers.md) | How a builder publishes without the right to commit |
 | | [silence-of-a-proposals-server](silence-of-a-proposals-server.md) | Who judges that a proposal's server is waited for no longer |
 | | [proving-commits](proving-commits.md) | How one server's bad disk is kept out of the chain |
 | | [commit-path](commit-path.md) | Why a commit sends no steps, and what it still waits for |

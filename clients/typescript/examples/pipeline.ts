@@ -1,5 +1,6 @@
 // A builder that works two blocks ahead of the commit, on one executor's view.
-// Usage: node pipeline.js client.toml
+// It needs only the role `proposer`, since a second identity commits what it has published.
+// Usage: node pipeline.js proposer.toml committer.toml
 
 import { Client, type ExecutorState, ExecutorView, field, type Proposal, toBigInt } from 'forkwood';
 
@@ -12,10 +13,12 @@ async function count(state: ExecutorState): Promise<void> {
 }
 
 await using client = await Client.connect(process.argv[2] ?? 'client.toml');
+await using committer = await Client.connect(process.argv[3] ?? process.argv[2] ?? 'client.toml');
 await using view = await ExecutorView.open(client);
 
-async function commit({ id }: Proposal): Promise<void> {
-  const { number } = await client.commitProposal(id);
+async function commit({ id, trees }: Proposal): Promise<void> {
+  // The roots are those that consensus has agreed on. With any others the commit is refused.
+  const { number } = await committer.commitProposal(id, undefined, trees);
   const [value] = await client.at(number).values('public_data', [COUNTER]);
   console.log(`block ${number} counts ${value && toBigInt(value)}`);
 }

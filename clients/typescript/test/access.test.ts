@@ -9,7 +9,7 @@ import { join } from 'node:path';
 import { after, type TestContext, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { promisify } from 'node:util';
-import { Client, loadConfig } from '../src/index.js';
+import { Client, ExecutorView, field, loadConfig } from '../src/index.js';
 import { FORKWOOD, forkwood, LocalCluster, until } from './support/cluster.js';
 import { Network } from './support/proxy.js';
 
@@ -34,23 +34,25 @@ test("a server's certificate must name the host that was asked for", async () =>
 });
 
 test('a reader forks but cannot commit or rewind', async () => {
-  const dir = join(cluster.dir, 'reader');
-  await forkwood(
-    'issue',
-    'client',
-    '--dir',
-    cluster.dir,
-    'reader',
-    '--role',
-    'reader',
-    '--out',
-    dir,
-  );
-  await using client = await Client.connect(join(dir, 'client.toml'));
+  await using client = await Client.connect(await cluster.issue('reader', 'reader'));
   const fork = await client.fork();
   await assert.rejects(fork.commit(), DENIED);
   await assert.rejects(client.rewind(0, 0), DENIED);
   assert.deepEqual(await fork.roots(), fork.base.trees);
+});
+
+test("a proposer publishes, and only a committer's call makes that a block", async () => {
+  await using proposer = await Client.connect(await cluster.issue('builder', 'proposer'));
+  await using committer = await Client.connect(await cluster.issue('consensus', 'committer'));
+  await using view = await ExecutorView.open(proposer);
+  view.put('public_data', field(1000), field(7));
+  await assert.rejects(view.commit(), DENIED);
+  const { id, trees } = await view.seal();
+  await assert.rejects(committer.commitProposal(id), { code: 'fork_not_found' });
+  await proposer.publishProposal(id);
+  await assert.rejects(proposer.commitProposal(id), DENIED);
+  assert.equal((await committer.tip()).number, view.base.number);
+  assert.deepEqual((await committer.commitProposal(id, undefined, trees)).trees, trees);
 });
 
 test('a client that is locked out does not take that for a verdict', async () => {

@@ -38,5 +38,6 @@ test('the examples compile and run on the installed package, without Aztec', asy
     console.log((await client.fork({ keepAliveMs: 100 })).base.number);`;
   // It never closes anything, and still it exits.
   assert.equal(await run('node', '--input-type=module', '-e', forgetful, cluster.configPath), '1');
-  assert.match(await run('node', 'pipeline.mjs', cluster.configPath), /block 6 counts 5$/);
+  const roles = [await cluster.issue('builder', 'proposer'), cluster.configPath];
+  assert.match(await run('node', 'pipeline.mjs', ...roles), /block 6 counts 5$/);
 });

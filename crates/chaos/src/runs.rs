@@ -169,6 +169,7 @@ pub async fn run(
 pub struct Configs {
     pub admin: ClientConfig,
     pub committers: Vec<ClientConfig>,
+    pub proposers: Vec<ClientConfig>,
     pub readers: Vec<ClientConfig>,
 }
 
@@ -185,6 +186,7 @@ pub async fn record(
     let identities = Identities {
         admin: connect(&configs.admin).await?,
         committers: try_join_all(configs.committers.iter().map(connect)).await?,
+        proposers: try_join_all(configs.proposers.iter().map(connect)).await?,
         readers: try_join_all(configs.readers.iter().map(connect)).await?,
     };
     let probe = Probe::new(identities, Arc::new(Recorder::create(history, host)?));

@@ -528,6 +528,20 @@ fn a_proposal_becomes_one_block_which_later_committers_are_told() {
 }
 
 #[test]
+fn a_proposers_commit_must_be_refused_for_its_role() {
+    let mut story = Story::new();
+    let tip = story.commit(0).headers[1].clone();
+    assert_eq!(story.then(Call::Overstep { got: Ok(tip) }).broken(), [Promise::Roles]);
+    for (code, broken) in
+        [(Code::PermissionDenied, vec![]), (Code::StaleBase, vec![Promise::NoNeedlessErrors])]
+    {
+        let mut story = Story::new();
+        story.calm().wait(5).then(Call::Overstep { got: refused(code) });
+        assert_eq!(story.broken(), broken);
+    }
+}
+
+#[test]
 fn a_stranger_gets_a_proposal_only_and_always_once_it_is_published() {
     for (is_published, is_forked, broken) in [
         (false, false, vec![]),

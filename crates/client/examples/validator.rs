@@ -13,7 +13,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let config = std::env::args().nth(1).ok_or("usage: validator CLIENT.TOML < PROPOSAL")?;
     let client = Client::connect(&ClientConfig::load(config)?).await?;
     client.expect_no_building();
-    let Proposal { base, transfers, roots, keys } =
+    let Proposal { base, transfers, roots, keys, .. } =
         serde_json::from_reader(std::io::stdin().lock())?;
 
     // Named by number, the base is right even if the tip has moved on.

@@ -60,7 +60,7 @@ pub(crate) struct Cluster {
     pub builds: AtomicBool,
     /// What the caller has said of that, which stands.
     pub said_it_builds: Mutex<Option<bool>>,
-    pub may_commit: bool,
+    pub may_publish: bool,
     /// The number after that of the newest block which has had to be read from an archive.
     pub archived_below: AtomicU64,
     /// When the list was last fetched in search of an archive. Held meanwhile, so that others wait.
@@ -90,7 +90,7 @@ impl Client {
             list_age: Mutex::new((Instant::now(), list_life)),
             builds: AtomicBool::new(true),
             said_it_builds: Mutex::default(),
-            may_commit: described.may_commit,
+            may_publish: described.may_publish,
             archived_below: AtomicU64::default(),
             sought_archives: <_>::default(),
             request_times: Mutex::default(),

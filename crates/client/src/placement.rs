@@ -89,7 +89,7 @@ impl Client {
         let guess = || {
             // A validator that was sent away from the others would never see a write known again.
             let is_gathered = self.links().iter().any(|link| link.is_for_validators.load(Relaxed));
-            self.cluster.builds.load(Relaxed) && (self.cluster.may_commit || !is_gathered)
+            self.cluster.builds.load(Relaxed) && (self.cluster.may_publish || !is_gathered)
         };
         let said = *self.cluster.said_it_builds.lock();
         said.unwrap_or_else(guess)

@@ -49,9 +49,8 @@ pub(crate) struct Router {
 /// The role that a call needs. Whatever is not listed needs a peer, so nothing opens by oversight.
 fn role_for(path: &str) -> Access {
     match path.strip_prefix(SERVICE_PATH) {
-        Some("Outcome" | "PublishProposal" | "CommitProposal" | "HoldHead" | "RaiseVersion") => {
-            Access::Committer
-        }
+        Some("Outcome" | "CommitProposal" | "HoldHead" | "RaiseVersion") => Access::Committer,
+        Some("PublishProposal") => Access::Proposer,
         Some("Describe" | "Fork" | "Read" | "Tip" | "GetHeader" | "CanonicalAt") => Access::Reader,
         Some("WatchTip" | "Events" | "Changes" | "Status" | "Overview") => Access::Reader,
         Some("GetProposal" | "ReleaseProposal" | "PublishKeys") => Access::Reader,

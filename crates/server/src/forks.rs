@@ -2,7 +2,7 @@
 
 use crate::{
     admission::{Account, Holder, Reservation, reclaim::Evictable},
-    credentials::Identity,
+    credentials::{Access, Identity},
     load::{Busy, Load},
     rebalancing::Rebalancing,
     stream::Stream,
@@ -29,8 +29,8 @@ pub(crate) enum Signal {
 pub(crate) struct LiveFork {
     pub watcher: ForkWatcher,
     pub owner: Arc<Account>,
-    /// Whether it was opened with a certificate that can commit.
-    pub may_commit: bool,
+    /// That of the certificate with which it was opened.
+    pub role: Access,
     pub place: Arc<Reservation>,
     pub resume_token: Option<u128>,
     pub signals: mpsc::Sender<Signal>,
@@ -68,7 +68,7 @@ impl Forks {
         id: ForkId,
         resume_token: Option<u128>,
         caller: &Account,
-        may_commit: bool,
+        role: Access,
     ) -> Result<Arc<LiveFork>> {
         let live = self.live.lock().get(&id).cloned();
         let live = live
@@ -77,8 +77,9 @@ impl Forks {
         if live.resume_token != resume_token {
             return Err(Code::ForkNotFound.because("it was opened with another `resume_token`"));
         }
-        // A reader's work is shared and a committer's is secret, so a fork cannot change sides.
-        if live.may_commit != may_commit {
+        // A reader's work is shared and a builder's is secret, so a fork cannot change sides. Nor
+        // may a proposer take up a commit that is in doubt.
+        if live.role != role {
             let why = "the fork was opened with a certificate of another role";
             return Err(Code::PermissionDenied.because(why));
         }

@@ -27,7 +27,7 @@ pub(crate) async fn publish(
 ) -> Result<()> {
     let mut elsewhere = None;
     // A reader must not be able to put other servers to work.
-    if let Owner::Committer(publisher) = caller.owner() {
+    if let Owner::Builder(publisher) = caller.owner() {
         let others = others_to_tell(node);
         elsewhere = Some(node.replica.store()?.pass_keys_on(others, publisher, at, lists.clone()));
     }

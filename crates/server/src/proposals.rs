@@ -16,8 +16,8 @@ impl Caller {
     /// The owner of this caller's forks and proposals.
     pub fn owner(&self) -> Owner {
         let name = self.identity.name.clone();
-        match self.identity.require(Access::Committer) {
-            Ok(()) => Owner::Committer(name),
+        match self.identity.require(Access::Proposer) {
+            Ok(()) => Owner::Builder(name),
             Err(_) => Owner::Reader(name),
         }
     }
@@ -32,7 +32,7 @@ impl Node {
         let info = |lease: ProposalLease| proto::ForkInfo {
             id: lease.id.to_string(),
             owner: match lease.owner {
-                Owner::Reader(name) | Owner::Committer(name) => name,
+                Owner::Reader(name) | Owner::Builder(name) => name,
                 Owner::Local => "(this server)".into(),
             },
             base: lease.base.number.0,
@@ -73,7 +73,7 @@ impl Node {
         };
         let give_up = async |command| {
             check_all_were_asked().await?;
-            if matches!(caller.owner(), Owner::Reader(_)) {
+            if caller.identity.require(Access::Committer).is_err() {
                 self.readers_entries.take(Instant::now())?;
             }
             self.submit_in_turn(command, caller, ()).await

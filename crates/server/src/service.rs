@@ -132,6 +132,7 @@ impl Forkwood for Service {
             height: tree.height.into(),
         };
         let caller = request.extensions().get::<Arc<Identity>>();
+        let may = |role| caller.is_some_and(|caller| caller.require(role).is_ok());
         let load_reports = self.0.replica.load_reports(Duration::MAX);
         let mut response = Response::new(proto::Description {
             cluster_id: self.0.config.cluster.clone(),
@@ -157,7 +158,8 @@ impl Forkwood for Service {
                 .into_iter()
                 .map(|id| id.0)
                 .collect(),
-            may_commit: caller.is_some_and(|caller| caller.require(Access::Committer).is_ok()),
+            may_commit: may(Access::Committer),
+            may_publish: may(Access::Proposer),
             protocol_revision: PROTOCOL_REVISION,
             lease_ms: self.0.lease.as_millis() as u64,
         });

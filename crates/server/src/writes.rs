@@ -1,7 +1,7 @@
 //! Recent writes by the hash of their bytes, so that validators that send a block in many small
 //! requests need not each upload it.
 //!
-//! Whoever guesses a write learns whether it is known. A committer's writes are blocks that are
+//! Whoever guesses a write learns whether it is known. A builder's writes are blocks that are
 //! not proposed yet, so they are known to its own identity only.
 
 use crate::credentials::{Access, Identity};
@@ -25,8 +25,8 @@ pub(crate) struct Audience(Option<blake3::Hash>);
 
 impl Audience {
     pub fn of(writer: &Identity) -> Self {
-        let commits = writer.roles.iter().any(|role| role.includes(Access::Committer));
-        Self(commits.then(|| blake3::hash(writer.name.as_bytes())))
+        let builds = writer.roles.iter().any(|role| role.includes(Access::Proposer));
+        Self(builds.then(|| blake3::hash(writer.name.as_bytes())))
     }
 }
 

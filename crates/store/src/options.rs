@@ -18,8 +18,8 @@ pub const WINDOW_KEY_BYTES: u64 = 18;
 pub struct CopyClaim {
     /// The identity that names the proposal, or that has published it.
     pub identity: String,
-    /// Whether that is a committer's.
-    pub may_commit: bool,
+    /// Whether that is a builder's.
+    pub builds: bool,
     /// What stays with the proposal.
     pub growth_bytes: u64,
     /// What is needed only meanwhile.

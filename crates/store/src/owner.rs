@@ -9,11 +9,11 @@ pub enum Owner {
     /// The program that embeds the store. It keeps no secrets from itself or from readers.
     #[default]
     Local,
-    /// An identity that cannot commit. Readers share their work with each other, so there is
+    /// An identity that only reads. Readers share their work with each other, so there is
     /// nothing for them to publish.
     Reader(String),
-    /// An identity that can commit. No other shares its work until it publishes or commits that.
-    Committer(String),
+    /// A proposer or a committer. No other shares its work until it publishes or commits that.
+    Builder(String),
 }
 
 impl Owner {
@@ -29,7 +29,7 @@ impl Owner {
     pub(crate) fn audience(&self) -> Audience {
         match self {
             Self::Local | Self::Reader(_) => Audience::default(),
-            Self::Committer(identity) => Audience::of(identity),
+            Self::Builder(identity) => Audience::of(identity),
         }
     }
 
@@ -38,7 +38,7 @@ impl Owner {
         match self {
             Self::Local => Some(""),
             Self::Reader(_) => None,
-            Self::Committer(identity) => Some(identity),
+            Self::Builder(identity) => Some(identity),
         }
     }
 }

@@ -53,7 +53,7 @@ export interface Routing {
 export class Cluster {
   /** What the caller has said. Without that, a client that may commit is taken for a builder. */
   saidItBuilds: boolean | undefined;
-  #mayCommit = false;
+  #mayPublish = false;
   #links: Link[] = [];
   readonly #facts: ClusterFacts = {};
   /** When the list was last asked for, and how long it may be used at most. */
@@ -147,8 +147,8 @@ export class Cluster {
   }
 
   #takeList(described: proto.Description): void {
-    const { servers, offeredCores, validatorServers, archives, mayCommit } = described;
-    this.#mayCommit = mayCommit;
+    const { servers, offeredCores, validatorServers, archives, mayPublish } = described;
+    this.#mayPublish = mayPublish;
     const known = [...this.#links, ...this.#retired];
     const same = (a: proto.Server, b: proto.Server) => a.id === b.id && a.address === b.address;
     this.#links = servers
@@ -257,7 +257,7 @@ export class Cluster {
     const isAllowed = (id: number) => id === (server ?? id) && id !== others?.except;
     const allowed = links.filter((link) => isAllowed(link.server.id));
     if (!forFork) return rank(allowed, toValidators ? 'validate' : 'call');
-    rank(allowed, (this.saidItBuilds ?? this.#mayCommit) ? 'build' : 'validate');
+    rank(allowed, (this.saidItBuilds ?? this.#mayPublish) ? 'build' : 'validate');
     // In the background, so it is later forks that gain.
     for (const { server, distance, isOpen, isDirect } of allowed.slice(0, MEASURED_SERVERS)) {
       if (allowed.length > 1 && isOpen && isDirect) distance.measure(server.address);

@@ -54,6 +54,12 @@ export class LocalCluster implements AsyncDisposable {
     return Client.connect({ ...(await loadConfig(this.configPath)), ...changes });
   }
 
+  /** Issues a client's certificate, and gives the path of its config. */
+  async issue(name: string, role: string): Promise<string> {
+    await forkwood('issue', 'client', name, '--role', role, '--dir', this.dir);
+    return join(this.dir, 'clients', name, 'client.toml');
+  }
+
   async pid(server: number): Promise<number> {
     return Number(await readFile(join(this.dir, `node-${server}/pid`), 'utf8'));
   }

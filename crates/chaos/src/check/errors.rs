@@ -58,6 +58,10 @@ impl<'a> Errors<'a> {
         let from_us = begun.unwrap_or(event).sent_us;
         let under_fault = || self.disturbances.any(from_us, event);
         match code {
+            // A fault can keep the call from the server that would refuse it.
+            _ if matches!(event.call, Call::Overstep { .. }) => {
+                code == Code::PermissionDenied || under_fault()
+            }
             // Only its holders can serve such a proposal, and this call could go to no other server.
             Code::Unavailable if event.server.is_some() => {
                 under_fault()

@@ -83,6 +83,10 @@ fn tally(events: &[Event]) -> Report {
             Call::Fault { kind, .. } => *report.faults.entry(kind.clone()).or_default() += 1,
             Call::Stuck { what } => report.violations.push(Promise::Recovery.broken(event, what)),
             Call::Crash { what } => report.violations.push(Promise::NoCrash.broken(event, what)),
+            Call::Overstep { got: Ok(block) } => {
+                let what = format!("a proposer was told that it committed block {}", block.number);
+                report.violations.push(Promise::Roles.broken(event, what));
+            }
             Call::Reached { counters, required } => {
                 report.reached.clone_from(counters);
                 let is_missed = |name: &&String| counters.get(*name).is_none_or(|&most| most == 0);

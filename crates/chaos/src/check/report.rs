@@ -19,6 +19,7 @@ pub enum Promise {
     ForkOrder,
     ForkIsolation,
     Secrecy,
+    Roles,
     NoStaleAnswers,
     OneVerdict,
     Finality,

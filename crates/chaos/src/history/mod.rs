@@ -161,6 +161,10 @@ pub enum Call {
         attempt: Label,
         got: Result<Header>,
     },
+    /// A commit by an identity that only has the role `proposer`.
+    Overstep {
+        got: Result<Header>,
+    },
     Rewind {
         attempt: Label,
         from: BlockNumber,
@@ -344,6 +348,7 @@ impl Call {
             | Self::Commit { got, .. }
             | Self::CommitProposal { got, .. }
             | Self::Rewind { got, .. }
+            | Self::Overstep { got }
             | Self::Outcome { got, .. } => (got.as_ref().err(), &[]),
             Self::CanonicalAt { got, .. } => (got.as_ref().err(), &[]),
             Self::Changes { got, .. } => (got.as_ref().err(), &[]),

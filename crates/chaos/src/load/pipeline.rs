@@ -1,4 +1,5 @@
 //! A sequencer that works ahead of its commits, with a twin, validators and other committers.
+//! Some are proposers, who leave every commit to those.
 
 use super::{Shared, Traffic, slot};
 use crate::probe::{Probe, RecordedFork};
@@ -38,7 +39,10 @@ pub async fn run(shared: Arc<Shared>) {
 
 async fn work_ahead(shared: Arc<Shared>) {
     let mut traffic = shared.traffic();
-    let builder = shared.probe.as_committer(&mut traffic.rng);
+    let proposer =
+        shared.probe.as_proposer(&mut traffic.rng).filter(|_| traffic.rng.random_ratio(1, 3));
+    let may_commit = proposer.is_none();
+    let builder = proposer.unwrap_or_else(|| shared.probe.as_committer(&mut traffic.rng));
     let Ok(mut fork) = builder.anywhere(&mut traffic.rng).fork(None).await else { return };
     let txs = shared.workload.txs_per_block.div_ceil(3);
     let blocks: Vec<_> = (0..traffic.rng.random_range(2..=4)).map(|_| traffic.block(txs)).collect();
@@ -47,7 +51,8 @@ async fn work_ahead(shared: Arc<Shared>) {
 
     // The same first block under another id, whose commit must not let `chain` go on.
     let mut twins = Vec::new();
-    if traffic.rng.random_ratio(1, 3)
+    if may_commit
+        && traffic.rng.random_ratio(1, 3)
         && let Ok(mut twin) =
             builder.anywhere(&mut traffic.rng).fork(Some(fork.base().number)).await
     {
@@ -69,6 +74,14 @@ async fn work_ahead(shared: Arc<Shared>) {
     };
     let reads = reader.read_proposal(last.proposal.id, traffic.reads(8, &last.proposal.trees));
     let commits = async {
+        if !may_commit {
+            let proposer = builder.anywhere(&mut traffic.rng);
+            proposer.overstep(chain[0].proposal.id, traffic.rng.random()).await;
+            if is_published {
+                commit_in_turn(&shared, &mut traffic, None, &chain).await;
+            }
+            return shared.hold(&mut traffic, fork);
+        }
         if let Some(twin) = twins.first().filter(|_| traffic.rng.random()) {
             drop(builder.commit_proposal(twin.proposal.id).await);
         }

@@ -47,9 +47,11 @@ async fn take_part(
     changes: Vec<Op>,
 ) {
     let races = traffic.rng.random_ratio(1, if base.is_some() { 3 } else { 6 });
-    let identity = match races || base.is_none() {
-        true => shared.probe.as_committer(&mut traffic.rng),
-        false => shared.probe.as_reader(&mut traffic.rng),
+    let (probe, rng) = (&shared.probe, &mut traffic.rng);
+    let identity = match (races, base) {
+        (true, _) => probe.as_committer(rng),
+        (false, None) => probe.as_proposer(rng).unwrap_or_else(|| probe.as_committer(rng)),
+        (false, Some(_)) => probe.as_reader(rng),
     };
     let Some(mut fork) = execute(&identity, &mut traffic, base, &changes).await else { return };
     // A rival proposal.

@@ -40,10 +40,11 @@ pub struct Probe {
     shared: Arc<Shared>,
 }
 
-/// The clients that the load acts as. The admin stands in for a role that has none.
+/// The clients that the load acts as. The admin stands in for missing committers or readers.
 pub struct Identities {
     pub admin: Client,
     pub committers: Vec<Client>,
+    pub proposers: Vec<Client>,
     pub readers: Vec<Client>,
 }
 
@@ -79,6 +80,10 @@ impl Probe {
         self.as_one_of(&self.shared.identities.committers, rng)
     }
 
+    pub fn as_proposer(&self, rng: &mut impl Rng) -> Option<Self> {
+        self.shared.identities.proposers.choose(rng).map(|identity| self.on_any_as(identity))
+    }
+
     pub fn as_reader(&self, rng: &mut impl Rng) -> Self {
         self.as_one_of(&self.shared.identities.readers, rng)
     }
@@ -99,8 +104,8 @@ impl Probe {
 
     /// Has every identity learn of the servers that have joined or left.
     pub async fn refresh_servers(&self) -> Result<()> {
-        let Identities { admin, committers, readers } = &self.shared.identities;
-        for client in committers.iter().chain(readers).chain([admin]) {
+        let Identities { admin, committers, proposers, readers } = &self.shared.identities;
+        for client in committers.iter().chain(proposers).chain(readers).chain([admin]) {
             client.refresh_servers().await?;
         }
         Ok(())

@@ -35,6 +35,17 @@ impl Probe {
         drop(self.caller.track(asked, describe).await);
     }
 
+    /// Tries to commit as a proposer, which must be refused: `proposal` by its id, or else a fork.
+    pub async fn overstep(&self, proposal: ProposalId, by_id: bool) {
+        let asked = async {
+            match by_id {
+                true => self.client.commit_proposal(proposal, Vec::new()).await,
+                false => self.client.fork(None).await?.commit(Vec::new()).await,
+            }
+        };
+        drop(self.caller.track(asked, |got| Call::Overstep { got }).await);
+    }
+
     /// Asks until the verdict is known.
     pub async fn commit_proposal(&self, proposal: ProposalId) -> Result<Header> {
         let attempt = self.recorder().label();

@@ -136,6 +136,7 @@ impl Testbed {
         let identities = Identities {
             admin: Client::connect(&admin).await?,
             committers: connect_as(Access::Committer, dir, &admin).await?,
+            proposers: connect_as(Access::Proposer, dir, &admin).await?,
             readers: connect_as(Access::Reader, dir, &admin).await?,
         };
         let probe = Probe::new(identities, recorder);

@@ -3,7 +3,7 @@
 #![allow(dead_code, reason = "each example uses a part of it")]
 
 use forkwood_client::{ExecutorView, KeyList};
-use forkwood_trees::{BlockNumber, Field, Result, TreeId, TreeState};
+use forkwood_trees::{BlockNumber, Field, ProposalId, Result, TreeId, TreeState};
 use serde::{Deserialize, Serialize};
 
 const BALANCES: TreeId = TreeId::PUBLIC_DATA;
@@ -25,6 +25,7 @@ impl Transfer {
 
 #[derive(Serialize, Deserialize)]
 pub struct Proposal {
+    pub id: ProposalId,
     pub base: BlockNumber,
     pub transfers: Vec<Transfer>,
     pub roots: Vec<TreeState>,

@@ -100,7 +100,7 @@ impl Writer {
             ..Progress::default()
         });
         let (interest, unwanted) = Interest::new();
-        let is_builder = client.cluster.may_commit && client.builds();
+        let is_builder = client.cluster.may_publish && client.builds();
         let renewals = renew_while_used(progress.clone(), jobs.clone(), client.renewal_period());
         let serve = async move |progress: Arc<Progress>| match output_of(fork).await {
             Ok(fork) => {

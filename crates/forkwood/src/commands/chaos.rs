@@ -110,6 +110,9 @@ struct Elsewhere {
     /// Build blocks as these identities, and not as the admin of --cluster
     #[arg(long, value_name = "CLIENT.TOML", num_args = 1.., requires = "cluster")]
     committers: Vec<PathBuf>,
+    /// Also build as these identities, which have the role proposer and must fail to commit
+    #[arg(long, value_name = "CLIENT.TOML", num_args = 1.., requires = "cluster")]
+    proposers: Vec<PathBuf>,
     /// Validate and read as these identities
     #[arg(long, value_name = "CLIENT.TOML", num_args = 1.., requires = "cluster")]
     readers: Vec<PathBuf>,
@@ -154,12 +157,13 @@ impl Args {
     }
 
     async fn record(&self, admin: &Path, history: &Path) -> Result<()> {
-        let Elsewhere { committers, readers, host, .. } = &self.elsewhere;
+        let Elsewhere { committers, proposers, readers, host, .. } = &self.elsewhere;
         let load_all =
             |paths: &[PathBuf]| paths.iter().map(ClientConfig::load).collect::<Result<_, _>>();
         let configs = Configs {
             admin: ClientConfig::load(admin)?,
             committers: load_all(committers)?,
+            proposers: load_all(proposers)?,
             readers: load_all(readers)?,
         };
         let duration = Duration::from_secs(self.seconds);

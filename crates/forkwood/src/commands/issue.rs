@@ -18,7 +18,8 @@ pub enum Command {
     Client {
         /// Its identity, which owns its forks and has its own share of each server
         name: String,
-        /// reader (reads and forks), committer (also commits) or admin (everything)
+        /// reader (reads and forks), proposer (also builds in secret and publishes), committer
+        /// (also commits) or admin (everything)
         #[arg(long, value_parser = client_role)]
         role: Access,
         /// The directory that `init` or `cluster up` wrote
@@ -177,5 +178,5 @@ impl Command {
 
 fn client_role(name: &str) -> Result<Access> {
     let role = name.parse().ok().filter(|role| *role != Access::Peer);
-    role.context("must be reader, committer or admin")
+    role.context("must be reader, proposer, committer or admin")
 }

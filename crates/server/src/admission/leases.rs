@@ -17,8 +17,8 @@ const COPY_MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
 impl Admission {
     /// Charges the copy of a peer's proposal as a write of the identity that it is made for.
     pub fn admit_copy(self: Arc<Self>) -> AdmitCopy {
-        Arc::new(move |CopyClaim { identity, may_commit, growth_bytes, scratch_bytes }| {
-            let holder = self.account_named(&identity, !may_commit).trusted_holder();
+        Arc::new(move |CopyClaim { identity, builds, growth_bytes, scratch_bytes }| {
+            let holder = self.account_named(&identity, !builds).trusted_holder();
             let admit = async move {
                 let work = holder.reserve_work(growth_bytes + scratch_bytes, growth_bytes);
                 let full = |_| Code::Overloaded.because("other work fills the server's memory");
@@ -47,7 +47,7 @@ pub(super) fn charged(admission: &Arc<Admission>, store: &Store) -> Vec<Charged>
     let charge = |lease: ProposalLease| {
         let account = match &lease.owner {
             Owner::Reader(name) => admission.account_named(name, true),
-            Owner::Committer(name) => admission.account_named(name, false),
+            Owner::Builder(name) => admission.account_named(name, false),
             Owner::Local => return None,
         };
         Some(Charged { account, lease })

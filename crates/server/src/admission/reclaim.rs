@@ -241,7 +241,7 @@ mod tests {
 
         async fn fork(&self, committer: &str, notes: u64) -> Fork {
             let mut fork = self.store.fork(None).unwrap();
-            fork.set_owner(Owner::Committer(committer.into())).unwrap();
+            fork.set_owner(Owner::Builder(committer.into())).unwrap();
             let notes = (0..notes).map(|_| Field::from_noise(rand::random()));
             fork.run_one(Write::default().with(TreeId::NOTES, notes)).await.unwrap();
             fork

@@ -19,7 +19,9 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 pub enum Access {
     /// May read and fork.
     Reader,
-    /// May read, fork and commit.
+    /// May also build in secret, and publish. No call of its own moves the tip.
+    Proposer,
+    /// May do all that a proposer may, and commit.
     Committer,
     /// May do all that a committer may, and rewind, finalize and administer.
     Admin,
@@ -28,11 +30,13 @@ pub enum Access {
 }
 
 impl Access {
-    pub const ALL: [Self; 4] = [Self::Reader, Self::Committer, Self::Admin, Self::Peer];
+    pub const ALL: [Self; 5] =
+        [Self::Reader, Self::Proposer, Self::Committer, Self::Admin, Self::Peer];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Reader => "reader",
+            Self::Proposer => "proposer",
             Self::Committer => "committer",
             Self::Admin => "admin",
             Self::Peer => "peer",
@@ -40,7 +44,12 @@ impl Access {
     }
 
     pub fn includes(self, other: Self) -> bool {
-        self == other || other == Self::Reader || (self, other) == (Self::Admin, Self::Committer)
+        match other {
+            Self::Reader => true,
+            Self::Proposer => matches!(self, Self::Proposer | Self::Committer | Self::Admin),
+            Self::Committer => matches!(self, Self::Committer | Self::Admin),
+            Self::Admin | Self::Peer => self == other,
+        }
     }
 }
 
@@ -93,6 +102,12 @@ impl Identity {
     /// Reads the first certificate of a PEM file, and does not verify it.
     pub fn from_file(path: &Path) -> Result<Self> {
         Ok(Self::from_certificate(&CertificateDer::from_pem_file(path).map_err(in_file(path))?))
+    }
+
+    /// The role that decides what its forks may do.
+    pub fn role_on_forks(&self) -> Access {
+        let has = |role: &Access| self.require(*role).is_ok();
+        [Access::Committer, Access::Proposer].into_iter().find(has).unwrap_or(Access::Reader)
     }
 
     /// TLS checks the certificate's dates only in the handshake, so each call checks them again.

@@ -11,7 +11,6 @@ use crate::{
     stream::{Stream, refusal},
 };
 use forkwood_proto::wire::{Request, RequestBody, Response, ResponseBody};
-use forkwood_store::Owner;
 use forkwood_trees::{Code, ForkId, Parent, Result};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -42,8 +41,8 @@ pub(crate) async fn serve(
             session.run(stream).await;
         }
         Ok(Start::Resume { fork, resume_token, acked, close }) => {
-            let may_commit = matches!(caller.owner(), Owner::Committer(_));
-            let live = match node.forks.find(fork, resume_token, &caller.account, may_commit) {
+            let role = caller.identity.role_on_forks();
+            let live = match node.forks.find(fork, resume_token, &caller.account, role) {
                 Ok(live) => live,
                 Err(why) => return stream.finish(Err(why)),
             };
@@ -125,16 +124,14 @@ async fn open(
         Some(Parent::Block(block)) => node.with_block(block, max_lag).await?.fork(Some(block))?,
         None => node.current(max_lag).await?.fork(None)?,
     };
-    let role = caller.owner();
-    let may_commit = matches!(role, Owner::Committer(_));
-    fork.set_owner(role)?;
+    fork.set_owner(caller.owner())?;
     let (sender, signals) = mpsc::channel(1);
     let (watcher, owner) = (fork.watcher(), caller.account.clone());
     let (opened, busy) = (Instant::now(), Arc::new(busy));
     node.forks.add(LiveFork {
         watcher,
         owner,
-        may_commit,
+        role: caller.identity.role_on_forks(),
         place: place.clone(),
         resume_token,
         signals: sender,

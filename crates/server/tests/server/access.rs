@@ -18,6 +18,11 @@ async fn each_role_may_do_its_own_and_no_more() {
         let client = cluster.client("someone", role).await;
         let (commits, administers) =
             (matches!(role, Access::Committer | Access::Admin), role == Access::Admin);
+        let builds = commits || role == Access::Proposer;
+        let sealed = client.fork(None).await.unwrap().seal().await.unwrap().id;
+        assert_eq!(is_denied(client.publish_proposal(sealed).await), !builds, "{role}");
+        assert_eq!(is_denied(client.commit_proposal(sealed, vec![]).await), !commits, "{role}");
+        assert_eq!(is_denied(client.raise_version().await), !commits, "{role}");
         let fork = client.fork(None).await.unwrap();
         fork.write(notes(1..3)).await.unwrap();
         assert_eq!(is_denied(fork.commit(vec![]).await), !commits, "{role}");

@@ -21,6 +21,7 @@ mod neighbours;
 mod own_authority;
 mod placement;
 mod proposals;
+mod proposers;
 mod proxy;
 mod refused_changes;
 mod replay;

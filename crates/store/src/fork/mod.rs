@@ -252,7 +252,7 @@ mod tests {
         let store = Store::open(dir.path(), Options::default()).unwrap();
         let build = async |transactions: u64| {
             let mut fork = store.fork(None).unwrap();
-            fork.set_owner(Owner::Committer(transactions.to_string())).unwrap();
+            fork.set_owner(Owner::Builder(transactions.to_string())).unwrap();
             for number in 0..transactions {
                 let keys = (4 * number..4 * number + 4).map(Field::from_noise);
                 fork.run_one(Op::Checkpoint).await.unwrap();

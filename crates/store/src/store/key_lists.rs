@@ -45,7 +45,7 @@ impl Inner {
         let room = self.storage.shared_batches.room_for_passed(lists.len());
         let _room = room.ok_or_else(|| Code::Overloaded.because("it has no room for more keys"))?;
         let share = Share::default();
-        let (view, _) = self.published_view(base, &Owner::Committer(publisher), &share).await?;
+        let (view, _) = self.published_view(base, &Owner::Builder(publisher), &share).await?;
         let lists = sched::off_thread(move || decode(&lists)).await?;
         Snapshot(view).try_read_as(&share, lists).await.map(drop)
     }

@@ -71,7 +71,7 @@ impl Store {
             Request::FindProposal(id) => Ok(encode(&inner.whereabouts(id).await?)),
             Request::ProposalSteps(id) => inner.proposal_steps(id).await,
             Request::KeepProposal(id, publisher) => {
-                let (owner, share) = (Owner::Committer(publisher), Share::default());
+                let (owner, share) = (Owner::Builder(publisher), Share::default());
                 inner.find_proposal(id, &owner, &share).await?;
                 Ok(encode(&()))
             }
@@ -123,7 +123,7 @@ impl Inner {
     /// Relays a peer's publication from now on, and prepares for it if its base is here soon.
     async fn hear_of(self: &Arc<Self>, announcement: &Announcement) -> Result<()> {
         self.publications.hear(&self.storage, announcement)?;
-        let (owner, share) = (Owner::Committer(announcement.publisher.clone()), Share::default());
+        let (owner, share) = (Owner::Builder(announcement.publisher.clone()), Share::default());
         let base = self.published_view(announcement.base, &owner, &share);
         let limit = match announcement.base {
             Parent::Block(_) => BASE_TIMEOUT,

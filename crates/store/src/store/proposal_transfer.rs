@@ -192,14 +192,14 @@ impl Inner {
     }
 
     async fn room_for_copy(&self, owner: &Owner, cost: Cost) -> Result<CopyRoom> {
-        let (Some(admit), Owner::Reader(identity) | Owner::Committer(identity)) =
+        let (Some(admit), Owner::Reader(identity) | Owner::Builder(identity)) =
             (&self.storage.options.admit_copy, owner)
         else {
             return Ok(Box::new(drop));
         };
         let Cost { growth_bytes, scratch_bytes } = cost;
-        let (identity, may_commit) = (identity.clone(), owner.publisher().is_some());
-        admit(CopyClaim { identity, may_commit, growth_bytes, scratch_bytes }).await
+        let (identity, builds) = (identity.clone(), owner.publisher().is_some());
+        admit(CopyClaim { identity, builds, growth_bytes, scratch_bytes }).await
     }
 
     /// A view of a block or a published proposal that a peer has named, and that proposal.

@@ -177,7 +177,7 @@ impl ProposalHandle {
     /// the proposal stays as secret or as open as it was.
     pub async fn publish(&self, share: &Share) -> Result<()> {
         let Found::Sealed(sealed) = &self.found else { return Ok(()) };
-        let denied = || Code::PermissionDenied.because("only a committer can publish a proposal");
+        let denied = || Code::PermissionDenied.because("a reader cannot publish a proposal");
         let publisher = self.owner.publisher().ok_or_else(denied)?.to_owned();
         if let Some(base) = self.store.inner.base_past_copying(sealed) {
             let is_open = sealed.is_published();

@@ -18,7 +18,7 @@ fn nullifiers(keys: Range<u64>) -> Op {
 }
 
 fn committer(name: &str) -> Owner {
-    Owner::Committer(name.into())
+    Owner::Builder(name.into())
 }
 
 async fn seal(pair: &mut Pair, keys: Range<u64>) -> ProposalId {
@@ -294,7 +294,7 @@ async fn a_committers_copy_does_not_wait_with_a_reader_that_has_no_memory() {
     let told = reader_waits.clone();
     let admit: AdmitCopy = Arc::new(move |claim| {
         told.notify_one();
-        match claim.may_commit {
+        match claim.builds {
             true => Box::pin(async { Ok(Box::new(drop) as CopyRoom) }),
             false => Box::pin(std::future::pending()),
         }

@@ -36,7 +36,7 @@ struct Cluster {
 }
 
 fn builder() -> Owner {
-    Owner::Committer("builder".into())
+    Owner::Builder("builder".into())
 }
 
 impl Cluster {

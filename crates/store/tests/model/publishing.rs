@@ -18,7 +18,7 @@ pub fn reader() -> Owner {
 }
 
 pub fn committer(name: &str) -> Owner {
-    Owner::Committer(name.into())
+    Owner::Builder(name.into())
 }
 
 pub fn fork_of(world: &World, owner: Owner) -> Pair {

@@ -29,7 +29,7 @@ fn block(number: u64) -> Vec<Op> {
 
 pub fn fork_as(store: &Store, name: &str) -> Fork {
     let mut fork = store.fork(None).unwrap();
-    fork.set_owner(Owner::Committer(name.into())).unwrap();
+    fork.set_owner(Owner::Builder(name.into())).unwrap();
     fork
 }
 
@@ -148,7 +148,7 @@ async fn validate(store: &Store, base: Option<BlockNumber>, ops: &[Op]) -> (u64,
     let rounds = store.stats().holder_rounds;
     let validate = async |number: u32| {
         let mut fork = store.fork(base).unwrap();
-        fork.set_owner(Owner::Committer(format!("validator {number}"))).unwrap();
+        fork.set_owner(Owner::Builder(format!("validator {number}"))).unwrap();
         assert!(fork.run(ops).await.iter().all(Result::is_ok));
         fork
     };
