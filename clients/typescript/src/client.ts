@@ -82,6 +82,11 @@ export class Client implements AsyncDisposable {
     return this.#cluster.leaseMs;
   }
 
+  /** @internal */
+  get usesDigests(): boolean {
+    return this.#cluster.settings.digests;
+  }
+
   /** An unwritten fork is also how to pin a snapshot. */
   async fork(given: ForkOptions = {}): Promise<Fork> {
     const known = ['block', 'proposal', 'server', 'keepAliveMs', 'replayable'] as const;

@@ -28,6 +28,8 @@ export interface ClientConfig {
   retryMs?: number;
   /** For how long a fork waits for a server that is silent or out of reach. Default 6,000. */
   resumeMs?: number;
+  /** Whether a view that has called `load` names its writes by their digests. Default true. */
+  digests?: boolean;
   /** The address to dial in place of a server's own, for proxies and tunnels. */
   via?: Record<string, string>;
 }
@@ -45,6 +47,7 @@ export function withDefaults(config: ClientConfig): Settings {
     'livenessMs',
     'retryMs',
     'resumeMs',
+    'digests',
     'via',
   );
   const {
@@ -55,6 +58,7 @@ export function withDefaults(config: ClientConfig): Settings {
     livenessMs = 900,
     retryMs = 5000,
     resumeMs = 6000,
+    digests = true,
     via = {},
   } = config;
   entries('`via`', via);
@@ -65,7 +69,10 @@ export function withDefaults(config: ClientConfig): Settings {
   if (cluster !== undefined && !(isString(cluster) && cluster)) {
     throw new ForkwoodError('invalid_argument', "`cluster` must be the cluster's name");
   }
-  return { cluster, servers, prefer, tls, livenessMs, retryMs, resumeMs, via };
+  if (typeof digests !== 'boolean') {
+    throw new ForkwoodError('invalid_argument', '`digests` must be true or false');
+  }
+  return { cluster, servers, prefer, tls, livenessMs, retryMs, resumeMs, digests, via };
 }
 
 const isString = (value: unknown) => typeof value === 'string';
@@ -79,7 +86,6 @@ const KEYS = new Map<string, (value: unknown) => boolean>([
   ['liveness_ms', Number.isSafeInteger],
   ['retry_ms', Number.isSafeInteger],
   ['resume_ms', Number.isSafeInteger],
-  // The Rust client's, which this one ignores.
   ['digests', (value) => typeof value === 'boolean'],
   ['via', isTableOfStrings],
   ['tls', (value) => isTableOfStrings(value) && keysOf(value) === 'ca,cert,key'],
@@ -98,6 +104,7 @@ interface File {
   liveness_ms?: number;
   retry_ms?: number;
   resume_ms?: number;
+  digests?: boolean;
   via?: Record<string, string>;
   tls?: { ca: string; cert: string; key: string };
 }
@@ -111,7 +118,7 @@ export async function loadConfig(path: string): Promise<ClientConfig> {
       if (!fits) throw new Error(`unknown key \`${key}\``);
       if (!fits(value)) throw new Error(`\`${key}\` has the wrong form`);
     }
-    const { cluster, servers, prefer, liveness_ms, retry_ms, resume_ms, via, tls } =
+    const { cluster, servers, prefer, liveness_ms, retry_ms, resume_ms, digests, via, tls } =
       table as unknown as File;
     const beside = (file: string) => resolve(dirname(path), file);
     const pem =
@@ -123,6 +130,7 @@ export async function loadConfig(path: string): Promise<ClientConfig> {
       livenessMs: liveness_ms,
       retryMs: retry_ms,
       resumeMs: resume_ms,
+      digests,
       via,
       tls: pem,
     };

@@ -1,8 +1,10 @@
 // A validator's view names a published block by its digests, which changes no answer.
 
 import assert from 'node:assert/strict';
+import { readFile, writeFile } from 'node:fs/promises';
+import { join } from 'node:path';
 import { after, test } from 'node:test';
-import { ExecutorView, field } from '../src/index.js';
+import { ExecutorView, field, loadConfig } from '../src/index.js';
 import { ForkHasher } from '../src/replay/digests.js';
 import { LocalCluster } from './support/cluster.js';
 import { Network } from './support/proxy.js';
@@ -70,6 +72,22 @@ test('a validator uploads only a block that is not published, however either cut
   assert.ok((await validate(1)) > 1_000_000);
   await builder.publish();
   for (const server of [1, 2]) assert.ok((await validate(server)) < 50_000);
+});
+
+test('with `digests = false` a validator uploads a published block too', async () => {
+  const path = join(cluster.dir, 'no-digests.toml');
+  await writeFile(path, `digests = false\n${await readFile(cluster.configPath, 'utf8')}`);
+  const { digests } = await loadConfig(path);
+  await using network = await Network.before(cluster, { retryMs: 30_000, digests });
+  const keys = new Random('no digests').fields(1000);
+  await using builder = await ExecutorView.open(client, { server: 1 });
+  execute(builder, keys);
+  const roots = await builder.publish();
+  await using view = await ExecutorView.open(network.client, { server: 1 });
+  await view.load({});
+  execute(view, keys);
+  assert.deepEqual(await view.roots(), roots);
+  assert.ok(network.uploadedBytes > 150_000);
 });
 
 test('a view that has matched is rebuilt from its writes, and commits them', async () => {

@@ -221,8 +221,10 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    * The view then expects its writes to be the proposer's: it holds them back, and sends digests.
    */
   load(keys: KeyList): Promise<void> {
-    this.#holdsItemsBack = true;
-    this.fork.expectPublished();
+    if (this.client.usesDigests) {
+      this.#holdsItemsBack = true;
+      this.fork.expectPublished();
+    }
     return this.#base.load(this.#untilOpen ?? this.fork, keys);
   }
 
