@@ -25,10 +25,16 @@ def is_permissive(expression: str) -> bool:
     return all(PERMISSIVE.intersection(re.findall(r"[\w.+-]+", term)) for term in terms)
 
 
-metadata = subprocess.check_output(["cargo", "metadata", "--format-version=1", "--locked"])
+def packages(*options: str) -> list[dict[str, str]]:
+    metadata = subprocess.check_output(["cargo", "metadata", "--format-version=1", *options])
+    found: list[dict[str, str]] = json.loads(metadata)["packages"]
+    return found
+
+
+addon = packages("--manifest-path=clients/typescript/addon/Cargo.toml")
 refused = [
     f"{package['name']}: {package['license']}"
-    for package in json.loads(metadata)["packages"]
+    for package in packages("--locked") + addon
     if not is_permissive(package["license"] or "")
 ]
 sys.exit("\n".join(refused) or None)

@@ -8,6 +8,7 @@ import { test } from 'node:test';
 import { promisify } from 'node:util';
 import { LocalCluster, REPOSITORY } from './support/cluster.js';
 
+const HASH_OF_ZEROS = '0x0b63a53787021a4a962a452c2921b3663aff1ffd8d5510540f8e659e782956f1';
 const PACKAGE = join(REPOSITORY, 'clients/typescript');
 
 test('the examples compile and run on the installed package, without Aztec', async () => {
@@ -32,6 +33,13 @@ test('the examples compile and run on the installed package, without Aztec', asy
     'pipeline.mts',
   );
   assert.match(await run('node', 'builder.mjs', cluster.configPath), /committed block 1$/);
+
+  const hashing = `import { provesLeaf } from 'forkwood/proofs';
+    const leaf = { key: 0n, value: 0n, nextKey: 0n, nextIndex: 0 };
+    console.log(provesLeaf({ kind: 'append_only', height: 1 }, ${HASH_OF_ZEROS}n, { index: 0, leaf, path: [0n] }));
+    console.log(process.report.getReport().sharedObjects.filter((it) => it.endsWith('.node')));`;
+  const hashed = await run('node', '--input-type=module', '-e', hashing);
+  assert.match(hashed, /^true\n.*user\/node_modules\/forkwood\/dist\/addons\//s);
 
   const forgetful = `import { Client } from 'forkwood';
     const client = await Client.connect(process.argv[1]);

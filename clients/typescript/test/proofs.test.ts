@@ -5,12 +5,8 @@ import { readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
 import { field, MODULUS, toBigInt } from '../src/index.js';
-import {
-  type Proof,
-  provesLeaf,
-  provesMembership,
-  provesNonMembership,
-} from '../src/proofs/index.js';
+import * as inBrowsers from '../src/proofs/index.js';
+import * as inNode from '../src/proofs/node.js';
 import { hash } from '../src/proofs/poseidon2.js';
 import { LocalCluster, REPOSITORY } from './support/cluster.js';
 import { Random } from './support/random.js';
@@ -41,8 +37,14 @@ test("the sponge gives the Rust code's known hashes", async () => {
   );
 });
 
-for (const [name, cluster] of Object.entries({ plain, separated })) {
+for (const [name, cluster, checks] of [
+  ['plain', plain, inNode],
+  ['separated', separated, inNode],
+  ['plain, without the addon', plain, inBrowsers],
+  ['separated, without the addon', separated, inBrowsers],
+] as const) {
   test(`a server's proofs hold, and no altered one does: ${name}`, async () => {
+    const { provesLeaf, provesMembership, provesNonMembership } = checks;
     await using client = await cluster.connect();
     await using fork = await client.fork();
     const [held, absent] = new Random(name).fields(2) as [Buffer, Buffer];
@@ -81,7 +83,7 @@ for (const [name, cluster] of Object.entries({ plain, separated })) {
         { nextIndex: 1 },
         { nextIndex: 0.5 },
       ];
-      const altered: Partial<Proof>[] = [
+      const altered: Partial<inNode.Proof>[] = [
         ...leaves.map((parts) => ({ leaf: { ...proof.leaf, ...parts } })),
         { index: proof.index + 1 },
         { index: proof.index + 2 ** tree.height },

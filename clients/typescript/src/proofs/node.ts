@@ -1,0 +1,16 @@
+// `forkwood/proofs` in Node.js, where the servers' own code hashes.
+
+import { findAddon } from '../addon.js';
+import { toBigInt } from '../field.js';
+import { checksWith } from './checks.js';
+import { hash } from './poseidon2.js';
+
+export type { FieldLike, Proof, TreeSpec } from './checks.js';
+
+const addon = findAddon();
+const packed = (inputs: readonly bigint[]) =>
+  Buffer.from(inputs.map((input) => input.toString(16).padStart(64, '0')).join(''), 'hex');
+
+export const { provesLeaf, provesMembership, provesNonMembership } = checksWith(
+  addon ? (inputs) => toBigInt(addon.hash(packed(inputs))) : hash,
+);
