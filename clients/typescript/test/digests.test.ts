@@ -76,7 +76,8 @@ test('a validator uploads only a block that is not published, however either cut
 
 test('with `digests = false` a validator uploads a published block too', async () => {
   const path = join(cluster.dir, 'no-digests.toml');
-  await writeFile(path, `digests = false\n${await readFile(cluster.configPath, 'utf8')}`);
+  const config = await readFile(cluster.configPath, 'utf8');
+  await writeFile(path, config.replace('digests = true', 'digests = false'));
   const { digests } = await loadConfig(path);
   await using network = await Network.before(cluster, { retryMs: 30_000, digests });
   const keys = new Random('no digests').fields(1000);
