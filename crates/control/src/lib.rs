@@ -14,6 +14,7 @@
 
 // Lowest first.
 mod chain;
+mod limit;
 mod migration;
 mod settings;
 
@@ -35,6 +36,7 @@ pub use entry::{Change, Entry};
 pub use first_holders::FirstHolders;
 pub use health::{ExtentCounts, ExtentState, Health, Warning, ZoneHealth};
 pub use heartbeat::{Capacity, ForkServerReport, Have, Heartbeat, Heartbeats, HolderReport};
+pub use limit::{Limit, LimitValues};
 pub use map::{CopyId, Floor, Holder, Holding, Map, Site, Stage, Version};
 pub use migration::Migration;
 pub use orders::{Fetch, Orders};

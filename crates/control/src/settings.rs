@@ -1,5 +1,6 @@
-//! What the operator asks of a spread base.
+//! What the operator asks of the cluster.
 
+use crate::limit::{Limit, LimitValues};
 use forkwood_trees::BadSetting;
 use serde::{Deserialize, Serialize};
 use std::{fmt::Display, ops::RangeInclusive, str::FromStr};
@@ -28,17 +29,18 @@ impl Settings {
         [("copies", copies.into()), ("width", width.into()), ("dead_after_ms", dead_after_ms)]
     }
 
-    /// Changes one of them.
+    /// Changes one of them. A limit is none of the planner's.
     pub fn set(&mut self, setting: Setting) {
         match setting {
             Setting::Copies(copies) => self.copies = copies,
             Setting::Width(width) => self.width = width,
             Setting::DeadAfterMs(ms) => self.dead_after_ms = ms,
+            Setting::Limit(..) => {}
         }
     }
 }
 
-/// A new value for one of the [`Settings`].
+/// A new value for one of the [`Settings`], or for a limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setting {
     /// [`Settings::copies`].
@@ -47,9 +49,21 @@ pub enum Setting {
     Width(u16),
     /// [`Settings::dead_after_ms`].
     DeadAfterMs(u64),
+    /// `None` leaves it to each server again.
+    Limit(Limit, Option<u64>),
 }
 
 impl Setting {
+    /// Makes those of the changes that are to limits.
+    pub fn apply_to_limits(settings: &[Self], limits: &mut LimitValues) {
+        for &setting in settings {
+            if let Self::Limit(limit, value) = setting {
+                limits.remove(&limit);
+                limits.extend(value.map(|value| (limit, value)));
+            }
+        }
+    }
+
     /// Refuses an unknown key, or a value out of its range.
     pub fn parse(key: &str, value: &str) -> Result<Self, BadSetting> {
         const WEEK_MS: u64 = 7 * 24 * 3_600_000;
@@ -57,11 +71,23 @@ impl Setting {
             key @ "copies" => number(key, value, 1..=64).map(Self::Copies),
             key @ "width" => number(key, value, 1..=4096).map(Self::Width),
             key @ "dead_after_ms" => number(key, value, 1000..=WEEK_MS).map(Self::DeadAfterMs),
-            key => Err(BadSetting {
-                key: key.into(),
-                why: "is not a setting; there are `copies`, `width` and `dead_after_ms`".into(),
-            }),
+            key => match key.parse::<Limit>() {
+                Ok(limit) if value.trim() == "default" => Ok(Self::Limit(limit, None)),
+                Ok(limit) => Ok(Self::Limit(limit, Some(number(key, value, limit.range())?))),
+                Err(_) => Err(BadSetting { key: key.into(), why: why_not_a_setting(key).into() }),
+            },
         }
+    }
+}
+
+fn why_not_a_setting(key: &str) -> &'static str {
+    match key {
+        "memory_bytes" | "page_cache_bytes" | "disk_bytes" | "zone" => {
+            "describes one machine, so it is set in that server's config"
+        }
+        "leader_lease_ms" => "is needed to elect a leader, so it is set in each server's config",
+        "history_blocks" => "is set by `forkwood admin history`",
+        _ => "is not a setting; `forkwood admin settings` lists them",
     }
 }
 
@@ -83,4 +109,8 @@ fn a_bad_setting_is_refused_by_its_key() {
         assert_eq!(refusal("copies", value), "`copies` must be a whole number from 1 to 64");
     }
     assert!(refusal("copy", "3").starts_with("`copy` is not a setting"));
+    for value in ["0", "-1", "1e3", "5s", "9007199254740992"] {
+        assert!(refusal("lease_ms", value).starts_with("`lease_ms` must be"), "{value}");
+    }
+    assert_eq!(Setting::parse("forks", "default"), Ok(Setting::Limit(Limit::Forks, None)));
 }

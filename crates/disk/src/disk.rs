@@ -7,6 +7,7 @@ use crate::{
 };
 use crate::{Simulator, at, direct::RecentPages, resident::ResidentBudget, sim::Change};
 use rustix::fs::{AtFlags, FileType, OFlags, StatVfs};
+use std::sync::atomic::Ordering::Relaxed;
 use std::{
     io::{self, Read},
     path::Path,
@@ -25,8 +26,7 @@ pub struct Disk {
     /// next sync as a success, so nothing more is written or synced through this handle.
     failed_sync: Arc<OnceLock<String>>,
     pub(crate) is_read_only: bool,
-    resident_bytes: u64,
-    pub(crate) resident: ResidentBudget,
+    pub(crate) resident: Arc<ResidentBudget>,
     pub(crate) recent_pages: Arc<RecentPages>,
     reserves: Reserves,
     anchor: Option<Arc<Anchor>>,
@@ -45,7 +45,17 @@ impl Disk {
     /// The same disk, whose [`crate::File::keep_resident`] may lock this much memory in all. By
     /// default, none.
     pub fn with_resident_bytes(self, bytes: u64) -> Self {
-        Self { resident_bytes: bytes, resident: ResidentBudget::new(bytes), ..self }
+        let resident = ResidentBudget { limit_bytes: bytes.into(), used_bytes: 0.into() };
+        Self { resident: resident.into(), ..self }
+    }
+
+    /// Changes that for this disk and its clones. A mapping follows in [`crate::Map::load_resident`].
+    pub fn set_resident_bytes(&self, bytes: u64) {
+        self.resident.limit_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn resident_bytes(&self) -> u64 {
+        self.resident.limit_bytes.load(Relaxed)
     }
 
     /// The same disk, on which paths into `anchor`'s directory lead to the one that is open. Once
@@ -88,11 +98,11 @@ impl Disk {
     }
 
     pub fn resident_bytes_left(&self) -> u64 {
-        self.resident.left_bytes()
+        self.resident_bytes().saturating_sub(self.locked_bytes())
     }
 
     pub fn locked_bytes(&self) -> u64 {
-        self.resident_bytes - self.resident_bytes_left()
+        self.resident.used_bytes.load(Relaxed)
     }
 
     /// From now on [`crate::Gather::want_mapped`] reads cold pages past the page cache, and keeps the

@@ -96,14 +96,14 @@ impl Map {
         (len <= self.mapping.bytes.len()).then(|| Self { mapping: self.mapping.clone(), len })
     }
 
-    pub(crate) fn keep_resident(&self, budget: &ResidentBudget) {
+    pub(crate) fn keep_resident(&self, budget: &Arc<ResidentBudget>) {
         self.mapping.locked.extend(self, budget);
     }
 
     pub(crate) fn keep_ranges_resident(
         &self,
         ranges: &[Range<usize>],
-        budget: &ResidentBudget,
+        budget: &Arc<ResidentBudget>,
         spare_bytes: u64,
     ) {
         let spans = |bytes: &Range<usize>| bytes.start / SPAN_BYTES..bytes.end.div_ceil(SPAN_BYTES);
@@ -120,10 +120,16 @@ impl Map {
     }
 
     /// Loads the next few of the pages that [`crate::File::keep_resident`] has locked, and returns
-    /// whether there were any. It blocks.
+    /// whether there were any. It first follows [`crate::Disk::set_resident_bytes`]. It blocks.
     pub fn load_resident(&self) -> bool {
-        let first = self.mapping.resident_pages.load(Relaxed);
-        let locked_pages = self.mapping.locked.bytes().min(self.len).div_ceil(PAGE_BYTES);
+        self.mapping.locked.follow_limit(self);
+        let locked_pages = self.mapping.locked.bytes().div_ceil(PAGE_BYTES);
+        let mut first = self.mapping.resident_pages.load(Relaxed);
+        if first > locked_pages {
+            first = locked_pages;
+            self.mapping.resident_pages.store(first, Relaxed);
+        }
+        let locked_pages = locked_pages.min(self.len.div_ceil(PAGE_BYTES));
         let pages = first..locked_pages.min(first + LOADED_PAGES_AT_ONCE);
         if pages.is_empty() {
             return false;

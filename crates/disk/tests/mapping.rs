@@ -49,6 +49,33 @@ fn resident_mappings_stay_within_their_budget_and_give_it_back() {
 
 #[test]
 #[cfg(target_os = "linux")]
+fn resident_mappings_follow_a_new_budget() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::default());
+    let maps = ["upper", "lower"].map(|name| {
+        let file = disk.create(&dir.path().join(name)).unwrap();
+        file.write_at(&[7; 32 << 10], 0).unwrap();
+        let map = file.map_growing(None).unwrap();
+        file.keep_resident(&map);
+        map
+    });
+    let locked_by_the_kernel_kib = || {
+        let all = std::fs::read_to_string("/proc/self/smaps").unwrap();
+        let own = all.split(dir.path().to_str().unwrap()).skip(1);
+        let locked = own.filter_map(|it| it.split_once("\nLocked:")?.1.split_whitespace().next());
+        locked.map(|kib| kib.parse::<u64>().unwrap()).sum::<u64>()
+    };
+    for (budget_kib, locked_kib) in [(48, 48), (100, 64), (16, 16), (0, 0), (40, 40)] {
+        disk.set_resident_bytes(budget_kib << 10);
+        maps.iter().for_each(|map| while map.load_resident() {});
+        assert_eq!(
+            (disk.locked_bytes() >> 10, locked_by_the_kernel_kib()),
+            (locked_kib, locked_kib)
+        );
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
 fn the_locked_pages_are_loaded_once_and_then_need_no_wait() {
     let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let disk = Disk::default().with_resident_bytes(3 << 20);

@@ -4,7 +4,7 @@
 //! Raft cannot: after a state copy, or when the leader's log no longer reaches back.
 
 use crate::{
-    ReplicaConfig,
+    ReplicaConfig, TakeLimits,
     consensus::{self, Action, Entry, LogId},
     pace::{Allowance, Pace, Timed},
     position::Position,
@@ -39,6 +39,7 @@ pub struct Applier {
     pub recent: watch::Sender<Recent>,
     /// Never behind `position`, so that no later block is shown to a revoked identity.
     revocations: watch::Sender<KnownRevocations>,
+    take_limits: Option<TakeLimits>,
     /// No more is kept in memory than of the log on disk.
     log_keep_bytes: u64,
     /// The feed runs until this many entries are applied.
@@ -69,7 +70,8 @@ pub struct Digest {
 impl Applier {
     pub fn new(config: &ReplicaConfig) -> Self {
         let (log_keep_bytes, revocations) = (config.log_keep_bytes, config.revocations.clone());
-        Self { me: config.id, log_keep_bytes, revocations, ..Self::default() }
+        let take_limits = config.take_limits.clone();
+        Self { me: config.id, log_keep_bytes, revocations, take_limits, ..Self::default() }
     }
 
     pub fn position(&self) -> Arc<Position> {
@@ -107,9 +109,15 @@ impl Applier {
         self.recent.send_replace(Recent::after(position.applied()));
         self.digests.lock().clear();
         self.note_digest(&store, &position);
-        KnownRevocations::learn(&self.revocations, &position.registry.revoked);
+        self.enforce(&position);
         self.store.send_replace(Some(store));
         self.position.send_replace(Arc::new(position));
+    }
+
+    /// Call it before the position is shown.
+    fn enforce(&self, Position { registry, .. }: &Position) {
+        KnownRevocations::learn(&self.revocations, &registry.revoked);
+        self.take_limits.iter().for_each(|take| take(&registry.limits));
     }
 
     /// Gives up the store, with the turn held. The feed gets another that is at least as far.
@@ -215,7 +223,8 @@ impl Applier {
             {
                 consensus::drop_steps(&mut relayed);
             }
-            self.recent.send_modify(|recent| recent.push(relayed, self.log_keep_bytes));
+            let keep_bytes = position.log_keep_bytes(self.log_keep_bytes);
+            self.recent.send_modify(|recent| recent.push(relayed, keep_bytes));
         }
         let is_repeat = match submission.map(|submission| &submission.action) {
             Some(
@@ -235,7 +244,7 @@ impl Applier {
             store.end_proposals("its server had it while it was no member of the cluster");
         }
         self.note_digest(&store, &next);
-        KnownRevocations::learn(&self.revocations, &next.registry.revoked);
+        self.enforce(&next);
         let waiter = submission.and_then(|s| self.waiters.lock().remove(&s.nonce));
         // In one step, so that whoever sees either the verdict or the position finds the other.
         self.position.send_modify(|position| {

@@ -1,7 +1,7 @@
 //! What a replica is told when it starts.
 
 use crate::revoked::KnownRevocations;
-use forkwood_control::{FirstHolders, Migration, Site};
+use forkwood_control::{FirstHolders, LimitValues, Migration, Site};
 use forkwood_proto::{proto::ServerStatus, wire::Traffic};
 use forkwood_trees::{Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,10 @@ impl fmt::Debug for StatusSource {
     }
 }
 
+/// Is told the log's limits whenever they may have changed, before anything later is applied. So it
+/// must be quick.
+pub type TakeLimits = Arc<dyn Fn(&LimitValues) + Send + Sync>;
+
 /// What a holder is told about itself.
 #[derive(Clone, Debug)]
 pub struct HolderConfig {
@@ -99,6 +103,7 @@ pub struct ReplicaConfig {
     pub admit_peer: Option<AdmitPeer>,
     /// The replica adds each revocation that it learns of, and logs those that are here at its start.
     pub revocations: watch::Sender<KnownRevocations>,
+    pub take_limits: Option<TakeLimits>,
     /// Whether no cluster before this one had its certificate authority. If one may have, a founder
     /// keeps the revocations of the cluster that its data was restored from.
     pub has_new_authority: bool,
@@ -113,7 +118,8 @@ pub struct ReplicaConfig {
     pub store: forkwood_store::Options,
     /// A silent leader is replaced after 1.5 to 2 times this.
     pub leader_lease: Duration,
-    /// How much applied log a voter keeps. A server that is further behind copies the state.
+    /// How much applied log a voter keeps, unless the log says. A server that is further behind
+    /// copies the state.
     pub log_keep_bytes: u64,
     /// A voter that the majority does not need takes no entries while more than this is committed
     /// and not applied, so that a slow store cannot fill its disk with log.
@@ -139,6 +145,7 @@ impl ReplicaConfig {
             tls: None,
             admit_peer: None,
             revocations: watch::Sender::default(),
+            take_limits: None,
             has_new_authority: false,
             first_holders: FirstHolders::default(),
             holder: None,

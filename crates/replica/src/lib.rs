@@ -74,7 +74,8 @@ mod voter_sets;
 mod watched;
 
 pub use config::{
-    AdmitPeer, HolderConfig, Member, ReplicaConfig, Role, StatusSource, default_voters_file,
+    AdmitPeer, HolderConfig, Member, ReplicaConfig, Role, StatusSource, TakeLimits,
+    default_voters_file,
 };
 pub use founding::{found, found_with};
 pub use holder::{HolderServer, KeptExtents};

@@ -40,7 +40,8 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
             opened => opened.map_err(OpenError::into_error)?,
         }
     }
-    let holding = Holding::start(unclaimed).await?;
+    // The applier tells the limits for both roles, and a roster may be older than it.
+    let holding = Holding::start(ReplicaConfig { take_limits: None, ..unclaimed }).await?;
     let holder = holding.as_ref().map(|it| it.0.clone());
     if let (node, Some(holder)) = (node.clone(), holder.clone()) {
         node.clone().spawn(async move { node.halt(holder.stopped().await) });

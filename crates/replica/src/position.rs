@@ -7,7 +7,7 @@ use crate::{
     registry::Registry,
     voter_sets::VoterSets,
 };
-use forkwood_control::Map;
+use forkwood_control::{Limit, Map};
 use forkwood_store::{Command, Setting, Store};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
@@ -146,6 +146,11 @@ impl Position {
         Ok(position)
     }
 
+    /// How much applied log a voter keeps, if its config says `configured`.
+    pub fn log_keep_bytes(&self, configured: u64) -> u64 {
+        self.registry.limits.get(&Limit::LogKeepBytes).copied().unwrap_or(configured)
+    }
+
     pub fn goal(&self) -> Goal {
         self.changes.goal.clone().unwrap_or_else(|| Goal::of(&self.voters))
     }
@@ -199,10 +204,15 @@ impl Position {
                 Cow::Owned(Command::Nothing)
             }
             // The applier changes the map, since that needs the window.
-            Some(&Action::Control { attempt, .. }) => Cow::Owned(match attempt {
-                Some(attempt) => Command::Administer { attempt, setting: Setting::Members },
-                None => Command::Nothing,
-            }),
+            Some(&Action::Control { attempt, ref entry }) => {
+                if let (forkwood_control::Entry::Set(settings), false) = (entry, is_repeat) {
+                    forkwood_control::Setting::apply_to_limits(settings, &mut next.registry.limits);
+                }
+                Cow::Owned(match attempt {
+                    Some(attempt) => Command::Administer { attempt, setting: Setting::Members },
+                    None => Command::Nothing,
+                })
+            }
             Some(&Action::ChangeMembers { attempt, ref change }) => {
                 Cow::Owned(match self.goal().after(change).filter(|_| !is_repeat) {
                     Some(goal) => {

@@ -1,6 +1,7 @@
 //! What the log has decided about the cluster, beyond who its members are.
 
 use crate::{revoked::Revocations, voter_sets::VoterSets};
+use forkwood_control::LimitValues;
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -19,6 +20,8 @@ pub struct Registry {
     /// Whether a restore has given blocks other numbers than the log knows them by.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_renumbered: bool,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub limits: LimitValues,
 }
 
 impl Registry {

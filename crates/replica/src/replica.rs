@@ -95,6 +95,11 @@ impl Replica {
         Box::pin(revoke::revoke(&self.node, name, self.client.as_deref(), name_in)).await
     }
 
+    /// Whether it has the revocations and limits that it may have missed while it was down.
+    pub fn has_caught_up(&self) -> bool {
+        self.node.config.revocations.borrow().is_caught_up
+    }
+
     /// For peers only: whoever reaches it can rewrite the log.
     pub fn peer_service(&self) -> PeerService {
         match &self.owner.roles {

@@ -5,6 +5,7 @@
 use crate::{
     Member, ReplicaConfig, Role, codec, peer::Links, position::Position, revoked::Revocations,
 };
+use forkwood_control::LimitValues;
 use forkwood_trees::ServerId;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -19,6 +20,7 @@ pub struct Roster {
     members: Vec<Member>,
     archives: BTreeSet<ServerId>,
     pub revoked: Revocations,
+    limits: LimitValues,
     /// Whether holders have taken the base over.
     is_spread: bool,
 }
@@ -35,6 +37,7 @@ impl Roster {
             members: position.members().map(readdress).collect(),
             archives: position.archives.clone(),
             revoked: position.registry.revoked.clone(),
+            limits: position.registry.limits.clone(),
             is_spread: position.map.is_spread(),
         }
     }
@@ -47,7 +50,8 @@ impl Roster {
 
     /// Of what a holder uses, which most entries leave as it is.
     pub fn digest(&self) -> [u8; 32] {
-        blake3::hash(&codec::encode(&(&self.members, &self.archives, &self.revoked))).into()
+        blake3::hash(&codec::encode(&(&self.members, &self.archives, &self.revoked, &self.limits)))
+            .into()
     }
 }
 
@@ -63,6 +67,10 @@ impl HeardRoster {
             roster.members.iter().for_each(|it| links.learn_address(it.id, &it.address));
             *known = Some(Arc::new(roster));
         }
+    }
+
+    pub fn limits(&self) -> Option<LimitValues> {
+        self.0.lock().as_ref().map(|roster| roster.limits.clone())
     }
 
     pub fn digest(&self) -> Option<[u8; 32]> {

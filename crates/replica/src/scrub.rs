@@ -20,16 +20,17 @@ const RATE_DIVISOR: u64 = 4;
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn scrub_log(node: Arc<Node>) {
-    if node.config.store.scrub_bytes_per_s == 0 {
-        return;
-    }
     loop {
         sleep(PAUSE).await;
-        let Some(log) = node.log.lock().clone() else { continue };
+        let Some(log) = node.log.lock().clone().filter(|_| bytes_per_s(&node) > 0) else {
+            continue;
+        };
         for number in log.segment_numbers().await.unwrap_or_default() {
             // An error means that the log has been closed.
             let Ok(bytes) = log.scrub(number).await else { break };
-            throttle(&node, bytes).await;
+            if !throttle(&node, bytes).await {
+                break;
+            }
         }
     }
 }
@@ -42,7 +43,7 @@ pub async fn scrub_chain(node: Arc<Node>) {
         }
         // A reader that meets damage starts a pass at full speed.
         let is_urgent = node.damage().is_some();
-        if !is_urgent && node.config.store.scrub_bytes_per_s == 0 {
+        if !is_urgent && bytes_per_s(&node) == 0 {
             from = 0;
             continue;
         }
@@ -94,7 +95,19 @@ async fn chain_step(node: &Node, from: u64) -> Result<u64> {
     Err(failure)
 }
 
-async fn throttle(node: &Node, bytes: u64) {
-    let bytes_per_s = (node.config.store.scrub_bytes_per_s / RATE_DIVISOR).max(1);
-    sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64)).await;
+fn bytes_per_s(node: &Node) -> u64 {
+    node.config.store.budgets().scrub_bytes_per_s.div_ceil(RATE_DIVISOR)
+}
+
+/// Waits for as long as `bytes` take at a rate that may change. Returns whether the scrub is still on.
+async fn throttle(node: &Node, mut bytes: u64) -> bool {
+    while let rate @ 1.. = bytes_per_s(node) {
+        if bytes == 0 {
+            return true;
+        }
+        let step = bytes.min(rate);
+        sleep(Duration::from_secs_f64(step as f64 / rate as f64)).await;
+        bytes -= step;
+    }
+    false
 }

@@ -1,10 +1,10 @@
 //! What a replica tells operators, and what they can tell it.
 
 use crate::{Member, Role};
-use forkwood_control::{Entry, Setting};
-use forkwood_trees::{AttemptId, Result, ServerId};
+use forkwood_control::Entry;
+use forkwood_trees::{AttemptId, ServerId};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,12 +82,6 @@ pub enum AdminCommand {
 }
 
 impl AdminCommand {
-    /// Refuses a bad key or value by the key.
-    pub fn set(values: &BTreeMap<String, String>) -> Result<Self> {
-        let settings = values.iter().map(|(key, value)| Setting::parse(key, value));
-        Ok(Self::ChangeMap(Entry::Set(settings.collect::<Result<_, _>>()?)))
-    }
-
     pub fn retire(id: ServerId) -> Self {
         Self::ChangeMap(Entry::Retire(id))
     }

@@ -28,6 +28,7 @@ pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Co
         check_retires_all(config, &before)?;
         position.registry.revoked = before.registry.revoked.clone();
     }
+    position.registry.limits = before.registry.limits.clone();
     if keeps_holders(&before) {
         position.map = before.map;
     }

@@ -26,7 +26,7 @@ fn commit_bytes(counts: ChangeCounts) -> u64 {
 
 impl Node {
     pub fn admit_block(&self, counts: ChangeCounts) -> Result<()> {
-        let sizes = &self.admission.sizes;
+        let sizes = self.admission.sizes();
         let bytes = commit_bytes(counts);
         if bytes > sizes.block_bytes {
             return Err(Code::InvalidArgument.because(format!(

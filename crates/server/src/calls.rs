@@ -62,11 +62,19 @@ fn role_for(path: &str) -> Access {
     }
 }
 
-/// Whether a call is served before the server has the cluster's revocations. These show no state to a
-/// client, and without them no operator could see why a cluster waits, or end that wait.
+/// Whether a call is served before the server has the cluster's revocations and limits. These show no
+/// state to a client, and without them no operator could see why a cluster waits, or end that wait.
 fn serves_recovery(path: &str) -> bool {
     let method = path.strip_prefix(SERVICE_PATH);
     matches!(method, None | Some("Describe" | "Status" | "Overview" | "ListForks" | "Administer"))
+}
+
+/// Whether a call is taken on a server that has its most calls. A stream may resume a fork, which has
+/// its place and would otherwise keep it idle, and an admin may have come to raise the limit.
+fn passes_the_limit(caller: &Caller, path: &str) -> bool {
+    let method = path.strip_prefix(SERVICE_PATH);
+    let administers = matches!(method, Some("Describe" | "Overview" | "Administer"));
+    path == wire::FORK_PATH || administers && caller.identity.require(Access::Admin).is_ok()
 }
 
 /// Whether a call may run beside the forks. Whatever is not listed may not.
@@ -113,11 +121,10 @@ impl Router {
             .and_then(|()| intent::check_server(request.headers(), self.node.config.id))
             .and_then(|()| match serves_recovery(path) {
                 true => Ok(()),
-                false => self.node.check_has_revocations(),
+                false => self.node.check_has_caught_up(),
             });
         let admitted = meant.and_then(|()| match admit(caller, role) {
-            // The stream may resume a fork, which has its place and would otherwise keep it idle.
-            Err(full) if full.code == Code::Overloaded && path == wire::FORK_PATH => {
+            Err(full) if full.code == Code::Overloaded && passes_the_limit(caller, path) => {
                 Ok((None, Some(caller.connection.admit_as_message().or(Err(full))?)))
             }
             call => Ok((call?, work_ahead(caller, path)?)),

@@ -4,12 +4,14 @@
 use crate::{
     credentials::{Identity, Revoked},
     lag::MaxLag,
+    limiting,
     node::{Caller, Node},
 };
-use forkwood_replica::Replica;
+use forkwood_control::{Entry, Setting};
+use forkwood_replica::{AdminCommand, Losses, Replica};
 use forkwood_store::{Command, Verdict};
-use forkwood_trees::{Code, Result};
-use std::time::Duration;
+use forkwood_trees::{AttemptId, Code, Result};
+use std::{collections::BTreeMap, time::Duration};
 use tokio::{sync::oneshot, time::timeout};
 
 /// As long as a command that waits for no turn is given.
@@ -30,6 +32,27 @@ impl Node {
         }
         let name = Revoked::try_from(name).map_err(|slip| Code::InvalidArgument.because(slip))?;
         self.replica_for(caller).revoke(name, |it| Identity::from_certificate(it).name).await
+    }
+
+    /// Changes all the settings, or refuses by a key and changes none.
+    pub async fn set(
+        &self,
+        values: &BTreeMap<String, String>,
+        attempt: AttemptId,
+        losses: Losses,
+        caller: &Caller,
+    ) -> Result<()> {
+        let settings = values.iter().map(|(key, value)| Setting::parse(key, value));
+        let settings = settings.collect::<Result<Vec<_>, _>>()?;
+        let replica = self.replica_for(caller);
+        if let Err(why) = limiting::check_fit_all(&replica.overview().await?, &settings) {
+            // An earlier copy of the command may have passed, while that server was silent.
+            let verdict = replica.submit(Command::Fence { attempt }).await.map(drop);
+            return verdict.map_err(|it| if it.code == Code::NotCommitted { why } else { it });
+        }
+        replica
+            .admin_accepting(attempt, AdminCommand::ChangeMap(Entry::Set(settings)), losses)
+            .await
     }
 
     /// Submits a command, unless this server lags. Once submitted, a command cannot be taken back,

@@ -85,11 +85,6 @@ impl Gate {
         Pass { gate: self.clone(), name, was_revoked, expires, own_end }
     }
 
-    /// Whether the server has the revocations that it may have missed while it was down.
-    pub fn is_caught_up(&self) -> bool {
-        self.revocations.borrow().is_caught_up
-    }
-
     pub fn revoked(&self) -> Vec<String> {
         self.revocations.borrow().revoked.clone().into_iter().map(String::from).collect()
     }

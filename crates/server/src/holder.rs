@@ -4,6 +4,7 @@ use crate::{
     ServerConfig,
     credentials::Access,
     gate::{Gate, Pass},
+    limiting::Limiter,
     listener::{Entrance, Failure, Listener, PEER_STREAM_WINDOW_BYTES, until_void},
     lobby::HANDSHAKE_TIMEOUT,
     memory::Memory,
@@ -46,13 +47,14 @@ struct PeersOnly {
 pub(crate) async fn serve(
     config: &ServerConfig,
     mut replica_config: ReplicaConfig,
+    limiter: Arc<Limiter>,
     gate: Option<Arc<Gate>>,
     monitor: monitor::Listener,
 ) -> Result<()> {
     // It pulls its slices and extents, so most of what it receives comes by what it dials.
     let traffic = replica_config.dialled_traffic.clone();
     if let Some(own) = &mut replica_config.holder {
-        own.process = status_source(config.clone(), traffic.clone(), monitor.address);
+        own.process = status_source(config.clone(), limiter, traffic.clone(), monitor.address);
     }
     let holder = Arc::new(HolderServer::start(replica_config).await?);
     // Until now it refused connections, so that readers turned to another copy at once.
@@ -69,12 +71,20 @@ pub(crate) async fn serve(
     }
 }
 
-fn status_source(config: ServerConfig, traffic: Arc<Traffic>, monitor: SocketAddr) -> StatusSource {
+fn status_source(
+    config: ServerConfig,
+    limiter: Arc<Limiter>,
+    traffic: Arc<Traffic>,
+    monitor: SocketAddr,
+) -> StatusSource {
     let memory = Memory::new(config.memory_bytes(), config.release_memory);
     let (started, cores) = (Instant::now(), Handle::current().metrics().num_workers() as u32);
     StatusSource(Arc::new(move || {
         memory.measure();
-        ServerStatus { cores, ..status::of_process(&config, &memory, &traffic, started, monitor) }
+        ServerStatus {
+            cores,
+            ..status::of_process(&config, &limiter, &memory, &traffic, started, monitor)
+        }
     }))
 }
 

@@ -22,8 +22,9 @@ mod slowness;
 mod stats;
 mod tasks;
 
-// The account of memory, and the writes that are known by digest.
+// The account of memory, the writes that are known by digest, and the limits on both.
 mod admission;
+mod limiting;
 mod writes;
 
 // Connections, and the messages on them.

@@ -2,7 +2,7 @@
 
 use crate::{
     ServerConfig,
-    admission::{Holder, Pulse, Use},
+    admission::{Holder, Pulse},
     calls::Router,
     config::Sizes,
     cork::Corked,
@@ -194,7 +194,7 @@ fn admit_client(
     socket: Box<dyn Socket>,
 ) -> Result<(), Failure> {
     let node = router.node.clone();
-    let seat = node.admission.account(&who).admit(Use::Connection)?;
+    let seat = node.admission.account(&who).admit_connection(&who)?;
     let caller = caller(who, seat.holder().clone());
     node.spawn(async move {
         serve_connection(router, caller, pass, socket, wire::STREAM_WINDOW_BYTES).await;

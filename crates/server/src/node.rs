@@ -7,6 +7,7 @@ use crate::{
     forks::Forks,
     gate::Gate,
     lag::Lag,
+    limiting::Limiter,
     memory::Memory,
     ration::Ration,
     stats::Counters,
@@ -27,7 +28,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Instant,
 };
 use tokio::runtime::Handle;
 
@@ -43,7 +44,7 @@ pub(crate) struct Node {
     pub admission: Arc<Admission>,
     pub forks: Forks,
     pub writes: Arc<RecentWrites>,
-    pub lease: Duration,
+    pub limiter: Arc<Limiter>,
     pub counters: Counters,
     pub timings: Timings,
     pub monitor_address: SocketAddr,
@@ -79,7 +80,7 @@ impl Node {
     pub fn new(
         config: ServerConfig,
         replica: Replica,
-        admission: Arc<Admission>,
+        limiter: Arc<Limiter>,
         gate: Option<Arc<Gate>>,
         tasks: Tasks,
         control: Handle,
@@ -93,9 +94,9 @@ impl Node {
             runtime: Handle::current(),
             control,
             forks: Forks::default(),
-            writes: Arc::new(RecentWrites::new(admission.sizes.write_cache_bytes)),
-            admission,
-            lease: config.store_options().lease,
+            writes: limiter.writes.clone(),
+            admission: limiter.admission.clone(),
+            limiter,
             counters: Counters::default(),
             timings: Timings::default(),
             monitor_address,
@@ -134,9 +135,10 @@ impl Node {
         Decoder { replica: self.replica.clone(), writes: self.writes.clone() }
     }
 
-    /// A server that has just started cannot tell whether its caller was revoked meanwhile.
-    pub fn check_has_revocations(&self) -> Result<()> {
-        if self.gate.as_ref().is_none_or(|gate| gate.is_caught_up()) {
+    /// A server that has just started cannot tell whether its caller was revoked meanwhile, nor what
+    /// the limits are.
+    pub fn check_has_caught_up(&self) -> Result<()> {
+        if self.replica.has_caught_up() {
             return Ok(());
         }
         let (id, reason) = (self.config.id, self.replica.status().reason);

@@ -1,13 +1,12 @@
 //! A server's life: founding its data, starting, and stopping without cutting a slot short.
 
 use crate::{
-    ServerConfig,
-    admission::Admission,
-    authority,
+    ServerConfig, authority,
     calls::Router,
     forks::LiveFork,
     gate::Gate,
     holder,
+    limiting::Limiter,
     listener::Listener,
     monitor,
     node::Node,
@@ -70,18 +69,18 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let gate_for = |protocol| Gate::new(&config, protocol, revocations.subscribe());
     let gate = gate_for("h2")?;
     replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
+    let limiter = Limiter::of(&config, &mut replica_config)?;
     let bind_monitor = async || monitor::Listener::bind(&config, gate_for("http/1.1")?).await;
     if config.member()?.role == Role::Holder {
         let monitor = bind_monitor().await?;
         return tokio::select! {
-            ended = holder::serve(&config, replica_config, gate, monitor) => ended,
+            ended = holder::serve(&config, replica_config, limiter, gate, monitor) => ended,
             () = shutdown => Ok(()),
         };
     }
     let listener = Listener::bind(&config, gate.clone()).await?;
     let monitor = bind_monitor().await?;
-    let admission = Admission::new(config.sizes());
-    replica_config.store.admit_copy = Some(admission.clone().admit_copy());
+    replica_config.store.admit_copy = Some(limiter.admission.clone().admit_copy());
     let mut shutdown = std::pin::pin!(shutdown);
     // Opening may upgrade the store or build its indexes, and can be cut short at any point.
     let replica = tokio::select! {
@@ -95,7 +94,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let node = Node::new(
         config,
         replica,
-        admission,
+        limiter,
         gate,
         tasks.clone(),
         control.handle().clone(),

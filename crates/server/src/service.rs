@@ -66,6 +66,8 @@ impl Service {
     async fn administer(&self, request: proto::AdminRequest, caller: &Caller) -> Result<()> {
         use admin_request::Command as Asked;
         let attempt = attempt_of(&request.attempt)?;
+        let proto::Losses { parts, history } = request.accepted_losses.unwrap_or_default();
+        let losses = Losses { parts, history };
         let command = match request.command {
             Some(Asked::AddVoter(proto::Server { id, address, .. })) => {
                 AdminCommand::AddVoter { id: ServerId(id), address }
@@ -82,7 +84,9 @@ impl Service {
                 voters: voters.into_iter().map(ServerId).collect(),
                 runs: runs.into_iter().collect(),
             },
-            Some(Asked::Set(settings)) => AdminCommand::set(&settings.values)?,
+            Some(Asked::Set(settings)) => {
+                return self.0.set(&settings.values, attempt, losses, caller).await;
+            }
             Some(Asked::Retire(id)) => AdminCommand::retire(ServerId(id)),
             Some(Asked::Reinstate(id)) => AdminCommand::reinstate(ServerId(id)),
             Some(Asked::PrepareStop(id)) => AdminCommand::PrepareStop { id: ServerId(id) },
@@ -93,7 +97,7 @@ impl Service {
             }
             Some(Asked::Revoke(name)) => return self.0.revoke(name, caller).await,
             Some(Asked::Drain(draining)) => {
-                self.0.check_has_revocations()?;
+                self.0.check_has_caught_up()?;
                 let mut drains = self.0.drains.lock();
                 if drains.insert(attempt) {
                     self.0.draining.store(draining, Relaxed);
@@ -104,11 +108,7 @@ impl Service {
                 return Err(Code::InvalidArgument.because("the command is unknown or incomplete"));
             }
         };
-        let proto::Losses { parts, history } = request.accepted_losses.unwrap_or_default();
-        self.0
-            .replica_for(caller)
-            .admin_accepting(attempt, command, Losses { parts, history })
-            .await
+        self.0.replica_for(caller).admin_accepting(attempt, command, losses).await
     }
 }
 
@@ -161,7 +161,7 @@ impl Forkwood for Service {
             may_commit: may(Access::Committer),
             may_publish: may(Access::Proposer),
             protocol_revision: PROTOCOL_REVISION,
-            lease_ms: self.0.lease.as_millis() as u64,
+            lease_ms: self.0.limiter.budgets().lease.as_millis() as u64,
         });
         response.extensions_mut().insert(genesis);
         Ok(response)

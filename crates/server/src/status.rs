@@ -1,6 +1,6 @@
 //! What a server counts and reports about itself.
 
-use crate::{ServerConfig, memory::Memory, node::Node};
+use crate::{ServerConfig, limiting::Limiter, memory::Memory, node::Node};
 use forkwood_proto::proto::{BlockRange, ServerStatus};
 use forkwood_proto::wire::Traffic;
 use forkwood_replica::{Phase, ReplicaStatus, StatusSource};
@@ -18,6 +18,7 @@ use std::{
 /// What a server of any role says of its process.
 pub(crate) fn of_process(
     config: &ServerConfig,
+    limiter: &Limiter,
     memory: &Memory,
     traffic: &Traffic,
     started: Instant,
@@ -34,6 +35,7 @@ pub(crate) fn of_process(
         monitor: monitor.to_string(),
         hash_kernel: format!("{:?}", forkwood_trees::HashKernel::in_use()),
         version: config.build.unwrap_or(env!("CARGO_PKG_VERSION")).into(),
+        limits: Some(limiter.report()),
         pid: std::process::id(),
         ..ServerStatus::default()
     }
@@ -80,6 +82,7 @@ impl Node {
             runs: self.replica.runs(),
             ..of_process(
                 &self.config,
+                &self.limiter,
                 &self.memory,
                 &self.traffic,
                 self.started,
@@ -92,6 +95,9 @@ impl Node {
         }
         if let Some(holder) = self.replica.holder_status() {
             add_holder(&mut status, holder);
+        }
+        if let (Some(limits), true) = (&status.limits, status.waiting_for.is_empty()) {
+            status.waiting_for = limits.misfit.clone();
         }
         status
     }

@@ -10,7 +10,10 @@ use forkwood_trees::{Item, Result, Write};
 use parking_lot::RwLock;
 use std::{
     collections::{HashMap, VecDeque},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -35,7 +38,7 @@ type Key = (WriteDigest, Audience);
 /// Forgets the oldest first: a write is wanted for about a slot, however often it is used. One
 /// that a request still holds is not forgotten, since that would free nothing.
 pub(crate) struct RecentWrites {
-    budget_bytes: usize,
+    budget_bytes: AtomicUsize,
     kept: RwLock<Kept>,
 }
 
@@ -48,7 +51,12 @@ struct Kept {
 
 impl RecentWrites {
     pub fn new(budget_bytes: u64) -> Self {
-        Self { budget_bytes: budget_bytes as usize, kept: RwLock::default() }
+        Self { budget_bytes: (budget_bytes as usize).into(), kept: RwLock::default() }
+    }
+
+    /// What no longer fits goes at the next [`Self::forget_old`].
+    pub fn resize(&self, budget_bytes: u64) {
+        self.budget_bytes.store(budget_bytes as usize, Relaxed);
     }
 
     pub fn get(&self, digest: WriteDigest, own: Audience) -> Option<Arc<Write>> {
@@ -62,12 +70,17 @@ impl RecentWrites {
         while is_old(&self.kept.read()) {
             let _dropped_unlocked = self.kept.write().forget_while(is_old);
         }
+        let is_over = |kept: &Kept| kept.bytes > self.budget_bytes.load(Relaxed);
+        if is_over(&self.kept.read()) {
+            let _dropped_unlocked = self.kept.write().forget_while(is_over);
+        }
     }
 
     /// Decodes a write and keeps it, and says whether it was known already. The digest is always
     /// this server's own work, so no client can plant a write under another's name.
     pub fn decode(&self, encoded: &[u8], own: Audience) -> Result<(Arc<Write>, bool)> {
-        if self.budget_bytes == 0 || !wire::is_worth_a_digest(encoded.len()) {
+        let budget_bytes = self.budget_bytes.load(Relaxed);
+        if budget_bytes == 0 || !wire::is_worth_a_digest(encoded.len()) {
             return Ok((Arc::new(wire::decode_write(encoded)?), false));
         }
         let digest = blake3::hash(encoded).into();
@@ -76,7 +89,7 @@ impl RecentWrites {
         }
         let write = Arc::new(wire::decode_write(encoded)?);
         // Dropped after the lock is released.
-        let _forgotten = self.kept.write().add((digest, own), write.clone(), self.budget_bytes);
+        let _forgotten = self.kept.write().add((digest, own), write.clone(), budget_bytes);
         Ok((write, false))
     }
 }

@@ -35,6 +35,7 @@ mod stopped;
 mod stored;
 
 // Settings, the messages between stores, and what all of a store's views share.
+mod budgets;
 mod drafts;
 mod options;
 pub mod peers;
@@ -70,6 +71,7 @@ mod store;
 
 pub use archive::ArchiveSummary;
 pub use base::Floor;
+pub use budgets::{Budgets, Revision};
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Candidate, Command, LayerSource, Links, NoPeers, Setting, Verdict};
 pub use copy::{

@@ -1,6 +1,7 @@
 //! One store's own settings. The history window is not among them: it belongs to the chain.
 
 use crate::base::Floor;
+use crate::budgets::{Budgets, Revision};
 use crate::directory::{Claim, DirectoryLock, Inspected};
 use crate::stopped::untied::check_volumes_fit;
 use forkwood_disk::{Disk, is_churning};
@@ -85,6 +86,8 @@ pub struct Options {
     pub archive: bool,
     /// The caller's own lock on the directory, if it has one. [`Options::claim`] sets it.
     pub claim: Weak<Claim>,
+    /// Overrides some of the above, which must therefore be read through [`Options::budgets`].
+    pub revision: Revision,
 }
 
 /// The memory of the machine or the container, from which default budgets are cut.
@@ -153,10 +156,38 @@ impl Options {
             admit_copy: None,
             archive: false,
             claim: Weak::new(),
+            revision: Revision::default(),
             hash_cache_bytes: (memory / 16).min(512 << 20),
             // At 64 MiB it reaches as far down as a full window of scattered writes has been.
             shortcut_bytes: (memory / 128).min(64 << 20),
         }
+    }
+
+    /// The options that can be [revised](Self::revise), as they are now.
+    pub fn budgets(&self) -> Budgets {
+        self.revision.0.load().as_deref().copied().unwrap_or(Budgets {
+            lease: self.lease,
+            pin_deadline: self.pin_deadline,
+            pin_budget_bytes: self.pin_budget_bytes,
+            fork_budget_bytes: self.fork_budget_bytes,
+            forks_budget_bytes: self.forks_budget_bytes,
+            hash_cache_bytes: self.hash_cache_bytes,
+            scrub_bytes_per_s: self.scrub_bytes_per_s,
+            fold_batch_bytes: self.fold_batch_bytes,
+            direct_read_bytes: self.direct_read_bytes,
+        })
+    }
+
+    /// Gives every store that has a clone of these options the [`Budgets`] of `newer`, and as much
+    /// locked memory. Caches and locks follow in the background.
+    pub fn revise(&self, newer: &Self) {
+        self.revision.0.store(Some(newer.budgets().into()));
+        self.disk.set_resident_bytes(newer.disk.resident_bytes());
+    }
+
+    /// Whether the scrub is on.
+    pub(crate) fn scrubs(&self) -> bool {
+        self.budgets().scrub_bytes_per_s > 0
     }
 
     /// Locks `dir` for as long as the claim lives, and lets calls with these options work under that
@@ -184,10 +215,12 @@ impl Options {
 
     /// Reads past the page cache while that is turning over, and is far too small for the base.
     pub(crate) fn choose_reads(&self, base_bytes: impl FnOnce() -> u64) {
-        if self.direct_read_bytes > 0 {
+        let bytes = self.budgets().direct_read_bytes;
+        if bytes > 0 || self.revision.0.load().is_some() {
             let unlocked_bytes = || base_bytes().saturating_sub(self.disk.locked_bytes());
-            let is_direct = is_churning() && self.page_cache().is_too_small_for(unlocked_bytes());
-            self.disk.bypass_page_cache(if is_direct { self.direct_read_bytes } else { 0 });
+            let is_direct =
+                bytes > 0 && is_churning() && self.page_cache().is_too_small_for(unlocked_bytes());
+            self.disk.bypass_page_cache(if is_direct { bytes } else { 0 });
         }
     }
 

@@ -22,13 +22,16 @@ use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+/// Shared answers take this fraction of `hash_cache_bytes`, beside the hashes.
+const SHARED_BATCHES_DIVISOR: u64 = 8;
+
 pub(crate) struct Storage {
     pub genesis: Genesis,
     pub options: Options,
     pub base: Base,
     pub layer_files: LayerFiles,
     pub layer_set: ArcSwap<LayerSet>,
-    pub group_hashes: GroupHashes,
+    pub group_hashes: ArcSwap<GroupHashes>,
     pub drafts: Drafts,
     pub shared_batches: SharedBatches,
     pub proofs_failed: AtomicU64,
@@ -57,12 +60,13 @@ impl Storage {
             Ok(latest_writers)
         };
         let trees: Vec<_> = genesis.iter().collect();
+        let hash_cache_bytes = options.budgets().hash_cache_bytes;
         let storage = Self {
             latest_writers: trees.into_par_iter().map(latest_writers).collect::<Result<_>>()?,
             layer_set: ArcSwap::from_pointee(LayerSet { folded: base.folded(), layers: by_number }),
-            group_hashes: GroupHashes::new(options.hash_cache_bytes),
+            group_hashes: ArcSwap::from_pointee(GroupHashes::new(hash_cache_bytes)),
             drafts: Drafts::default(),
-            shared_batches: SharedBatches::new(options.hash_cache_bytes / 8),
+            shared_batches: SharedBatches::new(hash_cache_bytes / SHARED_BATCHES_DIVISOR),
             proofs_failed: AtomicU64::new(0),
             fork_bytes: Arc::default(),
             window_keys: genesis.iter().map(|(tree, _)| WindowKeys::new(tree)).collect(),
@@ -73,6 +77,15 @@ impl Storage {
         };
         storage.index_keys(layers)?;
         Ok(storage)
+    }
+
+    /// Follows a revision of `hash_cache_bytes`. The cache of hashes then starts empty. It blocks.
+    pub fn resize_caches(&self) {
+        let bytes = self.options.budgets().hash_cache_bytes;
+        if self.group_hashes.load().budget_bytes != bytes {
+            self.group_hashes.store(GroupHashes::new(bytes).into());
+        }
+        self.shared_batches.approach(bytes / SHARED_BATCHES_DIVISOR);
     }
 
     /// Adds layers to every tree's window index, or after an error to none.
@@ -142,6 +155,7 @@ impl Storage {
     }
 
     pub fn has_room_for_forks(&self, share: f64) -> bool {
-        self.fork_bytes.load(Relaxed) as f64 <= self.options.forks_budget_bytes as f64 * share
+        self.fork_bytes.load(Relaxed) as f64
+            <= self.options.budgets().forks_budget_bytes as f64 * share
     }
 }

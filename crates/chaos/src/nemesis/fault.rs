@@ -58,6 +58,8 @@ pub enum Fault {
     RetireHolder,
     SetCopies,
     SetWidth,
+    /// Limits change while some servers are dead.
+    SetLimits,
 }
 
 impl Fault {
@@ -69,7 +71,8 @@ impl Fault {
     /// The guarantees cover the loss of a minority of disks, so none is lost while another
     /// server is still catching up. Nor can the rest be required to go on then.
     pub(super) fn needs_a_whole_cluster(self) -> bool {
-        let awaits_blocks = self.needs_a_simulated_disk() || self == Self::LoseZone;
+        let awaits_blocks =
+            self.needs_a_simulated_disk() || matches!(self, Self::LoseZone | Self::SetLimits);
         self.loses_data() || self.moves_extents() || awaits_blocks
     }
 

@@ -2,6 +2,7 @@
 
 mod fault;
 mod holders;
+mod limits;
 mod lost;
 mod victims;
 mod voters;
@@ -178,6 +179,7 @@ impl Nemesis<'_> {
             }
             Fault::ReplaceVoter => self.testbed.replace_voter(victims[0], outward).await?,
             Fault::AdminLost => self.testbed.lose_voters(victims, rng, self.log).await?,
+            Fault::SetLimits => self.change_limits(victims, rng).await?,
             Fault::CutChangeShort => self.testbed.cut_change_short(rng, self.log).await?,
             Fault::LoseVoter => {
                 self.testbed.lose_voter(victims[0], millis(rng, 0..self.longest_ms)).await?

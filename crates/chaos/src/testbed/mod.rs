@@ -1,6 +1,7 @@
 //! A local cluster of real processes behind proxies, with a probe that records its history.
 
 mod holders;
+mod limits;
 mod members;
 mod servers;
 
@@ -77,6 +78,8 @@ pub struct Testbed {
     pub(crate) program: PathBuf,
     archives_emptied: AtomicU64,
     reached: Mutex<BTreeMap<String, u64>>,
+    /// Those that a fault has set.
+    limits: Mutex<BTreeMap<String, String>>,
     dir: PathBuf,
     _stall_watch: JoinSet<std::io::Result<()>>,
 }
@@ -150,6 +153,7 @@ impl Testbed {
             disturbances,
             program: program.into(),
             archives_emptied: 0.into(),
+            limits: Mutex::default(),
             reached: Mutex::default(),
             dir: dir.into(),
             _stall_watch: stall_watch,
@@ -257,7 +261,11 @@ impl Testbed {
         let caught_up = async |id| {
             self.status_when(id, |status| status.ready).await?;
             let server = self.probe.on(id);
-            eventually(|| server.tip()).await.with_context(|| format!("asking server {id}"))
+            eventually(|| server.tip()).await.with_context(|| format!("asking server {id}"))?;
+            if !self.limits.lock().is_empty() {
+                self.check_limits(&self.status_when(id, |status| status.ready).await?);
+            }
+            Ok(())
         };
         let fork_servers = try_join_all(members.fork_servers().into_iter().map(caught_up));
         tokio::select! {

@@ -1,13 +1,13 @@
 //! `forkwood admin`: changes to a running cluster's servers and settings.
 
-use super::init::Address;
+use super::{init::Address, settings};
 use crate::arguments::{ClusterArg, Confirmation, history_blocks};
 use crate::{output, progress};
-use anyhow::{Context, Result, ensure};
-use forkwood_client::proto::{Losses, Replacement, Settings};
+use anyhow::{Context, Result};
+use forkwood_client::proto::{Losses, Replacement};
 use forkwood_client::{AdminCommand, Client, Server};
 use forkwood_trees::{Code, Error};
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -71,14 +71,22 @@ pub enum Command {
         #[command(flatten)]
         cluster: ClusterArg,
     },
-    /// Change settings everywhere: copies, width or dead_after_ms. `status` shows them
+    /// Change settings or limits on every server, with no restart. KEY=default takes a limit back
     Set {
-        #[arg(required = true, value_name = "KEY=VALUE", value_parser = key_and_value)]
+        #[arg(required = true, value_name = "KEY=VALUE", value_parser = settings::key_and_value)]
         settings: Vec<(String, String)>,
         #[command(flatten)]
         cluster: ClusterArg,
         #[command(flatten)]
         confirmation: Confirmation,
+    },
+    /// Show the cluster's settings, and the limits that each server goes by
+    Settings {
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        cluster: ClusterArg,
     },
     /// Have every server refuse an identity, for good
     Revoke {
@@ -148,7 +156,10 @@ impl Command {
                 format!("Server {id} is in service again.")
             }
             Self::Set { settings, cluster, confirmation } => {
-                set(&cluster.connect().await?, settings, &confirmation).await?
+                settings::set(&cluster.connect().await?, settings, &confirmation).await?
+            }
+            Self::Settings { json, cluster } => {
+                return settings::show(&cluster.connect().await?, json).await;
             }
             Self::Revoke { name, cluster } => {
                 send(&cluster.connect().await?, AdminCommand::Revoke(name.clone())).await?;
@@ -179,38 +190,6 @@ impl Command {
         };
         output::line(done)
     }
-}
-
-fn key_and_value(text: &str) -> Result<(String, String)> {
-    let (key, value) = text.split_once('=').with_context(|| format!("write `{text}=VALUE`"))?;
-    Ok((key.trim().into(), value.trim().into()))
-}
-
-async fn set(
-    client: &Client,
-    settings: Vec<(String, String)>,
-    confirmation: &Confirmation,
-) -> Result<String> {
-    let listed = Vec::from_iter(settings.iter().map(|(key, value)| format!("{key}={value}")));
-    let mut values = BTreeMap::new();
-    for (key, value) in settings {
-        ensure!(values.insert(key.clone(), value).is_none(), "`{key}` is given twice");
-    }
-    let overview = client.leaders_overview().await?;
-    let copies = |values: &BTreeMap<String, String>| values.get("copies")?.parse::<u8>().ok();
-    let voters = overview.servers.iter().filter(|row| row.voter).count();
-    let mut losses = Losses::default();
-    if let (Some(from), Some(to @ 1..)) = (copies(&overview.settings), copies(&values))
-        && to < from
-        && (overview.spread.is_some() || usize::from(to) < voters)
-    {
-        let consequence =
-            format!("Each extent goes from {from} copies to {to}. The others are deleted.");
-        confirmation.ask(&consequence, "delete")?;
-        losses.parts = true;
-    }
-    send_accepting(client, AdminCommand::Set(Settings { values }), losses).await?;
-    Ok(format!("The cluster has {}.", listed.join(" ")))
 }
 
 /// Sends a command by which `leaver` goes, once its extents have moved to others.

@@ -20,6 +20,7 @@ mod restore;
 mod rewind;
 mod run;
 mod serve;
+mod settings;
 mod status;
 mod timings;
 pub mod upgrade;

@@ -86,7 +86,7 @@ async fn beat(
 fn report(node: &Node) -> Result<ForkServerReport> {
     let store = node.applier.store()?;
     let oldest = store.chain().oldest.number;
-    node.oversight.lock().note_window(oldest, node.config.store.pin_deadline);
+    node.oversight.lock().note_window(oldest, node.config.store.budgets().pin_deadline);
     let FloorNeeds { pinned, synced, has_base } = store.floor_needs();
     Ok(ForkServerReport { pinned, synced, has_base, migration: node.config.migration })
 }

@@ -56,6 +56,8 @@ fn outline(node: &Node) -> ClusterOverview {
         drop_to: map.floor.drop_to.0,
         quorum: map.floor.quorum.into(),
     });
+    let planners = map.settings.pairs().map(|(key, value)| (key.into(), value.to_string()));
+    let limits = position.registry.limits.iter().map(|(key, it)| (key.to_string(), it.to_string()));
     ClusterOverview {
         leader: None,
         removed_holders: map
@@ -65,7 +67,7 @@ fn outline(node: &Node) -> ClusterOverview {
             .map(|id| id.0)
             .collect(),
         servers: rows.into_values().collect(),
-        settings: map.settings.pairs().map(|(key, value)| (key.into(), value.to_string())).into(),
+        settings: planners.into_iter().chain(limits).collect(),
         spread: map.is_in_use().then(|| Spread { floor, ..Spread::default() }),
     }
 }

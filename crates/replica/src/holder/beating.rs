@@ -60,6 +60,9 @@ pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> 
         let roster: Roster = ask(node, via, Request::Roster).await?;
         KnownRevocations::learn(&node.config.revocations, &roster.revoked);
         node.roster.note(roster, &node.links);
+        if let (Some(take), Some(limits)) = (&node.config.take_limits, node.roster.limits()) {
+            take(&limits);
+        }
     }
     twins.iter().for_each(|(id, address)| node.links.learn_address(*id, address));
     node.store()?.set_twins(twins.into_keys().collect());

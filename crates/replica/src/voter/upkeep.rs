@@ -211,13 +211,14 @@ async fn trim(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let is_held = node.oversight.lock().is_being_copied();
     let needed = if is_held { 0 } else { needed.unwrap_or(u64::MAX) };
     let room_bytes = node.room().map_or(0, |room| room.for_log);
+    let keep_bytes = node.applier.position().log_keep_bytes(node.config.log_keep_bytes);
     let (first_kept, purged) = {
         let index = run.log.index();
         // Peers get at most half of the room that there would be without them.
-        let held_bytes = index.bytes().saturating_sub(node.config.log_keep_bytes);
+        let held_bytes = index.bytes().saturating_sub(keep_bytes);
         let spare_bytes = if room_bytes > 0 { room_bytes.saturating_add(held_bytes) } else { 0 };
         let [usual, utmost] = [0, HELD_BYTES.min(spare_bytes / 2)]
-            .map(|extra| index.tail_within(node.config.log_keep_bytes.saturating_add(extra)));
+            .map(|extra| index.tail_within(keep_bytes.saturating_add(extra)));
         (needed.clamp(utmost, usual).max(run.log.condemned()), index.purged)
     };
     // Raft itself stops at the snapshot, which is what the store has synced.

@@ -140,7 +140,7 @@ struct Waiter {
 }
 
 pub(crate) struct Ledger {
-    sizes: Sizes,
+    pub sizes: Sizes,
     /// What the server takes from the account for itself, such as the window's index.
     pub server_bytes: u64,
     /// The part of the changes of all forks that no later request can have caused.
@@ -278,9 +278,13 @@ impl Ledger {
         }
     }
 
-    /// Counts a new connection, call or fork, unless a level has its most. Free it by `leave`.
-    pub fn enter(&mut self, client: ClientId, usage: Use) -> Result<(), Level> {
-        let is_full = |at| self.held(at).counts[usage as usize] >= self.count_limit(at, usage);
+    /// Counts a new connection, call or fork, unless a level has its most and the client has its
+    /// `assured` number. Free it by `leave`.
+    pub fn enter(&mut self, client: ClientId, usage: Use, assured: u64) -> Result<(), Level> {
+        let count = |at| self.held(at).counts[usage as usize];
+        let is_full = |at| {
+            count(at) >= self.count_limit(at, usage) && count(Level::Client(client)) >= assured
+        };
         client.levels().find(|&level| is_full(level)).map_or(Ok(()), Err)?;
         self.change(client, |held| held.counts[usage as usize] += 1);
         Ok(())

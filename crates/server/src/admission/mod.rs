@@ -19,6 +19,7 @@ use crate::{
     config::{CONNECTION_BYTES, Sizes},
     credentials::{Access, Identity},
 };
+use arc_swap::{ArcSwap, Guard};
 use forkwood_trees::{Code, Error, Result};
 use ledger::{Claim, ClientId, Ledger, Ticket};
 use parking_lot::Mutex;
@@ -37,13 +38,17 @@ use tokio::sync::{Notify, Semaphore};
 /// How many commands an identity's calls may have on their way through the log.
 const TURNS: usize = 8;
 
+/// Enough for two commands at once.
+const ADMIN_CONNECTIONS: u64 = 4;
+
 /// A call's task, its small request and its response.
 const CALL_BYTES: u64 = 32 << 10;
 /// A fork's allowance for messages, its task, and the piece of its stream that is being read.
 const FORK_BYTES: u64 = reservation::ALLOWANCE_BYTES + (48 << 10);
 
 pub(crate) struct Admission {
-    pub sizes: Sizes,
+    /// As in the ledger, for those who need no lock.
+    sizes: ArcSwap<Sizes>,
     ledger: Mutex<Ledger>,
     /// The accounts by name, and by whether it may only read.
     accounts: Mutex<HashMap<(String, bool), Weak<Account>>>,
@@ -56,11 +61,23 @@ impl Admission {
     pub fn new(sizes: Sizes) -> Arc<Self> {
         Arc::new(Self {
             ledger: Mutex::new(Ledger::new(sizes.clone())),
-            sizes,
+            sizes: ArcSwap::from_pointee(sizes),
             accounts: Mutex::default(),
             accounts_opened: AtomicU64::new(0),
             pressure: Notify::new(),
         })
+    }
+
+    pub fn sizes(&self) -> Guard<Arc<Sizes>> {
+        self.sizes.load()
+    }
+
+    /// Whoever then holds too much gives way at the next round of [`reclaim`].
+    pub fn resize(&self, sizes: Sizes) {
+        let mut ledger = self.ledger.lock();
+        self.sizes.store(sizes.clone().into());
+        ledger.sizes = sizes;
+        ledger.grant();
     }
 
     pub fn account(self: &Arc<Self>, identity: &Identity) -> Arc<Account> {
@@ -109,8 +126,8 @@ pub(crate) struct Account {
 }
 
 impl Account {
-    pub fn sizes(&self) -> &Sizes {
-        &self.admission.sizes
+    pub fn sizes(&self) -> Guard<Arc<Sizes>> {
+        self.admission.sizes()
     }
 
     /// A holder that nothing evicts, for a peer's connection.
@@ -138,7 +155,17 @@ impl Account {
 
     /// Takes on a connection or a fork, or refuses it as `overloaded`.
     pub fn admit(self: &Arc<Self>, usage: Use) -> Result<Seat> {
-        let seat = self.trusted_holder().admit(usage)?;
+        self.admit_assuring(usage, 0)
+    }
+
+    /// [`Self::admit`] of a connection. An admin gets a few past the limit, or it could not raise that.
+    pub fn admit_connection(self: &Arc<Self>, who: &Identity) -> Result<Seat> {
+        let is_admin = who.require(Access::Admin).is_ok();
+        self.admit_assuring(Use::Connection, if is_admin { ADMIN_CONNECTIONS } else { 0 })
+    }
+
+    fn admit_assuring(self: &Arc<Self>, usage: Use, assured: u64) -> Result<Seat> {
+        let seat = self.trusted_holder().admit_assuring(usage, assured)?;
         let mut holders = self.holders.lock();
         if holders.len() == holders.capacity() {
             holders.retain(|holder| holder.strong_count() > 0);
@@ -165,6 +192,10 @@ pub(crate) struct Holder {
 impl Holder {
     /// Takes on new work, or refuses it as `overloaded`.
     pub fn admit(self: &Arc<Self>, usage: Use) -> Result<Seat> {
+        self.admit_assuring(usage, 0)
+    }
+
+    fn admit_assuring(self: &Arc<Self>, usage: Use, assured: u64) -> Result<Seat> {
         let (bytes, what) = match usage {
             Use::Connection => (CONNECTION_BYTES, "connections"),
             Use::Call => (CALL_BYTES, "calls"),
@@ -173,7 +204,7 @@ impl Holder {
         };
         let claim = self.claim(Class::Small, usage, bytes, bytes);
         let mut ledger = self.ledger().lock();
-        if let Err(level) = ledger.enter(claim.client, usage) {
+        if let Err(level) = ledger.enter(claim.client, usage, assured) {
             let (who, most) = (name_of(level), ledger.count_limit(level, usage));
             return Err(Code::Overloaded.because(format!("{who} at the limit of {most} {what}")));
         }

@@ -1,11 +1,13 @@
 //! One server's settings.
 
+mod limits;
 mod sizes;
 
+pub use limits::Limits;
 pub(crate) use sizes::{CONNECTION_BYTES, Sizes};
 
 use crate::credentials::Revoked;
-use forkwood_control::{Migration, Site};
+use forkwood_control::{Limit, LimitValues, Migration, Site};
 use forkwood_disk::Disk;
 use forkwood_proto::{TlsFiles, read_settings};
 use forkwood_replica::{HolderConfig, Member, ReplicaConfig, Role, default_voters_file};
@@ -91,50 +93,6 @@ pub struct HolderSettings {
     pub disk_bytes: Option<u64>,
 }
 
-/// All sizes follow from `memory_bytes`. The other keys override a part of that.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Limits {
-    /// The memory that this server may count on, if not the whole machine's.
-    pub memory_bytes: Option<u64>,
-    /// How long a fork lives after its last use.
-    pub lease_ms: Option<u64>,
-    /// How long a fork may keep its base after the base has been pruned.
-    pub pin_deadline_ms: Option<u64>,
-    /// How much disk such forks may keep from being freed, all together.
-    pub pin_budget_bytes: Option<u64>,
-    /// Memory for one fork's changes.
-    pub fork_budget_bytes: Option<u64>,
-    /// A cap on all forks' changes, below what the memory allows.
-    pub forks_budget_bytes: Option<u64>,
-    /// Memory that is set aside for applying a block, which bounds one block.
-    pub commit_budget_bytes: Option<u64>,
-    /// Memory for the index of the window's keys. Past it only ordinary blocks are committed.
-    pub window_budget_bytes: Option<u64>,
-    /// Memory for the hashes below the lowest stored level.
-    pub hash_cache_bytes: Option<u64>,
-    /// Memory in which the key index and the upper levels are locked, so that leaves cannot evict
-    /// them.
-    pub resident_bytes: Option<u64>,
-    /// The page cache to count on, if not all that the machine has left.
-    pub page_cache_bytes: Option<u64>,
-    /// Disk for pruned layers that wait to be folded together. 0 folds each at once.
-    pub fold_batch_bytes: Option<u64>,
-    /// How fast the background scrub reads the disk. 0 turns it off.
-    pub scrub_bytes_per_s: Option<u64>,
-    /// A cap on live forks, with reads at blocks counting as forks while they last.
-    pub forks: Option<u64>,
-    /// A cap on other calls in progress, subscriptions included.
-    pub calls: Option<u64>,
-    pub connections: Option<u64>,
-    /// Memory that is set aside for large messages, which bounds one message.
-    pub message_budget_bytes: Option<u64>,
-    /// Memory for recent writes, which clients can then name by digest.
-    pub write_cache_bytes: Option<u64>,
-    /// How much of the clients' memory, and of each cap, one identity gets.
-    pub client_share_percent: Option<u64>,
-}
-
 impl ServerConfig {
     /// Default settings, and no TLS.
     pub fn new(cluster: String, id: ServerId, data_dir: PathBuf, members: Vec<Member>) -> Self {
@@ -193,18 +151,11 @@ impl ServerConfig {
     }
 
     pub fn validate(&self) -> Result<(), BadSetting> {
-        let Limits { lease_ms, calls, connections, message_budget_bytes, .. } = self.limits;
         let positive = [
             ("id", Some(self.id.0)),
             ("leader_lease_ms", self.leader_lease_ms),
             ("holder.disk_bytes", self.holder.as_ref().and_then(|it| it.disk_bytes)),
             ("limits.memory_bytes", self.limits.memory_bytes),
-            ("limits.lease_ms", lease_ms),
-            ("limits.forks", self.limits.forks),
-            ("limits.calls", calls),
-            ("limits.commit_budget_bytes", self.limits.commit_budget_bytes),
-            ("limits.connections", connections),
-            ("limits.message_budget_bytes", message_budget_bytes),
         ];
         let has_a_dir = !self.data_dir.as_os_str().is_empty();
         BadSetting::unless(has_a_dir, "data_dir", "must not be empty")?;
@@ -213,18 +164,9 @@ impl ServerConfig {
         for (key, value) in positive {
             BadSetting::unless(value != Some(0), key, "must be above 0")?;
         }
-        let is_a_share = self.limits.client_share_percent.is_none_or(|p| (1..=100).contains(&p));
-        BadSetting::unless(is_a_share, "limits.client_share_percent", "must be 1 to 100")?;
-        let set_aside = [
-            (self.limits.commit_budget_bytes, "limits.commit_budget_bytes"),
-            (self.limits.hash_cache_bytes, "limits.hash_cache_bytes"),
-            (message_budget_bytes, "limits.message_budget_bytes"),
-            (self.limits.resident_bytes, "limits.resident_bytes"),
-            (self.limits.write_cache_bytes, "limits.write_cache_bytes"),
-        ];
-        let (_, largest) = set_aside.into_iter().fold(set_aside[0], Ord::max);
-        let why = "leaves no memory for readers; lower it or other sizes, or raise `memory_bytes`";
-        BadSetting::unless(self.sizes().leaves_room_for_readers(), largest, why)?;
+        let in_table = |bad: BadSetting| BadSetting { key: format!("limits.{}", bad.key), ..bad };
+        let limits = self.limits.values();
+        limits::check_ranges(&limits).and(self.sizes().check_fit(&limits)).map_err(in_table)?;
         let mut ids = BTreeSet::new();
         for Member { id, .. } in &self.members {
             BadSetting::unless(ids.insert(id), "members", format!("has id {id} twice"))?;
@@ -244,6 +186,12 @@ impl ServerConfig {
         own.ok_or_else(|| BadSetting { key: "members".into(), why: why() })
     }
 
+    /// The limits that it gives, of those that the cluster can set too.
+    pub(crate) fn limit_values(&self) -> LimitValues {
+        let log = self.log_keep_bytes.map(|bytes| (Limit::LogKeepBytes, bytes));
+        self.limits.values().into_iter().chain(log).collect()
+    }
+
     pub fn memory_bytes(&self) -> u64 {
         self.limits.memory_bytes.unwrap_or_else(forkwood_store::memory_bytes)
     }
@@ -253,8 +201,7 @@ impl ServerConfig {
     }
 
     pub(crate) fn sizes(&self) -> Sizes {
-        let open_files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-        Sizes::new(&self.limits, self.memory_bytes(), open_files.unwrap_or(u64::MAX))
+        Sizes::new(&self.limits, self.memory_bytes(), open_files())
     }
 
     pub fn store_options(&self) -> Options {
@@ -308,6 +255,11 @@ impl ServerConfig {
         config.log_keep_bytes = self.log_keep_bytes.unwrap_or(config.log_keep_bytes);
         Ok(config)
     }
+}
+
+/// The most that this process may have.
+pub(crate) fn open_files() -> u64 {
+    rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 fn yes() -> bool {

@@ -1,8 +1,10 @@
 //! How a server's memory is divided between the server itself and its clients' account.
 
 use super::Limits;
+use forkwood_control::{Limit, LimitValues};
 use forkwood_proto::wire::LEAST_ANSWERS_MEMORY_BYTES;
 use forkwood_store::Options;
+use forkwood_trees::BadSetting;
 
 /// The buffers of TLS and HTTP/2 when all are full.
 pub(crate) const CONNECTION_BYTES: u64 = 128 << 10;
@@ -47,6 +49,15 @@ pub(crate) struct Sizes {
 }
 
 impl Sizes {
+    /// The limits whose memory is set aside, whether or not it is used.
+    pub const SET_ASIDE: [Limit; 5] = [
+        Limit::CommitBudgetBytes,
+        Limit::HashCacheBytes,
+        Limit::MessageBudgetBytes,
+        Limit::ResidentBytes,
+        Limit::WriteCacheBytes,
+    ];
+
     pub fn new(limits: &Limits, memory_bytes: u64, open_files: u64) -> Self {
         let memory_bytes = memory_bytes.max(LEAST_MEMORY_BYTES);
         let store = Options::for_memory(memory_bytes);
@@ -113,8 +124,16 @@ impl Sizes {
         self.small_headroom_bytes / 4
     }
 
+    /// Blames the largest of `suspects` that is set aside, unless readers have some memory.
+    pub fn check_fit(&self, suspects: &LimitValues) -> Result<(), BadSetting> {
+        let largest = Self::SET_ASIDE.iter().max_by_key(|limit| suspects.get(limit));
+        let key = largest.expect("the list is not empty").to_string();
+        let why = "leaves no memory for readers; lower it or other sizes, or raise `memory_bytes`";
+        BadSetting::unless(self.leaves_room_for_readers(), &key, why)
+    }
+
     /// Whether readers have any memory, once the server and the committers have theirs.
-    pub fn leaves_room_for_readers(&self) -> bool {
+    fn leaves_room_for_readers(&self) -> bool {
         let kept = [self.reserve_bytes, self.large_headroom_bytes, self.small_headroom_bytes];
         kept.into_iter().fold(self.lasting_bytes, u64::saturating_sub) > 0
     }

@@ -128,7 +128,7 @@ impl Monitor {
         scrape.gauge("memory_limit_bytes", "Memory that it may use", node.memory.total_bytes);
         let (held, limit_bytes) = node.admission.usage(Level::Everyone);
         let (readers, readers_limit_bytes) = node.admission.usage(Level::Readers);
-        let fork_limit_bytes = node.config.limits.forks_budget_bytes.unwrap_or(u64::MAX);
+        let fork_limit_bytes = node.limiter.budgets().forks_budget_bytes;
         let waiters = node.admission.waiters() as u64;
         let account = [
             ("fork_limit_bytes", "The most for all forks", fork_limit_bytes.min(limit_bytes)),

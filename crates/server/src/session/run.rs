@@ -65,7 +65,7 @@ impl Session {
         let (fork, node) = (self.fork.watcher(), self.node.clone());
         let deserted = async {
             stream.until_broken().await;
-            Box::pin(sleep(node.lease)).await;
+            Box::pin(sleep(node.limiter.budgets().lease)).await;
             // A new stream waits in the session's mailbox until the request has ended.
             let is_resumed =
                 |it: &Arc<LiveFork>| it.watcher.id() == fork.id() && it.signals.capacity() == 0;

@@ -28,6 +28,7 @@ mod replay;
 mod resume;
 mod revocation;
 mod round_trips;
+mod settings;
 mod shared_connection;
 mod spare_copies;
 mod standard_grpc;

@@ -133,7 +133,7 @@ impl Cluster {
         ClientConfig {
             via: servers.iter().cloned().zip(self.proxies.iter().map(Proxy::address)).collect(),
             servers,
-            tls: Some(files.beside(&dir.join("client.toml"))),
+            tls: self.configs[0].tls.is_some().then(|| files.beside(&dir.join("client.toml"))),
             liveness_ms: 10_000,
             retry_ms: 30_000,
             ..ClientConfig::default()

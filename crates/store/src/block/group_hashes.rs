@@ -70,8 +70,9 @@ impl Block {
         visit: &mut impl FnMut(usize, Below),
     ) -> impl Iterator<Item = usize> {
         let kind = self.hasher(tree).kind();
+        let cache = self.storage.group_hashes.load();
         (0..groups.len()).filter(move |&want| {
-            let slot = self.storage.group_hashes.slot(tree, kind, &groups[want]);
+            let slot = cache.slot(tree, kind, &groups[want]);
             match slot.map(|(slot, root)| (slot.lock(), root)) {
                 Some((slot, root)) if slot.0 == tree && slot.1.last() == Some(&root) => {
                     visit(want, Below(&slot.1));
@@ -95,7 +96,7 @@ impl Block {
             return;
         }
         let kind = self.hasher(tree).kind();
-        let cache = &self.storage.group_hashes;
+        let cache = self.storage.group_hashes.load();
         let size = 2 * group_leaves(kind) - 1;
         let needed: Few<&Needed> = wants.iter().map(|&want| &groups[want]).collect();
         let mut hashed = self.hash_groups(tree, &needed, leaves);

@@ -33,7 +33,7 @@ impl Block {
             Needed::new(hasher.kind(), low[0].0, low.iter().map(|&(_, want)| wants[want]))
         };
         let mut groups: Vec<Needed> = by_group.iter().map(needed).collect();
-        let repeats = self.storage.group_hashes.ask(tree, hasher.kind(), &groups);
+        let repeats = self.storage.group_hashes.load().ask(tree, hasher.kind(), &groups);
         let mut cached: Vec<_> = groups.iter_mut().zip(repeats).filter(|group| group.1).collect();
 
         let capped = |&want: &usize| NodeAt { level: wants[want].level.min(top), ..wants[want] };

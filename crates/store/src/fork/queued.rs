@@ -71,7 +71,8 @@ impl State {
         let (view, storage) = (&self.view, &self.view.block.storage);
         let first = self.foreseen.front().map_or(0, |it| it.requests_left - 1);
         let mut requests = (first..first + MAX_REQUESTS).map_while(queued).peekable();
-        let spare_bytes = storage.options.fork_budget_bytes.saturating_sub(self.bytes()) / 2;
+        let spare_bytes =
+            storage.options.budgets().fork_budget_bytes.saturating_sub(self.bytes()) / 2;
         let most = if storage.base.searches_alone() { MAX_READ_AHEAD } else { MAX_QUERIES };
         let most = most.min((spare_bytes / BYTES_PER_QUERY) as usize);
         let has_room = || reserve(most as u64 * BYTES_PER_QUERY).is_some();

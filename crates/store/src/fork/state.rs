@@ -375,7 +375,7 @@ impl State {
     }
 
     fn check_budget(&self, new_items: usize) -> Result<()> {
-        let budget = self.view.block.storage.options.fork_budget_bytes;
+        let budget = self.view.block.storage.options.budgets().fork_budget_bytes;
         // A write past the limit on items is refused for that, which does not end the fork.
         let new_items = if new_items > crate::MAX_WRITE_ITEMS { 0 } else { new_items as u64 };
         if self.bytes() + new_items * LEAF_BYTES > budget

@@ -31,10 +31,8 @@ impl Holder {
                 tracing::warn!(%error, "what was cut short could not be finished yet");
             }
             threads.every(TICK, "repair", &inner, Inner::tend)?;
-            if inner.options.scrub_bytes_per_s > 0 {
-                threads.every(TICK, "scrub", &inner, Inner::scrub)?;
-                threads.every(TICK, "audit", &inner, Inner::audit)?;
-            }
+            threads.every(TICK, "scrub", &inner, Inner::scrub)?;
+            threads.every(TICK, "audit", &inner, Inner::audit)?;
         }
         Ok(Self { _upkeep: Arc::new(Upkeep { inner: inner.clone(), _threads: threads }), inner })
     }

@@ -6,6 +6,7 @@ use crate::base::PartId;
 use crate::base::damage::Suspect;
 use crate::base::layout::STRIPE_LEAVES;
 use crate::base::manifest::StateDigest;
+use crate::budgets::rest_for;
 use crate::layer::table::LayerTable;
 use crate::peers::Link;
 use crate::piece::{Donors, Piece, Proved};
@@ -16,7 +17,7 @@ use crate::scrub::AUDIT_BYTES_PER_LEAF;
 use forkwood_trees::{BlockNumber, Code, Result, TreeState};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 /// The pause before each pass of the scrub or the audit, as the bytes that the scrub could have read
 /// meanwhile. By default that is a minute, so that a holder with little to check is idle.
@@ -162,7 +163,9 @@ impl Inner {
         };
         match pass() {
             Ok(()) => drop(self.scrubs.fetch_add(1, Relaxed)),
-            Err(error) if open.load(Relaxed) => tracing::warn!(%error, "a scrub failed"),
+            Err(error) if open.load(Relaxed) && self.options.scrubs() => {
+                tracing::warn!(%error, "a scrub failed")
+            }
             Err(_) => {}
         }
     }
@@ -196,6 +199,6 @@ impl Inner {
 
     /// Sleeps for as long as `bytes` take at the scrub's rate.
     fn pace(&self, bytes: u64, open: &AtomicBool) -> Result<()> {
-        rest(Duration::from_secs_f64(bytes as f64 / self.options.scrub_bytes_per_s as f64), open)
+        rest_for(|| self.options.budgets().time_to_scrub(bytes), open)
     }
 }

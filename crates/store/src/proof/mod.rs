@@ -86,7 +86,7 @@ impl TrailedBlock {
         let name = &storage.genesis.trees[tree.at()].name;
         let message = format!("this server's {name} at block {number} do not hash to their root");
         tracing::error!("{message}; the forks of that block are lost");
-        storage.group_hashes.clear();
+        storage.group_hashes.load().clear();
         storage.base.proof_failed(number, tree, groups);
         self.trails[tree.at()].discard();
         storage.proofs_failed.fetch_add(1, Relaxed);

@@ -62,6 +62,7 @@ type Slot = Mutex<(TreeId, Vec<Field>)>;
 pub(crate) struct GroupHashes {
     append_only: Table,
     indexed: Table,
+    pub budget_bytes: u64,
     pub filled_bytes: AtomicU64,
 }
 
@@ -81,7 +82,7 @@ impl GroupHashes {
         };
         let append_only = table(TreeKind::AppendOnly, bytes / 3);
         let indexed = table(TreeKind::IndexedSet, bytes / 3 * 2);
-        Self { append_only, indexed, filled_bytes: AtomicU64::new(0) }
+        Self { append_only, indexed, budget_bytes: bytes, filled_bytes: AtomicU64::new(0) }
     }
 
     /// Empties every entry, once the leaves that some were made from are in doubt.

@@ -34,7 +34,6 @@ pub(crate) struct Batch {
 
 /// Forgets the oldest first.
 pub(crate) struct SharedBatches {
-    budget_bytes: usize,
     kept: Mutex<Kept>,
     passed_bytes: Semaphore,
 }
@@ -44,6 +43,8 @@ struct Kept {
     batches: HashMap<BatchId, Arc<Batch>>,
     oldest_first: VecDeque<BatchId>,
     bytes: usize,
+    /// Also the number of permits in `passed_bytes`.
+    budget_bytes: usize,
 }
 
 impl Batch {
@@ -59,7 +60,15 @@ impl Batch {
 impl SharedBatches {
     pub fn new(budget_bytes: u64) -> Self {
         let budget_bytes = budget_bytes as usize;
-        Self { budget_bytes, kept: Mutex::default(), passed_bytes: Semaphore::new(budget_bytes) }
+        let kept = Kept { budget_bytes, ..Kept::default() };
+        Self { kept: kept.into(), passed_bytes: Semaphore::new(budget_bytes) }
+    }
+
+    /// Changes the budget, as far as the passed lists that are in use allow.
+    pub fn approach(&self, budget_bytes: u64) {
+        let (wanted, now) = (budget_bytes as usize, &mut self.kept.lock().budget_bytes);
+        self.passed_bytes.add_permits(wanted.saturating_sub(*now));
+        *now = wanted.max(*now - self.passed_bytes.forget_permits(now.saturating_sub(wanted)));
     }
 
     /// Bounds the lists that other servers have passed on, which are in no client's account here.
@@ -70,7 +79,7 @@ impl SharedBatches {
     /// The batch with this id, and whether it is new.
     pub fn find_or_add(&self, id: BatchId) -> (Arc<Batch>, bool) {
         let mut kept = self.kept.lock();
-        kept.forget(self.budget_bytes);
+        kept.forget();
         if let Some(batch) = kept.batches.get(&id) {
             return (batch.clone(), false);
         }
@@ -91,15 +100,15 @@ impl SharedBatches {
         let is_kept = kept.batches.get(&id).is_some_and(|found| Arc::ptr_eq(found, batch));
         if batch.values.set(values).is_ok() && is_kept {
             kept.bytes += bytes;
-            kept.forget(self.budget_bytes);
+            kept.forget();
         }
     }
 }
 
 impl Kept {
-    fn forget(&mut self, budget_bytes: usize) {
+    fn forget(&mut self) {
         while let Some(oldest) = self.oldest_first.front()
-            && (self.bytes > budget_bytes || self.batches[oldest].added.elapsed() > LIFE)
+            && (self.bytes > self.budget_bytes || self.batches[oldest].added.elapsed() > LIFE)
         {
             self.bytes -= self.batches.remove(oldest).expect("it was just read").bytes();
             self.oldest_first.pop_front();

@@ -292,7 +292,7 @@ impl Store {
             layers: layer_set.layers.len() as u64,
             layer_bytes: layer_set.layers.disk_bytes(),
             window_keys: layer_set.layers.all_keys(),
-            hash_cache_bytes: storage.group_hashes.filled_bytes.load(Relaxed),
+            hash_cache_bytes: storage.group_hashes.load().filled_bytes.load(Relaxed),
             base_bytes: storage.base.disk_bytes(),
             folded_bytes: storage.base.written_bytes(),
             folded: layer_set.folded,

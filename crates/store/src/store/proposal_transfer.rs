@@ -115,7 +115,7 @@ impl Inner {
                 return self.unless_here(Absence { id, doubt: None, secret_of: None }).await;
             };
             fetches_left -= 1;
-            match locate(link, id, self.storage.options.lease).await? {
+            match locate(link, id, self.storage.options.budgets().lease).await? {
                 Located::Published(holder, proposal, cost) => {
                     // The parent has had its own tries. More would multiply with each generation.
                     let parent = self.published_view(proposal.parent, &owner, &share).await;

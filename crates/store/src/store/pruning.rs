@@ -68,8 +68,9 @@ impl Inner {
         self.pace.note_folded(plan.fold.iter().filter(is_new).count());
         let folded = self.storage.base.folded();
         let done = plan.fold.iter().filter(|layer| layer.number() <= folded);
-        done.clone()
-            .for_each(|layer| self.sessions.keep(layer, self.storage.options.pin_budget_bytes));
+        done.clone().for_each(|layer| {
+            self.sessions.keep(layer, self.storage.options.budgets().pin_budget_bytes)
+        });
         let done: Vec<BlockNumber> = done.map(|layer| layer.number()).collect();
         self.storage.change_layer_set(|layer_set| layer_set.folded = folded);
         for tree in self.storage.trees() {
@@ -92,7 +93,7 @@ impl Inner {
         if begun > 0 {
             return begun;
         }
-        if options.fold_batch_bytes.is_none() {
+        if options.budgets().fold_batch_bytes.is_none() {
             batch_bytes =
                 schedule::batch_bytes_within(batch_bytes, options.page_cache().room_bytes);
         }
@@ -124,9 +125,14 @@ impl Inner {
     fn batch_bytes(&self) -> u64 {
         let (base, options) = (&self.storage.base, &self.storage.options);
         // A state copy is lent a whole batch at once, out of the budget for pins.
-        let most_bytes = options.max_fold_batch_bytes.min(options.pin_budget_bytes / 4 * 3);
+        let most_bytes =
+            options.max_fold_batch_bytes.min(options.budgets().pin_budget_bytes / 4 * 3);
         let default = || schedule::default_batch_bytes(base.disk_bytes(), most_bytes);
-        if base.waits_for_others() { 0 } else { options.fold_batch_bytes.unwrap_or_else(default) }
+        if base.waits_for_others() {
+            0
+        } else {
+            options.budgets().fold_batch_bytes.unwrap_or_else(default)
+        }
     }
 
     /// A repair waits for a fold to end, and may need what it writes.
@@ -242,8 +248,8 @@ impl Inner {
             let is_passed_over = readable_from.is_some_and(|from| Some(from) > branch_point());
             let limit = if is_passed_over {
                 "what the other servers still hold".into()
-            } else if pruned_at.elapsed() > options.pin_deadline {
-                format!("the deadline of {:?}", options.pin_deadline)
+            } else if pruned_at.elapsed() > options.budgets().pin_deadline {
+                format!("the deadline of {:?}", options.budgets().pin_deadline)
             } else if may_pass_budget
                 && let Some(budget) = self.budget_passed_by(&self.plan().pinned)
             {
@@ -265,7 +271,7 @@ impl Inner {
         let options = &self.storage.options;
         let used = |of: fn(&Layer) -> u64| layers.iter().map(|layer| of(layer)).sum::<u64>();
         let budgets = [
-            (used(Layer::disk_bytes), options.pin_budget_bytes, "bytes"),
+            (used(Layer::disk_bytes), options.budgets().pin_budget_bytes, "bytes"),
             (used(Layer::all_keys), options.pin_budget_keys, "keys"),
             (layers.len() as u64, options.pin_budget_layers, "layers"),
         ];

@@ -1,6 +1,7 @@
 //! The background work that finds damage and repairs it, and what is left when that fails.
 
 use super::{Inner, Store};
+use crate::budgets::rest_for;
 use crate::peers::Link;
 use crate::piece::Donors;
 use crate::repair::{Repair, Unrepaired};
@@ -68,7 +69,7 @@ impl Inner {
             let outcome = self.with_stored(|it| Repair::new(it, &self.layer_files, peers).round());
             drop(no_fold);
             if outcome.repaired > 0 {
-                self.storage.group_hashes.clear();
+                self.storage.group_hashes.load().clear();
                 self.repairs.fetch_add(outcome.repaired, Relaxed);
             }
             let before = std::mem::replace(&mut *self.unrepaired.lock(), outcome.failure.clone());
@@ -89,7 +90,7 @@ impl Inner {
         Donors::new(link, None, &|_| ()).knowing(self.reader.holdings())
     }
 
-    /// Runs until the store closes.
+    /// Runs until the store closes, or the scrub is turned off.
     pub(super) fn scrub(&self, open: &AtomicBool) {
         let mut checked = BlockNumber(0);
         let mut lag = Duration::ZERO;
@@ -103,13 +104,15 @@ impl Inner {
             drop(chain_index);
             match self.storage.scrub(&mut time_slice).and(of_chain) {
                 Ok(()) => drop(self.scrubs.fetch_add(1, Relaxed)),
-                Err(error) if open.load(Relaxed) => tracing::warn!(%error, "a scrub failed"),
+                Err(error) if open.load(Relaxed) && self.storage.options.scrubs() => {
+                    tracing::warn!(%error, "a scrub failed")
+                }
                 Err(_) => {}
             }
         }
     }
 
-    /// Runs until the store closes.
+    /// Runs until the store closes, or the scrub is turned off.
     pub(super) fn keep_auditing(&self, open: &AtomicBool) {
         let mut lag = Duration::ZERO;
         while self.pause_scrub(open).is_ok() {
@@ -144,13 +147,14 @@ impl Inner {
         }
     }
 
-    /// Runs until the store closes. A pass is long, so it has a thread of its own.
+    /// Runs until the store closes, or the scrub is turned off. A pass is long, so it has a thread of its own.
     pub(super) fn keep_scrubbing_archive(&self, open: &AtomicBool) {
         let mut lag = Duration::ZERO;
         while self.pause_scrub(open).is_ok() {
             if let Err(error) =
                 self.scrub_archive(&mut |bytes| self.pace_scrub(bytes, &mut lag, open))
                 && open.load(Relaxed)
+                && self.storage.options.scrubs()
             {
                 tracing::warn!(%error, "a scrub of the archive failed");
             }
@@ -160,24 +164,21 @@ impl Inner {
     /// Sleeps for as long as `bytes` take at the scrub's rate. `lag` is the time that the caller
     /// has lost by giving way to forks, and makes up when they rest.
     fn pace_scrub(&self, bytes: u64, lag: &mut Duration, open: &AtomicBool) -> Result<()> {
-        let due_in = self.time_to_scrub(bytes);
-        rest(due_in.saturating_sub(*lag), open)?;
-        *lag = lag.saturating_sub(due_in);
+        let time_to_scrub = |bytes| self.storage.options.budgets().time_to_scrub(bytes);
+        rest_for(|| Ok(time_to_scrub(bytes)?.saturating_sub(*lag)), open)?;
+        *lag = lag.saturating_sub(time_to_scrub(bytes)?);
         let began = Instant::now();
-        let most = MAX_SCRUB_LAG.min(self.time_to_scrub(MAX_SCRUB_LAG_BYTES));
+        let most = MAX_SCRUB_LAG.min(time_to_scrub(MAX_SCRUB_LAG_BYTES)?);
         sched::give_way(|| *lag + began.elapsed() < most && open.load(Relaxed));
         *lag += began.elapsed();
         Ok(())
     }
 
-    fn time_to_scrub(&self, bytes: u64) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / self.storage.options.scrub_bytes_per_s as f64)
-    }
-
     /// A second at the default rate or below, and less above it.
     fn pause_scrub(&self, open: &AtomicBool) -> Result<()> {
-        let bytes_per_s = self.storage.options.scrub_bytes_per_s;
-        rest(self.time_to_scrub(PAUSE_BYTES.max(bytes_per_s / 10).min(bytes_per_s)), open)
+        let budgets = self.storage.options.budgets();
+        let bytes_per_s = budgets.scrub_bytes_per_s;
+        rest(budgets.time_to_scrub(PAUSE_BYTES.max(bytes_per_s / 10).min(bytes_per_s))?, open)
     }
 
     /// A layer can be repaired only until the peers fold it, and one pass over a large base

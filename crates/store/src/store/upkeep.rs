@@ -42,17 +42,12 @@ impl Upkeep {
         upkeep.every_tick("resident", Inner::keep_resident)?;
         upkeep.every_tick("indexing", Inner::keep_indexing)?;
         upkeep.every_tick("repair", Inner::repair)?;
-        let options = upkeep.inner.storage.options.clone();
-        if options.scrub_bytes_per_s > 0 {
-            upkeep.every_tick("scrub", Inner::scrub)?;
-            upkeep.every_tick("audit", Inner::keep_auditing)?;
-        }
+        upkeep.every_tick("scrub", Inner::scrub)?;
+        upkeep.every_tick("audit", Inner::keep_auditing)?;
         if upkeep.inner.archived.is_some() {
             upkeep.every_tick("archive-repair", Inner::repair_archive)?;
             upkeep.every_tick("archive-healing", Inner::keep_healing_archive)?;
-            if options.scrub_bytes_per_s > 0 {
-                upkeep.every_tick("archive-scrub", Inner::keep_scrubbing_archive)?;
-            }
+            upkeep.every_tick("archive-scrub", Inner::keep_scrubbing_archive)?;
         }
         Ok(upkeep)
     }
@@ -83,6 +78,7 @@ impl Drop for Upkeep {
 impl Inner {
     /// Layers are locked only while the page cache is turning over, the newest first.
     fn keep_resident(&self, open: &AtomicBool) {
+        self.storage.resize_caches();
         self.storage.options.choose_reads(|| self.storage.base.disk_bytes());
         self.storage.base.load_resident(&|| open.load(Relaxed));
         if forkwood_disk::is_churning() {
@@ -101,10 +97,10 @@ impl Inner {
         self.sessions.end_idle();
         self.publications.sweep();
         self.storage.drafts.sweep();
-        self.proposals.sweep(self.storage.options.lease);
+        self.proposals.sweep(self.storage.options.budgets().lease);
         let mut forks = self.forks.lock().clone();
         let swept = forks.len();
-        forks.retain(|fork| fork.sweep(self.storage.options.lease));
+        forks.retain(|fork| fork.sweep(self.storage.options.budgets().lease));
         // Only this thread removes forks, so the first `swept` are still the same ones.
         self.forks.lock().splice(..swept, forks);
         // To hold the blocks themselves would pin one that leaves the window meanwhile.

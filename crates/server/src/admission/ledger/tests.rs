@@ -312,7 +312,7 @@ fn a_write_that_is_both_noted_and_counted_gets_no_claim_refused() {
 #[test]
 fn windows_share_half_of_the_free_room_and_a_frozen_client_has_none() {
     let mut ledger = ledger();
-    (0..999).for_each(|_| ledger.enter(FIRST, Use::Fork).unwrap());
+    (0..999).for_each(|_| ledger.enter(FIRST, Use::Fork, 0).unwrap());
     assert_eq!(ledger.room_per_stream_bytes(SECOND), ledger.limit_bytes(Level::Readers) / 2000);
     freeze(&mut ledger, FIRST, Class::Small);
     assert_eq!(ledger.room_per_stream_bytes(FIRST), 0);

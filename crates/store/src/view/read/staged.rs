@@ -169,7 +169,7 @@ impl<'a> Pass<'a> {
             let (kind, group) = (block.hasher(tree).kind(), index >> lowest);
             let needed = Needed::new(kind, group, read.unstored());
             self.want_leaf(tree, index, Purpose::GroupOfPath { path });
-            if block.storage.group_hashes.is_repeat(tree, kind, group) {
+            if block.storage.group_hashes.load().is_repeat(tree, kind, group) {
                 let record = Record::Node(NodeAt { level: lowest, position: group });
                 self.wants.push(Want { tree, record, purpose: Purpose::RootOfGroup { path } });
             }

@@ -1,0 +1,113 @@
+//! The `[limits]` of a config.
+
+use forkwood_control::{Limit, LimitValues};
+use forkwood_trees::BadSetting;
+use serde::{Deserialize, Serialize};
+
+/// All sizes follow from `memory_bytes`. The other keys override a part of that, and all but
+/// `page_cache_bytes` give way to the cluster's value, if `admin set` has given one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    /// The memory that this server may count on, if not the whole machine's.
+    pub memory_bytes: Option<u64>,
+    /// How long a fork lives after its last use.
+    pub lease_ms: Option<u64>,
+    /// How long a fork may keep its base after the base has been pruned.
+    pub pin_deadline_ms: Option<u64>,
+    /// How much disk such forks may keep from being freed, all together.
+    pub pin_budget_bytes: Option<u64>,
+    /// Memory for one fork's changes.
+    pub fork_budget_bytes: Option<u64>,
+    /// A cap on all forks' changes, below what the memory allows.
+    pub forks_budget_bytes: Option<u64>,
+    /// Memory that is set aside for applying a block, which bounds one block.
+    pub commit_budget_bytes: Option<u64>,
+    /// Memory for the index of the window's keys. Past it only ordinary blocks are committed.
+    pub window_budget_bytes: Option<u64>,
+    /// Memory for the hashes below the lowest stored level.
+    pub hash_cache_bytes: Option<u64>,
+    /// Memory in which the key index and the upper levels are locked, so that leaves cannot evict
+    /// them.
+    pub resident_bytes: Option<u64>,
+    /// The page cache to count on, if not all that the machine has left.
+    pub page_cache_bytes: Option<u64>,
+    /// Disk for pruned layers that wait to be folded together. 0 folds each at once.
+    pub fold_batch_bytes: Option<u64>,
+    /// How fast the background scrub reads the disk. 0 turns it off.
+    pub scrub_bytes_per_s: Option<u64>,
+    /// A cap on live forks, with reads at blocks counting as forks while they last.
+    pub forks: Option<u64>,
+    /// A cap on other calls in progress, subscriptions included.
+    pub calls: Option<u64>,
+    pub connections: Option<u64>,
+    /// Memory that is set aside for large messages, which bounds one message.
+    pub message_budget_bytes: Option<u64>,
+    /// Memory for recent writes, which clients can then name by digest.
+    pub write_cache_bytes: Option<u64>,
+    /// How much of the clients' memory, and of each cap, one identity gets.
+    pub client_share_percent: Option<u64>,
+}
+
+impl Limits {
+    /// These limits, but for those that `values` has.
+    pub(crate) fn under(mut self, values: &LimitValues) -> Self {
+        for (&limit, &value) in values {
+            self.field(limit).into_iter().for_each(|field| *field = Some(value));
+        }
+        self
+    }
+
+    pub(crate) fn values(&self) -> LimitValues {
+        let mut own = self.clone();
+        Limit::ALL.iter().filter_map(|&limit| Some((limit, (*own.field(limit)?)?))).collect()
+    }
+
+    fn field(&mut self, limit: Limit) -> Option<&mut Option<u64>> {
+        Some(match limit {
+            Limit::LeaseMs => &mut self.lease_ms,
+            Limit::PinDeadlineMs => &mut self.pin_deadline_ms,
+            Limit::PinBudgetBytes => &mut self.pin_budget_bytes,
+            Limit::ClientSharePercent => &mut self.client_share_percent,
+            Limit::ForkBudgetBytes => &mut self.fork_budget_bytes,
+            Limit::ForksBudgetBytes => &mut self.forks_budget_bytes,
+            Limit::CommitBudgetBytes => &mut self.commit_budget_bytes,
+            Limit::WindowBudgetBytes => &mut self.window_budget_bytes,
+            Limit::MessageBudgetBytes => &mut self.message_budget_bytes,
+            Limit::Forks => &mut self.forks,
+            Limit::Calls => &mut self.calls,
+            Limit::Connections => &mut self.connections,
+            Limit::WriteCacheBytes => &mut self.write_cache_bytes,
+            Limit::HashCacheBytes => &mut self.hash_cache_bytes,
+            Limit::ResidentBytes => &mut self.resident_bytes,
+            Limit::FoldBatchBytes => &mut self.fold_batch_bytes,
+            Limit::ScrubBytesPerS => &mut self.scrub_bytes_per_s,
+            // A config has it outside the table.
+            Limit::LogKeepBytes => return None,
+        })
+    }
+}
+
+/// Configs have always had larger numbers than the log takes, to say that there is no bound.
+pub(super) fn check_ranges(values: &LimitValues) -> Result<(), BadSetting> {
+    values.iter().try_for_each(|(limit, value)| match limit {
+        Limit::ClientSharePercent => BadSetting::unless(
+            limit.range().contains(value),
+            &limit.to_string(),
+            "must be 1 to 100",
+        ),
+        _ => BadSetting::unless(
+            value >= limit.range().start(),
+            &limit.to_string(),
+            "must be above 0",
+        ),
+    })
+}
+
+#[test]
+fn each_limit_of_the_log_is_the_key_of_the_same_name() {
+    for &limit in Limit::ALL.iter().filter(|it| **it != Limit::LogKeepBytes) {
+        let written: Limits = toml::from_str(&format!("{limit} = 7")).unwrap();
+        assert_eq!(written, Limits::default().under(&[(limit, 7)].into()));
+    }
+}
