@@ -32,6 +32,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [earlier-voters](earlier-voters.md) | How no minority can lead a second chain |
 | | [restoring-from-survivors](restoring-from-survivors.md) | How a lost cluster's servers found a new one |
 | | [last-copies](last-copies.md) | When a server that has data may be removed |
+| | [limits-in-the-log](limits-in-the-log.md) | How a limit changes everywhere with no restart, and what becomes of the configs' own |
 | | [revocation-in-the-log](revocation-in-the-log.md) | How a revocation reaches a server that was down |
 | | [operators-commands](operators-commands.md) | How an operator's command takes effect once |
 | | [replica-self-checks](replica-self-checks.md) | How a replica finds that it has diverged, is damaged, is full or cannot be called |
