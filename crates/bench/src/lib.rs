@@ -25,6 +25,7 @@ mod rng;
 mod round;
 mod sample;
 mod split;
+mod steps;
 mod tally;
 mod targets;
 mod transfers;

@@ -25,6 +25,8 @@ pub struct Proposal {
     /// The sealed proposal, in a run that works ahead.
     pub sealed: Option<Box<Pending>>,
     pub split: Box<Split>,
+    /// From its roots until it proposed.
+    pub publishing: Duration,
 }
 
 /// The coordinator's first word to a process, once it knows who has come.

@@ -1,6 +1,6 @@
 //! What the coordinator has gathered so far, for the report.
 
-use crate::{latencies::millis, split::Chains};
+use crate::{latencies::millis, split::Chains, steps::Steps};
 use crate::{sample::Sample, tally::Tally, workload::WARM_UP_SLOTS};
 use forkwood_trees::BlockNumber;
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,6 +68,8 @@ pub struct SlotTimes {
     pub restarts: u32,
     /// `None` if nothing was proposed.
     pub chains: Option<Chains>,
+    /// `None` unless it finished.
+    pub steps: Option<Steps>,
 }
 
 impl fmt::Display for SlotTimes {

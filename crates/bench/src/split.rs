@@ -4,6 +4,12 @@ use forkwood_client::RequestTimes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
+/// To three decimals, and zero if there are none.
+pub(crate) fn mean(values: impl ExactSizeIterator<Item = f64>) -> f64 {
+    let count = values.len().max(1);
+    (values.fold(0.0, |sum, value| sum + value) * 1e3 / count as f64).round() / 1e3
+}
+
 macro_rules! split {
     ($($(#[$doc:meta])* $field:ident,)*) => {
         /// The parts from `open_ms` to `hashing_ms` add up to `total_ms`.
@@ -16,10 +22,7 @@ macro_rules! split {
             /// All zero if there are none.
             pub fn mean(splits: impl IntoIterator<Item = Self>) -> Self {
                 let splits = Vec::from_iter(splits);
-                let mean = |of: fn(&Self) -> f64| {
-                    let sum: f64 = splits.iter().map(of).sum();
-                    (sum * 1e3 / splits.len().max(1) as f64).round() / 1e3
-                };
+                let mean = |of: fn(&Self) -> f64| mean(splits.iter().map(of));
                 Self { $($field: mean(|split| split.$field),)* }
             }
         }

@@ -154,6 +154,7 @@ fn add_store(status: &mut ServerStatus, store: &Store) {
     status.folded = stats.folded.0;
     status.parts = stats.parts.iter().copied().map(u32::from).collect();
     status.disk_bytes = stats.base_bytes + stats.layer_bytes;
+    status.counters.extend(store.publication_times());
     if let Some(archive) = store.archive() {
         add_counters(
             status,

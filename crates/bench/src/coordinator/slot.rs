@@ -4,6 +4,7 @@ use super::Coordinator;
 use crate::message::{Entry, Notice, Progress, Proposal, Round};
 use crate::results::SlotTimes;
 use crate::split::{Chains, Split};
+use crate::steps::{Seen, Steps};
 use crate::{Workload, assignment::Role, history::RETRY_PAUSE};
 use forkwood_trees::{BlockNumber, Code, TreeState};
 use futures::future::{Fuse, FusedFuture, FutureExt};
@@ -25,6 +26,8 @@ struct RoundState {
     /// How many forks were told to commit, once they were.
     racers: Option<usize>,
     agreed: Option<Instant>,
+    /// How long the validator took whose vote was the last before that.
+    deciding_validation: Duration,
     entries: Vec<Entry>,
     committed: Option<(Instant, Duration, BlockNumber)>,
     forkable: Option<Instant>,
@@ -175,6 +178,8 @@ impl Coordinator {
             let others = state.matching.iter().take(self.workload.racers as usize - 1);
             let others: Vec<u32> = others.copied().collect();
             (state.racers, state.agreed) = (Some(1 + others.len()), Some(Instant::now()));
+            let took_ms = state.splits.last().map_or(0.0, |split| split.total_ms);
+            state.deciding_validation = Duration::from_secs_f64(took_ms / 1e3);
             self.announce(Notice::Agreed(round, others));
         }
     }
@@ -224,6 +229,22 @@ impl RoundState {
                 as u32,
             restarts,
             chains: self.proposal.as_ref().map(|(_, its)| Chains::new(*its.split, &self.splits)),
+            steps: most_voted.and_then(|most_voted| self.steps(due, most_voted)),
         }
+    }
+
+    fn steps(&self, due: Instant, most_voted: Instant) -> Option<Steps> {
+        let (proposed, Proposal { publishing, .. }) = *self.proposal.as_ref()?;
+        let (committed, committing, _) = self.committed?;
+        Some(Steps::of(&Seen {
+            due,
+            proposed,
+            committed,
+            forkable: self.forkable?,
+            most_voted,
+            publishing,
+            deciding_validation: self.deciding_validation,
+            committing,
+        }))
     }
 }

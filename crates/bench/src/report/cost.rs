@@ -46,25 +46,34 @@ impl Reading {
     }
 }
 
-/// How much a counter grew from each reading to the next, summed over the servers.
+/// [`growth_by_server`], summed over the servers.
+pub fn growth(readings: &[Reading], counter: impl Fn(&ServerStatus) -> f64) -> Vec<f64> {
+    let sum = |servers: Vec<f64>| servers.into_iter().fold(0.0, |sum, grown| sum + grown);
+    growth_by_server(readings, counter).into_iter().map(sum).collect()
+}
+
+/// How much a counter grew from each reading to the next, on each server that the later one has.
 ///
 /// A server that missed a reading is charged at its next one. One that restarted counts from zero
 /// again, and what it spent between its last reading and its end is lost.
-pub fn growth(readings: &[Reading], counter: impl Fn(&ServerStatus) -> f64) -> Vec<f64> {
+pub fn growth_by_server(
+    readings: &[Reading],
+    counter: impl Fn(&ServerStatus) -> f64,
+) -> Vec<Vec<f64>> {
     let mut last = BTreeMap::<u64, &ServerStatus>::new();
     let mut grown = Vec::new();
     for reading in readings {
-        let mut sum = 0.0;
+        let mut servers = Vec::new();
         for (id, now) in &reading.statuses {
-            sum += match last.insert(*id, now) {
+            servers.push(match last.insert(*id, now) {
                 Some(then) if then.uptime_s <= now.uptime_s => {
                     (counter(now) - counter(then)).max(0.0)
                 }
                 Some(_) => counter(now),
                 None => 0.0,
-            };
+            });
         }
-        grown.push(sum);
+        grown.push(servers);
     }
     grown.into_iter().skip(1).collect()
 }

@@ -1,8 +1,19 @@
 //! The report as one HTML page that needs no script and no other file.
 
-use super::{Report, SlotRow, plot::figure, text::CHAIN_COLUMNS};
+use super::{Report, SlotRow, plot::figure, text::Table};
 use crate::latencies::Percentiles;
 use crate::split::{Chains, Split};
+
+impl Table {
+    fn to_html(&self) -> String {
+        let row = |(name, figures): &(String, Vec<f64>)| {
+            let cells: String = figures.iter().map(|figure| format!("<td>{figure:.1}")).collect();
+            format!("<tr><th>{}{cells}", escaped(name))
+        };
+        let rows: String = self.rows.iter().map(row).collect();
+        format!("<table class='numbers'><tr><th>{}{rows}</table>", self.columns.join("<th>"))
+    }
+}
 
 impl Report {
     pub fn to_html(&self) -> String {
@@ -11,11 +22,7 @@ impl Report {
             format!("<tr><th>{name}<td>{mark}{p50:.2}<td>{mark}{p99:.2}<td>{mark}{max:.2}")
         };
         let timings: String = self.timings().into_iter().map(timing).collect();
-        let part = |(name, [proposer, slowest, mean]): (_, [f64; 3])| {
-            format!("<tr><th>{name}<td>{proposer:.1}<td>{slowest:.1}<td>{mean:.1}")
-        };
-        let chains: String = self.chains.rows().into_iter().map(part).collect();
-        let columns = CHAIN_COLUMNS.join("<th>");
+        let splits: String = self.splits().iter().map(Table::to_html).collect();
         let fact = |(name, fact): (_, String)| format!("<tr><th>{name}<td>{}", escaped(&fact));
         let facts: String = self.facts().into_iter().map(fact).collect();
         format!(
@@ -24,7 +31,7 @@ impl Report {
              <title>Forkwood benchmark</title><style>{}</style><h1>Forkwood benchmark</h1>\
              <div class='tiles'>{}</div><div class='plots'>{}</div>\
              <h2>Times</h2><table class='numbers'><tr><th>ms<th>p50<th>p99<th>max{timings}</table>\
-             <h2>Where the time goes</h2><table class='numbers'><tr><th>{columns}{chains}</table>\
+             <h2>Where the time goes</h2>{splits}\
              <h2>Run</h2><table>{facts}</table><h2>Workload</h2><pre>{}</pre></html>\n",
             include_str!("page.css"),
             self.tiles(),

@@ -3,17 +3,20 @@
 pub mod cost;
 mod html;
 mod plot;
+mod published;
 mod text;
 
 use crate::latencies::{Percentiles, millis};
 use crate::outcome::{Ended, Kind};
 use crate::results::{Results, SlotTimes};
 use crate::split::Chains;
+use crate::steps::Steps;
 use crate::tally::{Fetched, Tally};
 use crate::{Workload, audit::Audited, workload::WARM_UP_SLOTS};
 use cost::{Reading, growth};
 use forkwood_client::Client;
 use forkwood_trees::{BlockNumber, Code, Header};
+use published::{ServerStep, server_steps};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,6 +43,9 @@ pub struct Report {
     pub restarts: u64,
     pub rewinds: u64,
     pub operations: BTreeMap<Kind, Operations>,
+    /// The mean over the slots that finished.
+    pub steps: Steps,
+    pub server_steps: Vec<ServerStep>,
     /// The mean over the slots.
     pub chains: Chains,
     /// By server id: the builders and the validators that it took.
@@ -125,6 +131,7 @@ pub struct SlotRow {
     pub build_ms: f64,
     pub validate_ms: f64,
     pub commit_ms: Option<f64>,
+    pub steps: Option<Steps>,
     pub chains: Option<Chains>,
     pub finished: bool,
     pub missed: bool,
@@ -195,6 +202,8 @@ impl Report {
             rewind_ms: total.percentiles(Kind::Rewind),
             read_ms: total.percentiles(Kind::ValidatorRead),
             history_read_ms: total.percentiles(Kind::HistoryRead),
+            steps: Steps::mean(&times().filter_map(|times| times.steps).collect::<Vec<_>>()),
+            server_steps: server_steps(&run.readings),
             chains: Chains::mean(&times().filter_map(|times| times.chains).collect::<Vec<_>>()),
             placement: placement(&total, slots),
             late_builders: total.late_builders,
@@ -324,6 +333,7 @@ fn rows(readings: &[Reading], results: &Results) -> Vec<SlotRow> {
             build_ms: millis(times.build),
             validate_ms: millis(times.slot - times.build),
             commit_ms: times.block.and(times.commit).map(millis),
+            steps: times.steps,
             chains: times.chains,
             finished: times.finished,
             missed: times.missed,
@@ -370,5 +380,6 @@ fn counters_grown(readings: &[Reading], last: &Reading) -> BTreeMap<String, u64>
         };
         (name.clone(), growth(readings, count).iter().sum::<f64>() as u64)
     };
-    last.statuses.values().flat_map(|status| status.counters.keys()).map(grown).collect()
+    let names = last.statuses.values().flat_map(|status| status.counters.keys());
+    names.filter(|name| !name.starts_with("published.")).map(grown).collect()
 }

@@ -4,8 +4,11 @@ use super::{Operations, Report};
 use crate::{latencies::Percentiles, outcome::Kind};
 use std::fmt;
 
-pub(super) const CHAIN_COLUMNS: [&str; 4] =
-    ["a slot's chains", "proposer", "slowest validators", "mean validator"];
+/// Figures with a name for each row. The first column's name is the table's.
+pub(super) struct Table {
+    pub columns: &'static [&'static str],
+    pub rows: Vec<(String, Vec<f64>)>,
+}
 
 impl Report {
     /// The times that the run measured.
@@ -22,6 +25,29 @@ impl Report {
         ];
         timings.retain(|(_, ms)| ms.max > 0.0);
         timings
+    }
+
+    /// Where the time goes.
+    pub(super) fn splits(&self) -> Vec<Table> {
+        let steps = self.steps.rows().map(|(name, ms)| (name.into(), vec![ms]));
+        let on_servers = self.server_steps.iter().map(|it| {
+            let name = format!("{}: {}", it.part, it.step.replace('_', " "));
+            (name, vec![it.servers, it.mean_ms, it.slowest_ms])
+        });
+        let chains = self.chains.rows().into_iter().map(|(name, ms)| (name.into(), ms.into()));
+        let mut tables = vec![
+            Table { columns: &["a slot's steps", "mean ms"], rows: steps.into() },
+            Table {
+                columns: &["since the announcement", "servers", "mean ms", "slowest ms"],
+                rows: on_servers.collect(),
+            },
+            Table {
+                columns: &["a slot's chains", "proposer", "slowest validators", "mean validator"],
+                rows: chains.collect(),
+            },
+        ];
+        tables.retain(|table| !table.rows.is_empty());
+        tables
     }
 
     pub(super) fn facts(&self) -> Vec<(&'static str, String)> {
@@ -130,14 +156,26 @@ impl Report {
     }
 }
 
+impl fmt::Display for Table {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (title, columns) = self.columns.split_first().expect("a table has a name");
+        let width = |column: &str| column.len().max(8) + 2;
+        write!(f, "{title:<26}")?;
+        columns.iter().try_for_each(|column| write!(f, "{column:>0$}", width(column)))?;
+        for (name, figures) in &self.rows {
+            write!(f, "\n{name:<26}")?;
+            for (figure, column) in figures.iter().zip(columns) {
+                write!(f, "{figure:>0$.1}", width(column))?;
+            }
+        }
+        writeln!(f)
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.facts().iter().try_for_each(|(name, fact)| writeln!(f, "{name:<14} {fact}"))?;
-        let [title, proposer, slowest, mean] = CHAIN_COLUMNS;
-        writeln!(f, "\n{title:<20} {proposer:>10} {slowest:>20} {mean:>16}")?;
-        for (name, [proposer, slowest, mean]) in self.chains.rows() {
-            writeln!(f, "{name:<20} {proposer:>10.1} {slowest:>20.1} {mean:>16.1}")?;
-        }
+        self.splits().iter().try_for_each(|table| write!(f, "\n{table}"))?;
         write!(f, "\n{:<14} {:>10} {:>10} {:>10}", "ms", "p50", "p99", "max")?;
         self.timings().iter().try_for_each(|(name, Percentiles { p50, p99, max, lower_bound })| {
             let mark = if *lower_bound { " or more" } else { "" };

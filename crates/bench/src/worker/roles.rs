@@ -46,6 +46,7 @@ impl Turn {
             return shared.retire(built.live, built.roots, &mut rng);
         }
 
+        let has_roots = Instant::now();
         let keys = match &*built.live.fork {
             AnyFork::View(view) if workload.prefetch => view.publish_keys(),
             _ => KeyList::default(),
@@ -63,8 +64,8 @@ impl Turn {
             // Without it the validators still get their answers, and a lost fork is rebuilt below.
             _ = shared.meter().measure(Kind::Publish, built.live.fork.publish()).await;
         }
-        let split = built.split(&self.client);
-        let proposal = Proposal { recipe, roots, keys, split, sealed: sealed.clone() };
+        let (split, publishing) = (built.split(&self.client), has_roots.elapsed());
+        let proposal = Proposal { recipe, roots, keys, split, publishing, sealed: sealed.clone() };
         self.tell(Progress::Proposed(proposal)).await;
         self.agreed_racers().await;
         let due = Instant::now();

@@ -61,6 +61,17 @@ fn a_temporary_cluster_gives_the_whole_report() {
         );
         assert!(figure("requests") == requests && figure("lookups_ms") > 0.0, "{split:?}");
     }
+    for slot in report["per_slot"].as_array().unwrap() {
+        let steps = slot["steps"].as_object().unwrap().values().map(|ms| ms.as_f64().unwrap());
+        assert!((steps.sum::<f64>() - slot["slot_ms"].as_f64().unwrap()).abs() < 0.1, "{slot}");
+    }
+    let on_origin = |step: &str| {
+        let mut rows = report["server_steps"].as_array().unwrap().iter();
+        let row = rows.find(|row| row["part"] == "origin" && row["step"] == step);
+        row.and_then(|row| row["mean_ms"].as_f64()).unwrap_or_else(|| panic!("{step}: {report}"))
+    };
+    let ends = ["opened", "proof_checked", "committed"].map(on_origin);
+    assert!(ends.is_sorted() && ends[0] > 0.0, "{ends:?}");
     let page = shell.read("r.html");
     assert!(page.matches("<svg").count() >= 3 && !page.contains("http"), "{page}");
 }

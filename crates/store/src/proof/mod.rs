@@ -20,29 +20,33 @@ impl View {
     /// staged if the view's block is the tip.
     pub async fn prove(self, states: &[TreeState]) -> Result<Draft> {
         let read = self.cursors.iter().map(|cursor| cursor.read_multiproof(&self.block));
-        self.prove_with(states, try_join_all(read).await?).await
-    }
-
-    /// [`View::prove`], given each cursor's multiproof. The layer is made while they are checked,
-    /// since much of that work cannot use more than a core for each tree.
-    pub async fn prove_with(&self, states: &[TreeState], proofs: Vec<MultiProof>) -> Result<Draft> {
-        let block = &self.block;
-        let trees = || self.cursors.iter().zip(&proofs);
-        let check = |(cursor, proof): (&Cursor, &MultiProof)| {
-            let (block, cursor, proof) = (block.clone(), cursor.clone(), proof.clone());
-            async move { prove_trail(&block, &cursor, proof).await }
-        };
-        let body = |(cursor, proof): (&Cursor, &MultiProof)| {
-            tree_body(block, cursor.clone(), states[cursor.tree.at()], proof.groups.clone())
-        };
+        let proofs = try_join_all(read).await?;
+        // Much of the layer's making cannot use more than a core for each tree.
         let drafting = async {
-            let draft = Draft::new(join_all(trees().map(body)).await).await;
+            let draft = self.draft_from(states, &proofs).await;
             self.stage(&draft, states).await;
             Ok(draft)
         };
-        let checking = sched::in_parallel(trees().map(check).collect());
-        let (draft, _) = futures::try_join!(drafting, checking)?;
+        let (draft, ()) = futures::try_join!(drafting, self.check_against(&proofs))?;
         Ok(Draft { is_proved: true, ..draft })
+    }
+
+    /// The layer that is made of each cursor's multiproof. It is proved once those pass
+    /// [`View::check_against`].
+    pub async fn draft_from(&self, states: &[TreeState], proofs: &[MultiProof]) -> Draft {
+        let body = |(cursor, proof): (&Cursor, &MultiProof)| {
+            tree_body(&self.block, cursor.clone(), states[cursor.tree.at()], proof.groups.clone())
+        };
+        Draft::new(join_all(self.cursors.iter().zip(proofs).map(body)).await).await
+    }
+
+    /// Proves every tree, given each cursor's multiproof.
+    pub async fn check_against(&self, proofs: &[MultiProof]) -> Result<()> {
+        let check = |(cursor, proof): (&Cursor, &MultiProof)| {
+            let (block, cursor, proof) = (self.block.clone(), cursor.clone(), proof.clone());
+            async move { prove_trail(&block, &cursor, proof).await }
+        };
+        sched::in_parallel(self.cursors.iter().zip(proofs).map(check).collect()).await.map(drop)
     }
 }
 

@@ -115,7 +115,7 @@ impl Publications {
 /// A publication that is only slow is still the quickest way. If its waiters gave up, each would
 /// add a whole block's work to the load that delays it, and then the next one.
 fn is_coming(publication: &Publication) -> bool {
-    let age = publication.since.elapsed();
+    let age = publication.timing.age();
     let is_supplied = || publication.steps.as_ref().is_some_and(|it| it.finished().is_some());
     age < ORIGIN_TIMEOUT || (age < LIFETIME && is_supplied())
 }

@@ -15,6 +15,7 @@ mod payload;
 mod receive;
 mod run;
 mod sketch;
+mod timing;
 mod transfer;
 
 pub use abridge::PublicationId;
@@ -29,13 +30,14 @@ use crate::storage::charge::Charge;
 use crate::trail::{Cursor, Holding};
 use crate::view::View;
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId};
+use forkwood_trees::{BlockNumber, Code, Error, Parent, Result, ServerId, TreeState};
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use timing::{Part, Step, Timing, Totals};
 use tokio::sync::watch;
 use transfer::Transfer;
 
@@ -56,11 +58,12 @@ pub(crate) struct Publications {
     runs_in_demand: AtomicU32,
     /// How many publications of other servers have been run here.
     pub runs: Arc<AtomicU64>,
+    times: Totals,
 }
 
 struct Publication {
     announcement: Announcement,
-    since: Instant,
+    timing: Arc<Timing>,
     share: Share,
     source: Source,
     /// The steps of every tree, as a log entry has them. `None` if the block is too large to send.
@@ -87,11 +90,12 @@ impl Publication {
         share: Share,
         source: Source,
         steps: Option<Background<Result<Bytes>>>,
+        timing: Arc<Timing>,
     ) -> Arc<Self> {
         Arc::new(Self {
             charge: storage.charge(announcement.bytes),
             announcement,
-            since: Instant::now(),
+            timing,
             share,
             source,
             steps,
@@ -163,9 +167,30 @@ impl Publications {
         removed.map(discard).unwrap_or_default()
     }
 
+    /// Call it once a block with these `trees` is visible. `base` is its parent, as it was forked.
+    pub fn note_commit(&self, base: Parent, trees: &[TreeState]) {
+        let live = self.live.lock();
+        let same =
+            |it: &&Arc<Publication>| it.announcement.base == base && it.announcement.trees == trees;
+        let Some(publication) = live.iter().find(same).cloned() else { return };
+        drop(live);
+        let part = match publication.source {
+            Source::Here(_) => Part::Origin,
+            Source::Elsewhere(_) if publication.fetching_layer.get().is_some() => Part::Fetcher,
+            Source::Elsewhere(_) => Part::Runner,
+        };
+        publication.timing.ended(Step::Committed);
+        self.times.add(part, &publication.timing);
+    }
+
+    /// [`crate::Store::publication_times`].
+    pub fn times(&self) -> Vec<(String, u64)> {
+        self.times.counters()
+    }
+
     pub fn sweep(&self) {
         let mut live = self.live.lock();
-        let old = live.partition_point(|publication| publication.since.elapsed() >= LIFETIME);
+        let old = live.partition_point(|publication| publication.timing.age() >= LIFETIME);
         if old > 0 {
             sched::discard(live.drain(..old).collect::<Vec<_>>());
         }
@@ -232,10 +257,10 @@ mod tests {
                 digests: Vec::new(),
                 relays: Vec::new(),
             };
-            let source = Source::Here(HashMap::new());
+            let (source, timing) = (Source::Here(HashMap::new()), Timing::start().into());
             admit(
                 &mut live,
-                Publication::new(storage, announcement, Share::default(), source, None),
+                Publication::new(storage, announcement, Share::default(), source, None, timing),
             );
         }
         // Each takes 150 MiB once it is run, and the first leaves a little of the 170 that are spare.

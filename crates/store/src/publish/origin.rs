@@ -1,6 +1,7 @@
 //! Publishing a fork of this server.
 
 use super::payload::encode_proof;
+use super::timing::{Step, Timing};
 use super::{Announcement, Content, Publication, Publications, Source, admit, gone, has_room};
 use crate::block::MultiProof;
 use crate::drafts::{Draft, Drafting};
@@ -60,8 +61,15 @@ impl Publications {
         let (has_proved, layer) = oneshot::channel();
         let contents = steps.clone().map(|steps| contents(view, steps, &proofs, layer));
         let source = Source::Here(contents.unwrap_or_default());
-        let publication =
-            Publication::new(storage, announcement.clone(), share.clone(), source, steps.clone());
+        let timing = Arc::new(Timing::start());
+        let publication = Publication::new(
+            storage,
+            announcement.clone(),
+            share.clone(),
+            source,
+            steps.clone(),
+            timing.clone(),
+        );
         let replaced = admit(&mut self.live.lock(), publication.clone());
         storage.drafts.forget(&replaced);
         if let Some((_, link)) = link {
@@ -70,9 +78,11 @@ impl Publications {
 
         let ends = open_copy(view).await;
         publication.ends.send_replace(ends.clone());
+        timing.ended(Step::Opened);
         let mut copy = view.clone();
         copy.cursors.clone_from(&ends);
-        let job = self.start(view, share, prove(copy, trees.clone(), proofs, steps, has_proved));
+        let job =
+            self.start(view, share, prove(copy, trees.clone(), proofs, steps, has_proved, timing));
         let drafting = storage.drafts.add(Drafting { base, trees, job });
         *publication.running.lock() = Arc::downgrade(&drafting);
         Some((drafting, ends))
@@ -132,9 +142,20 @@ async fn prove(
     proofs: Vec<Background<Result<MultiProof>>>,
     steps: Option<Background<Result<Bytes>>>,
     layer: oneshot::Sender<Vec<Bytes>>,
+    timing: Arc<Timing>,
 ) -> Result<Arc<Draft>> {
     let proofs = try_join_all(proofs.iter().map(Background::wait)).await?;
-    let mut draft = copy.prove_with(&trees, proofs).await?;
+    timing.ended(Step::ProofRead);
+    let drafting = async {
+        let draft = copy.draft_from(&trees, &proofs).await;
+        timing.ended(Step::LayerMade);
+        copy.stage(&draft, &trees).await;
+        timing.ended(Step::LayerStaged);
+        Ok(draft)
+    };
+    let checking = copy.check_against(&proofs).inspect(|_| timing.ended(Step::ProofChecked));
+    let (draft, ()) = futures::try_join!(drafting, checking)?;
+    let mut draft = Draft { is_proved: true, ..draft };
     // Each server gives the layer a head of its own, so these numbers mean nothing.
     let body = write::body_of(BlockNumber(0), BlockNumber(0), &draft.bodies);
     let digest = Bytes::from(draft.digest.preamble());

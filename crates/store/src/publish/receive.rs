@@ -1,6 +1,7 @@
 //! Hearing of another server's publication, and running it or fetching its layer.
 
 use super::run::run;
+use super::timing::{Step, Timing};
 use super::transfer::Transfer;
 use super::{Announcement, Content, Publication, Publications, Source, admit, gone, has_room};
 use crate::drafts::{Draft, Drafting};
@@ -11,6 +12,7 @@ use crate::sched::{Background, Share};
 use crate::storage::Storage;
 use crate::view::View;
 use forkwood_trees::{Code, Parent, Result, TreeState};
+use futures::FutureExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
@@ -31,10 +33,16 @@ impl Publications {
         let share = earlier.map_or_else(Share::default, |earlier| earlier.share.clone());
         let Announcement { id, origin, relays, .. } = announcement.clone();
         let transfer = Transfer::new(link, id, origin, relays);
-        let steps = Background::start(Some(share.clone()), transfer.clone().fetch(Content::Steps));
+        let timing = Arc::new(Timing::start());
+        let note = {
+            let timing = timing.clone();
+            move |_: &_| timing.ended(Step::StepsFetched)
+        };
+        let steps = transfer.clone().fetch(Content::Steps).inspect(note);
+        let steps = Background::start(Some(share.clone()), steps);
         let source = Source::Elsewhere(transfer);
         let publication =
-            Publication::new(storage, announcement.clone(), share, source, Some(steps));
+            Publication::new(storage, announcement.clone(), share, source, Some(steps), timing);
         let replaced = admit(&mut live, publication);
         drop(live);
         storage.drafts.forget(&replaced);
@@ -54,7 +62,8 @@ impl Publications {
         if demand.is_ok() || is_on_proposal || view.block.storage.base.searches_alone() {
             self.run(view, &publication);
         } else if let Source::Elsewhere(transfer) = &publication.source {
-            let layer = fetch_layer(view.clone(), announcement.trees.clone(), transfer.clone());
+            let (trees, timing) = (announcement.trees.clone(), publication.timing.clone());
+            let layer = fetch_layer(view.clone(), trees, transfer.clone(), timing);
             publication.fetching_layer.get_or_init(|| self.start_draft(view, &publication, layer));
         }
         Ok(())
@@ -93,8 +102,10 @@ async fn fetch_layer(
     view: View,
     trees: Vec<TreeState>,
     transfer: Arc<Transfer>,
+    timing: Arc<Timing>,
 ) -> Result<Arc<Draft>> {
     let (digest, body) = LayerDigest::split_off(&transfer.fetch(Content::Layer).await?);
+    timing.ended(Step::LayerFetched);
     let (layer, block) = (Layer::parse(body)?, &view.block);
     let another = || Code::Corrupt.because("the publisher's server sent another layer");
     let bodies = layer.trees().map(|tree| TreeBody::of(&layer, tree));
@@ -108,5 +119,6 @@ async fn fetch_layer(
         return Err(another());
     }
     view.stage(&draft, &trees).await;
+    timing.ended(Step::LayerStaged);
     Ok(draft)
 }

@@ -1,6 +1,7 @@
 //! Running another server's publication, so that forks here can follow it and its layer is ready.
 
 use super::payload::decode_proof;
+use super::timing::Step;
 use super::transfer::Transfer;
 use super::{Content, Publication, gone};
 use crate::adopt::tree_body;
@@ -59,7 +60,9 @@ pub(super) async fn run(
     let is_proved = bodies.iter().all(|(_, is_proved)| *is_proved);
     let bodies = bodies.into_iter().map(|(body, _)| body).collect();
     let draft = Arc::new(Draft { is_proved, ..Draft::new(bodies).await });
+    publication.timing.ended(Step::LayerMade);
     view.stage(&draft, trees).await;
+    publication.timing.ended(Step::LayerStaged);
     runs.fetch_add(1, Relaxed);
     Ok(draft)
 }
@@ -91,6 +94,7 @@ impl TreeRun {
         let end =
             Cursor::run_on_block(&self.block, self.tree, &steps[self.tree.at()]).await.ok()?;
         end.open_to_all(&self.block);
+        self.publication.timing.ended(Step::StepsRun);
         Some(end)
     }
 
@@ -130,12 +134,16 @@ impl TreeRun {
         let Self { ref block, tree, .. } = *self;
         let bytes = self.transfer.clone().fetch(Content::Proof(tree)).await?;
         let proof = decode_proof(block.hasher(tree).kind(), bytes).await?;
+        let timing = &self.publication.timing;
+        timing.ended(Step::ProofFetched);
         let proved = proof.verify(block, tree).await.map(Arc::new);
         let proved =
             proved.ok_or_else(|| unsound("records that do not hash to the base's root"))?;
+        timing.ended(Step::ProofChecked);
         let steps = self.steps.clone().await?;
         let end = Cursor::run_on_proof(block, tree, &steps[tree.at()], &proved).await?;
         let mut end = end.ok_or_else(|| unsound("too few leaves"))?;
+        timing.ended(Step::StepsRun);
         if end.touched_groups(block).await != proved.groups.positions {
             return Err(unsound("other groups than its steps touch"));
         }
@@ -150,6 +158,7 @@ impl TreeRun {
     /// Keeps the segment and its last hashes for as long as the publication.
     fn finish(&self, end: &Cursor) {
         end.keep_point();
+        self.publication.timing.ended(Step::Hashed);
         self.publication.ends.send_modify(|ends| ends.push(end.clone()));
     }
 }

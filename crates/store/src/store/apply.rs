@@ -260,6 +260,10 @@ impl Inner {
         let tip = chain.tip().clone();
         drop((blocks, chain));
 
+        if has_block {
+            self.publications
+                .note_commit(links.parent.map_or(tip.parent.into(), Parent::from), &tip.trees);
+        }
         self.storage.drafts.keep_only(tip.number, links.parent.filter(|_| has_block));
         self.prepared.lock().take_if(|prepared| prepared.base != tip.number);
         self.tip.send_if_modified(|seen| std::mem::replace(seen, tip.clone()).number != tip.number);

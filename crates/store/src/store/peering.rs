@@ -85,6 +85,12 @@ impl Store {
         }
     }
 
+    /// When each step between a block's announcement and its commit has ended here, summed over the
+    /// blocks. The counters are `published.PART.STEP.us` and `published.PART.STEP.count`.
+    pub fn publication_times(&self) -> Vec<(String, u64)> {
+        self.inner.publications.times()
+    }
+
     /// Cuts the steps off `candidate` if they are those of a publication here, and names that. Only
     /// [`Store::restore_steps`] makes it a candidate again.
     pub fn abridge(&self, candidate: &mut Candidate) -> Option<PublicationId> {
