@@ -95,7 +95,7 @@ impl AdminCommand {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Losses {
     /// Copies of a spread base.
-    pub parts: bool,
+    pub copies: bool,
     /// The old blocks that no other archive has.
     pub history: bool,
 }

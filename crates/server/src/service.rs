@@ -66,8 +66,8 @@ impl Service {
     async fn administer(&self, request: proto::AdminRequest, caller: &Caller) -> Result<()> {
         use admin_request::Command as Asked;
         let attempt = attempt_of(&request.attempt)?;
-        let proto::Losses { parts, history } = request.accepted_losses.unwrap_or_default();
-        let losses = Losses { parts, history };
+        let proto::Losses { copies, history } = request.accepted_losses.unwrap_or_default();
+        let losses = Losses { copies, history };
         let command = match request.command {
             Some(Asked::AddVoter(proto::Server { id, address, .. })) => {
                 AdminCommand::AddVoter { id: ServerId(id), address }

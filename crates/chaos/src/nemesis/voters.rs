@@ -29,7 +29,7 @@ const LATENCY: Duration = Duration::from_millis(100);
 /// A commit of this many notes is a message that a black hole swallows.
 const LARGE_BLOCK_NOTES: u64 = 400;
 /// A voter that holds extents goes at once, and the spare fetches them from the other copies.
-const ONE_COPY: Losses = Losses { parts: true, history: false };
+const ONE_COPY: Losses = Losses { copies: true, history: false };
 
 #[derive(Clone, Copy, Debug, PartialEq, strum::Display)]
 #[strum(serialize_all = "kebab-case")]

@@ -37,7 +37,7 @@ impl Testbed {
     pub async fn set(&self, key: &str, value: u64) -> Result<()> {
         let set = || {
             let settings = Settings { values: [(key.into(), value.to_string())].into() };
-            let losses = Losses { parts: true, history: false };
+            let losses = Losses { copies: true, history: false };
             self.probe.client().administer_accepting(AdminCommand::Set(settings), losses)
         };
         eventually(set).await.with_context(|| format!("setting {key} to {value}"))

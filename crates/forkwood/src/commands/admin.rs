@@ -27,7 +27,7 @@ pub enum Command {
         address: Address,
         /// Do not move the old voter's data off first, which leaves it with one copy fewer
         #[arg(long)]
-        drop_parts: bool,
+        drop_copies: bool,
         #[command(flatten)]
         cluster: ClusterArg,
     },
@@ -36,12 +36,12 @@ pub enum Command {
         id: u64,
         /// Do not move its data off first, which leaves it with one copy fewer
         #[arg(long)]
-        drop_parts: bool,
+        drop_copies: bool,
         /// Go on though no other archive has its old blocks, which are then lost
         #[arg(long)]
         drop_history: bool,
         /// Take back a removal whose extents are still moving
-        #[arg(long, conflicts_with_all = ["drop_parts", "drop_history"])]
+        #[arg(long, conflicts_with_all = ["drop_copies", "drop_history"])]
         cancel: bool,
         #[command(flatten)]
         cluster: ClusterArg,
@@ -123,9 +123,9 @@ impl Command {
                 send(&cluster.connect().await?, AdminCommand::AddVoter(voter(id, address))).await?;
                 format!("Server {id} is a voter.")
             }
-            Self::ReplaceVoter { old_id, new_id, address, drop_parts, cluster } => {
+            Self::ReplaceVoter { old_id, new_id, address, drop_copies, cluster } => {
                 let change = Replacement { old: old_id, new: Some(voter(new_id, address)) };
-                let losses = Losses { parts: drop_parts, history: false };
+                let losses = Losses { copies: drop_copies, history: false };
                 let command = AdminCommand::ReplaceVoter(change);
                 take_out(&cluster.connect().await?, old_id, command, losses).await?;
                 format!("Server {new_id} has replaced server {old_id}.")
@@ -134,8 +134,8 @@ impl Command {
                 send(&cluster.connect().await?, AdminCommand::Reinstate(id)).await?;
                 format!("Server {id} stays a holder.")
             }
-            Self::Remove { id, drop_parts, drop_history, cluster, .. } => {
-                let losses = Losses { parts: drop_parts, history: drop_history };
+            Self::Remove { id, drop_copies, drop_history, cluster, .. } => {
+                let losses = Losses { copies: drop_copies, history: drop_history };
                 take_out(&cluster.connect().await?, id, AdminCommand::RemoveServer(id), losses)
                     .await?;
                 format!("Server {id} is out of the cluster, and can be stopped.")
@@ -200,7 +200,7 @@ pub async fn take_out(
     losses: Losses,
 ) -> Result<()> {
     let mut told = None;
-    if !losses.parts {
+    if !losses.copies {
         let progress = |left| {
             if told.is_none() {
                 eprintln!("The move goes on if this is interrupted. Repeat the command to finish.");

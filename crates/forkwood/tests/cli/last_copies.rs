@@ -35,7 +35,7 @@ fn only_its_own_option_lets_a_holder_go() {
     let shell = three_full_holders();
     shell.fails(&format!("admin remove 4 --yes {CLUSTER}"), &["--yes"]);
     shell.fails(&format!("admin remove 4 --drop-history {CLUSTER}"), &["no room for 3 copies"]);
-    shell.ok(&format!("admin remove 4 --drop-parts {CLUSTER}"));
+    shell.ok(&format!("admin remove 4 --drop-copies {CLUSTER}"));
 }
 
 #[test]
@@ -43,10 +43,10 @@ fn a_silent_holder_never_goes_unasked_nor_unless_a_majority_of_the_copies_is_lef
     let shell = three_full_holders();
     shell.kill("c/node-4/pid");
     shell.fails(&format!("admin remove 4 {CLUSTER}"), &["no room for 3 copies"]);
-    shell.ok(&format!("admin remove 4 --drop-parts {CLUSTER}"));
+    shell.ok(&format!("admin remove 4 --drop-copies {CLUSTER}"));
     shell.kill("c/node-5/pid");
     shell.fails(&format!("admin remove 5 {CLUSTER}"), &["no room"]);
-    shell.fails(&format!("admin remove 5 --drop-parts {CLUSTER}"), &["1 of the 2 copies"]);
+    shell.fails(&format!("admin remove 5 --drop-copies {CLUSTER}"), &["1 of the 2 copies"]);
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn an_archive_is_removed_only_once_another_has_its_blocks() {
     let before = roots();
     assert!(before[0].get("error").is_none(), "{before:?}");
     let remove = format!("admin remove 2 {CLUSTER}");
-    shell.fails(&format!("{remove} --drop-parts"), &["has old blocks", "--drop-history"]);
+    shell.fails(&format!("{remove} --drop-copies"), &["has old blocks", "--drop-history"]);
 
     // The new archive is ready, but has nobody to copy the history from.
     shell.kill("c/node-2/pid");

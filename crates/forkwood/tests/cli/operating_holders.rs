@@ -123,7 +123,7 @@ fn a_voter_that_holds_is_replaced_only_once_its_extents_have_moved() {
     shell.ok(&admin("remove 4"));
     shell.kill("c/node-4/pid");
     shell.fails(&admin("remove 5"), &["no room for 1 copies"]);
-    shell.fails(&admin("remove 5 --drop-parts"), &["has 0 of the 1 copies"]);
+    shell.fails(&admin("remove 5 --drop-copies"), &["has 0 of the 1 copies"]);
     shell.ok("cluster add --dir c --voter --zone z --replace 5");
     shell.commit_blocks(CLUSTER, 1..=1);
     assert!(row(&shell, 6)["counters"]["held_extents"].as_u64() > Some(0));
@@ -139,7 +139,7 @@ fn fewer_copies_than_the_whole_bases_must_be_confirmed_before_any_holder_starts(
 #[test]
 fn a_holder_whose_extents_were_given_up_counts_for_no_drain_and_can_be_revoked() {
     let shell = three_holders();
-    shell.ok(&admin("remove 2 --drop-parts"));
+    shell.ok(&admin("remove 2 --drop-copies"));
     shell.fails(&admin("drain 3"), &["has 1 of the 2 copies"]);
     shell.ok(&admin("revoke node-2"));
     shell.ok("cluster add --dir c --holder");

@@ -124,7 +124,7 @@ fn the_extents_of_a_removed_voter_are_short_until_others_have_them() {
     shell.until_spread_over(1..=6);
     shell.kill("c/node-3/pid");
     shell.until_short();
-    shell.ok(&format!("admin remove 3 --drop-parts {CLUSTER}"));
+    shell.ok(&format!("admin remove 3 --drop-copies {CLUSTER}"));
     shell.ok("cluster down --dir c");
     let _servers = [1, 2, 4, 5, 6].map(|id| shell.serve(&format!("c/node-{id}")));
     shell.until_spread_over([1, 2, 4, 5, 6]);
@@ -233,7 +233,7 @@ fn the_last_holder_of_an_extent_is_neither_replaced_nor_removed() {
     shell.kill("c/node-2/pid");
     shell.until_short();
     shell.fails(&format!("admin remove 2 {CLUSTER}"), &["no copy of extent-"]);
-    shell.fails(&format!("admin remove 2 --drop-parts {CLUSTER}"), &["extent-"]);
+    shell.fails(&format!("admin remove 2 --drop-copies {CLUSTER}"), &["extent-"]);
     shell.ok("cluster up --dir c");
     shell.until_spread_over(1..=2);
     shell.ok(&format!("admin remove 2 {CLUSTER}"));
@@ -249,7 +249,7 @@ fn the_last_holder_of_an_extent_is_neither_replaced_nor_removed() {
 #[test]
 fn a_removed_voter_that_is_left_running_holds_back_no_fold() {
     let shell = Shell::with_cluster("--parts 2 --history-blocks 2");
-    shell.ok(&format!("admin remove 3 --drop-parts {CLUSTER}"));
+    shell.ok(&format!("admin remove 3 --drop-copies {CLUSTER}"));
     shell.commit_blocks(CLUSTER, 1..=20);
     eventually("the others fold", || {
         let status = shell.status();

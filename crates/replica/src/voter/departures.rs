@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 /// Fails if the entry sheds copies unasked, names no holder, or starts a retirement that cannot end.
 pub async fn check_entry(node: &Node, entry: Entry, accepted: Losses) -> Result<()> {
     consider(node, move |now| match entry {
-        Entry::Set(settings) if !accepted.parts => {
+        Entry::Set(settings) if !accepted.copies => {
             let has = now.map.settings.copies;
             // The first holders to start take the place of the voters' whole bases.
             let voters = now.chain.voter_sets().into_iter().flatten().unique().count();
@@ -37,10 +37,10 @@ pub async fn check_is_emptied(node: &Node, leaver: ServerId, accepted: Losses) -
     if !node.applier.position().map.counts_on(leaver) {
         return Ok(());
     }
-    if !accepted.parts {
+    if !accepted.copies {
         return Err(Code::InvalidArgument.because(format!(
             "server {leaver} is still a holder; retire it first, as `forkwood admin` does. To \
-             leave its extents with one copy fewer, give --drop-parts"
+             leave its extents with one copy fewer, give --drop-copies"
         )));
     }
     // Any other that is retiring may have been let go in the same way.

@@ -75,9 +75,9 @@ pub async fn check(
              another has copied them, or give them up for good with --drop-history"
         ));
     }
-    if !accepted.parts && answer.map_or(is_migrating(node), |it| it.has_parts) {
+    if !accepted.copies && answer.map_or(is_migrating(node), |it| it.has_parts) {
         let why = "may have parts of the base that the holders have yet to take over; wait until \
-                   they have, or give those up with --drop-parts";
+                   they have, or give those up with --drop-copies";
         return refuse(why.into());
     }
     Ok(())

@@ -57,8 +57,8 @@ async fn change_map(cluster: &Cluster, entry: Entry) {
     cluster.replica(FIRST).change_map(AttemptId(rand::random()), entry).await.unwrap();
 }
 
-async fn admin(cluster: &Cluster, command: AdminCommand, parts: bool) -> Result<(), String> {
-    let (attempt, losses) = (AttemptId(rand::random()), Losses { parts, history: false });
+async fn admin(cluster: &Cluster, command: AdminCommand, copies: bool) -> Result<(), String> {
+    let (attempt, losses) = (AttemptId(rand::random()), Losses { copies, history: false });
     let done = cluster.replica(FIRST).admin_accepting(attempt, command, losses).await;
     done.map_err(|error| error.message)
 }
