@@ -31,6 +31,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [lost-voters](lost-voters.md) | How a sound majority goes on without the voters that it waits for |
 | | [earlier-voters](earlier-voters.md) | How no minority can lead a second chain |
 | | [restoring-from-survivors](restoring-from-survivors.md) | How a lost cluster's servers found a new one |
+| | [continuous-backups](continuous-backups.md) | How a backup stays current, and how several machines write one |
 | | [last-copies](last-copies.md) | When a server that has data may be removed |
 | | [limits-in-the-log](limits-in-the-log.md) | How a limit changes everywhere with no restart, and what becomes of the configs' own |
 | | [revocation-in-the-log](revocation-in-the-log.md) | How a revocation reaches a server that was down |

@@ -40,4 +40,4 @@ Not attacked: the TypeScript client, a spread base, and cut links.
 [A removal](bugs/removal-sheds-unshown-history.md), [`admin lost`](bugs/lost-ignores-followers.md), [a kept authority](bugs/authority-kept-from-an-old-directory.md), and restores
 [beside an archive](bugs/restore-lacks-an-archives-window.md) or [a gathered state](bugs/log-applied-to-renumbered-blocks.md). Earlier voters also [stopped a later one](bugs/earlier-voters-stop-a-later-one.md).
 
-One small thing stands, with no test. A restore from a gathered directory with renumbered blocks names the first missing block by its number after the leap. The first restore names it rightly.
+One small thing was fixed later: a restore from a gathered directory [named the wrong missing block](bugs/gathered-restore-names-wrong-block.md).

@@ -15,6 +15,8 @@ tests:
       - { series: 'forkwood_extents_unreadable{job="forkwood"}', values: 0+0x60 }
       - { series: 'forkwood_holders_lacking_bytes{job="forkwood"}', values: 0+0x60 }
       - { series: 'forkwood_width{job="forkwood"}', values: 30x60 }
+      - { series: 'forkwood_backup_lag_seconds{job="forkwood",backup="monday"}', values: 0+60x60 }
+      - { series: 'forkwood_backup_lag_seconds{job="forkwood",backup="tuesday"}', values: 1x60 }
     promql_expr_test:
       - { expr: 'ALERTS unless ALERTS{alertname="ForkwoodExtentsShort",alertstate="pending"}', eval_time: 45m, exp_samples: [] }
 
@@ -57,6 +59,8 @@ tests:
       - { series: 'forkwood_extents_short{instance="b"}', values: _x42 2+0x20 }
       - { series: forkwood_holders_lacking_bytes, values: 1000x60 }
       - { series: forkwood_width, values: 31x60 }
+      - { series: forkwood_backup_lag_seconds, values: 0+60x60 }
+      - { series: 'forkwood_backup_lag_seconds{job="restarted"}', values: 1x10 stale }
       - { series: forkwood_disk_free_bytes, values: 1000x60 }
       - { series: forkwood_certificate_expiry_timestamp_seconds, values: 86400x60 }
     promql_expr_test:
@@ -79,4 +83,6 @@ tests:
           - { labels: '{alertname="ForkwoodHoldersLowOnRoom"}', value: 1 }
           - { labels: '{alertname="ForkwoodCopiesTooWide"}', value: 1 }
           - { labels: '{alertname="ForkwoodDiskFilling"}', value: 1 }
+          - { labels: '{alertname="ForkwoodBackupBehind"}', value: 1 }
+          - { labels: '{alertname="ForkwoodBackupSilent"}', value: 1 }
           - { labels: '{alertname="ForkwoodCertificateExpiring"}', value: 1 }

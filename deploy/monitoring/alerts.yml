@@ -143,6 +143,24 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} will soon have a full disk"
           action: The state only grows. Enlarge the disk before commits are refused.
+      - alert: ForkwoodBackupBehind
+        # The freshest counts, so that one which a newer backup has replaced raises nothing.
+        expr: min by (job) (forkwood_backup_lag_seconds) > 60
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The newest backup of {{ $labels.job }} is {{ $value | humanizeDuration }} old"
+          action: Start `forkwood backup --follow` again, before the voters' logs have moved past it.
+      - alert: ForkwoodBackupSilent
+        # A voter that restarts forgets the backups that no longer report.
+        expr: >
+          count by (job) (last_over_time(forkwood_backup_lag_seconds[1d]))
+          unless count by (job) (forkwood_backup_lag_seconds)
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "No backup follows {{ $labels.job }} any more"
+          action: Start `forkwood backup --follow` again. If it cannot catch up, begin a new backup.
       - alert: ForkwoodCertificateExpiring
         expr: forkwood_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

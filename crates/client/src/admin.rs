@@ -152,7 +152,16 @@ impl Client {
 
     /// Carries one request of the store's `copy_state` to a server, and brings back its reply.
     pub async fn back_up_from(&self, server_id: u64, request: Bytes) -> Result<Bytes> {
-        let request = proto::BackupMessage { body: request.into() };
+        self.back_up(server_id, proto::BackupMessage { body: request.into(), for_voter: false })
+            .await
+    }
+
+    /// Carries a backup's request for the log, or about its writers, to a voter.
+    pub async fn back_up_log_from(&self, voter_id: u64, request: Bytes) -> Result<Bytes> {
+        self.back_up(voter_id, proto::BackupMessage { body: request.into(), for_voter: true }).await
+    }
+
+    async fn back_up(&self, server_id: u64, request: proto::BackupMessage) -> Result<Bytes> {
         let reply: proto::BackupMessage = self.on(server_id).ask("BackUp", &request).await?;
         Ok(reply.body.into())
     }

@@ -11,6 +11,7 @@ pub mod progress;
 mod script;
 mod setup;
 mod share;
+mod shares;
 mod signals;
 mod stopped;
 mod target;

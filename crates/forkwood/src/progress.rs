@@ -9,6 +9,15 @@ pub fn bar(label: &str, total: u64) -> ProgressBar {
     styled(ProgressBar::new(total), label, "{msg} {wide_bar} {human_pos}/{human_len}, {eta} left")
 }
 
+/// A [`bar`] for work that says how much it has done, and how much there is.
+pub fn of(label: &str) -> impl Fn(u64, u64) + Sync + use<> {
+    let bar = bar(label, 0);
+    move |done, total| {
+        bar.set_length(total);
+        bar.set_position(done);
+    }
+}
+
 pub fn bytes(label: &str, total: u64) -> ProgressBar {
     styled(ProgressBar::new(total), label, "{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left")
 }

@@ -4,10 +4,15 @@ use crate::{progress, setup::upgrade};
 use anyhow::bail;
 use forkwood_client::ServerStatus;
 use forkwood_disk::Disk;
-use forkwood_store::{Options, Store};
+use forkwood_store::{Floor, Options, Store};
 use forkwood_trees::{BlockNumber, Error, Result};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+
+/// The options to read a store or a holder with, whatever it has of the leaves.
+pub fn reading() -> Options {
+    Options { disk: Disk::read_only(), floor: Some(Floor::default()), ..Options::default() }
+}
 
 /// Opens the store in `dir`, which `reading` has claimed for reading. One of an earlier release is
 /// upgraded in a copy in `scratch`, which must outlive the store.

@@ -4,7 +4,7 @@
 //! Each module imports only those on the lines below it, or to its right:
 //!
 //! ```text
-//! replica, lifecycle, service, founding     the way in, and the answers to peers
+//! replica, lifecycle, service, backup_service, founding     the way in, and the answers to peers
 //! admin, enlist, revoke, voter, submit, confirm, feed   what needs Raft
 //! copy, store_peers                         getting a store, and its way to the peers
 //! control, holder                           planning for the holders, and a server that is one
@@ -13,13 +13,15 @@
 //! survivors, succession                     a new cluster from an old one's data
 //! directory                                 whose the data directory is
 //! node                                      the state that all tasks share
-//! peer, applier, log, read_index, roster, position, consensus, and the plain types
+//! backup, peer, applier, log, read_index, roster, position, consensus, and the plain types
 //! ```
 
 mod abridge;
 mod admin;
 mod agreement;
 mod applier;
+pub mod backup;
+mod backup_service;
 mod codec;
 mod config;
 mod confirm;
@@ -82,7 +84,8 @@ pub use holder::{HolderServer, KeptExtents};
 pub use load_reports::LoadReport;
 pub use peer::{ENTRY_BYTES_HEADER, PeerService, RPC_MARK};
 pub use raft::verify_log;
+pub use registry::Renumbered;
 pub use replica::Replica;
 pub use revoked::{KnownRevocations, Revocations, Revoked};
 pub use status::{AdminCommand, Losses, Phase, ReplicaStatus};
-pub use survivors::{Renumbered, Survivors};
+pub use survivors::Survivors;

@@ -3,6 +3,7 @@
 use crate::{
     Member, Phase, ReplicaConfig, ReplicaStatus, Role, StatusSource,
     applier::Applier,
+    backup::board::Board,
     consensus::Leadership,
     load_reports::LoadReports,
     log::Log,
@@ -41,6 +42,7 @@ pub struct Node {
     pub roster: HeardRoster,
     pub oversight: Mutex<Oversight>,
     pub strangers: Strangers,
+    pub backups: Board,
     /// The last overview that it made as the leader, and when it began to.
     pub overview: tokio::sync::Mutex<Option<(Instant, bytes::Bytes)>>,
     pub process: Mutex<StatusSource>,
@@ -105,6 +107,7 @@ impl Node {
             roster: HeardRoster::default(),
             oversight: Mutex::default(),
             strangers: Strangers::default(),
+            backups: Board::default(),
             overview: tokio::sync::Mutex::default(),
             process: Mutex::default(),
             surveyed_voters: Mutex::default(),

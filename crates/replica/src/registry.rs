@@ -17,11 +17,20 @@ pub struct Registry {
     /// The oldest block that each archive has ever had.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub archived_from: BTreeMap<ServerId, BlockNumber>,
-    /// Whether a restore has given blocks other numbers than the log knows them by.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub is_renumbered: bool,
+    /// The blocks that a restore has given other numbers than the log knows them by.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub renumbered: Option<Renumbered>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub limits: LimitValues,
+}
+
+/// Blocks that the old cluster may or may not have acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renumbered {
+    /// The number that the first has there, if it has one.
+    pub first: BlockNumber,
+    /// What is added to the number of each.
+    pub leap: u64,
 }
 
 impl Registry {

@@ -2,7 +2,7 @@
 
 use crate::{
     AdminCommand, LoadReport, Losses, Member, ReplicaConfig, ReplicaStatus, Revoked, Role,
-    StatusSource, admin,
+    StatusSource, admin, backup_service,
     consensus::Action,
     control::{obeying::ask_leader, overview},
     holder::Holding,
@@ -299,6 +299,16 @@ impl Replica {
             Ok(answer) => overview::decode(answer),
             Err(_) => overview::decode(overview::shared(&self.node).await?),
         }
+    }
+
+    /// Answers an encoded [`crate::backup::BackupRequest`].
+    pub async fn answer_backup(&self, request: &[u8]) -> Result<bytes::Bytes> {
+        backup_service::answer(&self.node, request).await
+    }
+
+    /// For each backup that has followed the log since this voter started, how old it may be.
+    pub fn backup_lags(&self) -> Vec<(String, Duration)> {
+        self.node.backups.lags()
     }
 
     /// That of its other role, if it has both, as of its last heartbeat.

@@ -301,13 +301,17 @@ impl Forkwood for Service {
     async fn back_up(&self, request: Request<proto::BackupMessage>) -> Reply<proto::BackupMessage> {
         let answer = async {
             let room = Room::for_answer(&caller(&request).connection, BACKUP_ANSWER_BYTES).await?;
+            if request.get_ref().for_voter {
+                let body = self.0.replica.answer_backup(&request.get_ref().body).await?;
+                return Ok(room.with(proto::BackupMessage { body: body.into(), for_voter: true }));
+            }
             // This server may have restarted since the backup began, and be behind.
             let store = match Store::fixes_a_backups_chain(&request.get_ref().body) {
                 true => self.0.current(max_lag(&request)).await?,
                 false => self.0.replica.store()?,
             };
             let body = store.answer_backup(request.into_inner().body.into()).await?;
-            Ok(room.with(proto::BackupMessage { body: body.into() }))
+            Ok(room.with(proto::BackupMessage { body: body.into(), for_voter: false }))
         };
         answer.await.map_err(to_status)
     }

@@ -75,13 +75,13 @@ pub use budgets::{Budgets, Revision};
 pub use chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use command::{Candidate, Command, LayerSource, Links, NoPeers, Setting, Verdict};
 pub use copy::{
-    abandon_copy, back_up_state, copy_archive, copy_state, finish_copy, is_being_copied,
-    lacks_archive, mend_store,
+    abandon_copy, back_up_chain, back_up_state, copy_archive, copy_state, finish_copy,
+    is_being_copied, lacks_archive, mend_store,
 };
 pub use directory::{Claim, Contents, EXTENTS, HOW_TO_EMPTY, Inspected, RAFT, RAFT_LOG, Work};
 pub use fork::{Fork, ForkWatcher};
 pub use holder::{
-    Condition, ExtentReport, Fit, Holder, HolderStats, SurvivingLeaves, VerifiedHolder,
+    BackupShare, Condition, ExtentReport, Fit, Holder, HolderStats, SurvivingLeaves, VerifiedHolder,
 };
 pub use layer::files::LAYERS;
 pub use options::{AdmitCopy, CopyClaim, CopyRoom, Options, WINDOW_KEY_BYTES, memory_bytes};

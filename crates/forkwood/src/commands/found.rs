@@ -2,8 +2,9 @@
 
 use crate::arguments::{default_history_blocks, history_blocks, read_genesis};
 use crate::{output, progress};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use forkwood_cluster::{Seeding, layout};
+use forkwood_replica::backup::is_followed;
 use forkwood_server::ServerConfig;
 use forkwood_store::load::{Seeded, StripeRoots};
 use forkwood_store::{Options, Store};
@@ -26,6 +27,11 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let config = ServerConfig::load(&self.config)?;
+        ensure!(
+            !is_followed(&config.data_dir) && !crate::shares::is_one(&config.data_dir),
+            "{} is a backup that has more than its store; give it to `forkwood restore --from`",
+            config.data_dir.display()
+        );
         if Store::exists(&config.data_dir) {
             crate::setup::check_is_this_users(&config.data_dir)?;
         }

@@ -78,7 +78,7 @@ pub enum Command {
     Verify(verify::Args),
     /// Bring a stopped server's config and data up from an earlier release
     Upgrade(upgrade::Args),
-    /// Copy a running cluster's state into a directory, and verify it
+    /// Copy a running cluster's state into a directory, verify it, and keep it current
     Backup(backup::Args),
     /// Make a verified data directory from a backup
     Restore(restore::Args),

@@ -56,7 +56,7 @@ fn confirm_losses(
         let consequence =
             format!("Each extent goes from {from} copies to {to}. The others are deleted.");
         confirmation.ask(&consequence, "delete")?;
-        losses.parts = true;
+        losses.copies = true;
     }
     Ok(losses)
 }

@@ -1,8 +1,11 @@
 //! `forkwood verify`.
 
-use crate::{output, progress, share::Share};
+use crate::{output, progress, share::Share, shares, stopped::reading};
 use anyhow::{Context, Result};
-use forkwood_store::{Contents, EXTENTS, Holder, Inspected, Store, Verified, VerifiedHolder};
+use forkwood_replica::backup::{LoggedBlocks, is_followed};
+use forkwood_store::{
+    Contents, EXTENTS, Holder, Inspected, Store, SurvivingLeaves, Verified, VerifiedHolder,
+};
 use indicatif::HumanCount;
 use std::path::{Path, PathBuf};
 
@@ -24,6 +27,11 @@ impl Args {
             None => Share::in_dir(&self.data.context("one of the options is required")?),
         };
         let (dir, extents) = (share.data_dir.display(), share.data_dir.join(EXTENTS));
+        let all = shares::in_or_itself(&share.data_dir)?;
+        if all != [share.data_dir.clone()] {
+            return verify_shares(&share.data_dir, &all)
+                .with_context(|| format!("{dir} does not verify"));
+        }
         if extents.try_exists()? {
             let found = Inspected::of(&share.data_dir)?;
             found.check_is_finished()?;
@@ -35,6 +43,7 @@ impl Args {
         let verified = verify(&share).with_context(|| format!("{dir} does not verify"))?;
         forkwood_replica::verify_log(&share.data_dir)
             .with_context(|| format!("{dir} does not verify"))?;
+        let logged = logged(&share.data_dir).with_context(|| format!("{dir} does not verify"))?;
         let Verified { tip, base_leaves, layers, parts_held, parts, archived } = verified;
         output::line(format_args!(
             "{dir} is sound up to block {tip}: {} leaves in the base, and {layers} layer(s).",
@@ -44,6 +53,7 @@ impl Args {
             let (first, last) = blocks.into_inner();
             output::line(format_args!("So is its archive of blocks {first} to {last}."))?;
         }
+        logged.map_or(Ok(()), output::line)?;
         let held = parts_held.len();
         if held < parts.into() {
             let ids = Vec::from_iter(parts_held.iter().map(|part| part.0));
@@ -57,24 +67,57 @@ impl Args {
     }
 }
 
+fn verify_shares(dir: &Path, all: &[PathBuf]) -> Result<()> {
+    all.iter().try_for_each(|share| Inspected::of(share)?.check_is_finished())?;
+    shares::check_are_all(all)?;
+    let tip = verify(&Share::in_dir(&all[0]))?.tip;
+    let (mut holders, mut leaves) = (Vec::new(), 0);
+    for share in all {
+        let (extents, named) = (share.join(EXTENTS), || share.display().to_string());
+        leaves += verify_holder(&extents).with_context(named)?.leaves;
+        holders.push(Holder::open(&extents, reading()).with_context(named)?);
+    }
+    SurvivingLeaves::find(
+        &holders,
+        holders[0].level(),
+        &Store::open_as_donor(&all[0], reading())?,
+    )?;
+    let logged = logged(&all[0])?;
+    output::line(format_args!(
+        "{} is sound up to block {tip}: {} leaves in {} share(s).",
+        dir.display(),
+        HumanCount(leaves),
+        all.len()
+    ))?;
+    logged.map_or(Ok(()), output::line)
+}
+
+/// Reads the log of a backup that has one, and gives what to say of it.
+fn logged(dir: &Path) -> Result<Option<String>> {
+    if !is_followed(dir) {
+        return Ok(None);
+    }
+    let (store, _busy) =
+        (Store::open_as_donor(dir, reading())?, progress::spinner("Reading the log"));
+    let covered = LoggedBlocks::of(dir, &store.stamp())?.covered(&store.chain());
+    Ok(Some(format!(
+        "Its log is unbroken, and covers {covered}. Only `restore` hashes the blocks in the log."
+    )))
+}
+
 /// [`Store::verify_share`], with a progress bar.
 fn verify(share: &Share) -> Result<Verified> {
-    let bar = progress::bar("Verifying", 0);
-    Ok(Store::verify_share(&share.data_dir, share.holds(), &|done, total| {
-        bar.set_length(total);
-        bar.set_position(done);
-    })?)
+    Ok(Store::verify_share(&share.data_dir, share.holds(), &progress::of("Verifying"))?)
+}
+
+fn verify_holder(dir: &Path) -> Result<VerifiedHolder> {
+    Ok(Holder::verify(dir, &progress::of("Verifying"))?)
 }
 
 fn verify_extents(dir: &Path) -> Result<()> {
-    let (bar, name) = (progress::bar("Verifying", 0), dir.display());
-    let verified = Holder::verify(dir, &|done, total| {
-        bar.set_length(total);
-        bar.set_position(done);
-    });
-    drop(bar);
+    let name = dir.display();
     let VerifiedHolder { extents, leaves, unfinished } =
-        verified.with_context(|| format!("{name} does not verify"))?;
+        verify_holder(dir).with_context(|| format!("{name} does not verify"))?;
     output::line(format_args!(
         "{name} is sound: {} leaves in {} extent(s), and {} more being fetched. It is one holder's \
          share, and no backup.\nNot checked: that its roots are the chain's, which it asks at each \

@@ -48,6 +48,11 @@ impl Target {
         let claim = reading.claim(dir)?;
         let found = claim.inspect()?;
         found.check_has_store()?;
+        if forkwood_replica::backup::is_followed(dir) {
+            eprintln!(
+                "This reads the backup's copy alone. `forkwood restore` adds its later blocks."
+            );
+        }
         let is_replicated = !Store::stamp_in(dir, &reading)?.is_empty();
         let (store, copy) = if Store::needs_upgrade(dir) {
             let copy = TempDir::with_prefix("forkwood-")?;

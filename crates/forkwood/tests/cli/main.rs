@@ -2,6 +2,7 @@
 
 mod archive;
 mod backup;
+mod backup_shares;
 mod bench_runs;
 mod certificates;
 mod conformance;
@@ -12,6 +13,7 @@ mod draining;
 mod export;
 mod extents;
 mod failing_holders;
+mod followed_backup;
 mod former_voters;
 mod gathering;
 mod greedy_clients;

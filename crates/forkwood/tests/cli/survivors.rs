@@ -2,7 +2,7 @@
 
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_client::{ClientConfig, TlsFiles};
-use forkwood_disk::Moment;
+use forkwood_disk::{Disk, Journal, Moment};
 use serde_json::{Value, json};
 use std::process::Child;
 
@@ -176,4 +176,28 @@ fn an_archive_that_is_behind_the_furthest_survivor_gives_the_blocks_of_its_windo
     shell.ok("restore --from c/node-1/data c/node-2/data --data gathered");
     assert_eq!(shell.script("--data gathered", &reads), roots);
     shell.ok("verify --data gathered");
+}
+
+#[test]
+fn a_restore_from_a_gathered_state_names_the_same_missing_block_as_the_first() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    shell.ok(&format!("backup {CLUSTER} --to old"));
+    shell.commit_blocks(CLUSTER, 3..=3);
+    shell.kill("c/node-1/pid");
+    // As a voter that died with block 3 in its log, and no word of that block's fate.
+    shell.sh(".", "mv c/node-1/data/raft old/");
+    let segments = shell.path("old/raft/log").read_dir().unwrap().flatten();
+    let (newest, disk) = (segments.map(|it| it.path()).max().unwrap(), Disk::default());
+    let open = || Journal::open(&disk, &newest, *b"FWRAFLOG", 1).unwrap();
+    let mut records = open().1;
+    records.truncate(records.iter().rposition(|record| record.len() > 1000).unwrap() + 1);
+    std::fs::remove_file(&newest).unwrap();
+    let mut journal = open().0;
+    records.iter().for_each(|record| journal.append(record).unwrap());
+
+    for line in ["--from old --data gathered", "--from gathered --data again"] {
+        let said = shell.ok(&format!("restore {line}"));
+        assert!(said.contains("Blocks 3 to 3 were only") && said.contains("from 4 on"), "{said}");
+    }
 }

@@ -6,48 +6,52 @@
 //! and the blocks that are in doubt get numbers that the old cluster never will.
 
 use crate::{
+    backup::{Decided, LoggedBlocks, is_followed},
     codec,
     consensus::{self, Entry},
     log::Unapplied,
     position::Position,
+    registry::Renumbered,
     succession,
 };
 use forkwood_control::Map;
-use forkwood_store::{Command, NoPeers, RAFT, RAFT_LOG, Setting, Store};
+use forkwood_store::{ChainSummary, Command, NoPeers, RAFT, RAFT_LOG, Setting, Store, Verdict};
 use forkwood_trees::{BlockNumber, Code, Result};
+use itertools::Itertools;
 use std::path::Path;
 
-/// The furthest state among some stopped servers and backups, and the log that goes on from it.
+/// A store gives up on its leaves as soon as a server would, and these may be on a slow mount.
+const LEAF_READS: usize = 8;
+
+/// The furthest state among some stopped servers and backups, and the logs that go on from it.
 pub struct Survivors {
-    /// Which of them has that state.
+    /// Which of them has that state. A backup is as far as its own log reaches.
     pub furthest: usize,
-    position: Position,
+    /// The state and the log of each.
+    all: Vec<(Position, Option<LoggedBlocks>)>,
+    /// From a voter's log, after all of those.
     committed: Vec<Entry>,
     in_doubt: Vec<Entry>,
-}
-
-/// Blocks that the old cluster may or may not have acknowledged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Renumbered {
-    /// The number that the first has there, if it has one.
-    pub first: BlockNumber,
-    /// What is added to the number of each.
-    pub leap: u64,
+    /// If the chain is to end early: what is known of the cluster after the last entry of all.
+    newest: Option<Position>,
 }
 
 impl Survivors {
     /// Takes the directory and the stamp of each, and reads their logs. It blocks.
     pub fn read(stores: &[(&Path, Vec<u8>)]) -> Result<Self> {
-        let position = |(_, stamp): &(_, Vec<u8>)| match stamp.is_empty() {
-            true => Ok(Position::default()),
-            false => Position::from_stamp(stamp),
+        let read = |(dir, stamp): &(&Path, Vec<u8>)| {
+            if stamp.is_empty() {
+                return Ok((Position::default(), None));
+            }
+            let log = is_followed(dir).then(|| LoggedBlocks::of(dir, stamp));
+            Ok((Position::from_stamp(stamp)?, log.transpose()?))
         };
-        let positions = stores.iter().map(position).collect::<Result<Vec<_>>>()?;
-        let furthest = (0..stores.len()).rev().max_by_key(|at| positions[*at].last);
+        let all = stores.iter().map(read).collect::<Result<Vec<_>>>()?;
+        let furthest = (0..all.len()).rev().max_by_key(|&at| (end(&all[at]).last, all[at].0.last));
         let furthest = furthest.ok_or_else(|| Code::InvalidArgument.because("nothing survives"))?;
-        let position = positions[furthest].clone();
+        let position = end(&all[furthest]);
         let mut logs = Vec::new();
-        for ((dir, _), other) in stores.iter().zip(&positions) {
+        for ((dir, _), (other, _)) in stores.iter().zip(&all) {
             let is_alike =
                 (&other.cluster, &other.founding) == (&position.cluster, &position.founding);
             if !is_alike || (other.last.is_none() && *dir != stores[furthest].0) {
@@ -70,7 +74,7 @@ impl Survivors {
         // As in an election: no other log has a committed entry that this one lacks.
         let newest = logs.into_iter().max_by_key(|log| log.entries.last().map(|last| last.log_id));
         let mut committed = newest.map_or_else(Vec::new, |log| log.entries);
-        if position.registry.is_renumbered && !committed.is_empty() {
+        if position.registry.renumbered.is_some() && !committed.is_empty() {
             return Err(Code::InvalidArgument.because(format!(
                 "an earlier restore has renumbered blocks in {}, so the log that goes on from them \
                  does not fit; name the directories that it was restored from in its place",
@@ -79,17 +83,56 @@ impl Survivors {
         }
         let count = committed.iter().position(|entry| Some(entry.log_id) == known);
         let in_doubt = committed.split_off(count.map_or(0, |last| last + 1));
-        Ok(Self { furthest, position, committed, in_doubt })
+        Ok(Self { furthest, all, committed, in_doubt, newest: None })
+    }
+
+    /// Has the chain end with the commit of `block`, and chooses the state that is nearest to that.
+    /// `chains` are those of the stores.
+    pub fn stop_at(&mut self, block: BlockNumber, chains: &[ChainSummary]) -> Result<()> {
+        let count_for = |at: usize| match &self.all[at] {
+            (position, _) if chains[at].tip.number == block => Some(position.applied()),
+            (_, log) => log.as_ref().filter(|_| block >= chains[at].next_number)?.count_for(block),
+        };
+        let able = (0..self.all.len()).rev().filter_map(|at| Some((at, count_for(at)?)));
+        let Some((nearest, count)) = able.max_by_key(|&(at, _)| self.all[at].0.last) else {
+            let covered = |((_, log), chain): (&(_, Option<LoggedBlocks>), &ChainSummary)| {
+                log.as_ref().map_or(format!("block {}", chain.tip.number), |it| it.covered(chain))
+            };
+            let covered = self.all.iter().zip(chains).map(covered).unique().join(", and ");
+            return Err(Code::BlockNotFound.because(format!(
+                "block {block} is not covered: it can be restored at {covered}. For an earlier \
+                 block that is not final, restore the first of those, and use `forkwood rewind`"
+            )));
+        };
+        let later = std::mem::take(&mut self.committed).into_iter().chain(self.in_doubt.drain(..));
+        let newest = end(&self.all[self.furthest]).clone();
+        self.newest = Some(later.fold(newest, |position, entry| position.after(&entry, false).0));
+        self.furthest = nearest;
+        self.all[nearest].1.iter_mut().for_each(|log| log.truncate(count));
+        Ok(())
+    }
+
+    fn position(&self) -> &Position {
+        &self.all[self.furthest].0
+    }
+
+    fn logged(&self) -> Option<&LoggedBlocks> {
+        self.all[self.furthest].1.as_ref()
+    }
+
+    /// What an earlier restore has renumbered in the furthest state.
+    pub fn renumbered(&self) -> Option<Renumbered> {
+        self.position().registry.renumbered
     }
 
     /// The lost cluster's name.
     pub fn cluster(&self) -> &str {
-        &self.position.cluster
+        &self.position().cluster
     }
 
     /// The lost cluster's map, as of the furthest state.
     pub fn map(&self) -> &Map {
-        &self.position.map
+        &self.position().map
     }
 
     /// Records in a copy whether the cluster that is founded on it takes the old holders over.
@@ -100,54 +143,108 @@ impl Survivors {
         copy.sync().await
     }
 
-    /// Whether the log offers a block, which takes the base's leaves to work out.
-    pub fn has_blocks_to_apply(&self) -> bool {
-        self.committed.iter().chain(&self.in_doubt).any(offers_a_block)
+    /// The bytes of each block that the logs offer. It takes the base's leaves to work those out.
+    pub fn blocks_to_apply(&self) -> Vec<u64> {
+        let of_voter = self.committed.iter().chain(&self.in_doubt).filter(|it| offers_a_block(it));
+        let of_backup = self.logged().into_iter().flat_map(LoggedBlocks::block_bytes);
+        of_backup.chain(of_voter.map(consensus::weight_bytes)).collect()
     }
 
-    /// Whether the log goes on from the furthest state at all.
-    pub fn has_entries_to_apply(&self) -> bool {
-        self.committed.len() + self.in_doubt.len() > 0
+    /// Whether the furthest state is that of a backup with a log.
+    pub fn is_followed(&self) -> bool {
+        self.logged().is_some()
     }
 
-    /// Applies the log to a copy of the furthest state.
-    pub async fn apply_to(self, store: &Store) -> Result<Option<Renumbered>> {
-        let Self { mut position, committed, in_doubt, .. } = self;
-        apply(store, &mut position, &committed, None).await?;
-        let mut renumbered = None;
-        if in_doubt.iter().any(offers_a_block) {
-            let first = store.chain().next_number;
-            let ends = (&position.cluster, position.last, in_doubt.last().map(|last| last.log_id));
-            let leap = succession::leap(first, &codec::encode(&ends))?;
-            position.registry.is_renumbered = true;
+    /// How many entries go on from the furthest state.
+    pub fn entries_to_apply(&self) -> u64 {
+        let of_voter = self.committed.len() + self.in_doubt.len();
+        of_voter as u64 + self.logged().map_or(0, LoggedBlocks::entries)
+    }
+
+    /// Whether a copy of the furthest state needs [`Survivors::apply_to`].
+    pub fn knows_more(&self) -> bool {
+        self.entries_to_apply() > 0 || self.newest.is_some()
+    }
+
+    /// Applies the logs to a copy of the furthest state, and calls `progress` for each entry.
+    pub async fn apply_to(
+        self,
+        store: &Store,
+        progress: &(dyn Fn() + Sync),
+    ) -> Result<Option<Renumbered>> {
+        let mut replay = Replay { store, position: self.position().clone(), progress };
+        for segment in self.logged().into_iter().flat_map(LoggedBlocks::read) {
+            for Decided { entry, block, .. } in segment? {
+                let made = replay.apply(&entry).await?.ok().map(|header| header.number);
+                if offers_a_block(&entry) && made != block {
+                    return Err(Code::Corrupt.because(format!(
+                        "entry {} of the backup's log does not fit its copy of the state",
+                        entry.log_id.index
+                    )));
+                }
+            }
+        }
+        replay.apply_all(&self.committed).await?;
+        if self.in_doubt.iter().any(offers_a_block) {
+            let (first, position) = (store.chain().next_number, &mut replay.position);
+            let last = self.in_doubt.last().map(|last| last.log_id);
+            let leap =
+                succession::leap(first, &codec::encode(&(&position.cluster, position.last, last)))?;
+            position.registry.renumbered = Some(Renumbered { first, leap });
             store
                 .apply(position.stamp(), &Command::SkipNumbers { count: leap }, &NoPeers)
                 .await??;
-            renumbered = Some(Renumbered { first, leap });
         }
-        apply(store, &mut position, &in_doubt, renumbered).await?;
-        store.sync().await.map(|()| renumbered)
+        replay.apply_all(&self.in_doubt).await?;
+        let Position { last, map, registry, .. } = replay.position;
+        if let Some(mut newest) = self.newest {
+            // Whoever was revoked later, or was made a server later, must be refused all the same.
+            (newest.last, newest.map, newest.registry.renumbered) =
+                (last, map, registry.renumbered);
+            store.apply(newest.stamp(), &Command::Nothing, &NoPeers).await??;
+        }
+        store.sync().await.map(|()| registry.renumbered)
     }
+}
+
+/// Where a state gets with its own log.
+fn end((position, log): &(Position, Option<LoggedBlocks>)) -> &Position {
+    log.as_ref().map_or(position, |log| &log.end)
 }
 
 fn offers_a_block(entry: &Entry) -> bool {
     consensus::submission(entry).is_some_and(|submission| submission.action.candidate().is_some())
 }
 
-async fn apply(
-    store: &Store,
-    position: &mut Position,
-    entries: &[Entry],
-    renumbered: Option<Renumbered>,
-) -> Result<()> {
-    for entry in entries {
+struct Replay<'a> {
+    store: &'a Store,
+    position: Position,
+    progress: &'a (dyn Fn() + Sync),
+}
+
+impl Replay<'_> {
+    async fn apply(&mut self, entry: &Entry) -> Result<Verdict> {
         // Whether a change of members is a repeat matters only to the old cluster's members.
-        let (next, mut command) = position.after(entry, false);
-        renumbered.inspect(|renumbered| renumbered.change(command.to_mut()));
-        let _any_verdict = store.apply(next.stamp(), &command, &NoPeers).await?;
-        *position = next;
+        let (next, mut command) = self.position.after(entry, false);
+        next.registry.renumbered.inspect(|renumbered| renumbered.change(command.to_mut()));
+        let mut tries = 0..LEAF_READS;
+        let verdict = loop {
+            match self.store.apply(next.stamp(), &command, &NoPeers).await {
+                Err(error) if error.code == Code::Unavailable && tries.next().is_some() => {}
+                applied => break applied?,
+            }
+        };
+        self.position = next;
+        (self.progress)();
+        Ok(verdict)
     }
-    Ok(())
+
+    async fn apply_all(&mut self, entries: &[Entry]) -> Result<()> {
+        for entry in entries {
+            let _any_verdict = self.apply(entry).await?;
+        }
+        Ok(())
+    }
 }
 
 impl Renumbered {

@@ -73,7 +73,8 @@ async fn the_newest_log_is_applied_and_what_it_leaves_in_doubt_gets_other_number
 
     let survivors = Survivors::read(&[(newest.path(), stamp("c")), (longest.path(), stamp("c"))]);
     let (store, _dir) = new_store();
-    let Renumbered { first, leap } = survivors.unwrap().apply_to(&store).await.unwrap().unwrap();
+    let Renumbered { first, leap } =
+        survivors.unwrap().apply_to(&store, &|| ()).await.unwrap().unwrap();
     assert_eq!(first, BlockNumber(2));
     assert_eq!(store.header(BlockNumber(1)).unwrap().trees, blocks[0].trees);
     assert_eq!(store.header(first).unwrap_err().code, Code::BlockPruned);
@@ -101,7 +102,11 @@ async fn no_log_is_applied_to_a_state_whose_blocks_have_other_numbers_by_now() {
     let commits = Vec::from_iter(commits);
     let (early, late) = (voter(commits[..2].into()).await, voter(commits).await);
     let (gathered, dir) = new_store();
-    Survivors::read(&[(early.path(), stamp("c"))]).unwrap().apply_to(&gathered).await.unwrap();
+    let survivors = Survivors::read(&[(early.path(), stamp("c"))]).unwrap();
+    let renumbered = survivors.apply_to(&gathered, &|| ()).await.unwrap();
+    let again = Survivors::read(&[(dir.path(), gathered.stamp())]).unwrap();
+    assert_eq!(again.renumbered().map(|it| it.first), Some(BlockNumber(2)));
+    assert_eq!(again.renumbered(), renumbered);
     let refusal = |voter: &TempDir| {
         let stores = [(dir.path(), gathered.stamp()), (voter.path(), stamp("c"))];
         Survivors::read(&stores).err().map(|error| error.code)

@@ -81,6 +81,10 @@ impl Monitor {
         {
             scrape.add_spread(&map, &health);
         }
+        let lags = replica.backup_lags().into_iter();
+        let lags = lags.map(|(name, lag)| (escaped(&name), lag.as_secs_f64())).collect();
+        let help = "How long ago a backup that follows the log last had every block";
+        scrape.families.push((Gauge, "backup_lag_seconds", help, "backup", lags));
         self.add_limits(&mut scrape);
         self.add_requests(&mut scrape);
         let timings = &self.node.timings;

@@ -1,10 +1,12 @@
 //! The donor's side of a copy. A session keeps the mappings of files that pruning has deleted, so
 //! pruning never waits. It ends when it is idle or too large, and the borrower then starts again.
+//! One that is lent slices pins a few blocks instead, within the budget of any pin.
 
 use super::chunk;
 use crate::layer::Layer;
 use crate::layer::set::LayerSet;
 use crate::peers::copy::{LentFile, Listing, Rest, SessionId};
+use crate::view::View;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Result};
 use parking_lot::Mutex;
@@ -32,6 +34,7 @@ struct CopySession {
     folded: BTreeMap<BlockNumber, Bytes>,
     /// The chain, and the layers that were not folded at its moment.
     rest: BTreeMap<LentFile, Bytes>,
+    pins: BTreeMap<BlockNumber, View>,
 }
 
 impl CopySessions {
@@ -87,6 +90,15 @@ impl CopySessions {
         Ok(rest)
     }
 
+    /// Keeps `view`, and lets go of the session's pins before `keep_from`.
+    pub fn pin(&self, id: SessionId, view: View, keep_from: BlockNumber) -> Result<()> {
+        self.with(id, |session| {
+            session.folded_after = BlockNumber(u64::MAX);
+            session.pins.retain(|&block, _| block >= keep_from);
+            session.pins.insert(view.block.header.number, view);
+        })
+    }
+
     /// The chunk of a lent file at `offset`. It blocks.
     pub fn read(&self, id: SessionId, file: LentFile, offset: u64) -> Result<Bytes> {
         let ended =
@@ -105,6 +117,7 @@ impl CopySessions {
             folded_after: *gone,
             folded: BTreeMap::new(),
             rest: BTreeMap::new(),
+            pins: BTreeMap::new(),
         });
         session.used_at = Instant::now();
         Ok(work(session))

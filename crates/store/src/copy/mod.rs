@@ -24,7 +24,7 @@ pub(crate) use part::{PartCopy, PartProgress, Workers};
 pub use staging::{abandon_copy, finish_copy, is_being_copied};
 pub(crate) use staging::{read_progress, save_progress};
 pub(crate) use state::restore;
-pub use state::{back_up_state, copy_state};
+pub use state::{back_up_chain, back_up_state, copy_state};
 
 pub(crate) const CHUNK_BYTES: usize = 1 << 20;
 

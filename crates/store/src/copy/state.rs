@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,10 +46,13 @@ struct Progress {
     has_window: bool,
     /// Whether a check has failed before.
     has_failed: bool,
+    /// The layers after this block stay, since some leaves are no newer.
+    #[serde(skip)]
+    oldest_share: Option<BlockNumber>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Purpose {
+#[derive(Clone, Copy)]
+enum Purpose<'a> {
     /// It gets no leaves if other servers have them, and keeps any parts of a strided base.
     Join,
     /// The copy ends with the chain that the donor has during this call, whatever an earlier one
@@ -56,6 +60,14 @@ enum Purpose {
     Backup,
     /// The copy gets all that it is to hold, however the donor's base is cut.
     Restore,
+    /// See [`back_up_chain`].
+    Chain(&'a dyn Fn(BlockNumber) -> Option<RangeInclusive<BlockNumber>>),
+}
+
+impl Purpose<'_> {
+    fn is_join(self) -> bool {
+        matches!(self, Self::Join)
+    }
 }
 
 /// Replaces any store in `dir` with a copy of the donor's, checked against its roots. Other files
@@ -87,6 +99,21 @@ pub async fn back_up_state(
 ) -> Result<ChainSummary> {
     let (dir, options) = (dir.to_owned(), options.clone());
     let back_up = move |link: &Link| copy(&dir, &options, link, donor, &fetched, Purpose::Backup);
+    with_link(peers, back_up).await
+}
+
+/// [`back_up_state`] of all but the leaves, which others copy meanwhile as [shares](crate::Holder::back_up).
+/// `shares` is asked, with the block after which this copy keeps every layer, until it gives the
+/// first and last of the blocks that they are of.
+pub async fn back_up_chain(
+    dir: &Path,
+    options: &Options,
+    (peers, donor): (Arc<dyn Peers>, ServerId),
+    shares: impl Fn(BlockNumber) -> Option<RangeInclusive<BlockNumber>> + Send + 'static,
+) -> Result<ChainSummary> {
+    let (dir, options) = (dir.to_owned(), Options { top_only: true, ..options.clone() });
+    let back_up =
+        move |link: &Link| copy(&dir, &options, link, donor, &|_| (), Purpose::Chain(&shares));
     with_link(peers, back_up).await
 }
 
@@ -124,11 +151,11 @@ fn copy(
     let lock = options.lock(dir)?;
     lock.inspect()?.check_is_mounted()?;
     let staging = Staging::new(&options.disk, dir);
-    if staging.install_if_checked()? && purpose == Purpose::Join {
+    if staging.install_if_checked()? && purpose.is_join() {
         return Ok(Stopped::open(&options.disk, dir)?.chain.read().summary());
     }
     let saved: Option<Progress> = read_progress(&options.disk, &staging.progress_path());
-    let saved = saved.filter(|_| purpose != Purpose::Restore);
+    let saved = saved.filter(|_| !matches!(purpose, Purpose::Restore));
     if saved.is_some() {
         // A volume may have been lost since, and must not be made again without its tie.
         Volumes::of(dir)?.tie(&options.disk)?;
@@ -138,7 +165,7 @@ fn copy(
         options,
         may_lack_leaves: match purpose {
             Purpose::Join => !options.archive && !Archive::exists(dir),
-            Purpose::Backup | Purpose::Restore => options.top_only,
+            Purpose::Backup | Purpose::Restore | Purpose::Chain(_) => options.top_only,
         },
         staging,
         borrower: Borrower { link, donor, session, fetched },
@@ -166,9 +193,7 @@ impl StateCopy<'_> {
         };
         let progress = match saved.filter(fits) {
             Some(saved) if is_lent => self.fetch(saved, purpose)?,
-            Some(saved) if saved.has_window && purpose == Purpose::Join && !self.is_overtaken() => {
-                saved
-            }
+            Some(saved) if saved.has_window && purpose.is_join() && !self.is_overtaken() => saved,
             // The next try draws another id, and a donor has room for only a few sessions.
             _ => {
                 let begun = self.start(purpose).inspect_err(|_| self.borrower.end_session())?;
@@ -242,6 +267,7 @@ impl StateCopy<'_> {
             roots: BTreeMap::new(),
             has_window: false,
             has_failed: false,
+            oldest_share: None,
         };
         self.save(&progress)?;
         Ok(progress)
@@ -272,7 +298,16 @@ impl StateCopy<'_> {
             }
             self.save(&progress.borrow())
         };
-        let started = self.fetch_parts(&progress, purpose, &keep_up)?;
+        let mut started = self.fetch_parts(&progress, purpose, &keep_up)?;
+        while let Purpose::Chain(shares) = purpose {
+            if let Some(blocks) = shares(folded) {
+                progress.borrow_mut().oldest_share = Some(*blocks.start());
+                started = started.max(*blocks.end());
+                break;
+            }
+            std::thread::sleep(CATCH_UP_PAUSE);
+            keep_up()?;
+        }
         let rest = self.borrow_rest(started)?;
         let is_here = |block| layer_set.borrow().layers.contains_key(block);
         let lacking = rest.layers.iter().filter(|(block, _)| !is_here(block));
@@ -304,11 +339,12 @@ impl StateCopy<'_> {
         let genesis = progress.borrow().genesis.clone();
         // There is no chain here yet, so the roots are compared with it at the end.
         let roots = Mutex::new(progress.borrow().roots.clone());
+        let is_join = purpose.is_join();
         let is_usable = |proved: &Proved| {
             let key = (proved.block, proved.piece.tree);
             // After an override another peer may have lost blocks, and the donor get no further
             // until this server has joined.
-            let is_known = purpose != Purpose::Join || roots.lock().contains_key(&key);
+            let is_known = !is_join || roots.lock().contains_key(&key);
             (is_known || self.borrower.has_passed(proved.block) == Ok(true))
                 && *roots.lock().entry(key).or_insert(proved.state) == proved.state
         };
@@ -403,7 +439,7 @@ impl StateCopy<'_> {
             let is_due = |block| block <= last && store.chain.read().is_canonical(block);
             Vec::from_iter(layers.iter().filter(|layer| is_due(layer.number())).cloned())
         };
-        let due = through(progress.layers_through.min(oldest));
+        let due = through(progress.layers_through.min(progress.oldest_share.unwrap_or(oldest)));
         while due.last().is_some_and(|last| store.base.folded() < last.number()) {
             self.borrower.link.check_open()?;
             store.base.fold(&due)?;

@@ -6,6 +6,7 @@
 
 mod admitting;
 mod answering;
+mod backing_up;
 mod copies;
 mod files;
 mod folding;
@@ -18,6 +19,7 @@ mod spool;
 mod taking;
 mod verifying;
 
+pub use backing_up::BackupShare;
 pub use copies::{Condition, ExtentReport};
 pub use restoring::{Fit, SurvivingLeaves};
 pub use verifying::VerifiedHolder;

@@ -25,6 +25,11 @@ pub(crate) enum CopyRequest {
     Return(SessionId),
     /// Whether the block is canonical, and the whole window descends from it: `bool`.
     HasPassed(BlockNumber),
+    /// Pins the window's oldest block, so that the layers after it stay, and ends the session's pins
+    /// before `keep_from`: that block's `Header`.
+    Pin { session: SessionId, keep_from: BlockNumber },
+    /// `Genesis`.
+    Genesis,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

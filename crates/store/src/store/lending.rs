@@ -62,6 +62,18 @@ impl Inner {
                 let chain = self.chain.read();
                 encode(&(block <= chain.oldest().number && chain.if_canonical(block)?.is_ok()))
             }
+            CopyRequest::Pin { session, keep_from } => {
+                let view = loop {
+                    let oldest = self.chain.read().oldest().number;
+                    let view = self.view(Some(oldest));
+                    if self.chain.read().oldest().number == oldest {
+                        break view?;
+                    }
+                };
+                let header = encode(&*view.block.header);
+                sessions.pin(session, view, keep_from).map(|()| header)?
+            }
+            CopyRequest::Genesis => encode(&self.storage.genesis),
             CopyRequest::Return(session) => {
                 sessions.end(session);
                 encode(&())

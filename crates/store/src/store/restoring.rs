@@ -23,6 +23,12 @@ impl Store {
         }
     }
 
+    /// Has a copy of only the top read its leaves from `whole`, which it was made from.
+    pub async fn read_leaves_from(&self, whole: &Self) {
+        self.connect(ServerId(u64::MAX), Arc::new(OpenStores(vec![whole.clone()])));
+        self.read_from_bases_of(&[ServerId(0)]).await;
+    }
+
     /// Whether one of these has a whole base, or they have every part of a strided one between them.
     pub fn have_every_leaf(stores: &[Self]) -> bool {
         let bases = stores.iter().map(|store| &store.inner.storage.base);
@@ -59,6 +65,6 @@ impl Peers for OpenStores {
 
     fn ask(&self, id: ServerId, _: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {
         let store = self.0[id.0 as usize].clone();
-        Box::pin(async move { store.answer_backup(request).await })
+        Box::pin(async move { store.answer(request).await })
     }
 }

@@ -12,6 +12,12 @@ use forkwood_trees::{BlockNumber, Code, Error, ExtentLevel, Header};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
+/// A store without leaves keeps the layer of each block that it applies, and each is a memory mapping.
+const MOST_LAYERS: usize = 1 << 14;
+/// Roughly, for the choice between those layers and a whole base.
+const LAYER_BYTES_PER_LOG_BYTE: u64 = 14;
+const BASE_BYTES_PER_LEAF: u64 = 107;
+
 pub struct Donors {
     /// The furthest comes first.
     pub stores: Vec<Store>,
@@ -19,10 +25,10 @@ pub struct Donors {
     pub chain: ChainSummary,
     pub cluster: String,
     pub level: ExtentLevel,
-    /// Whether the furthest source has left its leaves to holders.
+    /// Whether the furthest source has left its leaves to its cluster's holders.
     pub is_on_holders: bool,
     pub renumbered: Option<Renumbered>,
-    /// Those holders, or why the ones among the sources will not do.
+    /// Those holders or a backup's shares, or why the ones among the sources will not do.
     leaves: Option<Result<SurvivingLeaves, Error>>,
     /// Until some copy has applied their log.
     survivors: Option<Survivors>,
@@ -30,7 +36,12 @@ pub struct Donors {
 }
 
 impl Donors {
-    pub fn open(sources: &[Source], kept: Option<&Holder>, scratch: &Path) -> Result<Self> {
+    pub fn open(
+        sources: &[Source],
+        block: Option<BlockNumber>,
+        kept: Option<&Holder>,
+        scratch: &Path,
+    ) -> Result<Self> {
         let (mut stores, mut stamps) = (Vec::new(), Vec::new());
         for (at, source) in sources.iter().enumerate() {
             if let Some(store) = source.store(&scratch.join(format!("upgraded-{at}")))? {
@@ -42,16 +53,26 @@ impl Donors {
             !stores.is_empty(),
             "holders have no chain; --from needs a voter, a follower, an archive or a backup"
         );
-        let survivors = Survivors::read(&stamps)?;
+        let busy = progress::spinner("Reading logs");
+        let mut survivors = Survivors::read(&stamps)?;
+        drop(busy);
+        if let Some(block) = block {
+            survivors.stop_at(block, &Vec::from_iter(stores.iter().map(Store::chain)))?;
+        }
         stores.swap(0, survivors.furthest);
         // The others may have ended a migration, and deleted their parts, after this one stopped.
         let was_migrating = survivors.map().has_floor() && !Store::have_every_leaf(&stores);
-        let (is_on_holders, level) =
-            (stores[0].is_top_only() || was_migrating, survivors.map().level);
+        let lacks_leaves = stores[0].is_top_only() || was_migrating;
+        let has_shares = sources.iter().any(Source::is_a_share);
+        let (is_on_holders, mut level) = (lacks_leaves && !has_shares, survivors.map().level);
         let mut leaves = None;
-        if is_on_holders {
-            let holders = sources.iter().map(Source::holder).collect::<Result<Vec<_>>>()?;
-            let holders = Vec::from_iter(holders.into_iter().flatten().chain(kept.cloned()));
+        if lacks_leaves {
+            // A backup's extents have a size of their own, so no holder's can be read beside them.
+            let lenders = sources.iter().filter(|source| source.is_a_share() == has_shares);
+            let holders = lenders.map(Source::holder).collect::<Result<Vec<_>>>()?;
+            let kept = kept.filter(|_| !has_shares).cloned();
+            let holders = Vec::from_iter(holders.into_iter().flatten().chain(kept));
+            level = holders.first().filter(|_| has_shares).map_or(level, Holder::level);
             let found = SurvivingLeaves::find(&holders, level, &stores[0]);
             leaves = Some(found.inspect(|leaves| leaves.lend_to(&stores[0])));
         }
@@ -61,7 +82,7 @@ impl Donors {
             cluster: survivors.cluster().into(),
             level,
             is_on_holders,
-            renumbered: None,
+            renumbered: survivors.renumbered(),
             leaves,
             survivors: Some(survivors),
             scratch: scratch.into(),
@@ -77,7 +98,7 @@ impl Donors {
     }
 
     pub fn may_have_leaves(&self) -> bool {
-        self.leaves().is_some() || !self.is_on_holders || Store::have_every_leaf(&self.stores)
+        self.leaves.as_ref().is_none_or(Result::is_ok) || Store::have_every_leaf(&self.stores)
     }
 
     pub fn check_has_leaves(&self) -> Result<()> {
@@ -88,7 +109,7 @@ impl Donors {
     }
 
     pub fn explain(&self, error: Error) -> anyhow::Error {
-        let unit = if self.is_on_holders { "extent" } else { "part" };
+        let unit = if self.leaves.is_some() { "extent" } else { "part" };
         match error.code {
             Code::Unavailable => {
                 anyhow!("{error}; --from needs a holder of each {unit}, or a whole base")
@@ -99,7 +120,7 @@ impl Donors {
 
     /// Whether the new cluster begins with another window than the furthest store has.
     pub fn is_behind(&self) -> bool {
-        self.are_holders_ahead() || self.survivors.iter().any(Survivors::has_entries_to_apply)
+        self.are_holders_ahead() || self.survivors.iter().any(Survivors::knows_more)
     }
 
     fn are_holders_ahead(&self) -> bool {
@@ -114,14 +135,16 @@ impl Donors {
         keeps_holders: bool,
     ) -> Result<()> {
         let is_whole = !options.top_only;
-        let has_blocks = self.survivors.iter().any(Survivors::has_blocks_to_apply);
-        if !options.top_only {
+        let blocks = self.survivors.as_ref().map(Survivors::blocks_to_apply).unwrap_or_default();
+        if is_whole || !self.is_on_holders {
             self.check_has_leaves()?;
+        }
+        if is_whole {
             if self.are_holders_ahead() {
                 let top = Options { top_only: true, ..Options::default() };
                 self.advance(&self.scratch.join("top"), &top, keeps_holders).await?;
             }
-        } else if has_blocks {
+        } else if !blocks.is_empty() {
             self.check_has_leaves().with_context(|| {
                 format!(
                     "a voter's log has blocks from {} on, which may have been acknowledged, and \
@@ -131,10 +154,28 @@ impl Donors {
                 )
             })?;
         }
-        if has_blocks && !is_whole && self.leaves().is_none() {
+        if !is_whole && !blocks.is_empty() && !self.can_keep_layers(&blocks, keeps_holders) {
             self.advance(&self.scratch.join("whole"), &Options::default(), keeps_holders).await?;
         }
         self.advance(dir, options, keeps_holders).await
+    }
+
+    /// Whether a store without leaves is to work out blocks of these sizes, and so keep their layers.
+    fn can_keep_layers(&self, blocks: &[u64], keeps_holders: bool) -> bool {
+        let leaves: u64 = self.chain.tip.trees.iter().map(|tree| tree.size).sum();
+        let layer_bytes = blocks.iter().sum::<u64>() * LAYER_BYTES_PER_LOG_BYTE;
+        let is_cheaper = blocks.len() <= MOST_LAYERS && layer_bytes <= leaves * BASE_BYTES_PER_LEAF;
+        match self.leaves() {
+            // Holders that are kept need the layers anyway.
+            Some(_) => is_cheaper || keeps_holders,
+            None => is_cheaper && self.is_a_whole_backup(),
+        }
+    }
+
+    /// A stopped server's base may be in no state to be searched.
+    fn is_a_whole_backup(&self) -> bool {
+        self.survivors.iter().any(Survivors::is_followed)
+            && Store::have_every_leaf(&self.stores[..1])
     }
 
     /// Copies the furthest store. If the copy has to go further, it becomes the furthest.
@@ -145,14 +186,22 @@ impl Donors {
             return Ok(());
         }
         // A history that was copied goes on, and none is begun. No layer goes that an extent needs.
-        let options = Options { archive: false, floor: Some(Floor::default()), ..options.clone() };
+        let floor = (keeps_holders || options.top_only).then(Floor::default);
+        let options = Options { archive: false, floor, ..options.clone() };
         let store = Store::open(dir, options)?;
         if let Some(leaves) = self.leaves().filter(|_| store.is_top_only()) {
             leaves.lend_to(&store);
             leaves.fit_window(&store).await?;
+        } else if store.is_top_only() && self.is_a_whole_backup() {
+            store.read_leaves_from(self.furthest()).await;
         }
         if let Some(survivors) = self.survivors.take() {
-            self.renumbered = survivors.apply_to(&store).await?;
+            let bar = progress::bar("Applying the log", survivors.entries_to_apply());
+            self.renumbered = survivors.apply_to(&store, &|| bar.inc(1)).await?;
+        }
+        if floor.is_none() {
+            // No fold may run under the copies that are made of it.
+            store.prune().await?;
         }
         Survivors::mark(&store, keeps_holders).await?;
         self.chain = store.chain();

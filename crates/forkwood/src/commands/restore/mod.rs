@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail};
 use donors::Donors;
 use forkwood_replica::KeptExtents;
 use forkwood_store::{Claim, Contents, EXTENTS, Holder, Options, Store, Work};
+use forkwood_trees::BlockNumber;
 use report::{Extents, Report};
 use source::Source;
 use std::path::PathBuf;
@@ -27,6 +28,10 @@ pub struct Args {
     /// extents of the lost cluster that are in its `data_dir`
     #[arg(long, value_name = "SERVER.TOML", conflicts_with = "data")]
     config: Option<PathBuf>,
+    /// The chain ends as it was when this block was committed, which a followed backup must cover.
+    /// Later revocations are kept [default: all there is]
+    #[arg(long, value_name = "N")]
+    block: Option<u64>,
 }
 
 impl Args {
@@ -42,7 +47,7 @@ impl Args {
             .ok()
             .filter(|dir| Holder::exists(&dir.join(EXTENTS)) && !Store::exists(dir));
         let others = self.from.iter().filter(|dir| own.is_none() || dir.canonicalize().ok() != own);
-        let sources = others.map(|dir| Source::claim(dir)).collect::<Result<Vec<_>>>()?;
+        let sources = Source::claim_all(others)?;
         let absolute = |dir: &PathBuf| Ok(dir.canonicalize()?.display().to_string());
         let from = self.from.iter().map(absolute).collect::<Result<Vec<_>>>()?.join(", ");
         let (data, name) = (target.dir.clone(), target.dir.display().to_string());
@@ -61,7 +66,7 @@ impl Args {
         let clear = if kept.is_some() { Claim::clear_around_extents } else { Claim::clear };
         // Another backup may have taken the path since a restore from it was cut short.
         clear(&claim)?;
-        let restored = restore(&sources, &target, &claim, kept).await;
+        let restored = restore(&sources, self.block.map(BlockNumber), &target, &claim, kept).await;
         if restored.is_err() {
             clear(&claim)?;
         }
@@ -75,12 +80,13 @@ impl Args {
 
 async fn restore(
     sources: &[Source],
+    block: Option<BlockNumber>,
     target: &Target,
     claim: &Claim,
     kept: Option<Holder>,
 ) -> Result<Report> {
     let scratch = claim.scratch()?;
-    let mut donors = Donors::open(sources, kept.as_ref(), scratch.path())?;
+    let mut donors = Donors::open(sources, block, kept.as_ref(), scratch.path())?;
     let keeps_holders = donors.is_on_holders && target.has_holders();
     let passing = match (&kept, target.holder()) {
         (None, _) => None,
@@ -116,5 +122,11 @@ async fn restore(
         None => Extents::None,
     };
     let chain = target.has_chain().then(|| donors.chain.clone());
-    Ok(Report { chain, renumbered: donors.renumbered, keeps_holders, extents })
+    Ok(Report {
+        chain,
+        renumbered: donors.renumbered,
+        is_cut: block.is_some(),
+        keeps_holders,
+        extents,
+    })
 }

@@ -11,6 +11,8 @@ pub struct Report {
     /// `None` for a server that only holds.
     pub chain: Option<ChainSummary>,
     pub renumbered: Option<Renumbered>,
+    /// Whether the operator has named the last block.
+    pub is_cut: bool,
     pub keeps_holders: bool,
     pub extents: Extents,
 }
@@ -39,6 +41,12 @@ impl Report {
                  `copies` until `admin set` changes that. Restore each holder, and let clients in \
                  once no extent is unreadable.",
             )?;
+        }
+        if self.is_cut {
+            return output::line(
+                "Later blocks, rewinds and finalizations are left out. Every revocation that --from \
+                 has is kept.",
+            );
         }
         tell_doubts(chain, self.renumbered)
     }

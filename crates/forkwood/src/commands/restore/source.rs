@@ -1,9 +1,11 @@
 //! A directory that is restored from.
 
-use crate::stopped::upgraded;
+use crate::{
+    shares,
+    stopped::{reading, upgraded},
+};
 use anyhow::{Context, Result};
-use forkwood_disk::Disk;
-use forkwood_store::{Claim, Contents, EXTENTS, Floor, Holder, Options, Store};
+use forkwood_store::{Claim, Contents, EXTENTS, Holder, Options, Store};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,12 +16,19 @@ pub struct Source {
     _claim: Arc<Claim>,
 }
 
-fn reading() -> Options {
-    Options { disk: Disk::read_only(), floor: Some(Floor::default()), ..Options::default() }
-}
-
 impl Source {
-    pub fn claim(dir: &Path) -> Result<Self> {
+    /// A backup in shares is one source for each, and must have them all.
+    pub fn claim_all<'a>(dirs: impl Iterator<Item = &'a PathBuf>) -> Result<Vec<Self>> {
+        let dirs = dirs.map(|dir| shares::in_or_itself(dir)).collect::<Result<Vec<_>>>()?.concat();
+        let sources = dirs.iter().map(|dir| Self::claim(dir)).collect::<Result<Vec<_>>>()?;
+        shares::check_are_all(&dirs).map(|()| sources)
+    }
+
+    pub fn is_a_share(&self) -> bool {
+        shares::is_one(&self.dir)
+    }
+
+    fn claim(dir: &Path) -> Result<Self> {
         let mut reading = reading();
         let checked = reading.claim(dir).and_then(|claim| {
             let found = claim.inspect()?;

@@ -1,0 +1,145 @@
+//! Keeping a complete backup current, by adding the voters' log to it.
+
+use super::board;
+use super::servers::{REPORT_PERIOD, ask_voter, check_is_of_this_release, tell_voters, voters};
+use crate::{output, shares::Manifest, signals, stopped::reading};
+use anyhow::{Context, Result, bail, ensure};
+use forkwood_client::Client;
+use forkwood_replica::backup::{BackupLog, BackupRequest, Batch};
+use forkwood_store::Store;
+use forkwood_trees::{Code, Error};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::{Duration, Instant};
+use tokio::task::block_in_place;
+
+/// A silent voter is given up soon. While all fail they get longer, in case the link is slow.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a silent voter is waited for, once all that answer refuse. Its log may reach back.
+const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A lag that is worth a line.
+const LONG_LAG: Duration = Duration::from_secs(10);
+
+/// Runs until it is stopped, or can no longer catch up. `dir` has the store of the backup `name`.
+pub async fn follow(client: &Client, dir: &Path, name: &str) -> Result<()> {
+    // Other readers stay welcome, and a server cannot start there.
+    let mut reading = reading();
+    let claim = reading.claim(dir)?;
+    let (found, shown) = (claim.inspect()?, dir.display());
+    found.check_has_store()?;
+    ensure!(!found.is_a_servers(), "{shown} belongs to a server, and is no backup");
+    ensure!(!Store::needs_upgrade(dir), "{shown} is of an earlier release; begin a new backup");
+    let (store, manifest) = (Store::open_as_donor(dir, reading)?, Manifest::read(dir)?);
+    ensure!(
+        manifest.is_some() || Store::have_every_leaf(std::slice::from_ref(&store)),
+        "{shown} lacks the leaves, and is no backup"
+    );
+    let stamp = store.stamp();
+    drop(store);
+    for (_, status) in client.status().await {
+        status.iter().try_for_each(|status| check_is_of_this_release(&status.version))?;
+    }
+    let log = BackupLog::open(dir, &stamp, &client.cluster_name().await?)?;
+    if let Some(manifest) = &manifest {
+        board::say_is_complete(client, name, manifest).await;
+    }
+
+    let follower = Follower { client, dir, current_at: None.into() };
+    tokio::select! {
+        () = signals::stop_request()? => {}
+        failed = follower.append_all(log) => {
+            return failed.with_context(|| format!("{shown} is no longer kept current, and keeps what it has"));
+        }
+        never = follower.report(name) => never,
+    }
+    let current_at = *follower.current_at.lock();
+    let lag =
+        current_at.with_context(|| format!("interrupted before {shown} had caught up"))?.elapsed();
+    output::line(format_args!("{shown} has all that was acknowledged until {lag:.1?} ago."))
+}
+
+struct Follower<'a> {
+    client: &'a Client,
+    dir: &'a Path,
+    /// All that was acknowledged before this moment is durable in the backup.
+    current_at: Mutex<Option<Instant>>,
+}
+
+impl Follower<'_> {
+    async fn append_all(&self, mut log: BackupLog) -> Result<()> {
+        let mut turn = usize::from(rand::random::<u16>());
+        loop {
+            let (batch, asked_at) = self.next_batch(&log.request(), &mut turn).await?;
+            block_in_place(|| log.append(&batch).and_then(|()| log.check_is_in_place()))?;
+            if batch.is_current {
+                let before = self.current_at.lock().replace(asked_at);
+                if before.is_none_or(|at| at.elapsed() > LONG_LAG) {
+                    // A reader that has gone is no reason to let the backup fall behind.
+                    let _ = output::line(format_args!("{} is current.", self.dir.display()));
+                }
+            }
+        }
+    }
+
+    /// Stays with one voter while that has news or hears the leader, and otherwise asks them in turn.
+    async fn next_batch(
+        &self,
+        request: &BackupRequest,
+        turn: &mut usize,
+    ) -> Result<(Batch, Instant)> {
+        let (began, mut timeout) = (Instant::now(), FIRST_TIMEOUT);
+        let (mut failures, mut has_warned) = (BTreeMap::new(), false);
+        loop {
+            let voters = voters(self.client);
+            for _ in 0..voters.len() {
+                let (voter, asked_at) = (voters[*turn % voters.len()], Instant::now());
+                let failure = match ask_voter::<Batch>(self.client, voter, request, timeout).await {
+                    Ok(batch) if batch.is_current || !batch.is_empty() => {
+                        return Ok((batch, asked_at));
+                    }
+                    Ok(_) => Code::Unavailable.because("it hears no leader"),
+                    Err(error) => error,
+                };
+                failures.insert(voter, failure);
+                *turn += 1;
+            }
+            let each = failures.iter().map(|(id, error)| format!("server {id}: {}", error.message));
+            let why = Vec::from_iter(each).join("; ");
+            let refusals = failures.values().filter(|it| is_for_good(it)).count();
+            if refusals > 0 && (refusals == voters.len() || began.elapsed() > PATIENCE) {
+                match failures.values().any(|error| error.code == Code::BlockPruned) {
+                    true => bail!(
+                        "it can no longer catch up ({why}). Begin a new backup; `log_keep_bytes` \
+                         sets how long one may pause"
+                    ),
+                    false => bail!("the voters refuse it ({why})"),
+                }
+            }
+            if began.elapsed() > LONG_LAG && !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!("the backup is falling behind, and goes on trying ({why})");
+            }
+            failures.clear();
+            timeout = LONGEST_TIMEOUT.min(FIRST_TIMEOUT.max(began.elapsed()));
+            let _the_known_ones_will_do = self.client.refresh_servers().await;
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn report<T>(&self, name: &str) -> T {
+        loop {
+            let current_at = *self.current_at.lock();
+            if let Some(lag) = current_at.map(|at| at.elapsed()) {
+                tell_voters::<()>(self.client, &BackupRequest::Lag { name: name.into(), lag })
+                    .await;
+            }
+            tokio::time::sleep(REPORT_PERIOD).await;
+        }
+    }
+}
+
+fn is_for_good(error: &Error) -> bool {
+    matches!(error.code, Code::BlockPruned | Code::PermissionDenied | Code::InvalidArgument)
+}

@@ -1,0 +1,238 @@
+//! A backup that follows the log is restored at any of its blocks, or says what it lacks.
+
+use crate::restoring_holders::{found_and_serve, init, mv, restore};
+use crate::spread::answers;
+use crate::support::{CLUSTER, Shell, eventually, free_addresses, http_get};
+use forkwood_cluster::layout::Layout;
+use serde_json::{Value, json};
+use std::process::Child;
+use std::time::Duration;
+
+pub const NEW: &str = "--cluster new/client.toml";
+
+/// A command that is killed when this is dropped.
+pub struct Running(pub Child);
+
+impl Running {
+    pub fn start(shell: &Shell, line: &str) -> Self {
+        Self(shell.command(line).spawn().unwrap())
+    }
+
+    /// Whether it succeeded, and all that it printed.
+    pub fn end(&mut self) -> (bool, String) {
+        eventually("the command ends", || self.0.try_wait().unwrap().is_some());
+        let out = std::io::read_to_string(self.0.stdout.take().unwrap()).unwrap();
+        let errors = std::io::read_to_string(self.0.stderr.take().unwrap()).unwrap();
+        (self.0.wait().unwrap().success(), out + &errors)
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _it_may_have_ended = self.0.kill();
+        self.0.wait().unwrap();
+    }
+}
+
+/// Runs a command for a random time of up to `most_ms`.
+pub fn kill_at_random(shell: &Shell, line: &str, most_ms: u64) {
+    let _killed = Running::start(shell, line);
+    std::thread::sleep(Duration::from_millis(rand::random_range(0..most_ms)));
+}
+
+#[track_caller]
+pub fn until_covered(shell: &Shell, dir: &str, block: u64) {
+    let verdict = || shell.output(&format!("verify --data {dir}"), b"").stdout;
+    let covered = [format!(" to {block}. Only"), format!("covers block {block}. Only")];
+    eventually("the backup has the block", || {
+        let verdict = String::from_utf8(verdict()).unwrap();
+        covered.iter().any(|words| verdict.contains(words))
+    });
+}
+
+fn follow() -> String {
+    format!("backup {CLUSTER} --to b --follow")
+}
+
+fn status(shell: &Shell) -> Value {
+    shell.json(&format!("status {CLUSTER} --json"))
+}
+
+fn lag_s(shell: &Shell) -> Option<f64> {
+    let metrics = http_get(status(shell)["servers"][0]["monitor"].as_str()?, "/metrics");
+    let series = "forkwood_backup_lag_seconds{backup=\"b\"} ";
+    metrics.lines().find_map(|line| line.strip_prefix(series)?.parse().ok())
+}
+
+#[test]
+fn it_is_restored_at_any_block_after_its_own_kills_a_reorg_and_the_loss_of_leaders() {
+    let shell = Shell::with_cluster("--leaves 30000 --history-blocks 4");
+    let mut expected = std::collections::BTreeMap::new();
+    let mut commit = |blocks: std::ops::RangeInclusive<u64>| {
+        shell.commit_blocks(CLUSTER, blocks.clone());
+        expected.insert(*blocks.end(), answers(&shell, CLUSTER));
+    };
+    commit(1..=3);
+    (0..4).for_each(|_| kill_at_random(&shell, &follow(), 400));
+    let mut follower = Running::start(&shell, &follow());
+    until_covered(&shell, "b", 3);
+    shell.fails(&follow(), &["another command"]);
+    commit(4..=9);
+    shell.ok(&format!("rewind --to 7 --yes {CLUSTER}"));
+    commit(10..=11);
+    for blocks in [12..=13, 14..=15] {
+        let leader = status(&shell)["leader"].as_u64().unwrap();
+        shell.kill(&format!("c/node-{leader}/pid"));
+        commit(blocks.clone());
+        until_covered(&shell, "b", *blocks.end());
+        shell.ok("cluster up --dir c");
+    }
+    drop(follower);
+    std::thread::scope(|scope| {
+        let commits = scope.spawn(|| commit(16..=40));
+        while !commits.is_finished() {
+            kill_at_random(&shell, &follow(), 300);
+        }
+    });
+    follower = Running::start(&shell, &follow());
+    until_covered(&shell, "b", 40);
+
+    // Block 9 was dropped later, and has left the window since.
+    for (block, expected) in &expected {
+        let line = format!("restore --from b --block {block} --data at-{block}");
+        kill_at_random(&shell, &line, 300);
+        let at = shell.path(format!("at-{block}"));
+        if !at.join("chain").exists() || at.join("unfinished-restore").exists() {
+            assert!(shell.ok(&line).contains(&format!("up to block {block} ")));
+        }
+        assert_eq!(&answers(&shell, &format!("--data at-{block}")), expected, "{block}");
+    }
+    shell.ok("verify --data at-9");
+    assert!(shell.ok("restore --from b --data all").contains("Blocks from 41 on may be missing"));
+    for block in [2, 41] {
+        shell.fails(&format!("restore --from b --block {block} --data d"), &["blocks 3 to 40"]);
+        assert!(!shell.path("d").exists());
+    }
+
+    eventually("the lag is short", || lag_s(&shell).is_some_and(|lag| lag < 10.0));
+    shell.sh(".", &format!("kill {}", follower.0.id()));
+    let (is_fine, said) = follower.end();
+    assert!(is_fine && said.contains("has all that was acknowledged"), "{said}");
+    let before = lag_s(&shell).unwrap();
+    eventually("the lag of a stopped backup grows", || lag_s(&shell).unwrap() > before + 2.0);
+}
+
+#[test]
+fn a_spread_cluster_is_restored_onto_other_holders_with_its_later_revocations() {
+    let shell = Shell::with_cluster("--voters 1 --holders 3 --leaves 60000 --history-blocks 4");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    let _follower = Running::start(&shell, &follow());
+    shell.commit_blocks(CLUSTER, 9..=24);
+    let expected = answers(&shell, CLUSTER);
+    shell.ok("issue client bob --role committer --dir c --out bob");
+    shell.commit_blocks(CLUSTER, 25..=26);
+    shell.ok(&format!("admin revoke bob {CLUSTER}"));
+    shell.commit_blocks(CLUSTER, 27..=27);
+    until_covered(&shell, "b", 27);
+
+    init(&shell, "new", 1, 2, "--copies 1 --extent-level 13 --keep-authority c");
+    let ids = Layout::new(&shell.path("new")).unwrap().server_ids().unwrap();
+    let ids = ids[0].0..=ids[2].0;
+    for id in ids.clone() {
+        shell.ok(&format!("{} --block 24", restore("b", "new", id)));
+        assert!(!shell.path(format!("new/node-{id}/data/base/part-1")).exists());
+    }
+    assert!(shell.path(format!("new/node-{}/data/layers/10", ids.start())).exists());
+    let _servers = found_and_serve(&shell, "new", ids);
+    assert_eq!(answers(&shell, NEW), expected);
+    let revoked = &shell.json(&format!("status {NEW} --json"))["servers"][0]["revoked"];
+    assert!(revoked.as_array().unwrap().contains(&json!("bob")), "{revoked}");
+    shell.commit_blocks(NEW, 25..=34);
+
+    // The layers of this many blocks are larger than the base, which is then copied instead.
+    shell.commit_blocks(CLUSTER, 28..=220);
+    until_covered(&shell, "b", 220);
+    init(&shell, "later", 1, 1, "--copies 1");
+    (1..=2).for_each(|id| _ = shell.ok(&restore("b", "later", id)));
+    assert!(!shell.path("later/node-1/data/layers/100").exists());
+    let _servers = found_and_serve(&shell, "later", 1..=2);
+    assert_eq!(answers(&shell, "--cluster later/client.toml"), answers(&shell, CLUSTER));
+}
+
+#[test]
+fn a_missing_or_damaged_stretch_is_refused_and_named() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    shell.ok("cluster up --dir other --voters 1");
+    // Each follower goes on in a segment that is begun for it, as a full one would have it.
+    let segment = |first: u64| format!("backup-log/{first:020}");
+    let mut firsts = Vec::new();
+    for blocks in [1..=3, 4..=6, 7..=9] {
+        let first = status(&shell)["servers"][0]["applied_entries"].as_u64().unwrap();
+        if !firsts.is_empty() {
+            let path = shell.path("b").join(segment(first));
+            forkwood_disk::Journal::open(&<_>::default(), &path, *b"FWBAKLOG", 1).unwrap();
+        }
+        let _follower = Running::start(&shell, &follow());
+        shell.commit_blocks(CLUSTER, blocks.clone());
+        until_covered(&shell, "b", *blocks.end());
+        firsts.push(shell.read("b/followed").parse().unwrap());
+    }
+    let refused = |name: &str, harm: &str, words: &[&str]| {
+        forkwood_cluster::local::copy_tree(&shell.path("b"), &shell.path(name)).unwrap();
+        shell.sh(name, harm);
+        shell.fails(&format!("verify --data {name}"), words);
+        shell.fails(&format!("restore --from {name} --block 2 --data d"), words);
+        assert!(!shell.path("d").exists());
+    };
+    let [one, two, three] = [0, 1, 2].map(|at| segment(firsts[at]));
+    refused("start", &format!("rm {one}"), &["after its copy of the state and before block 4"]);
+    refused("middle", &format!("rm {two}"), &["after block 3 and before block 7"]);
+    refused("end", &format!("rm {three}"), &["after block 6", "is missing"]);
+    refused("no-log", "rm -r backup-log", &["after its copy", "is missing"]);
+    refused("cut", &format!("truncate -s -9 {three}"), &["after block 6", "damaged"]);
+    refused("swapped", &format!("cp {one} {two}"), &["after block 3 and before block 7"]);
+    let flip = format!("printf 'xy' | dd of={two} bs=1 seek=900 conv=notrunc status=none");
+    refused("flipped", &flip, &["after block 3 and before block 7", "damaged", &two]);
+    for name in ["end", "no-log", "cut"] {
+        shell.fails(&format!("backup {CLUSTER} --to {name} --follow"), &["Begin a new backup"]);
+    }
+    // The way on that the refusal gives.
+    shell.sh("flipped", &format!("rm followed {two} {three}"));
+    assert!(shell.ok("restore --from flipped --data d").contains("up to block 3 "));
+
+    shell.fails("backup --cluster other/client.toml --to b --follow", &["is of the cluster"]);
+    shell.ok("cluster down --dir other");
+    shell.fails(&format!("backup {CLUSTER} --to other/node-1/data --follow"), &["a server"]);
+    shell.ok_with("run --data embedded", b"");
+    shell.fails(&format!("backup {CLUSTER} --to embedded --follow"), &["no backup"]);
+    assert!(!shell.path("embedded/backup-log").exists());
+    shell.ok(&format!("init --dir new --voters {}", free_addresses::<1>()[0]));
+    mv(&shell, "b", "new/node-1/data");
+    shell.fails("found --config new/node-1/server.toml", &["forkwood restore"]);
+}
+
+#[test]
+fn one_that_cannot_catch_up_says_so_and_keeps_what_it_has() {
+    let shell = Shell::with_cluster("--voters 1 --history-blocks 4");
+    shell.ok("cluster down --dir c");
+    let config = "c/node-1/server.toml";
+    shell.write(config, format!("log_keep_bytes = 4096\n{}", shell.read(config)));
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    let follower = Running::start(&shell, &follow());
+    until_covered(&shell, "b", 2);
+    shell.commit_blocks(CLUSTER, 3..=3);
+    until_covered(&shell, "b", 3);
+    drop(follower);
+
+    let server = || status(&shell)["servers"][0].take();
+    let (needed, mut next) = (server()["applied_entries"].as_u64().unwrap(), 4..);
+    eventually("the log is purged", || {
+        next.next().inspect(|&block| shell.commit_blocks(CLUSTER, block..=block));
+        server()["counters"]["purged_entries"].as_u64() > Some(needed + 1)
+    });
+    shell.fails(&follow(), &["can no longer catch up", "keeps what it has"]);
+    assert!(shell.ok("restore --from b --data d").contains("up to block 3 "));
+}
