@@ -129,6 +129,16 @@ test('a view at a header takes calls in order before its fork is open', async ()
   assert.notDeepEqual(roots, tip.trees);
 });
 
+test('a list that is loaded behind a seal, before the fork is open, undoes no write', async () => {
+  const [slot, spent] = new Random('early seal').fields(2) as [Buffer, Buffer];
+  await using view = ExecutorView.at(client, await client.tip());
+  view.put('public_data', slot, field(7));
+  view.insert('nullifiers', spent);
+  await Promise.all([view.seal(), view.load({ public_data: [slot], nullifiers: [spent] })]);
+  const values = await Promise.all([view.get('public_data', slot), view.get('nullifiers', spent)]);
+  assert.deepEqual([values, view.fetches.keys], [[field(7), field(0)], 2]);
+});
+
 test('a view at a false header gives no roots and makes no block', async () => {
   const tip = await client.tip();
   assert.throws(() => ExecutorView.at(client, { ...tip, trees: {} }), { code: 'invalid_argument' });

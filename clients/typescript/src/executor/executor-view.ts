@@ -46,7 +46,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   /** Each seal replaces it, and reads that were called before go on with the old one. */
   #base: Base;
   readonly #writer: Writer;
-  /** Where key lists are loaded from while the fork is opening. */
+  /** Where key lists are loaded from while the fork is opening, unless a seal has left that block. */
   #untilOpen: View | undefined;
   /** Until the next seal, a digest is likely to do for the items, so none is sent ahead. */
   #holdsItemsBack = false;
@@ -157,6 +157,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     );
     const cache = this.#base.cache.moveOnto(this.overlay.values);
     this.#base = new Base(this.genesis, state, cache, this.#base.fetches);
+    this.#untilOpen = undefined;
     this.overlay.values.clear();
     this.#holdsItemsBack = false;
     return sealed;
