@@ -3,7 +3,7 @@
 //! The record keeps the writes themselves, so a rebuild does not depend on the publication.
 
 use super::ReplayableFork;
-use forkwood_trees::{Answer, ForkHasher, Op, Result, Write};
+use forkwood_trees::{Answer, Code, ForkHasher, Op, Read, Result, Write};
 use std::ops::Range;
 
 /// Fewer items are sent sooner than a match that misses is answered.
@@ -29,7 +29,31 @@ impl Matching {
     }
 }
 
+/// Turns the answers of the reads that stood in for matches into misses.
+pub(super) fn missed_at(
+    places: Vec<usize>,
+    mut answers: Vec<Result<Answer>>,
+) -> Vec<Result<Answer>> {
+    for at in places {
+        if answers[at].is_ok() {
+            let why = "a fork that can be rebuilt needs the writes, so send those";
+            answers[at] = Err(Code::InvalidArgument.because(why));
+        }
+    }
+    answers
+}
+
 impl ReplayableFork {
+    /// Replaces each of the caller's own matches by a read, and gives their places.
+    pub(super) fn set_matches_aside(&mut self, ops: &mut [Op]) -> Vec<usize> {
+        let places = Vec::from_iter((0..ops.len()).filter(|&at| matches!(ops[at], Op::Match(_))));
+        places.iter().for_each(|&at| ops[at] = Read::Sizes.into());
+        if !places.is_empty() && self.client.cluster.dialer.config.digests {
+            self.expect_published();
+        }
+        places
+    }
+
     /// Until the next seal, its writes are likely to be those of a published block.
     pub(crate) fn expect_published(&mut self) {
         let base = self.record.parent.as_ref().map_or(&self.base.trees, |parent| &parent.trees);

@@ -121,8 +121,12 @@ impl ReplayableFork {
 
     /// Like [`Fork::submit`]. If the future of a change is dropped, the fork is lost until its
     /// caller asks for a [`rebuild`](Self::rebuild), which leaves that change out.
-    pub fn submit(&mut self, ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send {
-        self.submit_unless_sent(ops, None)
+    ///
+    /// An [`Op::Match`] always misses, since a rebuild needs the writes. Until its next seal the
+    /// fork then names long runs of writes by their digests itself.
+    pub fn submit(&mut self, mut ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send {
+        let matches = self.set_matches_aside(&mut ops);
+        self.submit_unless_sent(ops, None).map(|answers| matching::missed_at(matches, answers))
     }
 
     /// Sends the ops of a later call now. Make those calls in the same order, with no other between

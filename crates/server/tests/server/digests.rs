@@ -1,7 +1,7 @@
 //! Naming writes by their digests saves uploads, and changes no answer.
 
 use crate::support::*;
-use forkwood_client::{Client, ExecutorView, Fork, KeyList};
+use forkwood_client::{Client, ExecutorView, Fork, KeyList, ReplayableFork};
 use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::*;
 use std::ops::Range;
@@ -166,4 +166,30 @@ async fn a_view_that_has_matched_is_rebuilt_without_the_publication() {
     execute(&view, 500..1000);
     assert_eq!(view.commit(Vec::new()).await.unwrap().trees, roots);
     assert_eq!(view.rebuilds(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replayable_fork_asks_for_the_writes_of_a_match_and_so_can_be_rebuilt() {
+    let mut cluster = Cluster::of(1).await;
+    let (client, block) = (cluster.admin().await, notes(1..5000));
+    let builder = client.fork(None).await.unwrap();
+    builder.write(block.clone()).await.unwrap();
+    builder.publish().await.unwrap();
+    let roots = builder.roots().await.unwrap();
+
+    let mut fork = ReplayableFork::open(&client, None).await.unwrap();
+    let named = ForkHasher::new(client.genesis(), &fork.base().trees).match_for([&block]).unwrap();
+    let before = cluster.proxy(1).uploaded_bytes();
+    // As the protocol asks of every caller.
+    if let Err(miss) = fork.submit(vec![named]).await.remove(0) {
+        assert_eq!(miss.code, Code::InvalidArgument);
+        fork.submit(vec![block.into()]).await.remove(0).unwrap();
+    }
+    assert!(cluster.proxy(1).uploaded_bytes() - before < 10_000);
+
+    cluster.stop(1).await;
+    cluster.start(1);
+    until(async || client.tip().await.is_ok()).await;
+    fork.rebuild().await.unwrap();
+    assert_eq!(fork.commit(Vec::new()).await.unwrap().trees, roots);
 }
