@@ -2,6 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { forkwood, LocalCluster, until } from './support/cluster.js';
 import { Network } from './support/proxy.js';
 
@@ -43,4 +44,23 @@ test('without a majority a call waits at one server only', async () => {
   ]);
   // To wait at each takes at least 45 s.
   assert.ok(performance.now() - startedMs < 40_000);
+});
+
+test('a client whose first server is cut off learns of new servers from the others', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1', '--followers', '1');
+  await using peers = await Network.before(cluster);
+  const [first, second] = Object.values(peers.via);
+  await cluster.configure([1, 2], { dial: { 1: first, 2: second } });
+  await using client = await cluster.connect({ prefer: Object.keys(peers.via)[1] });
+  peers.down = true;
+  peers.cut();
+  await until(async () => !(await client.status(2)).ready);
+  await forkwood('cluster', 'add', '--dir', cluster.dir);
+  // While it follows the tip, it asks every 2 s.
+  const tips = client.watchTip();
+  await tips.next();
+  await until(() => client.servers.length === 3);
+  await sleep(5000);
+  assert.equal(client.servers.length, 3);
+  await tips.return();
 });

@@ -2,7 +2,7 @@
 
 use crate::{
     Client,
-    client::SHORT_LIST_LIFE,
+    client::{Freshness, SHORT_LIST_LIFE},
     connection::Failure,
     proto,
     servers::{Link, Purpose},
@@ -103,7 +103,8 @@ impl Client {
     async fn seek_archives(&self) {
         let mut sought = self.cluster.sought_archives.lock().await;
         if sought.is_none_or(|at| at.elapsed() > SHORT_LIST_LIFE) {
-            let _keeps_the_old_list = self.refresh_servers_within(Duration::ZERO).await;
+            let _keeps_the_old_list =
+                self.refresh_servers_within(Duration::ZERO, Freshness::InTouch).await;
             *sought = Some(Instant::now());
         }
     }

@@ -77,7 +77,8 @@ impl Client {
     pub async fn connect(config: &ClientConfig) -> Result<Self> {
         config.validate()?;
         let dialer = Dialer::new(config)?;
-        let described = describe(seeds(&dialer), Duration::from_millis(config.retry_ms)).await?;
+        let timeout = Duration::from_millis(config.retry_ms);
+        let described = describe(seeds(&dialer), timeout, Freshness::Any).await?;
         let is_partial = described.offered_cores.len() < described.servers.len();
         let list_life = if is_partial { SHORT_LIST_LIFE } else { SERVER_LIST_LIFE };
         dialer.cluster.get_or_init(|| wire::cluster_header(&described.cluster_id));
@@ -117,18 +118,23 @@ impl Client {
         self.cluster.links.read().iter().map(|link| link.server.clone()).collect()
     }
 
-    /// Learns of servers that have joined or left. A client in use does this now and then.
+    /// Learns of the servers that have joined or left before this call, or while there is no leader,
+    /// of those that some server knows of. A client in use also looks by itself now and then.
     pub async fn refresh_servers(&self) -> Result<Vec<Server>> {
-        self.refresh_servers_within(Duration::from_millis(self.cluster.dialer.config.retry_ms))
-            .await
+        let timeout = Duration::from_millis(self.cluster.dialer.config.retry_ms);
+        self.refresh_servers_within(timeout, Freshness::Current).await
     }
 
-    pub(crate) async fn refresh_servers_within(&self, timeout: Duration) -> Result<Vec<Server>> {
-        let described = match describe(self.known_links(), Duration::ZERO).await {
+    pub(crate) async fn refresh_servers_within(
+        &self,
+        timeout: Duration,
+        freshness: Freshness,
+    ) -> Result<Vec<Server>> {
+        let described = match describe(self.known_links(), Duration::ZERO, freshness).await {
             // Every server may have been replaced, and a configured name lead to a new one.
             Err(_) if self.only.is_none() => {
                 let (dialer, known) = (&self.cluster.dialer, self.known_links());
-                describe([seeds(dialer), known].concat(), timeout).await?
+                describe([seeds(dialer), known].concat(), timeout, freshness).await?
             }
             described => described?,
         };
@@ -193,7 +199,9 @@ impl Client {
         if age.0.elapsed() > age.1.min(life) {
             *age = (Instant::now(), SERVER_LIST_LIFE);
             let client = self.on_any();
-            tokio::spawn(async move { client.refresh_servers_within(Duration::ZERO).await });
+            tokio::spawn(async move {
+                client.refresh_servers_within(Duration::ZERO, Freshness::InTouch).await
+            });
         }
     }
 
@@ -305,8 +313,29 @@ fn seeds(dialer: &Arc<Dialer>) -> Vec<Arc<Link>> {
     dialer.config.servers.iter().map(link).collect()
 }
 
-async fn describe(links: Vec<Arc<Link>>, timeout: Duration) -> Result<proto::Description> {
-    let ask = |turn| unary(turn, "Describe", &proto::Empty {});
+/// What a server must know for its list to be taken. If none does, any list is.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Freshness {
+    /// An operator must get through an outage without detours.
+    Any,
+    /// It has not been behind or cut off for long.
+    InTouch,
+    /// It has every change from before the call, which costs a round to the leader.
+    Current,
+}
+
+async fn describe(
+    links: Vec<Arc<Link>>,
+    timeout: Duration,
+    freshness: Freshness,
+) -> Result<proto::Description> {
+    let ask = async |turn: Turn| {
+        let turn = if freshness == Freshness::Any { turn.at_any_lag() } else { turn };
+        if freshness == Freshness::Current && turn.may_be_sent_on() {
+            unary::<proto::Header>(turn.clone(), "Tip", &proto::Empty {}).await?;
+        }
+        unary(turn, "Describe", &proto::Empty {}).await
+    };
     let described = first_answer(|_| links.clone(), Purpose::Call, timeout, ask).await;
     described.map_err(|failed| failed.error)
 }

@@ -6,6 +6,7 @@
 
 use crate::{
     Client,
+    client::Freshness,
     connection::Failure,
     rules::{FailureKind, Retry},
     servers::{Link, Purpose},
@@ -48,7 +49,8 @@ impl Client {
                 settled => return settled,
             }
             // Its home may have joined since the list was fetched.
-            let _keeps_the_old_list = self.refresh_servers_within(Duration::ZERO).await;
+            let _keeps_the_old_list =
+                self.refresh_servers_within(Duration::ZERO, Freshness::InTouch).await;
             homes = self.homes_of(id);
         }
         for home in homes {

@@ -43,6 +43,14 @@ impl Turn {
         Self { max_lag_ms, ..Self::patient(link) }
     }
 
+    pub fn at_any_lag(self) -> Self {
+        Self { max_lag_ms: None, ..self }
+    }
+
+    pub fn may_be_sent_on(&self) -> bool {
+        self.max_lag_ms.is_some()
+    }
+
     pub async fn connection(&self) -> Result<Connection, Failure> {
         Ok(self.link.connection(self.dial_timeout_factor).await?.with_max_lag(self.max_lag_ms))
     }
@@ -50,9 +58,7 @@ impl Turn {
     /// Penalises the server as the rules say, and gives the kind of failure that they know it as.
     pub fn failed(&self, failure: &Failure) -> FailureKind {
         let kind = match failure.kind() {
-            FailureKind::Refused(Code::Unavailable) if self.max_lag_ms.is_some() => {
-                FailureKind::SentOn
-            }
+            FailureKind::Refused(Code::Unavailable) if self.may_be_sent_on() => FailureKind::SentOn,
             kind => kind,
         };
         self.link.health.penalise(kind.rule().penalise);

@@ -115,6 +115,7 @@ impl Service {
 #[tonic::async_trait]
 impl Forkwood for Service {
     async fn describe(&self, request: Request<Empty>) -> Reply<proto::Description> {
+        self.0.check_lag(max_lag(&request)).map_err(to_status)?;
         let store = self.0.replica.store().map_err(to_status)?;
         let genesis = SharedField { number: GENESIS_FIELD, value: store.genesis_toml().await };
         let server = |Member { id, address, role }| proto::Server {

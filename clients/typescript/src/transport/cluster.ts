@@ -102,7 +102,10 @@ export class Cluster {
   /** Learns the servers from any one of them, or else from the configured addresses. */
   async describe(timeoutMs = this.settings.retryMs): Promise<proto.Description> {
     this.#list = { askedMs: performance.now(), lifeMs: SERVER_LIST_LIFE_MS };
-    const ask = (link: Link) => link.unary('Describe', [], proto.Description);
+    // A known server that is cut off sends the call on. A seed does not, or an outage would delay
+    // every start.
+    const ask = (link: Link, maxLagMs?: number) =>
+      link.unary('Describe', [], proto.Description, link.server.id ? maxLagMs : undefined);
     const askSeeds = async () => {
       const seed = (address: string) =>
         new Link({ id: 0, address, voter: false }, this.settings, this.#facts);

@@ -121,3 +121,15 @@ async fn a_commit_on_a_server_that_is_cut_off_gets_its_verdict_from_the_others()
     rig.discard();
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_list_of_servers_is_not_taken_from_one_that_is_cut_off() -> Result<()> {
+    let rig = rig_with_clients_on(&[ServerId(4)]).await?;
+    let client = rig.probe.client();
+    rig.network.partition(&[ServerId(4)]);
+    eventually(async || client.on(1).administer(AdminCommand::RemoveServer(4)).await).await?;
+    let listed = client.refresh_servers().await?;
+    assert_eq!(Vec::from_iter(listed.iter().map(|server| server.id)), [1, 2, 3]);
+    rig.discard();
+    Ok(())
+}
