@@ -54,7 +54,8 @@ pub(crate) async fn serve(
     // It pulls its slices and extents, so most of what it receives comes by what it dials.
     let traffic = replica_config.dialled_traffic.clone();
     if let Some(own) = &mut replica_config.holder {
-        own.process = status_source(config.clone(), limiter, traffic.clone(), monitor.address);
+        own.process =
+            status_source(config.clone(), limiter, traffic.clone(), gate.clone(), monitor.address);
     }
     let holder = Arc::new(HolderServer::start(replica_config).await?);
     // Until now it refused connections, so that readers turned to another copy at once.
@@ -75,6 +76,7 @@ fn status_source(
     config: ServerConfig,
     limiter: Arc<Limiter>,
     traffic: Arc<Traffic>,
+    gate: Option<Arc<Gate>>,
     monitor: SocketAddr,
 ) -> StatusSource {
     let memory = Memory::new(config.memory_bytes(), config.release_memory);
@@ -83,6 +85,7 @@ fn status_source(
         memory.measure();
         ServerStatus {
             cores,
+            revoked: gate.iter().flat_map(|gate| gate.revoked()).collect(),
             ..status::of_process(&config, &limiter, &memory, &traffic, started, monitor)
         }
     }))

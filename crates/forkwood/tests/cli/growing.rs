@@ -147,6 +147,8 @@ fn on_real_hosts_a_whole_base_stays_until_every_copy_is_there_and_holders_learn_
     shell.until_spread_over(2..=3);
     until_base_is_gone(&shell, 1);
     assert_true_to_a_whole_base(&shell, CLUSTER, 20);
+    let refusing = || shell.status().to_string().matches(r#""revoked":["thief"]"#).count();
+    eventually("every server refuses it", || refusing() == 3);
     for holder in ["c/node-2", "c/node-3"] {
         shell.sh(holder, "grep -q thief data/extents/holder");
     }
