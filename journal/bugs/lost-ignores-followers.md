@@ -14,4 +14,4 @@
 
 **Cost.** A silent follower delays the command by up to 1.5 s.
 
-**What stands.** With no such follower, a data directory from the last 10 s [passes for a sound one](../lost-voters.md#what-cannot-be-checked), even after a clean stop.
+**What stands.** With no such follower, a data directory from the last 10 s [passes for a sound one](../lost-voters.md#what-cannot-be-checked), even after a clean stop. `cli::lost_voters::a_data_directory_from_the_last_seconds_…` is expected to fail.

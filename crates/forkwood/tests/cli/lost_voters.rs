@@ -1,6 +1,7 @@
 //! `admin lost`, on real processes.
 
 use crate::support::{CLUSTER, Shell, eventually};
+use forkwood_cluster::local::copy_tree;
 use std::process::{Child, Command};
 
 /// Starts two of three voters, and waits until the status of each has these words.
@@ -105,4 +106,30 @@ fn the_command_is_refused_while_a_follower_has_blocks_that_the_voters_lack() {
 #[test]
 fn so_it_is_if_the_voters_have_forgotten_that_follower_too() {
     assert_a_follower_bars_the_command(true);
+}
+
+/// Voters 2 and 3 save block 2. Then 3 is lost, and 2 is put back to just before that block.
+#[test]
+#[should_panic = "a number was given twice"]
+fn a_data_directory_from_the_last_seconds_does_not_pass_for_a_sound_one() {
+    let shell = Shell::with_cluster("");
+    shell.commit_blocks(CLUSTER, 1..=1);
+    shell.ok("cluster down --dir c");
+    let (machine, snapshot) = (shell.path("c/node-2"), shell.path("snapshot"));
+    copy_tree(&machine, &snapshot).unwrap();
+    shell.ok("cluster up --dir c");
+    shell.kill("c/node-1/pid");
+    eventually("the others lead", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
+    shell.commit_blocks(CLUSTER, 2..=2);
+    (2..=3).for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
+    // With its voters file, which stays as it is for up to 10 s.
+    std::fs::remove_dir_all(&machine).unwrap();
+    std::fs::rename(snapshot, machine).unwrap();
+
+    let _servers = start_waiting(&shell, [1, 2], "[3] have not answered");
+    if shell.output(&format!("admin lost 3 {CLUSTER} --yes"), b"").status.success() {
+        shell.commit_blocks(CLUSTER, 3..=3);
+        let tip = shell.json(&format!("tip {CLUSTER} --json"));
+        assert_ne!(tip["block"], 2, "a number was given twice");
+    }
 }
