@@ -42,7 +42,7 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("slice_bytes", Counter, "slice_bytes", "Bytes received as its slices of blocks"),
     ("slices_refused", Counter, "slices_refused", "Slices that did not hash to their block's root"),
     ("fetched_extent_bytes", Counter, "fetched_extent_bytes", "Bytes received for extents that it takes"),
-    ("repairs", Counter, "repairs", "Repairs of damaged data from a peer"),
+    ("repairs", Counter, "repairs", "Damaged records, layers and indexes that were replaced"),
     ("peer_bytes_sent", Counter, "peer_sent_bytes", "Payload sent to other servers"),
     ("copied_bytes", Counter, "copied_bytes", "Payload received for copies of the state"),
     ("pruned_pins", Gauge, "pruned_pins", "Pruned blocks that forks still keep"),

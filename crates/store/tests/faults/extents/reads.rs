@@ -1,13 +1,20 @@
 //! Three copies, each on two holders, give right answers or errors whatever befalls one of them.
 
 use super::rounds::SHAPES;
-use super::{Site, extent};
+use super::{BARE, Site, extent, growing};
 use crate::history::{History, files, flip};
 use crate::keys::replace;
 use crate::net::eventually;
 use forkwood_trees::{Answer, Code, Field, Op, Result, ServerId, TreeId};
 use futures::future::{FutureExt, join_all, pending, ready};
 use std::sync::Arc;
+
+/// Some must be refused, or the fault was not met.
+fn assert_true_or_refused(answers: &[Result<Answer>], expected: &[Result<Answer>]) {
+    let refused = |it: &Result<Answer>| it.as_ref().is_err_and(|it| it.code == Code::Unavailable);
+    assert!(answers.iter().any(refused));
+    assert!(answers.iter().zip(expected).all(|(it, expected)| it == expected || refused(it)));
+}
 
 async fn reads_true(history: History) {
     let (all, mut site) = (history.commands.len(), Site::spread(history).await);
@@ -47,9 +54,7 @@ async fn a_lost_copy_stops_nothing_and_a_server_left_behind_gets_errors_not_wron
     let (reads, expected) = site.history.expected(stale.tip().number, 1500).await;
     let snapshot = stale.snapshot(stale.tip().number).unwrap();
     let answers = join_all(reads.chunks(1).map(|read| snapshot.read(read))).await.concat();
-    let refused = |it: &Result<Answer>| it.as_ref().is_err_and(|it| it.code == Code::Unavailable);
-    assert!(answers.iter().any(refused));
-    assert!(answers.iter().zip(&expected).all(|(it, expected)| it == expected || refused(it)));
+    assert_true_or_refused(&answers, &expected);
     stale.set_floor(Some(site.fleet.floor));
     let ops = Vec::from_iter(reads.into_iter().map(Op::Read));
     let answers = stale.fork(None).unwrap().run(&ops).await;
@@ -58,6 +63,25 @@ async fn a_lost_copy_stops_nothing_and_a_server_left_behind_gets_errors_not_wron
     site.history.check(&site.stores[&7], 53).await;
     drop(snapshot);
     site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_that_lacks_blocks_whose_layers_are_gone_is_not_believed() {
+    let mut site = Site::with_copies(growing(27, 16).await, 12, &[11, 12]).await;
+    site.run_to(4).await;
+    site.fleet.stop(11).await;
+    site.run_to(16).await;
+    // It stays first in the routes, as it does until the map has heard where it stands.
+    site.fleet.start(11).await;
+    site.check().await;
+
+    site.fleet.stop(12).await;
+    let store = &site.stores[&BARE];
+    let (reads, expected) = site.history.expected(store.tip().number, 211).await;
+    let snapshot = store.snapshot(store.tip().number).unwrap();
+    let answers = join_all(reads.chunks(1).map(|read| snapshot.read(read))).await.concat();
+    assert_true_or_refused(&answers, &expected);
+    site.fleet.net.dissolve().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
