@@ -13,9 +13,9 @@ It also fixed the [rebuild after a raw match](bugs/raw-match-fails-its-rebuild.m
 |---|---|
 | Digests, key lists and views that open late, in TypeScript | Random scripts on a view against a plain fork, with most calls not awaited. They had loads, seals, checkpoints, inserts and cut connections, beside a builder that published the same or nearly the same block. 599 scripts on a spread base gave no wrong answer. On the old client, 1 of 720 met the bug above, so the search is weak for such races |
 | The same in Rust | Read only |
-| Look-ahead, the choice among copies and second asks | Read only, beside those scripts. Every answer passes the same two checks of its holder's fold, whichever round brought it |
+| Look-ahead, the choice among copies and second asks | Ten pipelines of 240 ops on three holders, one of which was paused or killed each time, gave a whole base's answers. `chaos --seed 4242 --holders 6` with slow, paused and rolled-back servers broke no promise in 708,428 answers. No counter was read to show that a second copy was asked |
 | Placement, probes and local servers | Read only |
-| Windows that grow | Read only. A window that narrows can leave a stream below zero with no update due. The locked h2, 0.4.21, sends one then |
+| Windows that grow | Those pipelines came from 60 ms away, and five cuts lost no fork. A window that narrows can leave a stream below zero with no update due. The locked h2, 0.4.21, sends one then |
 
 ## Thousands of repairs are no loop
 
