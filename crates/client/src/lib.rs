@@ -42,6 +42,7 @@ mod rules;
 mod servers;
 mod timing;
 mod turns;
+mod witnesses;
 
 pub use chain::TipSubscription;
 pub use client::Client;

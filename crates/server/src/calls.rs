@@ -12,7 +12,7 @@ use crate::{
     lag::MaxLag,
     node::{Caller, Node},
     outbox::Outbox,
-    reads,
+    reads::{self, ReadCall},
     service::Service,
     session,
     stream::{Stream, refusal},
@@ -53,7 +53,7 @@ fn role_for(path: &str) -> Access {
         Some("PublishProposal") => Access::Proposer,
         Some("Describe" | "Fork" | "Read" | "Tip" | "GetHeader" | "CanonicalAt") => Access::Reader,
         Some("WatchTip" | "Events" | "Changes" | "Status" | "Overview") => Access::Reader,
-        Some("GetProposal" | "ReleaseProposal" | "PublishKeys") => Access::Reader,
+        Some("GetProposal" | "ReleaseProposal" | "PublishKeys" | "GetWitness") => Access::Reader,
         Some(_) => Access::Admin,
         None if path.starts_with("/grpc.health.") || path.starts_with(REFLECTION_PATH) => {
             Access::Reader
@@ -168,8 +168,8 @@ impl Router {
         let path = request.uri().path();
         let role = role_for(path);
         let is_fork = path == wire::FORK_PATH;
-        let publishes_keys = path == wire::PUBLISH_KEYS_PATH;
-        if is_fork || publishes_keys || path == wire::READ_PATH {
+        let read = ReadCall::at(path);
+        if is_fork || read.is_some() {
             let max_lag = MaxLag::of(request.headers());
             let refusals = self.node.counters.refusals.clone();
             let (body, connection) = (request.into_body(), caller.connection.clone());
@@ -179,7 +179,7 @@ impl Router {
                 return;
             };
             let (node, caller) = (self.node.clone(), caller.clone());
-            if is_fork {
+            let Some(read) = read else {
                 return self.node.spawn(session::serve(
                     node,
                     caller,
@@ -187,8 +187,8 @@ impl Router {
                     stream,
                     (call, ahead),
                 ));
-            }
-            let mut read = Box::pin(reads::serve(node, caller, max_lag, stream, publishes_keys));
+            };
+            let mut read = Box::pin(reads::serve(node, caller, max_lag, stream, read));
             if !may_run_here || (&mut read).now_or_never().is_none() {
                 self.node.spawn(read);
             }

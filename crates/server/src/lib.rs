@@ -42,6 +42,7 @@ mod stream;
 // What a running server holds.
 mod forks;
 mod node;
+mod witness_cache;
 
 // Its background work.
 mod catching_up;
@@ -62,6 +63,7 @@ mod reads;
 mod service;
 mod session;
 mod tips;
+mod witnesses;
 
 // Listening, reporting health, and starting all the rest.
 mod holder;

@@ -14,6 +14,7 @@ use crate::{
     stats::Timings,
     stream::Decoder,
     tasks::Tasks,
+    witness_cache::WitnessCache,
     writes::{Audience, RecentWrites},
 };
 use forkwood_proto::wire::{Traffic, off_thread_if_large};
@@ -45,6 +46,7 @@ pub(crate) struct Node {
     pub forks: Forks,
     pub writes: Arc<RecentWrites>,
     pub limiter: Arc<Limiter>,
+    pub witnesses: WitnessCache,
     pub counters: Counters,
     pub timings: Timings,
     pub monitor_address: SocketAddr,
@@ -97,6 +99,7 @@ impl Node {
             writes: limiter.writes.clone(),
             admission: limiter.admission.clone(),
             limiter,
+            witnesses: WitnessCache::default(),
             counters: Counters::default(),
             timings: Timings::default(),
             monitor_address,

@@ -7,8 +7,9 @@ use crate::{
     lag::MaxLag,
     node::{Caller, Node},
     stream::{self, Stream, refusal},
+    witnesses,
 };
-use forkwood_proto::wire::{Request, RequestBody, Response, ResponseBody};
+use forkwood_proto::wire::{self, Request, RequestBody, Response, ResponseBody};
 use forkwood_trees::{BlockNumber, Code, Op, Parent, Result};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -19,31 +20,42 @@ use tokio::time::sleep;
 /// The time for the whole call, so that a caller that stalls holds its memory no longer.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The calls that take one request of any size, and have a place of their own for its memory.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ReadCall {
+    Read,
+    PublishKeys,
+    Witness,
+}
+
+impl ReadCall {
+    pub fn at(path: &str) -> Option<Self> {
+        match path {
+            wire::READ_PATH => Some(Self::Read),
+            wire::PUBLISH_KEYS_PATH => Some(Self::PublishKeys),
+            wire::WITNESS_PATH => Some(Self::Witness),
+            _ => None,
+        }
+    }
+}
+
 pub(crate) async fn serve(
     node: Arc<Node>,
     caller: Caller,
     max_lag: MaxLag,
     mut stream: Stream,
-    publishes_keys: bool,
+    call: ReadCall,
 ) {
     let result = match Reservation::take(&caller.account) {
         Err(refusal) => Err(refusal),
         Ok(place) => tokio::select! {
             biased;
-            result = answer(&node, &caller, max_lag, &place, &mut stream, publishes_keys) => result,
+            result = answer(&node, &caller, max_lag, &place, &mut stream, call) => result,
             evicted = place.holder().until_evicted() => Err(evicted),
             () = sleep(READ_TIMEOUT) => Err(Code::Unavailable.because("the read took too long")),
         },
     };
     stream.finish(result);
-}
-
-async fn unless_broken<T>(stream: &mut Stream, wait: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::select! {
-        biased;
-        done = wait => done,
-        () = stream.until_broken() => Err(Code::Unavailable.because("its client has gone")),
-    }
 }
 
 async fn answer(
@@ -52,13 +64,16 @@ async fn answer(
     max_lag: MaxLag,
     place: &Arc<Reservation>,
     stream: &mut Stream,
-    publishes_keys: bool,
+    call: ReadCall,
 ) -> Result<()> {
     place.holder().responds_on(&stream.connection);
+    if call == ReadCall::Witness {
+        return Box::pin(witnesses::answer(node, caller, max_lag, place, stream)).await;
+    }
+    let publishes_keys = call == ReadCall::PublishKeys;
     let not_reads = || Code::InvalidArgument.because("`Read` takes one request, of reads only");
     let length = stream.next_length().await.map_err(refusal)?.ok_or_else(not_reads)?;
-    let memory =
-        unless_broken(stream, place.reserve_request(stream::request_bytes(length))).await?;
+    let memory = stream.unless_broken(place.reserve_request(stream::request_bytes(length))).await?;
     let received = stream.receive(node.decoder(), caller.audience, place, length, memory).await;
     let (request, request_memory, _) = received.map_err(refusal)?;
     let Request { seq: block, acked: 0, proposal, body: RequestBody::Ops(Some(mut batch)) } =
@@ -83,13 +98,14 @@ async fn answer(
     if let Parent::Block(block) = at {
         drop(node.with_block(block, max_lag).await?);
     }
-    let memory = unless_broken(stream, place.reserve_work(batch.answers_bytes(), 0, 0)).await?;
+    let memory = stream.unless_broken(place.reserve_work(batch.answers_bytes(), 0, 0)).await?;
     let snapshot = match at {
         Parent::Block(block) => node.replica.store()?.snapshot(block)?,
         Parent::Proposal(id) => node.proposal(id, caller, max_lag).await?.snapshot()?,
     };
     if publishes_keys {
-        unless_broken(stream, Box::pin(key_lists::publish(node, caller, at, snapshot, reads)))
+        stream
+            .unless_broken(Box::pin(key_lists::publish(node, caller, at, snapshot, reads)))
             .await?;
         drop(request_memory);
         let body = ResponseBody::Answers { answers: Vec::new(), write_was_known: false };

@@ -10,6 +10,7 @@ const SHORTEST_PERIOD: Duration = Duration::from_millis(10);
 
 pub(crate) async fn run(node: Arc<Node>) {
     let round = |node: &Node| {
+        node.witnesses.sweep(&node.admission);
         let store = node.replica.store().ok();
         reclaim::round(&node.admission, &node.memory, store, || node.forks.all())
     };

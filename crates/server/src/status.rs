@@ -109,6 +109,8 @@ impl Node {
             ("digests_missed", self.counters.digests_missed.load(Relaxed)),
             ("forks_opened", self.counters.forks_opened.load(Relaxed)),
             ("requests_stopped", self.counters.requests_stopped.load(Relaxed)),
+            ("witnesses_made", self.counters.witnesses_made.load(Relaxed)),
+            ("witnesses_sent", self.counters.witnesses_sent.load(Relaxed)),
             ("forks_resumed", self.counters.forks_resumed.load(Relaxed)),
             ("forks_lost", self.counters.forks_lost.load(Relaxed)),
             ("calls_sent_on", self.counters.calls_sent_on.load(Relaxed)),

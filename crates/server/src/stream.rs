@@ -99,16 +99,7 @@ impl Stream {
         length: usize,
         memory: Reserved,
     ) -> Result<Received, Broken> {
-        let message = if memory.is_large() {
-            // Others may be waiting for this memory, so it must come at 1 MB/s or better.
-            let patience = Duration::from_secs(10) + Duration::from_micros(length as u64);
-            let too_slow = |_| Broken::Transport("a large request came too slowly".into());
-            timeout(patience, self.inbox.next()).await.map_err(too_slow)??
-        } else {
-            self.inbox.next().await?
-        };
-        let message = message.expect("a message whose length is known comes whole, or fails");
-        let arrived = self.inbox.source().last_arrival();
+        let (message, arrived) = self.receive_bytes(length, &memory).await?;
         let stages = Stages { arrived, taken: Instant::now(), memory_wait: Duration::ZERO };
         let decode = move || {
             let needs_values = |tree| decoder.is_map(tree);
@@ -128,10 +119,39 @@ impl Stream {
         Ok((request, (memory, for_ops), stages))
     }
 
+    /// [`Stream::receive`] without the decoding. It also tells when the message arrived.
+    pub async fn receive_bytes(
+        &mut self,
+        length: usize,
+        memory: &Reserved,
+    ) -> Result<(Bytes, Instant), Broken> {
+        let message = if memory.is_large() {
+            // Others may be waiting for this memory, so it must come at 1 MB/s or better.
+            let patience = Duration::from_secs(10) + Duration::from_micros(length as u64);
+            let too_slow = |_| Broken::Transport("a large request came too slowly".into());
+            timeout(patience, self.inbox.next()).await.map_err(too_slow)??
+        } else {
+            self.inbox.next().await?
+        };
+        let message = message.expect("a message whose length is known comes whole, or fails");
+        Ok((message, self.inbox.source().last_arrival()))
+    }
+
     /// `holder` answers for the message's memory.
     pub async fn send(&mut self, message: Bytes, holder: &Holder) -> Result<(), Broken> {
+        self.send_parts([message], holder).await
+    }
+
+    /// [`Stream::send`] for one message that is these parts end to end.
+    pub async fn send_parts<const N: usize>(
+        &mut self,
+        parts: [Bytes; N],
+        holder: &Holder,
+    ) -> Result<(), Broken> {
         self.is_in_mid_message = true;
-        holder.sending(self.outbox.send(message, &self.connection.pulse)).await?;
+        for part in parts {
+            holder.sending(self.outbox.send(part, &self.connection.pulse)).await?;
+        }
         self.is_in_mid_message = false;
         Ok(())
     }
@@ -139,6 +159,15 @@ impl Stream {
     /// Returns once the client has cancelled the call, or its connection has ended.
     pub async fn until_broken(&mut self) {
         let _reason = poll_fn(|cx| self.outbox.stream.poll_reset(cx)).await;
+    }
+
+    /// Gives up `wait` once the call is broken.
+    pub async fn unless_broken<T>(&mut self, wait: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            done = wait => done,
+            () = self.until_broken() => Err(Code::Unavailable.because("its client has gone")),
+        }
     }
 
     /// Ends the call in order, behind what has been sent. If a response was cut short, it resets

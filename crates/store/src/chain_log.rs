@@ -23,11 +23,13 @@ pub(crate) struct ChainLog {
     journal: Mutex<Journal>,
     unsaved: Mutex<Unsaved>,
     layers: LayerFiles,
+    disk: Disk,
 }
 
 #[derive(Default)]
 struct Unsaved {
     records: VecDeque<(Vec<u8>, Option<std::sync::Arc<File>>)>,
+    orders: Vec<std::sync::Arc<File>>,
     stamp: Vec<u8>,
 }
 
@@ -48,7 +50,7 @@ impl ChainLog {
         let replay = indexer.replay(&whole)?;
         let unsaved = Mutex::new(Unsaved { stamp: replay.stamp, ..Unsaved::default() });
         let (indexer, journal) = (Mutex::new(indexer), Mutex::new(journal));
-        Ok((Self { indexer, journal, unsaved, layers }, replay.chain))
+        Ok((Self { indexer, journal, unsaved, layers, disk: disk.clone() }, replay.chain))
     }
 
     /// The file with every event added so far. For another server, see [`ChainLog::adopt`].
@@ -82,15 +84,23 @@ impl ChainLog {
         unsaved.stamp = stamp;
     }
 
+    /// Queues the file of a block's order for the next [`ChainLog::sync`].
+    pub fn add_order(&self, order: File) {
+        self.unsaved.lock().orders.push(order.into());
+    }
+
     /// Makes every event added so far durable. After an error it can be called again.
     pub fn sync(&self) -> Result<()> {
         let mut journal = self.journal.lock();
         let records = self.unsaved.lock().records.clone();
-        let files: Vec<_> = records.iter().filter_map(|(_, file)| file.as_deref()).collect();
-        if !files.is_empty() {
-            sync_together(&files, |file| file.sync())?;
-            self.layers.sync_dir()?;
-        }
+        let orders = self.unsaved.lock().orders.clone();
+        let layers = records.iter().filter_map(|(_, file)| file.as_ref());
+        let files = Vec::from_iter(layers.chain(&orders));
+        let mut dirs = Vec::from_iter(orders.first().and_then(|order| order.path().parent()));
+        dirs.extend((files.len() > orders.len()).then(|| self.layers.dir()));
+        sync_together(&files, |file| file.sync())?;
+        sync_together(&dirs, |dir| self.disk.sync_dir(dir))?;
+        self.unsaved.lock().orders.drain(..orders.len());
         for (record, _) in records {
             journal.append(&record)?;
             self.unsaved.lock().records.pop_front();

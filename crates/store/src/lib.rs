@@ -31,6 +31,7 @@ mod directory;
 pub mod keys;
 #[doc(hidden)]
 pub mod layer;
+mod orders;
 mod stopped;
 mod stored;
 
@@ -46,6 +47,7 @@ mod block;
 mod owner;
 mod trail;
 mod view;
+mod witness;
 
 // Making a base, and checking, repairing, copying or spreading one.
 mod copy;
@@ -80,6 +82,7 @@ pub use copy::{
 };
 pub use directory::{Claim, Contents, EXTENTS, HOW_TO_EMPTY, Inspected, RAFT, RAFT_LOG, Work};
 pub use fork::{Fork, ForkWatcher};
+pub use forkwood_trees::MAX_INSERT_ITEMS;
 pub use holder::{
     BackupShare, Condition, ExtentReport, Fit, Holder, HolderStats, SurvivingLeaves, VerifiedHolder,
 };
@@ -95,4 +98,5 @@ pub use store::{
     ProposalHandle, ProposalUse, Stats, Store, restore_state,
 };
 pub use verify::Verified;
-pub use view::{ChangeCounts, MAX_INSERT_ITEMS, MAX_WRITE_ITEMS, Snapshot};
+pub use view::{ChangeCounts, MAX_WRITE_ITEMS, Snapshot};
+pub use witness::{Making, Transition};

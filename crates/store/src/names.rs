@@ -8,6 +8,8 @@ pub(crate) const INCOMING: &str = "incoming";
 pub(crate) const TIE: &str = "store-id-";
 /// In `layers/`: the layers that a store found there at its upgrade, of blocks that it does not know.
 pub(crate) const SET_ASIDE: &str = "set-aside";
+/// In the data directory, or in an archive's own: the order of each block's writes.
+pub(crate) const ORDERS: &str = "orders";
 
 pub(crate) fn is_tie(name: &str) -> bool {
     name.starts_with(TIE)

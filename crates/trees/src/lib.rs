@@ -21,8 +21,10 @@ mod leaf;
 mod ops;
 mod proof;
 mod proposal;
+mod rules;
 pub mod seed;
 mod settings;
+mod witness_request;
 
 pub use block::{Header, MAX_METADATA_BYTES, TreeState};
 pub use digest::{ForkHasher, StepsHasher};
@@ -45,4 +47,6 @@ pub use ops::{
 };
 pub use proof::Witness;
 pub use proposal::{MAX_PROPOSAL_DEPTH, Parent, Proposal};
+pub use rules::{MAX_INSERT_ITEMS, batch_order};
 pub use settings::{BadSetting, parse_settings, without_surplus};
+pub use witness_request::{MAX_WITNESS_KEYS, WitnessOf, WitnessRequest};

@@ -223,7 +223,7 @@ pub struct LowLeaf {
 }
 
 /// The proof of a sequential insert. Both lists have an entry for each item that is not empty.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SequentialWitness {
     /// Each item's low leaf and its path, just before the item changed that leaf.
     pub low_leaves: Vec<Witness>,

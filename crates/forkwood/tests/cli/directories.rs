@@ -607,7 +607,8 @@ fn an_emptied_archive_has_all_blocks_after_a_late_mount_behind_a_link() {
 fn a_new_archive_stops_when_a_volume_is_mounted_on_its_history_and_takes_both_parts_together() {
     let shell = archive_with_a_late_volume();
     let history = shell.path("c/node-2/data/archive");
-    for span in fs::read_dir(shell.path("below")).unwrap().map(Result::unwrap) {
+    let entries = fs::read_dir(shell.path("below")).unwrap().map(Result::unwrap);
+    for span in entries.filter(|entry| entry.file_name() != "orders") {
         fs::rename(span.path(), history.join(span.file_name())).unwrap();
     }
     shell.ok("cluster up --dir c");

@@ -14,6 +14,7 @@ mod proposals;
 mod protobuf;
 mod socket;
 mod window;
+mod witnesses;
 
 pub use convert::{
     cluster_header, from_status, id_from_bytes, is_verdict, to_status, verdict_or_unknown,
@@ -25,6 +26,10 @@ pub use messages::{
 pub use ops::{WireOp, WriteDigest, decode_op, decode_write, is_worth_a_digest, require_values};
 pub use socket::{Counted, Socket, Traffic, tune};
 pub use window::Window;
+pub use witnesses::{
+    WITNESS_PATH, decode_witness_piece, decode_witness_request, encode_witness_request,
+    witness_pieces,
+};
 
 use forkwood_trees::{Code, Op, Read, Result, SharedKeys};
 use std::ops::Add;

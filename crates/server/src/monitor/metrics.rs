@@ -26,6 +26,8 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("digests_missed", Counter, "digests_missed", "Matches and named writes that were unknown"),
     ("forks_opened", Counter, "forks_opened", "Forks that were opened"),
     ("requests_stopped", Counter, "requests_stopped", "Requests whose client left half way"),
+    ("witnesses_made", Counter, "witnesses_made", "Witnesses that were made"),
+    ("witnesses_sent", Counter, "witnesses_sent", "Witnesses that were sent"),
     ("forks_resumed", Counter, "forks_resumed", "Forks that were taken up on a new stream"),
     ("forks_lost", Counter, "forks_lost", "Forks ended by a lease, a budget or a fault"),
     ("calls_sent_on", Counter, "calls_sent_on", "Calls refused because this server was behind"),

@@ -25,6 +25,8 @@ pub(crate) struct Counters {
     pub forks_lost: AtomicU64,
     /// Dropped half way, since nobody would get their answers.
     pub requests_stopped: AtomicU64,
+    pub witnesses_made: AtomicU64,
+    pub witnesses_sent: AtomicU64,
     /// Calls that were refused because this server was behind.
     pub calls_sent_on: AtomicU64,
     pub refusals: Arc<Refusals>,

@@ -35,3 +35,4 @@ mod standard_grpc;
 mod support;
 mod timing;
 mod view_edges;
+mod witnesses;

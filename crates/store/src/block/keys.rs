@@ -4,7 +4,7 @@ use super::{Block, Few, is_among};
 use crate::base::fetched::Retained;
 use crate::keys::{Candidates, Search};
 use crate::sched::{self, Phase};
-use forkwood_trees::{BlockNumber, Code, Field, Item, Leaf, LeafIndex, LowLeaf, Result, TreeId};
+use forkwood_trees::{BlockNumber, Code, Field, Leaf, LeafIndex, LowLeaf, Result, TreeId};
 
 /// Where candidates for a low leaf come from.
 #[derive(Clone, Copy)]
@@ -173,15 +173,4 @@ impl Block {
 
 pub(crate) fn low_of(key: &Field, index: u64, leaf: &Leaf) -> LowLeaf {
     LowLeaf { index: LeafIndex(index), present: leaf.key == *key }
-}
-
-/// What writing `item` makes of its low leaf: that takes the value if it has the key already, and
-/// otherwise links to the new leaf at `new_index`.
-#[inline]
-pub(crate) fn low_leaf_after(low: Leaf, item: Item, new_index: LeafIndex) -> Leaf {
-    if low.key == item.key {
-        Leaf { value: item.value, ..low }
-    } else {
-        Leaf { next_key: item.key, next_index: new_index, ..low }
-    }
 }

@@ -10,7 +10,7 @@ mod pending;
 mod scattered;
 mod walk;
 
-pub(crate) use keys::{low_leaf_after, low_of};
+pub(crate) use keys::low_of;
 pub(crate) use multiproof::{Groups, MultiProof};
 pub(crate) use partial::PartialTree;
 pub(crate) use past::Past;

@@ -4,7 +4,7 @@ use super::Block;
 use crate::record::{NodeAt, group_leaves, top_level};
 use crate::sched;
 use forkwood_trees::{Error, Field, Leaf, Result, TreeId};
-use std::ops::Range;
+use forkwood_witness::multiproof::Shape;
 use std::sync::Arc;
 
 /// With their siblings, about a millisecond of reading.
@@ -25,7 +25,7 @@ pub(crate) struct Groups {
 #[derive(Clone)]
 pub(crate) struct MultiProof {
     pub groups: Arc<Groups>,
-    /// In the order of [`Block::siblings_of`].
+    /// In the order of [`Shape::siblings`].
     pub siblings: Arc<Vec<Field>>,
 }
 
@@ -69,7 +69,8 @@ impl Block {
                 let span = start..positions.len().min(start + GROUPS_PER_JOB);
                 let mut siblings = Vec::new();
                 if wants_siblings {
-                    block.siblings_of(tree, &positions, span.clone(), |at| siblings.push(at));
+                    let want = |level, position| siblings.push(NodeAt { level, position });
+                    block.multiproof_shape(tree).siblings(&positions, span.clone(), want);
                 }
                 let leaves = block.group_leaves(tree, &positions[span]);
                 Ok::<_, Error>(futures::try_join!(leaves, block.nodes(tree, &siblings))?)
@@ -109,33 +110,9 @@ impl Block {
         Ok((leaves, hashes))
     }
 
-    /// The level at which a multiproof's paths have all met. It covers the first free position.
-    pub(super) fn multiproof_top(&self, tree: TreeId) -> u8 {
-        top_level(self.size(tree) + 1).min(self.hasher(tree).height())
-    }
-
-    /// Visits the siblings that the groups in `span` add to a multiproof of all of `positions`:
-    /// those that hold some leaf of the block and none of the groups. Within a level they ascend.
-    pub(super) fn siblings_of(
-        &self,
-        tree: TreeId,
-        positions: &[u64],
-        span: Range<usize>,
-        mut visit: impl FnMut(NodeAt),
-    ) {
+    /// A multiproof's paths have all met at a level that covers the first free position.
+    pub(super) fn multiproof_shape(&self, tree: TreeId) -> Shape {
         let (lowest, size) = (self.group_level(tree), self.size(tree));
-        for place in span {
-            let neighbours = [place.checked_sub(1), Some(place + 1)];
-            let [left, right] = neighbours.map(|place| positions.get(place?));
-            for level in lowest..self.multiproof_top(tree) {
-                let own = positions[place] >> (level - lowest);
-                let neighbour = if own & 1 == 1 { left } else { right };
-                let is_shared = neighbour.is_some_and(|it| it >> (level - lowest + 1) == own >> 1);
-                let sibling = NodeAt { level, position: own ^ 1 };
-                if !is_shared && sibling.first_leaf() < size {
-                    visit(sibling);
-                }
-            }
-        }
+        Shape { lowest, top: top_level(size + 1).min(self.hasher(tree).height()), size }
     }
 }

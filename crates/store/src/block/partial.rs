@@ -8,6 +8,7 @@ use super::multiproof::{Groups, MultiProof};
 use crate::record::NodeAt;
 use crate::sched::{self, TimeSlice};
 use forkwood_trees::{Field, Leaf, TreeHasher, TreeId};
+use forkwood_witness::multiproof::{Row, Shape};
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -23,20 +24,12 @@ pub(crate) struct PartialTree {
     rows: Vec<Arc<Row>>,
 }
 
-/// The nodes of one level that are on or beside the groups' paths.
-struct Row {
-    /// Ascending.
-    parents: Vec<u64>,
-    /// The children of each parent.
-    pairs: Vec<[Field; 2]>,
-}
-
 impl MultiProof {
     /// `None` unless this hashes to the block's root. Leaves are hashed from their contents, and
     /// must have the hashes that came with them.
     pub async fn verify(self, block: &Arc<Block>, tree: TreeId) -> Option<PartialTree> {
-        let (hasher, size) = (block.hasher(tree), block.size(tree));
-        let (lowest, top) = (block.group_level(tree), block.multiproof_top(tree));
+        let (hasher, shape) = (block.hasher(tree), block.multiproof_shape(tree));
+        let Shape { lowest, top, size } = shape;
         let Self { mut groups, siblings } = self;
         let Groups { positions, leaves, .. } = &*groups;
         let is_well_formed = positions.is_sorted_by(|a, b| a < b)
@@ -49,8 +42,8 @@ impl MultiProof {
         let indices = positions.iter().flat_map(|group| group << lowest..(group + 1) << lowest);
         let mut below: Vec<u64> = indices.collect();
         let siblings = sched::run_by_cost(4 * positions.len(), {
-            let (block, groups) = (block.clone(), groups.clone());
-            move || by_level(&block, tree, &groups.positions, &siblings)
+            let groups = groups.clone();
+            move || shape.by_level(&groups.positions, &siblings)
         });
         let hashes = block.hash_row_of(tree, groups.clone(), |it| &it.leaves, TreeHasher::leaves);
         let (siblings, mut hashes) = futures::join!(siblings, hashes);
@@ -63,7 +56,7 @@ impl MultiProof {
         for (siblings, level) in siblings?.into_iter().zip(0..) {
             let empty = hasher.zero(level);
             let items = below.len() / 32;
-            let pair_up = move || Arc::new(pair_up(&below, &hashes, siblings, empty));
+            let pair_up = move || Arc::new(Row::pair_up(&below, &hashes, siblings, empty));
             let row = sched::run_by_cost(items, pair_up).await;
             hashes =
                 block.hash_row_of(tree, row.clone(), |row| &row.pairs, TreeHasher::nodes).await;
@@ -76,43 +69,6 @@ impl MultiProof {
     }
 }
 
-/// `None` unless there are as many siblings as the groups need.
-fn by_level(
-    block: &Block,
-    tree: TreeId,
-    positions: &[u64],
-    siblings: &[Field],
-) -> Option<Vec<Vec<Field>>> {
-    let mut levels = vec![Vec::new(); block.multiproof_top(tree).into()];
-    let mut needed = 0;
-    block.siblings_of(tree, positions, 0..positions.len(), |at| {
-        levels[usize::from(at.level)].extend(siblings.get(needed));
-        needed += 1;
-    });
-    (needed == siblings.len()).then_some(levels)
-}
-
-/// Gives each of the nodes at `positions` its sibling. Only the last can lack one, which is then
-/// past the tree's size.
-fn pair_up(positions: &[u64], hashes: &[Field], siblings: Vec<Field>, empty: Field) -> Row {
-    let mut row = Row {
-        parents: Vec::with_capacity(positions.len()),
-        pairs: Vec::with_capacity(positions.len()),
-    };
-    let (mut siblings, mut place) = (siblings.into_iter(), 0);
-    for family in positions.chunk_by(|a, b| a >> 1 == b >> 1) {
-        let own = hashes[place];
-        row.parents.push(family[0] >> 1);
-        row.pairs.push(match family {
-            [_, _] => [own, hashes[place + 1]],
-            [left] if left & 1 == 0 => [own, siblings.next().unwrap_or(empty)],
-            _ => [siblings.next().unwrap_or(empty), own],
-        });
-        place += family.len();
-    }
-    row
-}
-
 impl PartialTree {
     /// A node on or beside the groups' paths, or past the tree's size.
     #[inline]
@@ -120,9 +76,7 @@ impl PartialTree {
         if at.first_leaf() >= self.size {
             return Some(hasher.zero(at.level));
         }
-        let row = self.rows.get(usize::from(at.level))?;
-        let place = row.parents.binary_search(&(at.position >> 1)).ok()?;
-        Some(row.pairs[place][(at.position & 1) as usize])
+        self.rows.get(usize::from(at.level))?.node(at.position)
     }
 
     /// Each key's low leaf and its index, or `None` unless all of them are here.

@@ -6,6 +6,7 @@ use super::{
     Work, entries,
 };
 use crate::archive::ARCHIVE;
+use crate::names::ORDERS;
 use forkwood_disk::{Anchor, Disk, Scratch};
 use forkwood_trees::{Code, Error, Result};
 use std::path::{Path, PathBuf};
@@ -157,8 +158,8 @@ impl Claim {
             disk.sync_dir(&history)?;
         }
         volumes.empty(disk)?;
-        for name in [CHAIN_INDEX, EXTENTS, INCOMING, HAS_HISTORY, &format!("unfinished-{SCRATCH}")]
-        {
+        let scratch = format!("unfinished-{SCRATCH}");
+        for name in [CHAIN_INDEX, EXTENTS, INCOMING, HAS_HISTORY, ORDERS, &scratch] {
             if Some(name) != kept {
                 disk.remove_all(&dir.join(name))?;
             }

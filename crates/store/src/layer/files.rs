@@ -80,6 +80,10 @@ impl LayerFiles {
         Self { disk: disk.clone(), dir: dir.into() }
     }
 
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
     pub fn create_dir(&self) -> Result<()> {
         Ok(self.disk.create_dir(&self.dir)?)
     }
@@ -174,10 +178,6 @@ impl LayerFiles {
         let file = self.disk.open(&self.path(layer.number))?;
         patches.try_for_each(|(offset, bytes)| file.write_at(bytes, offset as u64))?;
         Ok(file.sync()?)
-    }
-
-    pub fn sync_dir(&self) -> Result<()> {
-        Ok(self.disk.sync_dir(&self.dir)?)
     }
 
     pub fn remove(&self, block: BlockNumber) -> Result<()> {

@@ -72,6 +72,10 @@ pub(crate) enum Request {
         base: Parent,
         lists: Bytes,
     },
+    /// Whether the receiver has the order of a block's writes: `bool`.
+    HasOrder(BlockNumber),
+    /// That order's file, as it is.
+    Order(BlockNumber),
 }
 
 /// The reply may end before `to`, but has at least one block if there is any.
@@ -94,6 +98,7 @@ impl Request {
             | Self::Suspect(_)
             | Self::RelaySuspect(..)
             | Self::FindProposal(_)
+            | Self::HasOrder(_)
             | Self::KeepProposal(..)
             | Self::Announce(_) => Lane::Reads,
             Self::Piece { .. }
@@ -105,6 +110,7 @@ impl Request {
             | Self::Slice(_)
             | Self::CutSlice(_)
             | Self::Keys { .. }
+            | Self::Order(_)
             | Self::ProposalSteps(_) => Lane::Bulk,
         }
     }

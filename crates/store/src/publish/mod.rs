@@ -9,6 +9,7 @@
 //! All of this runs at the publisher's expense, and a publication that is lost changes no answer.
 
 mod abridge;
+mod find;
 mod follow;
 mod origin;
 mod payload;

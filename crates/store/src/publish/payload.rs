@@ -3,9 +3,9 @@
 use crate::block::{Groups, MultiProof};
 use crate::record::group_leaves;
 use crate::sched;
-use crate::view::take_field;
 use bytes::{Buf, BufMut, Bytes};
 use forkwood_trees::{Code, Leaf, LeafIndex, Result, TreeKind};
+use forkwood_witness::steps::take_field;
 
 pub(super) async fn encode_proof(kind: TreeKind, proof: MultiProof) -> Bytes {
     sched::off_thread(move || {

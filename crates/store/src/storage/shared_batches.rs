@@ -3,7 +3,7 @@
 //! No other read comes here, so what a builder reads for itself leaves no trace.
 
 use crate::sched::SingleFlight;
-use forkwood_trees::{KeysDigest, Parent, TreeId, Values};
+use forkwood_trees::{Field, KeysDigest, Parent, TreeId, Values};
 use parking_lot::Mutex;
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -25,8 +25,8 @@ pub(crate) struct BatchId {
 
 pub(crate) struct Batch {
     pub added: Instant,
-    /// Set when the first look-up starts.
-    pub has_keys: SetOnce<()>,
+    /// Set when the first look-up starts, or the first witness.
+    pub keys: SetOnce<Arc<[Field]>>,
     /// The look-up under way, with the number of its keys.
     pub look_up: SingleFlight<usize>,
     values: OnceLock<Values>,
@@ -53,7 +53,9 @@ impl Batch {
     }
 
     fn bytes(&self) -> usize {
-        BATCH_BYTES + self.values.get().map_or(0, |values| size_of_val(&**values))
+        BATCH_BYTES
+            + self.keys.get().map_or(0, |keys| size_of_val(&**keys))
+            + self.values.get().map_or(0, |values| size_of_val(&**values))
     }
 }
 
@@ -85,7 +87,7 @@ impl SharedBatches {
         }
         let batch = Arc::new(Batch {
             added: Instant::now(),
-            has_keys: SetOnce::new(),
+            keys: SetOnce::new(),
             look_up: SingleFlight::new(),
             values: OnceLock::new(),
         });
@@ -96,10 +98,19 @@ impl SharedBatches {
     }
 
     pub fn fill(&self, id: BatchId, batch: &Arc<Batch>, values: Values) {
-        let (bytes, mut kept) = (size_of_val(&*values), self.kept.lock());
-        let is_kept = kept.batches.get(&id).is_some_and(|found| Arc::ptr_eq(found, batch));
-        if batch.values.set(values).is_ok() && is_kept {
-            kept.bytes += bytes;
+        self.grow(id, batch, || _ = batch.values.set(values));
+    }
+
+    pub fn keep_keys(&self, id: BatchId, batch: &Arc<Batch>, keys: &Arc<[Field]>) {
+        self.grow(id, batch, || _ = batch.keys.set(keys.clone()));
+    }
+
+    fn grow(&self, id: BatchId, batch: &Arc<Batch>, set: impl FnOnce()) {
+        let mut kept = self.kept.lock();
+        let before = batch.bytes();
+        set();
+        if kept.batches.get(&id).is_some_and(|found| Arc::ptr_eq(found, batch)) {
+            kept.bytes += batch.bytes() - before;
             kept.forget();
         }
     }

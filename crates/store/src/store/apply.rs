@@ -106,13 +106,15 @@ impl Inner {
             };
             let linked = linked.await.map_err(|error| self.storage.base.record_corruption(error));
             *self.missing_layer.lock() = linked.as_ref().err().cloned();
-            new_layer = Some(linked?);
+            new_layer = Some((linked?, LayerDigest::split_off(&candidate.steps).1));
         }
 
         // From here on nothing can be cancelled, and `writer` is held to the end.
         let inner = self.clone();
         let finish = sched::off_thread(move || {
-            let written = new_layer.map(|(header, incoming)| inner.write_layer(&header, incoming));
+            let written = new_layer.map(|((header, incoming), steps)| {
+                inner.write_layer(&header, incoming).inspect(|_| inner.keep_order(&header, &steps))
+            });
             let (layer, file) = written.transpose()?.unzip();
             inner.chain_log.add(event.clone(), stamp, file);
             if durability == Durability::BeforeVisible

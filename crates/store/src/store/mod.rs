@@ -29,6 +29,7 @@ mod tending;
 mod upgrade;
 mod upkeep;
 mod verifying;
+mod witnesses;
 
 pub use chain_file::ChainCheck;
 pub use changes::CHANGES_PAGE_LEAVES;
@@ -47,6 +48,7 @@ use crate::command::Verdict;
 use crate::copy::CopySessions;
 use crate::fork::{Fork, ForkWatcher};
 use crate::layer::files::LayerFiles;
+use crate::orders::Orders;
 use crate::peers::Link;
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::Publications;
@@ -81,6 +83,9 @@ pub(crate) struct Inner {
     pub chain: Arc<RwLock<Chain>>,
     pub chain_log: ChainLog,
     pub layer_files: LayerFiles,
+    orders: Orders,
+    /// Held to fetch a block's order from a peer.
+    fetching_order: tokio::sync::Mutex<()>,
     pub link: OnceLock<Link>,
     /// Idle while the base is whole.
     reader: Arc<Reader>,

@@ -16,6 +16,7 @@ use crate::layer::files::{LAYERS, LayerFiles};
 use crate::layer::links::NodePointer;
 use crate::load::{Seeded, load, load_top};
 use crate::options::Options;
+use crate::orders::Orders;
 use crate::spread::Reader;
 use crate::stopped::Stopped;
 use crate::storage::Storage;
@@ -194,7 +195,9 @@ impl Store {
             volumes.adopt(&options.disk)?;
             layer_files.create_dir()?;
             layer_files.retain(|block| layers.contains_key(&block))?;
+            Orders::new(&options.disk, dir, false).retain(|block| layers.contains_key(&block))?;
         }
+        let orders = Orders::new(&options.disk, dir, is_archive);
         let mut all_layers: Vec<_> = layers.values().cloned().collect();
         all_layers.sort_by_key(|layer| layer.number());
         let storage =
@@ -211,6 +214,8 @@ impl Store {
             storage,
             chain_log,
             layer_files,
+            orders,
+            fetching_order: Default::default(),
             blocks: RwLock::new(blocks),
             tip: tokio::sync::watch::Sender::new(chain.tip().clone()),
             chain: Arc::new(RwLock::new(chain)),

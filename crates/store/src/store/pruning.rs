@@ -191,7 +191,11 @@ impl Inner {
                 blocks.iter().for_each(|block| layer_set.layers.remove(block))
             });
         }
-        blocks.iter().try_for_each(|&block| self.layer_files.remove(block))
+        let is_archived = |block| self.archived.is_some() && self.chain.read().is_canonical(block);
+        blocks.iter().try_for_each(|&block| {
+            self.layer_files.remove(block)?;
+            if is_archived(block) { Ok(()) } else { self.orders.remove(block) }
+        })
     }
 
     fn plan(&self) -> Plan {

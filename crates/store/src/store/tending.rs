@@ -102,7 +102,10 @@ impl Inner {
             let chain_index = self.chain.read().chain_index().clone();
             let of_chain = chain_index.scrub(&mut time_slice);
             drop(chain_index);
-            match self.storage.scrub(&mut time_slice).and(of_chain) {
+            // An archive has too many for this pass, and checks them in its own.
+            let of_orders = self.archived.is_none().then(|| self.scrub_orders(&mut time_slice));
+            match self.storage.scrub(&mut time_slice).and(of_chain).and(of_orders.unwrap_or(Ok(())))
+            {
                 Ok(()) => drop(self.scrubs.fetch_add(1, Relaxed)),
                 Err(error) if open.load(Relaxed) && self.storage.options.scrubs() => {
                     tracing::warn!(%error, "a scrub failed")
@@ -151,8 +154,8 @@ impl Inner {
     pub(super) fn keep_scrubbing_archive(&self, open: &AtomicBool) {
         let mut lag = Duration::ZERO;
         while self.pause_scrub(open).is_ok() {
-            if let Err(error) =
-                self.scrub_archive(&mut |bytes| self.pace_scrub(bytes, &mut lag, open))
+            let throttle = &mut |bytes| self.pace_scrub(bytes, &mut lag, open);
+            if let Err(error) = self.scrub_orders(throttle).and(self.scrub_archive(throttle))
                 && open.load(Relaxed)
                 && self.storage.options.scrubs()
             {

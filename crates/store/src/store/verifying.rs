@@ -2,9 +2,11 @@
 
 use super::Store;
 use super::upgrade::verify_format_1;
-use crate::archive::outside_runtime;
+use crate::archive::{Archive, outside_runtime};
 use crate::base::{PartId, holdings};
 use crate::directory::DirectoryLock;
+use crate::orders::Orders;
+use crate::record::damaged;
 use crate::stopped::Stopped;
 use crate::verify::Verified;
 use forkwood_disk::Disk;
@@ -40,6 +42,11 @@ impl Store {
             Ok(())
         })?;
         holdings::check(store.base.dir(), holds, store.base.parts_ever_indexed())?;
+        let orders = Orders::new(&disk, dir, Archive::exists(dir));
+        let next = store.chain.read().summary().next_number;
+        if let Some(block) = orders.damaged(next, &mut |_| Ok(()))?.first() {
+            return Err(damaged(format!("the order of block {block}'s writes")));
+        }
         // A server joins its history to its state by itself, and may have stopped before it could.
         let is_final = !found.is_a_servers();
         let archived = outside_runtime(|| store.verify_archive(&disk, dir, is_final, progress))?;

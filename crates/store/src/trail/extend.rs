@@ -3,9 +3,9 @@
 use super::log::{Change, Effect, Log, Logs, added};
 use super::segment::{RunId, Segment, Turnoff};
 use super::{CHANGES_PER_STEP, Cursor, TrailedBlock};
-use crate::block::{Block, low_leaf_after};
+use crate::block::Block;
 use crate::sched::{self, TimeSlice};
-use forkwood_trees::{Code, Field, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec};
+use forkwood_trees::{Field, Item, Leaf, LeafIndex, Result, TreeSpec};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -313,7 +313,7 @@ impl<'a> End<'a> {
         Self { log, earlier, count, padding, size }
     }
 
-    /// The one implementation of appending, linking, updating and padding.
+    /// Appends, links, updates or pads.
     fn take(
         &mut self,
         spec: &TreeSpec,
@@ -321,7 +321,7 @@ impl<'a> End<'a> {
         block_lows: &mut impl Iterator<Item = (u64, Leaf)>,
     ) -> Result<()> {
         if step.is_empty() {
-            self.check_room(spec)?;
+            spec.check_room(self.size, 1)?;
             self.count += 1;
             self.padding += 1;
             self.size += 1;
@@ -329,21 +329,18 @@ impl<'a> End<'a> {
             return Ok(());
         }
         if !spec.kind.is_indexed() {
-            self.check_room(spec)?;
+            spec.check_room(self.size, 1)?;
             self.push(Effect::Add, self.size, step.into());
             return Ok(());
         }
         let block_low = block_lows.next().expect("each key was looked up");
         let (index, low) = self.low_leaf(step.key, block_low);
-        if low.key != step.key {
-            self.check_room(spec)?;
-            self.push(Effect::Link, index, low_leaf_after(low, step, LeafIndex(self.size)));
+        if spec.adds_key(&low, step.key)? {
+            spec.check_room(self.size, 1)?;
+            self.push(Effect::Link, index, low.after(step, LeafIndex(self.size)));
             self.push(Effect::Add, self.size, Leaf { key: step.key, value: step.value, ..low });
-        } else if spec.kind == TreeKind::IndexedMap {
-            self.push(Effect::Update, index, low_leaf_after(low, step, LeafIndex(self.size)));
         } else {
-            let message = format!("{} is already in {}", step.key, spec.name);
-            return Err(Code::DuplicateKey.because(message));
+            self.push(Effect::Update, index, low.after(step, LeafIndex(self.size)));
         }
         Ok(())
     }
@@ -359,13 +356,6 @@ impl<'a> End<'a> {
             .max_by_key(|add| add.leaf.key)
             .and_then(|add| Some((add.index, changed(add.index)?)));
         low.expect("only an added key can come between a low leaf and its key")
-    }
-
-    fn check_room(&self, spec: &TreeSpec) -> Result<()> {
-        if self.size < spec.capacity() {
-            return Ok(());
-        }
-        Err(Code::TreeFull.because(format!("{} holds at most {} leaves", spec.name, self.size)))
     }
 
     fn push(&mut self, effect: Effect, index: u64, leaf: Leaf) {

@@ -3,17 +3,12 @@
 use super::View;
 use super::deferred::{Deferred, OpenAnswer};
 use super::tree::Tree;
-use super::write::check_items;
-use crate::block::low_leaf_after;
 use crate::sched::{self, TimeSlice};
 use crate::trail::{Cursor, Effect, Moments};
 use forkwood_trees::{Answer, BatchWitness, Code, Field, Item, Leaf, LeafIndex, Result};
-use forkwood_trees::{SequentialWitness, TreeId, TreeKind, Witness, WitnessKind};
+use forkwood_trees::{SequentialWitness, TreeId, TreeKind, Witness, WitnessKind, batch_order};
 use rustc_hash::FxHashMap;
-use std::cmp::Reverse;
 
-/// The answer to this many is already about 180 MB.
-pub const MAX_INSERT_ITEMS: usize = 1 << 16;
 const READS_PER_STEP: usize = 128;
 
 impl View {
@@ -28,18 +23,10 @@ impl View {
         place: usize,
         deferred: &mut Deferred,
     ) -> Result<Answer> {
-        let spec = self.indexed_spec(tree)?;
-        check_items(spec, items)?;
-        let invalid = |message| Err(Code::InvalidArgument.because(message));
-        if items.len() > MAX_INSERT_ITEMS {
-            return invalid(format!("an insert holds at most {MAX_INSERT_ITEMS} items"));
-        }
+        self.spec(tree)?.check_insert(items, kind)?;
         let (answer, subtree_height) = match kind {
             WitnessKind::Sequential => {
                 (self.insert_in_turn(tree, items, deferred).await.map(Answer::Sequential), 0)
-            }
-            WitnessKind::Batch { subtree_height } if subtree_height > spec.height => {
-                return invalid(format!("subtree_height is above {}'s {}", spec.name, spec.height));
             }
             WitnessKind::Batch { subtree_height } => {
                 (self.insert_batch(tree, items, deferred).await.map(Answer::Batch), subtree_height)
@@ -90,20 +77,10 @@ impl View {
         if size + items.len().max(1) as u64 > spec.capacity() {
             return Err(Code::TreeFull.because(format!("{} has no room for the batch", spec.name)));
         }
-        let mut order: Vec<(Reverse<Field>, usize)> =
-            items.iter().map(|item| Reverse(item.key)).zip(0..).collect();
-        let order = sched::run_by_cost(order.len(), move || {
-            order.sort_unstable();
-            order.into_iter().map(|(_, position)| position).collect::<Vec<_>>()
-        })
-        .await;
+        let unsorted = items.to_vec();
+        let order = sched::run_by_cost(items.len(), move || batch_order(&unsorted)).await?;
         let filled: Vec<usize> =
             order.iter().copied().filter(|&at| !items[at].is_empty()).collect();
-        if let Some(same) = filled.windows(2).find(|pair| items[pair[0]].key == items[pair[1]].key)
-        {
-            let message = format!("{} is in the batch twice", items[same[0]].key);
-            return Err(Code::DuplicateKey.because(message));
-        }
 
         // Keys descend, so the keys that share a low leaf are adjacent, and it is never a new leaf.
         let mut changes: Vec<(u64, Leaf)> = Vec::with_capacity(filled.len());
@@ -117,7 +94,7 @@ impl View {
             {
                 let low = changes.last().filter(|last| last.0 == index).map_or(low, |last| last.1);
                 is_update[at] = low.key == items[at].key && spec.kind == TreeKind::IndexedMap;
-                changes.push((index, low_leaf_after(low, items[at], LeafIndex(size + at as u64))));
+                changes.push((index, low.after(items[at], LeafIndex(size + at as u64))));
             }
         }
         // An update takes no position, so padding takes it.

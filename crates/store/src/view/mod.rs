@@ -12,8 +12,8 @@ pub(crate) use deferred::Deferred;
 pub(crate) use look_ahead::{BYTES_PER_QUERY, LookAhead};
 use prefetch::OPS_PER_PREFETCH;
 pub(crate) use prefetch::{MAX_READ_AHEAD, stretches};
-pub(crate) use write::{MAX_CHANGES, Steps, decode_steps, encode_steps, take_field};
-pub use {insert::MAX_INSERT_ITEMS, write::MAX_WRITE_ITEMS};
+pub use write::MAX_WRITE_ITEMS;
+pub(crate) use write::{MAX_CHANGES, Steps, decode_steps, encode_steps};
 
 use crate::chain::Chain;
 use crate::sched::{Share, unless_reads_hang};
@@ -119,10 +119,7 @@ impl View {
 
     fn indexed_spec(&self, tree: TreeId) -> Result<&TreeSpec> {
         let spec = self.spec(tree)?;
-        if spec.kind.is_indexed() {
-            return Ok(spec);
-        }
-        Err(Code::InvalidArgument.because(format!("{} is not an indexed tree", spec.name)))
+        spec.check_indexed().map(|()| spec)
     }
 }
 

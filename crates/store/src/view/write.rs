@@ -4,10 +4,9 @@ use super::View;
 use crate::block::Block;
 use crate::sched::{self, TimeSlice};
 use crate::trail::{Change, Cursor, StepList, TrailedBlock};
-use bytes::{Buf, BufMut, Bytes};
-use forkwood_trees::{
-    Code, Field, Genesis, Item, Result, TreeDigest, TreeId, TreeKind, TreeSpec, Write,
-};
+use bytes::{BufMut, Bytes};
+use forkwood_trees::{Code, Field, Genesis, Item, Result, TreeDigest, TreeId, TreeKind, Write};
+use forkwood_witness::steps::{MAX_STEPS, Step, StepReader};
 use futures::future::try_join_all;
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -15,7 +14,7 @@ use std::sync::Arc;
 /// The most items in one write, over all its trees.
 pub const MAX_WRITE_ITEMS: usize = 1 << 22;
 /// The most changes in one tree of one fork. It keeps a layer's ordinals within 32 bits.
-pub(crate) const MAX_CHANGES: u32 = 1 << 25;
+pub(crate) const MAX_CHANGES: u32 = MAX_STEPS as u32;
 const ITEMS_PER_STEP: usize = 16_384;
 /// With this many steps, each tree takes them on a core of its own.
 const PARALLEL_STEPS: usize = 2048;
@@ -112,7 +111,7 @@ impl View {
             let mut skips = false;
             for items in items.chunks(ITEMS_PER_STEP) {
                 time_slice.yield_if_due().await;
-                check_items(spec, items)?;
+                spec.check_items(items)?;
                 // A map follows the sequential rule, and the other trees keep their padding.
                 skips |= spec.kind == TreeKind::IndexedMap && items.contains(&Item::EMPTY);
             }
@@ -166,16 +165,8 @@ impl View {
     }
 }
 
-pub(super) fn check_items(spec: &TreeSpec, items: &[Item]) -> Result<()> {
-    if spec.kind == TreeKind::IndexedMap || items.iter().all(|item| item.value.is_zero()) {
-        return Ok(());
-    }
-    Err(Code::InvalidArgument.because(format!("the items of {} have no values", spec.name)))
-}
-
-/// For each tree a count of runs. A run is a count of steps, each step's key and in a map its
-/// value, and a count of the padding that follows. The first run may have no steps. They are
-/// appended to `bytes`.
+/// Appends the cursors' steps to `bytes`, as [`forkwood_witness::steps`] reads them. The first run of
+/// a tree may have no items.
 pub(crate) async fn encode_steps(block: &Block, cursors: &[Cursor], mut bytes: Vec<u8>) -> Bytes {
     let mut trees = Vec::new();
     for cursor in cursors {
@@ -214,28 +205,12 @@ pub(crate) fn decode_steps(genesis: &Genesis, mut bytes: &[u8]) -> Result<Vec<St
 
 /// Takes one tree's steps off the front of `bytes`.
 fn decode_tree_steps(kind: TreeKind, bytes: &mut &[u8]) -> Result<StepList> {
-    let mut steps = StepList::default();
-    for _ in 0..bytes.try_get_u32_le().map_err(cut_short)? {
-        for _ in 0..bytes.try_get_u32_le().map_err(cut_short)? {
-            let key = take_field(bytes)?;
-            let value = if kind == TreeKind::IndexedMap { take_field(bytes)? } else { Field::ZERO };
-            steps.extend([Item { key, value }]);
-        }
-        steps.pad(bytes.try_get_u32_le().map_err(cut_short)? as usize);
-        if steps.len() > MAX_CHANGES as usize {
-            return Err(Code::Corrupt.because("a block has more steps than a fork can"));
+    let (mut steps, mut reader) = (StepList::default(), StepReader::start(kind, bytes)?);
+    while let Some(step) = reader.next(bytes)? {
+        match step {
+            Step::Item(item) => steps.extend([item]),
+            Step::Padding(positions) => steps.pad(positions as usize),
         }
     }
     Ok(steps)
-}
-
-#[inline]
-pub(crate) fn take_field(bytes: &mut &[u8]) -> Result<Field> {
-    let mut field = [0; 32];
-    bytes.try_copy_to_slice(&mut field).map_err(cut_short)?;
-    Field::from_bytes(field)
-}
-
-fn cut_short(_: bytes::TryGetError) -> forkwood_trees::Error {
-    Code::Corrupt.because("a block's content is cut short")
 }

@@ -290,7 +290,8 @@ async fn with_gaps(history: &History, dir: &Path, absences: &[Range<usize>]) {
 }
 
 pub fn spans(dir: &Path) -> Vec<String> {
-    Disk::default().list(&dir.join("archive")).unwrap()
+    let names = Disk::default().list(&dir.join("archive")).unwrap();
+    names.into_iter().filter(|name| name != "orders").collect()
 }
 
 pub async fn until_whole(store: &Store, dir: &Path) {

@@ -24,6 +24,7 @@ mod random_histories;
 mod replicas;
 mod shared_keys;
 mod shared_work;
+mod witnesses;
 
 use std::ops::Range;
 

@@ -41,7 +41,21 @@ impl View {
         }
     }
 
-    async fn look_up_once(&self, id: BatchId, keys: &[Field]) -> Result<Values> {
+    /// The keys with this digest, if some client has listed them for this view's block.
+    pub async fn shared_keys(&self, tree: TreeId, digest: KeysDigest) -> Option<Arc<[Field]>> {
+        let id = BatchId { block: self.block.name(), tree, digest };
+        let (batch, is_new) = self.block.storage.shared_batches.find_or_add(id);
+        if is_new { None } else { keys_of(&batch).await.cloned() }
+    }
+
+    /// `digest` must be this server's own work.
+    pub fn share_keys(&self, tree: TreeId, digest: KeysDigest, keys: &Arc<[Field]>) {
+        let (batches, block) = (&self.block.storage.shared_batches, self.block.name());
+        let id = BatchId { block, tree, digest };
+        batches.keep_keys(id, &batches.find_or_add(id).0, keys);
+    }
+
+    async fn look_up_once(&self, id: BatchId, keys: &Arc<[Field]>) -> Result<Values> {
         let batches = &self.block.storage.shared_batches;
         let (batch, _) = batches.find_or_add(id);
         let timeout = look_up_timeout(keys.len());
@@ -55,7 +69,7 @@ impl View {
         if let Some(values) = batch.values() {
             return Ok(values);
         }
-        _ = batch.has_keys.set(());
+        batches.keep_keys(id, &batch, keys);
         let base = self.on(self.block.clone());
         let values = self.block.if_still_valid(base.values(id.tree, keys).await)?;
         batches.fill(id, &batch, values.clone());
@@ -63,9 +77,13 @@ impl View {
     }
 }
 
+async fn keys_of(batch: &Batch) -> Option<&Arc<[Field]>> {
+    timeout_at(batch.added + UPLOAD_TIMEOUT, batch.keys.wait()).await.ok()
+}
+
 async fn awaited(batch: &Arc<Batch>) -> Option<Values> {
     if batch.values().is_none() {
-        timeout_at(batch.added + UPLOAD_TIMEOUT, batch.has_keys.wait()).await.ok()?;
+        keys_of(batch).await?;
         if let Err(taken) = batch.look_up.take(0) {
             let timeout = look_up_timeout(taken.key);
             taken.ends_within(timeout).await;

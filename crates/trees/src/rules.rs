@@ -1,0 +1,85 @@
+//! The rules of writing to a tree, which the store and the verifier of witnesses both follow.
+
+use crate::{Code, Field, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec, WitnessKind};
+use std::cmp::Reverse;
+
+/// The most items in one insert. The answer to this many is already about 180 MB.
+pub const MAX_INSERT_ITEMS: usize = 1 << 16;
+
+impl TreeSpec {
+    /// Refuses an append-only tree.
+    #[inline]
+    pub fn check_indexed(&self) -> Result<()> {
+        if self.kind.is_indexed() {
+            return Ok(());
+        }
+        Err(Code::InvalidArgument.because(format!("{} is not an indexed tree", self.name)))
+    }
+
+    /// Refuses values for a tree that has none.
+    #[inline]
+    pub fn check_items(&self, items: &[Item]) -> Result<()> {
+        if self.kind == TreeKind::IndexedMap || items.iter().all(|item| item.value.is_zero()) {
+            return Ok(());
+        }
+        Err(Code::InvalidArgument.because(format!("the items of {} have no values", self.name)))
+    }
+
+    /// Refuses an insert that is wrong whatever the tree holds.
+    pub fn check_insert(&self, items: &[Item], kind: WitnessKind) -> Result<()> {
+        self.check_indexed().and_then(|()| self.check_items(items))?;
+        Err(Code::InvalidArgument.because(match kind {
+            _ if items.len() > MAX_INSERT_ITEMS => {
+                format!("an insert holds at most {MAX_INSERT_ITEMS} items")
+            }
+            WitnessKind::Batch { subtree_height } if subtree_height > self.height => {
+                format!("subtree_height is above {}'s {}", self.name, self.height)
+            }
+            _ => return Ok(()),
+        }))
+    }
+
+    /// Refuses to fill so many more `positions` of a tree of this `size`, if it has no room.
+    #[inline]
+    pub fn check_room(&self, size: u64, positions: u64) -> Result<()> {
+        let (name, capacity) = (&self.name, self.capacity());
+        if size + positions <= capacity {
+            return Ok(());
+        }
+        Err(Code::TreeFull.because(format!("{name} holds at most {capacity} leaves")))
+    }
+
+    /// Whether writing `key`, which has this `low` leaf, adds a leaf. If not it updates a slot, and
+    /// a set refuses it.
+    #[inline]
+    pub fn adds_key(&self, low: &Leaf, key: Field) -> Result<bool> {
+        if low.key != key || self.kind == TreeKind::IndexedMap {
+            return Ok(low.key != key);
+        }
+        Err(Code::DuplicateKey.because(format!("{key} is already in {}", self.name)))
+    }
+}
+
+impl Leaf {
+    /// What writing `item` makes of its low leaf: that takes the value if it has the key already, and
+    /// otherwise links to the new leaf at `new_index`.
+    #[inline]
+    pub fn after(self, item: Item, new_index: LeafIndex) -> Self {
+        if self.key == item.key {
+            Self { value: item.value, ..self }
+        } else {
+            Self { next_key: item.key, next_index: new_index, ..self }
+        }
+    }
+}
+
+/// The positions of a batch insert's items by descending key. It refuses a key that comes twice.
+pub fn batch_order(items: &[Item]) -> Result<Vec<usize>> {
+    let mut order: Vec<_> = items.iter().map(|item| Reverse(item.key)).zip(0..).collect();
+    order.sort_unstable();
+    let filled = || order.iter().filter(|(_, at): &&(_, usize)| !items[*at].is_empty());
+    if let Some(((Reverse(key), _), _)) = filled().zip(filled().skip(1)).find(|(a, b)| a.0 == b.0) {
+        return Err(Code::DuplicateKey.because(format!("{key} is in the batch twice")));
+    }
+    Ok(order.into_iter().map(|(_, position)| position).collect())
+}

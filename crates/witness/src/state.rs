@@ -1,0 +1,237 @@
+//! The state that a witness proves, as something to read and write like a fork.
+
+use crate::format::{MAX_MEMORY_BYTES, Parts, bad};
+use crate::tree::{Mark, Tree};
+use forkwood_trees::{Answer, Code, Entry, Error, Field, Genesis, Item, LowLeaf, Op, Read, Result};
+use forkwood_trees::{TreeId, TreeSpec, TreeState};
+
+/// Each read searches them all.
+const MAX_HELD_WRITES: usize = 4096;
+
+/// The part of a block's parent that a witness proves, with whatever has been written on top.
+///
+/// It answers as a fork of that parent would. What the witness lacks is `unavailable`, and **never
+/// absent**. An operation that fails changes nothing.
+#[derive(Clone)]
+pub struct PartialState {
+    trees: Vec<Tree>,
+    checkpoints: Vec<Vec<Mark>>,
+    /// Oldest first.
+    held: Vec<Held>,
+}
+
+/// A write that cannot be applied, and that a revert may yet undo.
+#[derive(Clone)]
+struct Held {
+    /// It is undone with the checkpoint of this depth.
+    depth: usize,
+    tree: TreeId,
+    item: Item,
+    refusal: Error,
+}
+
+impl PartialState {
+    /// Checks that `witness` is of these trees, and hashes to the roots of `parent`. Both must come
+    /// from a source that you trust. The witness's own writes are not looked at: see
+    /// [`crate::Replay`].
+    pub fn verify(witness: &[u8], genesis: &Genesis, parent: &[TreeState]) -> Result<Self> {
+        Self::of(&Parts::of(witness)?, genesis, parent)
+    }
+
+    pub(crate) fn of(parts: &Parts, genesis: &Genesis, parent: &[TreeState]) -> Result<Self> {
+        let claim = &parts.claim;
+        let shape = |it: &TreeSpec| (it.kind, it.height, it.node_separator, it.leaf_separator);
+        let is_same = |(a, b): (&TreeSpec, &TreeSpec)| a.name == b.name && shape(a) == shape(b);
+        if claim.trees.len() != genesis.trees.len()
+            || !claim.trees.iter().zip(&genesis.trees).all(is_same)
+        {
+            return Err(bad("is of other trees"));
+        }
+        if claim.before != parent {
+            return Err(bad("starts from other roots or sizes than the parent's"));
+        }
+        if claim.memory_bytes > MAX_MEMORY_BYTES {
+            return Err(bad(format!("could take over {MAX_MEMORY_BYTES} bytes of memory")));
+        }
+        let tree = |at: usize| Tree::verify(claim.trees[at].clone(), parent[at], parts.proof(at)?);
+        let trees = (0..parent.len()).map(tree).collect::<Result<_>>()?;
+        Ok(Self { trees, checkpoints: Vec::new(), held: Vec::new() })
+    }
+
+    /// A slot's value, or `None` if the tree is proved to lack the key. A key of a set has the value
+    /// zero.
+    #[inline]
+    pub fn get(&self, tree: TreeId, key: Field) -> Result<Option<Field>> {
+        let own = self.indexed(tree)?;
+        if let Some(held) = self.held.iter().rfind(|it| (it.tree, it.item.key) == (tree, key)) {
+            return Ok(Some(held.item.value));
+        }
+        let entry = own.entry(key)?;
+        Ok(entry.present.then_some(entry.leaf.value))
+    }
+
+    /// Appends a leaf, adds a key to a set, or sets a slot of a map. Nothing is hashed yet.
+    ///
+    /// A builder's keys lack those that it wrote, never read, and reverted. So under a checkpoint, a
+    /// write that cannot be applied is held back. Its error comes only if it is kept for good, or if
+    /// roots or an op's answer would depend on it.
+    #[inline]
+    pub fn write(&mut self, tree: TreeId, item: Item) -> Result<()> {
+        let (depth, may_hold) = (self.checkpoints.len(), self.held.len() < MAX_HELD_WRITES);
+        let own = self.tree_mut(tree)?;
+        match own.write(&[item]) {
+            Ok(()) if depth == 0 => own.forget_marks(),
+            Err(refusal) if depth > 0 && may_hold && refusal.code != Code::InvalidArgument => {
+                self.held.push(Held { depth, tree, item, refusal });
+            }
+            written => written?,
+        }
+        Ok(())
+    }
+
+    /// Saves the state of all trees, and gives the number of open checkpoints.
+    pub fn checkpoint(&mut self) -> u32 {
+        self.checkpoints.push(self.marks());
+        self.checkpoints.len() as u32
+    }
+
+    /// Ends the newest checkpoint and undoes the writes since. Gives the number still open.
+    pub fn revert(&mut self) -> Result<u32> {
+        let marks = self.checkpoints.pop().ok_or_else(no_checkpoint)?;
+        self.trees.iter_mut().zip(marks).for_each(|(tree, mark)| tree.go_back(mark));
+        self.held.retain(|held| held.depth <= self.checkpoints.len());
+        Ok(self.checkpoints.len() as u32)
+    }
+
+    /// Ends the newest checkpoint and keeps the writes since. Gives the number still open.
+    pub fn keep(&mut self) -> Result<u32> {
+        let depth = self.checkpoints.len().checked_sub(1).ok_or_else(no_checkpoint)?;
+        if depth == 0 {
+            self.check_none_is_held()?;
+        }
+        self.checkpoints.pop();
+        self.held.iter_mut().for_each(|held| held.depth = held.depth.min(depth));
+        Ok(depth as u32)
+    }
+
+    /// Hashes what has been written, and gives every tree's root and size.
+    pub fn roots(&mut self) -> Result<Vec<TreeState>> {
+        self.check_none_is_held().map(|()| self.trees.iter_mut().map(Tree::state).collect())
+    }
+
+    fn check_none_is_held(&self) -> Result<()> {
+        self.held.first().map_or(Ok(()), |held| Err(held.refusal.clone()))
+    }
+
+    /// Runs a fork's operations in order, and gives one result for each. The paths of all its
+    /// inserts are hashed together, which is several times faster than a call for each.
+    pub fn run(&mut self, ops: &[Op]) -> Vec<Result<Answer>> {
+        let mut answers: Vec<_> = ops.iter().map(|op| self.run_one(op)).collect();
+        for (op, answer) in ops.iter().zip(&mut answers) {
+            if let (Op::Insert { tree, witness, .. }, Ok(answer)) = (op, answer) {
+                self.trees[tree.at()].complete(answer, *witness);
+            }
+        }
+        answers
+    }
+
+    fn run_one(&mut self, op: &Op) -> Result<Answer> {
+        if !matches!(op, Op::Checkpoint | Op::Revert | Op::Keep) {
+            self.check_none_is_held()?;
+        }
+        match op {
+            Op::Read(read) => self.read(read),
+            Op::Write(write) => self.atomically(|state| {
+                let mut lists = write.trees.iter();
+                lists.try_for_each(|(tree, items)| state.tree_mut(*tree)?.write(items))?;
+                Ok(Answer::Written)
+            }),
+            Op::Insert { tree, items, witness } => {
+                self.atomically(|state| state.tree_mut(*tree)?.insert(items, *witness))
+            }
+            Op::Checkpoint => Ok(Answer::Depth(self.checkpoint())),
+            Op::Revert => self.revert().map(Answer::Depth),
+            Op::Keep => self.keep().map(Answer::Depth),
+            Op::Publish | Op::Match(_) => Err(needs_a_server()),
+        }
+    }
+
+    fn atomically(&mut self, change: impl FnOnce(&mut Self) -> Result<Answer>) -> Result<Answer> {
+        let (marks, answer) = (self.marks(), change(self));
+        if answer.is_err() {
+            self.trees.iter_mut().zip(marks).for_each(|(tree, mark)| tree.abandon(mark));
+        }
+        if self.checkpoints.is_empty() {
+            self.trees.iter_mut().for_each(Tree::forget_marks);
+        }
+        answer
+    }
+
+    fn read(&mut self, read: &Read) -> Result<Answer> {
+        Ok(match read {
+            Read::Roots => Answer::Roots(self.roots()?),
+            Read::Sizes => Answer::Sizes(self.trees.iter().map(|tree| tree.size).collect()),
+            Read::Leaf { tree, index } => Answer::Leaf(self.tree(*tree)?.leaf(*index)?),
+            Read::Path { tree, index } => Answer::Path(self.tree_mut(*tree)?.path(*index)?),
+            Read::LowLeaf { tree, key } => {
+                let Entry { index, present, .. } = self.indexed(*tree)?.entry(*key)?;
+                Answer::LowLeaf(LowLeaf { index, present })
+            }
+            Read::Find { tree, values, from } if self.tree(*tree)?.spec.kind.is_indexed() => {
+                let found = |it: Entry| (it.present && it.index >= *from).then_some(it.index);
+                Answer::Find(self.entries(*tree, values)?.into_iter().map(found).collect())
+            }
+            Read::Get { tree, keys, paths } => {
+                let mut entries = self.entries(*tree, keys)?;
+                for entry in entries.iter_mut().filter(|_| *paths) {
+                    entry.path = self.trees[tree.at()].path(entry.index)?;
+                }
+                Answer::Get(entries)
+            }
+            Read::Values { tree, keys } => {
+                let value = |entry: Entry| entry.present.then_some(entry.leaf.value);
+                Answer::Values(self.entries(*tree, keys)?.into_iter().map(value).collect())
+            }
+            Read::Find { .. } | Read::LeafBlock { .. } | Read::SharedValues { .. } => {
+                return Err(needs_a_server());
+            }
+        })
+    }
+
+    fn entries(&self, tree: TreeId, keys: &[Field]) -> Result<Vec<Entry>> {
+        let tree = self.indexed(tree)?;
+        keys.iter().map(|key| tree.entry(*key)).collect()
+    }
+
+    fn marks(&self) -> Vec<Mark> {
+        self.trees.iter().map(Tree::mark).collect()
+    }
+
+    #[inline]
+    fn tree(&self, tree: TreeId) -> Result<&Tree> {
+        self.trees.get(tree.at()).ok_or_else(|| no_tree(tree))
+    }
+
+    #[inline]
+    pub(crate) fn tree_mut(&mut self, tree: TreeId) -> Result<&mut Tree> {
+        self.trees.get_mut(tree.at()).ok_or_else(|| no_tree(tree))
+    }
+
+    #[inline]
+    fn indexed(&self, tree: TreeId) -> Result<&Tree> {
+        let tree = self.tree(tree)?;
+        tree.spec.check_indexed().map(|()| tree)
+    }
+}
+
+fn no_tree(tree: TreeId) -> Error {
+    Code::InvalidArgument.because(format!("there is no tree {tree}"))
+}
+
+fn no_checkpoint() -> Error {
+    Code::NoCheckpoint.because("there is no open checkpoint")
+}
+
+fn needs_a_server() -> Error {
+    Code::Unavailable.because("a witness cannot answer that; it needs a server")
+}
