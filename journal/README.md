@@ -34,6 +34,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [continuous-backups](continuous-backups.md) | How a backup stays current, and how several machines write one |
 | | [last-copies](last-copies.md) | When a server that has data may be removed |
 | | [limits-in-the-log](limits-in-the-log.md) | How a limit changes everywhere with no restart, and what becomes of the configs' own |
+| | [one-config](one-config.md) | How all servers of a kind share one read-only config, and how the voters file moves |
 | | [revocation-in-the-log](revocation-in-the-log.md) | How a revocation reaches a server that was down |
 | | [operators-commands](operators-commands.md) | How an operator's command takes effect once |
 | | [replica-self-checks](replica-self-checks.md) | How a replica finds that it has diverged, is damaged, is full or cannot be called |

@@ -61,6 +61,7 @@ tests:
       - { series: forkwood_width, values: 31x60 }
       - { series: forkwood_backup_lag_seconds, values: 0+60x60 }
       - { series: 'forkwood_backup_lag_seconds{job="restarted"}', values: 1x10 stale }
+      - { series: forkwood_limits_misfit, values: 1x60 }
       - { series: forkwood_disk_free_bytes, values: 1000x60 }
       - { series: forkwood_certificate_expiry_timestamp_seconds, values: 86400x60 }
     promql_expr_test:
@@ -78,6 +79,7 @@ tests:
           - { labels: '{alertname="ForkwoodDiskDamaged"}', value: 1 }
           - { labels: '{alertname="ForkwoodFoldingBehind"}', value: 1 }
           - { labels: '{alertname="ForkwoodMemoryShort"}', value: 1 }
+          - { labels: '{alertname="ForkwoodLimitsDoNotFit"}', value: 1 }
           - { labels: '{alertname="ForkwoodExtentsUnreadable"}', value: 1 }
           - { labels: '{alertname="ForkwoodExtentsShort"}', value: 1 }
           - { labels: '{alertname="ForkwoodHoldersLowOnRoom"}', value: 1 }

@@ -102,6 +102,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is close to refusing or ending forks"
           action: Add followers or memory. `forkwood forks` lists the largest forks' owners.
+      - alert: ForkwoodLimitsDoNotFit
+        expr: forkwood_limits_misfit > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has too little memory for the cluster's limits"
+          action: Give it more, or lower the size that `forkwood admin settings` names.
       - alert: ForkwoodExtentsUnreadable
         expr: max by (job) (forkwood_extents_unreadable) > 0
         for: 1m

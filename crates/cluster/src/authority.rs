@@ -6,7 +6,7 @@ use forkwood_server::credentials::{Access, Identity};
 use forkwood_trees::{Code, Result};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, SubjectPublicKeyInfo,
+    Issuer, KeyPair, KeyUsagePurpose, SanType, SubjectPublicKeyInfo,
 };
 use std::{
     fs::{self, OpenOptions, Permissions},
@@ -64,7 +64,8 @@ impl Authority {
     }
 
     /// Writes `NAME.pem`, `NAME.key` and `ca.pem` into `dir`, and gives their paths within it.
-    /// `hosts` are the names and IP addresses at which a peer is reached; clients have none.
+    /// `hosts` are the names and IP addresses at which a peer is reached, and any URI of its own.
+    /// Clients have none.
     pub fn issue(
         &self,
         dir: &Path,
@@ -132,7 +133,7 @@ impl Authority {
 
 fn host(name: &GeneralName) -> Option<String> {
     match *name {
-        GeneralName::DNSName(name) => Some(name.into()),
+        GeneralName::DNSName(name) | GeneralName::URI(name) => Some(name.into()),
         GeneralName::IPAddress(bytes) => {
             let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
             Some(v4.or(<[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()?.to_string())
@@ -168,9 +169,14 @@ fn params(name: &str, hosts: &[String], days: u32) -> Result<CertificateParams> 
     if !(1..=36_500).contains(&days) {
         return Err(invalid(format!("a certificate lasts 1 to 36,500 days, not {days}")));
     }
+    let (uris, hosts): (Vec<_>, Vec<_>) = hosts.iter().partition(|it| it.contains("://"));
     let hosts: Vec<String> =
         hosts.iter().map(|host| host.trim_matches(['[', ']']).into()).collect();
     let mut params = CertificateParams::new(hosts).map_err(|error| invalid(error.to_string()))?;
+    for uri in uris {
+        let uri = uri.parse().map_err(|error: rcgen::Error| invalid(error.to_string()))?;
+        params.subject_alt_names.push(SanType::URI(uri));
+    }
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
     // From yesterday, for machines whose clocks are behind.

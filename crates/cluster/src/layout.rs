@@ -5,6 +5,8 @@
 //!                last-id, the highest id that a server was given
 //! node-K/        all that server K needs: server.toml, genesis.toml and its certificate
 //! client.toml    an admin's client config, with its certificate beside it
+//! fork-server.toml, holder.toml
+//!                for real hosts: what any server of that kind can have for its server.toml
 //! ```
 
 use crate::{Authority, DEFAULT_DAYS, dealing::USUAL_ZONES};
@@ -13,7 +15,7 @@ use forkwood_client::ClientConfig;
 use forkwood_control::FirstHolders;
 use forkwood_disk::{Disk, Scratch};
 use forkwood_server::credentials::{Access, Revoked};
-use forkwood_server::{HolderSettings, Member, Role, ServerConfig};
+use forkwood_server::{HolderSettings, Member, Post, Role, ServerConfig};
 use forkwood_store::load::StripeRoots;
 use forkwood_trees::{Genesis, ServerId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +30,8 @@ pub const HOLDERS_FILE: &str = "first-holders.toml";
 /// Beside the genesis of a seeded, spread base: it spares a server hashing the others' extents.
 pub const ROOTS_FILE: &str = "seed-roots";
 
+const FORK_SERVERS_FILE: &str = "fork-server.toml";
+const HOLDER_SERVERS_FILE: &str = "holder.toml";
 const LAST_ID_FILE: &str = "authority/last-id";
 
 /// What a server that joins is to hold. By default, nothing of a spread base.
@@ -99,7 +103,7 @@ impl Layout {
     }
 
     pub fn check_unused(&self) -> Result<()> {
-        for name in ["authority", "node-1", CLIENT_FILE] {
+        for name in ["authority", "node-1", CLIENT_FILE, FORK_SERVERS_FILE, HOLDER_SERVERS_FILE] {
             let path = self.dir.join(name);
             ensure!(
                 !path.exists(),
@@ -232,6 +236,18 @@ impl Layout {
         template.context("the directory has only archives")
     }
 
+    /// The config that serves this server and all others of its kind. If there is none yet, it is
+    /// made from this server's own.
+    pub fn shared_config(&self, id: ServerId) -> Result<PathBuf> {
+        let config = self.server_config(id)?;
+        let only_holds = config.member()?.role == Role::Holder;
+        let path = self.dir.join(if only_holds { HOLDER_SERVERS_FILE } else { FORK_SERVERS_FILE });
+        if !path.try_exists()? {
+            write(&path, &config.to_shared_toml()?)?;
+        }
+        Ok(path)
+    }
+
     /// Writes a client config and its certificate into `out`, and gives the config's path.
     pub fn write_client(&self, out: &Path, name: &str, role: Access, days: u32) -> Result<PathBuf> {
         let path = out.join(CLIENT_FILE);
@@ -271,11 +287,17 @@ impl Layout {
     fn write_server(&self, authority: &Authority, mut config: ServerConfig) -> Result<()> {
         write(&self.dir.join(LAST_ID_FILE), &format!("{}\n", config.id.0.max(self.last_id()?)))?;
         let scratch = Scratch::new(&self.dir, "server")?;
-        let name = format!("node-{}", config.id);
+        let post = Post::of(&config)?;
+        let name = post.name();
         let dir = scratch.path().join(&name);
         let (host, _port) = config.member()?.address.rsplit_once(':').context("no port")?;
-        config.tls =
-            Some(authority.issue(&dir, &name, Access::Peer, &[host.into()], DEFAULT_DAYS)?);
+        config.tls = Some(authority.issue(
+            &dir,
+            &name,
+            Access::Peer,
+            &[host.into(), post.uri()],
+            DEFAULT_DAYS,
+        )?);
         write(&dir.join(SERVER_FILE), &config.to_toml()?)?;
         let disk = Disk::default();
         disk.rename(&dir, &self.dir.join(&name))?;

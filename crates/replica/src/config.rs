@@ -92,6 +92,8 @@ pub struct ReplicaConfig {
     pub data_dir: PathBuf,
     /// Where a voter records the newest voters. It must not go back in time with `data_dir`.
     pub voters_file: PathBuf,
+    /// Where an earlier release may have left that file. It is moved from there.
+    pub former_voters_file: Option<PathBuf>,
     /// This server, with its role, and the voters. They found the cluster; later they only say
     /// whom to ask first, and override the address that the cluster has for the same id.
     pub members: Vec<Member>,
@@ -137,6 +139,7 @@ impl ReplicaConfig {
     pub fn new(cluster: String, id: ServerId, data_dir: PathBuf, members: Vec<Member>) -> Self {
         Self {
             voters_file: data_dir.with_file_name(default_voters_file(&cluster, id)),
+            former_voters_file: None,
             cluster,
             id,
             data_dir,
@@ -204,7 +207,7 @@ impl ReplicaConfig {
 }
 
 /// Without links or dots, as far as the path exists.
-fn resolved(path: &Path) -> io::Result<PathBuf> {
+pub(crate) fn resolved(path: &Path) -> io::Result<PathBuf> {
     let path = std::path::absolute(path)?;
     let through =
         |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));

@@ -110,11 +110,8 @@ pub fn found_with(
 
 /// An empty data directory may be a lost disk, or one that is not mounted.
 fn check_has_not_run(config: &ReplicaConfig) -> Result<()> {
-    let ReplicaConfig { id, cluster, voters_file: file, .. } = config;
-    let unreadable = |error| Code::Storage.because(format!("{}: {error}", file.display()));
-    if !voters_file::shows_a_run(config).map_err(unreadable)? {
-        return Ok(());
-    }
+    let ReplicaConfig { id, cluster, .. } = config;
+    let Some(file) = voters_file::witness_of_a_run(config)? else { return Ok(()) };
     Err(Code::InvalidArgument.because(format!(
         "server {id} has run in the cluster `{cluster}`, as {} shows, and to found that again would \
          give its block numbers twice. Mount the server's data, or start it without any, and it \

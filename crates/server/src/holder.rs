@@ -57,10 +57,14 @@ pub(crate) async fn serve(
         own.process =
             status_source(config.clone(), limiter, traffic.clone(), gate.clone(), monitor.address);
     }
-    let holder = Arc::new(HolderServer::start(replica_config).await?);
+    let (tasks, _owner) = Tasks::new();
+    let holder = tokio::select! {
+        biased;
+        started = HolderServer::start(replica_config) => Arc::new(started?),
+        never = monitor.run_while_starting(&tasks) => match never {},
+    };
     // Until now it refused connections, so that readers turned to another copy at once.
     let listener = Listener::bind(config, gate).await?;
-    let (tasks, _owner) = Tasks::new();
     let pages = HolderMonitor { config: config.clone(), holder: holder.clone() };
     let monitoring = monitor.run(Arc::new(pages), tasks.clone());
     let entrance = PeersOnly { service: holder.peer_service(), tasks, traffic };

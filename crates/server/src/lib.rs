@@ -72,7 +72,7 @@ mod serve;
 mod upkeep;
 
 pub use authority::authority_name;
-pub use config::{HolderSettings, Limits, ServerConfig};
+pub use config::{HolderSettings, Limits, Post, ServerConfig};
 pub use config_upgrade::{PARTS_PER_HOLDER, upgrade_config};
 pub use forkwood_replica::{Member, Role};
 pub use serve::{found, found_with, serve};

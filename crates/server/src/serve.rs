@@ -56,15 +56,14 @@ fn of_founder(config: &ServerConfig) -> Result<ReplicaConfig> {
 
 fn checked(config: &ServerConfig) -> Result<ReplicaConfig> {
     config.validate()?;
+    config.check_may_record()?;
     check_hash_kernel()?;
     config.replica_config()
 }
 
 /// Runs a server until `shutdown` is ready, or until its replica can go on no longer.
 pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
-    config.validate()?;
-    check_hash_kernel()?;
-    let mut replica_config = config.replica_config()?;
+    let mut replica_config = checked(&config)?;
     let revocations = replica_config.revocations.clone();
     let gate_for = |protocol| Gate::new(&config, protocol, revocations.subscribe());
     let gate = gate_for("h2")?;
@@ -82,15 +81,16 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let monitor = bind_monitor().await?;
     replica_config.store.admit_copy = Some(limiter.admission.clone().admit_copy());
     let mut shutdown = std::pin::pin!(shutdown);
+    let (tasks, owner) = Tasks::new();
     // Opening may upgrade the store or build its indexes, and can be cut short at any point.
     let replica = tokio::select! {
         biased;
         started = Replica::start(replica_config) => started?,
         () = &mut shutdown => return Ok(()),
+        never = monitor.run_while_starting(&tasks) => match never {},
     };
     let control = ControlThreads::start()?;
     let probe = crate::probe::Probe::start(&config.data_dir)?;
-    let (tasks, owner) = Tasks::new();
     let node = Node::new(
         config,
         replica,

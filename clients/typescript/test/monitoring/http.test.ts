@@ -39,7 +39,12 @@ test('a server is ready only while it can show that it is caught up', async () =
   for (const server of [2, 3]) await cluster.signal(server, 'SIGKILL');
   await until(async () => !(await isReady()));
   assert.equal(await statusOf(`${monitor}/live`), 200);
+  // It is taken for a stranger, as a caller from another machine is.
+  const stranger = { headers: { host: 'rebound.invalid' } };
+  assert.equal(await statusOf(`${monitor}/live`, stranger), 200);
+  assert.equal(await statusOf(`${monitor}/ready`, stranger), 503);
+  assert.equal(await statusOf(`${monitor}/metrics`, stranger), 403);
 
   await cluster.up();
-  await until(isReady);
+  await until(async () => (await statusOf(`${monitor}/ready`, stranger)) === 200);
 });

@@ -9,8 +9,8 @@ use forkwood_control::FirstHolders;
 use forkwood_server::{Member, Role, ServerConfig};
 use forkwood_store::load::StripeRoots;
 use forkwood_trees::{ExtentLevel, ServerId};
-use std::collections::HashSet;
-use std::net::IpAddr;
+use std::collections::{BTreeSet, HashSet};
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 const DEFAULT_PORT: u16 = 7400;
@@ -56,6 +56,12 @@ pub struct Args {
     /// Where each server keeps its state; a relative path starts at its config
     #[arg(long, value_name = "DIR", default_value = "data")]
     data_dir: PathBuf,
+    /// Where each voter records the voters, outside its data [default: beside its config, which then cannot be read-only]
+    #[arg(long, value_name = "FILE")]
+    voters_file: Option<PathBuf>,
+    /// Let other machines reach port 7480: anybody for the probes, and clients for the metrics
+    #[arg(long)]
+    open_monitor: bool,
     /// For a restore: keep the authority in the old cluster's directory, so that its clients keep
     /// their certificates. The old servers are revoked
     #[arg(long, value_name = "OLD_DIR")]
@@ -84,6 +90,10 @@ impl Args {
         for Member { address, .. } in &members {
             ensure!(seen.insert(address), "{address} is given twice");
         }
+        ensure!(
+            self.voters_file.as_ref().is_none_or(|it| !it.starts_with(&self.data_dir)),
+            "--voters-file must be outside --data-dir"
+        );
         let genesis = self.genesis.seeded(self.leaves)?;
         let dealing = Dealing {
             parts: self.parts,
@@ -96,6 +106,8 @@ impl Args {
         let known_roots = self.seed_roots.as_deref().map(read_roots).transpose()?;
         layout.write_servers(&members, &first, &genesis, |config| {
             config.data_dir = self.data_dir.clone();
+            config.voters_file = self.voters_file.clone();
+            config.monitor = self.open_monitor.then(|| format!("0.0.0.0:{MONITOR_PORT}"));
             listen_where_reachable(config)
         })?;
         if first != FirstHolders::default() {
@@ -106,6 +118,9 @@ impl Args {
             let hash = || StripeRoots::of_seed(&genesis, &|leaves| bar.set_position(leaves));
             layout.write_seed_roots(&known_roots.map_or_else(hash, Ok)?)?;
         }
+        let shared =
+            members.iter().map(|it| Ok(layout.shared_config(it.id)?.display().to_string()));
+        let shared = Vec::from_iter(shared.collect::<Result<BTreeSet<_>>>()?).join(" and ");
         let client = layout.write_admin()?;
         let rows = members.into_iter().map(|Member { id, address, role }| {
             vec![address, role.to_string(), layout.server_dir(id).display().to_string()]
@@ -115,7 +130,8 @@ impl Args {
             "\nOn each host, in its directory:\n  \
              forkwood found --config server.toml    # once\n  \
              forkwood serve --config server.toml\n\
-             Then, here:\n  forkwood status --cluster {}",
+             Then, here:\n  forkwood status --cluster {}\n\
+             In place of their own server.toml, servers can share {shared}.",
             client.display()
         ))?;
         if self.keep_authority.is_some() {
@@ -127,17 +143,16 @@ impl Args {
     }
 }
 
-/// On its own host a name often resolves to loopback, or to nothing that the host can bind.
+/// A monitor that is open to other machines stays as it is.
 pub fn listen_where_reachable(config: &mut ServerConfig) -> Result<()> {
     let (host, port) = config.member()?.address.rsplit_once(':').expect("an `Address` has a port");
     let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
     let loopback = if ip.as_ref().is_ok_and(IpAddr::is_loopback) { host } else { "127.0.0.1" };
     // A server on another port may share its host, so its monitor takes any port that is free.
     let monitor = (port.parse() == Ok(DEFAULT_PORT)).then(|| format!("{loopback}:{MONITOR_PORT}"));
-    if host != "localhost" && ip.is_err() {
-        config.listen = Some(format!("0.0.0.0:{port}"));
-    }
-    config.monitor = monitor;
+    let is_open = |it: &String| it.parse().is_ok_and(|it: SocketAddr| it.ip().is_unspecified());
+    config.listen = config.usual_listen();
+    config.monitor = config.monitor.take().filter(is_open).or(monitor);
     Ok(())
 }
 

@@ -158,6 +158,8 @@ impl Command {
                     "Copy {} to {address}, and run there: forkwood serve --config server.toml",
                     layout.server_dir(id).display()
                 ))?;
+                let shared = layout.shared_config(id)?;
+                output::line(format_args!("Its certificate also goes with {}.", shared.display()))?;
                 if voter {
                     output::line(format_args!("Then: forkwood admin add-voter {id} {address}"))?;
                 }

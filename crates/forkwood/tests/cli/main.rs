@@ -34,6 +34,7 @@ mod restoring_holders;
 mod scripts;
 mod server_ids;
 mod settings;
+mod shared_configs;
 mod sparing;
 mod spread;
 mod support;

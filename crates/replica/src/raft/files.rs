@@ -12,7 +12,8 @@ use std::{
 const DAMAGED_LOG: &str = "damaged-log";
 /// An empty file. Without it, the voter knows that it has lost a log since it was last caught up.
 const INTACT: &str = "intact";
-/// An empty file. With it, a voters file has been written, so one that is missing was lost.
+/// With it, a voters file has been written, so one that is missing was lost. It says where, unless a
+/// release before 0.4.0 wrote it.
 const RECORDED: &str = "recorded";
 
 #[derive(Clone)]
@@ -63,14 +64,18 @@ impl Files {
         self.disk.write_atomic(&self.dir.join(INTACT), &[])
     }
 
-    pub fn has_recorded(&self) -> io::Result<bool> {
-        self.dir.join(RECORDED).try_exists()
+    /// What [`Self::mark_recorded`] was last given.
+    pub fn recorded_mark(&self) -> io::Result<Option<Vec<u8>>> {
+        match std::fs::read(self.dir.join(RECORDED)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            read => read.map(Some),
+        }
     }
 
-    pub fn mark_recorded(&self) -> io::Result<()> {
-        match self.has_recorded()? {
+    pub fn mark_recorded(&self, mark: &[u8]) -> io::Result<()> {
+        match self.recorded_mark()?.as_deref() == Some(mark) {
             true => Ok(()),
-            false => self.disk.write_atomic(&self.dir.join(RECORDED), &[]),
+            false => self.disk.write_atomic(&self.dir.join(RECORDED), mark),
         }
     }
 

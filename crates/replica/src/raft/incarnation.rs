@@ -107,13 +107,14 @@ struct PeerTickets {
 impl Incarnation {
     pub fn open(config: &ReplicaConfig) -> Result<Self> {
         let files = Files::new(config);
+        let log = files.open_log()?;
         let recorded = voters_file::read(config, &files).inspect_err(|error| {
             tracing::error!(%error, file = %config.voters_file.display(), "the voters file is lost");
         });
         let has_record = recorded.is_ok();
         Ok(Self {
             id: rand::random_range(0..1 << 53),
-            log: files.open_log()?,
+            log,
             intact: files.is_intact() && has_record,
             files,
             answers: Mutex::default(),

@@ -7,11 +7,18 @@
 use super::Files;
 use crate::{
     ReplicaConfig, codec,
+    config::resolved,
     consensus::{LogId, Voters},
 };
 use forkwood_disk::Disk;
-use forkwood_trees::{Code, Result};
-use std::io;
+use forkwood_trees::{Code, Result, ServerId};
+use std::{
+    cmp::max_by_key,
+    ffi::OsString,
+    io,
+    os::unix::ffi::OsStringExt,
+    path::{Path, PathBuf},
+};
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Recorded {
@@ -20,26 +27,79 @@ pub struct Recorded {
     pub reached: Option<LogId>,
 }
 
-/// Nothing, if this data directory has never had a file. It blocks.
+impl Recorded {
+    fn newest(self, other: Self) -> Self {
+        let voters = max_by_key(self.voters, other.voters, |it| *it.log_id());
+        Self { voters, reached: self.reached.max(other.reached) }
+    }
+}
+
+/// Nothing, if this data directory has never had a file. If the config gives the file a new place,
+/// it is moved there. It blocks.
 pub fn read(config: &ReplicaConfig, files: &Files) -> Result<Recorded> {
-    let absent = || match files.has_recorded()? {
-        true => Err(Code::Corrupt.because("it is missing, or another cluster's")),
-        false => Ok(Default::default()),
+    let (own, mark) = (read_at(&config.voters_file, config)?, files.recorded_mark()?);
+    let last = mark.as_deref().and_then(|mark| marked_place(mark, config));
+    let here = resolved(&config.voters_file)?;
+    // The file is lost if it is not where it was last written, whatever older one lies elsewhere.
+    let earlier = last.or_else(|| config.former_voters_file.clone());
+    let earlier = earlier.filter(|place| resolved(place).is_ok_and(|place| place != here));
+    let left = match (earlier.as_ref().map(|place| read_at(place, config)), &own) {
+        (Some(Err(error)), None) => return Err(error),
+        (left, _) => left.and_then(|it| it.ok().flatten()),
     };
-    let bytes = match std::fs::read(&config.voters_file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return absent(),
+    let (Some(left), Some(from)) = (left, earlier) else {
+        let lost = || Code::Corrupt.because("it is missing, or another cluster's");
+        return own.or(mark.is_none().then(Recorded::default)).ok_or_else(lost);
+    };
+    let newest = left.newest(own.unwrap_or_default());
+    let moved = write(config, files, &newest).and_then(|()| std::fs::remove_file(&from));
+    let (from, to) = (from.display(), config.voters_file.display());
+    match moved {
+        Ok(()) => tracing::info!(%from, %to, "moved the voters file"),
+        Err(error) => tracing::warn!(%from, %to, %error, "the former voters file stays"),
+    }
+    Ok(newest)
+}
+
+/// `None` if there is no file of this cluster.
+fn read_at(place: &Path, config: &ReplicaConfig) -> Result<Option<Recorded>> {
+    let bytes = match std::fs::read(place) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         read => read?,
     };
     let (cluster, recorded) = decode(&bytes)?;
-    if cluster == config.cluster { Ok(recorded) } else { absent() }
+    Ok((cluster == config.cluster).then_some(recorded))
 }
 
-/// Whether this voter may have run in this cluster. A damaged file may have said so. It blocks.
-pub fn shows_a_run(config: &ReplicaConfig) -> io::Result<bool> {
-    match std::fs::read(&config.voters_file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        read => Ok(decode(&read?).ok().is_none_or(|(cluster, ..)| cluster == config.cluster)),
+/// Whether this voter may have run in this cluster, and the file that says so. A damaged one may
+/// have. It blocks.
+pub fn witness_of_a_run(config: &ReplicaConfig) -> Result<Option<&PathBuf>> {
+    for place in [&config.voters_file].into_iter().chain(&config.former_voters_file) {
+        match read_at(place, config) {
+            Ok(None) => {}
+            Err(error) if error.code != Code::Corrupt => {
+                return Err(error.code.because(format!("{}: {}", place.display(), error.message)));
+            }
+            _ => return Ok(Some(place)),
+        }
     }
+    Ok(None)
+}
+
+/// Notes in the data directory where the file is, if it is at its place. It blocks.
+pub fn note_place(config: &ReplicaConfig, files: &Files) -> io::Result<()> {
+    // With the server's id and as a relative path, so that no copy of the data leads to this file.
+    let way = pathdiff::diff_paths(resolved(&config.voters_file)?, resolved(&config.data_dir)?);
+    let way = way.expect("both paths are absolute").into_os_string().into_vec();
+    match config.voters_file.try_exists()? {
+        true => files.mark_recorded(&codec::encode(&(config.id, way))),
+        false => Ok(()),
+    }
+}
+
+fn marked_place(mark: &[u8], config: &ReplicaConfig) -> Option<PathBuf> {
+    let (id, way): (ServerId, Vec<u8>) = codec::decode("the mark", mark).ok()?;
+    (id == config.id).then(|| config.data_dir.join(OsString::from_vec(way)))
 }
 
 fn decode(bytes: &[u8]) -> Result<(String, Recorded)> {
@@ -65,5 +125,5 @@ pub fn write(config: &ReplicaConfig, files: &Files, recorded: &Recorded) -> io::
     let body = codec::encode(&(&config.cluster, &recorded.voters, recorded.reached));
     let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();
     Disk::default().write_atomic(&config.voters_file, &bytes)?;
-    files.mark_recorded()
+    note_place(config, files)
 }

@@ -116,7 +116,7 @@ async fn record(node: &Host, run: &Incarnation, reached: Option<LogId>) -> Resul
     let written = blocking(move || match now != before {
         true => voters_file::write(&config, &files, &now).map(|()| now),
         // The file may be from before this data directory.
-        false => files.mark_recorded().map(|()| now),
+        false => voters_file::note_place(&config, &files).map(|()| now),
     });
     let written = written.await??;
     *run.recorded.lock() = written;

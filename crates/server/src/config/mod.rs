@@ -1,22 +1,25 @@
 //! One server's settings.
 
+mod file;
 mod limits;
+mod post;
 mod sizes;
 
 pub use limits::Limits;
+pub use post::Post;
 pub(crate) use sizes::{CONNECTION_BYTES, Sizes};
 
 use crate::credentials::Revoked;
 use forkwood_control::{Limit, LimitValues, Migration, Site};
 use forkwood_disk::Disk;
-use forkwood_proto::{TlsFiles, read_settings};
-use forkwood_replica::{HolderConfig, Member, ReplicaConfig, Role, default_voters_file};
+use forkwood_proto::TlsFiles;
+use forkwood_replica::{HolderConfig, Member, ReplicaConfig, Role};
 use forkwood_store::Options;
 use forkwood_trees::{BadSetting, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::{Path, PathBuf},
+    path::PathBuf,
     time::Duration,
 };
 
@@ -31,10 +34,15 @@ const MAX_DIRECT_READ_BYTES: u64 = 256 << 20;
 pub struct ServerConfig {
     /// A name that no other cluster has.
     pub cluster: String,
+    /// If a file leaves it out, this server's [`Post`] comes from its certificate.
+    #[serde(default)]
     pub id: ServerId,
     pub data_dir: PathBuf,
     /// Where a voter records the voters, outside `data_dir`. Default: beside this file.
     pub voters_file: Option<PathBuf>,
+    /// That default, from where the file is moved once it has a place of its own.
+    #[serde(skip)]
+    pub former_voters_file: Option<PathBuf>,
     /// The address to bind, if not this server's own in `members`.
     pub listen: Option<String>,
     /// The address for metrics, readiness and the status page. Default: any free loopback port.
@@ -60,6 +68,8 @@ pub struct ServerConfig {
     pub dial: BTreeMap<ServerId, String>,
     /// Without it the server listens on loopback only, and every caller has every role.
     pub tls: Option<TlsFiles>,
+    /// In a file, it stands for `tls`: a directory with `ca.pem`, one `node-ID.pem` and its key.
+    pub tls_dir: Option<PathBuf>,
     /// The server puts these in the log at its start. They come from an earlier release or cluster.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<Revoked>,
@@ -84,10 +94,11 @@ pub struct ServerConfig {
 }
 
 /// A holder's machine.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HolderSettings {
     /// Names the machines that may fail together.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub zone: String,
     /// The most disk that its extents may count on, if not all that is free.
     pub disk_bytes: Option<u64>,
@@ -101,6 +112,7 @@ impl ServerConfig {
             id,
             data_dir,
             voters_file: None,
+            former_voters_file: None,
             listen: None,
             monitor: None,
             pid_file: None,
@@ -112,6 +124,7 @@ impl ServerConfig {
             members,
             dial: BTreeMap::new(),
             tls: None,
+            tls_dir: None,
             revoked: BTreeSet::new(),
             holder: None,
             migration: None,
@@ -121,29 +134,6 @@ impl ServerConfig {
             release_memory: None,
             build: None,
         }
-    }
-
-    /// The config as [`crate::upgrade_config`] would leave it, with its paths as written.
-    pub fn read_upgraded(path: &Path) -> Result<Self> {
-        let text = crate::config_upgrade::upgraded(path)?.0;
-        let config = forkwood_trees::parse_settings(&text, Self::validate);
-        config.map_err(|error| forkwood_proto::in_file(path)(error.message))
-    }
-
-    /// Paths in the file are relative to it.
-    pub fn load(path: impl AsRef<Path>) -> Result<Self> {
-        let path = path.as_ref();
-        let explain =
-            |error| crate::config_upgrade::advice(path).unwrap_or_else(|| Into::into(error));
-        let mut config = read_settings(path, Self::validate).map_err(explain)?;
-        let dir = path.parent().unwrap_or(Path::new(""));
-        config.data_dir = dir.join(config.data_dir);
-        let voters_file =
-            config.voters_file.unwrap_or_else(|| default_voters_file(&config.cluster, config.id));
-        config.voters_file = Some(dir.join(voters_file));
-        config.pid_file = config.pid_file.map(|file| dir.join(file));
-        config.tls = config.tls.map(|tls| tls.beside(path));
-        Ok(config)
     }
 
     pub fn to_toml(&self) -> Result<String> {
@@ -233,6 +223,7 @@ impl ServerConfig {
         let (cluster, dir) = (self.cluster.clone(), self.data_dir.clone());
         let mut config = ReplicaConfig::new(cluster, self.id, dir, self.members.clone());
         config.voters_file = self.voters_file.clone().unwrap_or(config.voters_file);
+        config.former_voters_file = self.former_voters_file.clone();
         config.dial = self.dial.clone();
         config.migration = self.migration;
         let Member { address, role, .. } = self.member()?;

@@ -14,6 +14,7 @@ use std::{
     time::SystemTime,
 };
 use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
+use x509_parser::extensions::GeneralName;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Access {
@@ -67,6 +68,18 @@ impl FromStr for Access {
         let role = Self::ALL.into_iter().find(|role| role.name() == name);
         role.ok_or_else(|| Code::InvalidArgument.because(unknown()))
     }
+}
+
+/// The URIs among the alternative names of a PEM file's first certificate.
+pub(crate) fn uris_in(path: &Path) -> Result<Vec<String>> {
+    let der = CertificateDer::from_pem_file(path).map_err(in_file(path))?;
+    let (_, certificate) = x509_parser::parse_x509_certificate(&der).map_err(in_file(path))?;
+    let names = certificate.subject_alternative_name().map_err(in_file(path))?;
+    let uri = |name: &GeneralName| match *name {
+        GeneralName::URI(uri) => Some(uri.to_owned()),
+        _ => None,
+    };
+    Ok(names.iter().flat_map(|it| &it.value.general_names).filter_map(uri).collect())
 }
 
 /// Who is at the other end of a connection.

@@ -1,4 +1,4 @@
-//! Accepting HTTP connections: plain ones from loopback, and mutual TLS from anywhere.
+//! Accepting HTTP connections. Anybody may probe the server, and the rest takes loopback or mutual TLS.
 
 use crate::{
     ServerConfig,
@@ -45,9 +45,26 @@ pub(crate) type Page = (&'static str, Bytes);
 
 /// What one kind of server shows.
 pub(crate) trait Pages: Send + Sync + 'static {
+    const NO_PAGE: (StatusCode, &str) = (StatusCode::NOT_FOUND, "no such page\n");
+
     fn page(&self, path: &str) -> impl Future<Output = Option<Page>> + Send;
 
     fn check_ready(&self) -> impl Future<Output = Result<(), String>> + Send;
+}
+
+/// A server that is opening its data. That can take minutes, in which it must not be taken for dead.
+struct Starting;
+
+impl Pages for Starting {
+    const NO_PAGE: (StatusCode, &str) = (StatusCode::SERVICE_UNAVAILABLE, "it is starting\n");
+
+    async fn page(&self, _: &str) -> Option<Page> {
+        None
+    }
+
+    async fn check_ready(&self) -> Result<(), String> {
+        Err("it is opening its data".into())
+    }
 }
 
 pub(crate) struct Listener {
@@ -63,6 +80,14 @@ impl Listener {
     }
 
     pub async fn run(self, pages: Arc<impl Pages>, tasks: Tasks) {
+        self.serve(pages, &tasks).await;
+    }
+
+    pub async fn run_while_starting(&self, tasks: &Tasks) -> Infallible {
+        self.serve(Arc::new(Starting), tasks).await
+    }
+
+    async fn serve(&self, pages: Arc<impl Pages>, tasks: &Tasks) -> Infallible {
         let places = Arc::new(Semaphore::new(CONNECTIONS));
         loop {
             let place = places.clone().acquire_owned().await.expect("it is never closed");
@@ -95,19 +120,19 @@ async fn serve_connection(
         _ => (Box::new(tcp), false),
     };
     let service = service_fn(async |request: Request<_>| {
-        Ok::<_, Infallible>(if is_certified || is_local(from, &request) {
-            respond(&*pages, request.into_parts().0).await
-        } else {
-            let why = "use loopback, or HTTPS with a client certificate\n";
-            response(StatusCode::FORBIDDEN, TEXT, why)
-        })
+        let is_trusted = is_certified || is_local(from, &request);
+        Ok::<_, Infallible>(respond(&*pages, request.into_parts().0, is_trusted).await)
     });
     let mut http = http1::Builder::new();
     http.keep_alive(false).max_buf_size(REQUEST_BYTES);
     Ok(http.serve_connection(TokioIo::new(socket), service).await?)
 }
 
-async fn respond(pages: &impl Pages, request: http::request::Parts) -> Response<Full<Bytes>> {
+async fn respond<P: Pages>(
+    pages: &P,
+    request: http::request::Parts,
+    is_trusted: bool,
+) -> Response<Full<Bytes>> {
     if ![Method::GET, Method::HEAD].contains(&request.method) {
         return response(StatusCode::METHOD_NOT_ALLOWED, TEXT, "this port is read-only\n");
     }
@@ -115,11 +140,16 @@ async fn respond(pages: &impl Pages, request: http::request::Parts) -> Response<
         "/live" => response(StatusCode::OK, TEXT, "alive\n"),
         "/ready" => match pages.check_ready().await {
             Ok(()) => response(StatusCode::OK, TEXT, "ready\n"),
-            Err(why) => response(StatusCode::SERVICE_UNAVAILABLE, TEXT, why + "\n"),
+            Err(why) if is_trusted => response(StatusCode::SERVICE_UNAVAILABLE, TEXT, why + "\n"),
+            Err(_) => response(StatusCode::SERVICE_UNAVAILABLE, TEXT, "not ready\n"),
         },
+        _ if !is_trusted => {
+            let why = "use loopback, or HTTPS with a client certificate\n";
+            response(StatusCode::FORBIDDEN, TEXT, why)
+        }
         path => match pages.page(path).await {
             Some((content_type, body)) => response(StatusCode::OK, content_type, body),
-            None => response(StatusCode::NOT_FOUND, TEXT, "no such page\n"),
+            None => response(P::NO_PAGE.0, TEXT, P::NO_PAGE.1),
         },
     }
 }
@@ -152,6 +182,22 @@ fn is_local<B>(from: IpAddr, request: &Request<B>) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_server_that_is_starting_is_alive_and_tells_a_stranger_no_more() {
+        let answer = async |path, is_trusted| {
+            let request = Request::get(path).body(()).unwrap().into_parts().0;
+            let (head, body) = respond(&Starting, request, is_trusted).await.into_parts();
+            (head.status.as_u16(), http_body_util::BodyExt::collect(body).await.unwrap().to_bytes())
+        };
+        assert_eq!(answer("/live", false).await, (200, "alive\n".into()));
+        assert_eq!(answer("/ready", false).await, (503, "not ready\n".into()));
+        assert_eq!(answer("/ready", true).await, (503, "it is opening its data\n".into()));
+        assert_eq!(
+            (answer("/metrics", false).await.0, answer("/metrics", true).await.0),
+            (403, 503)
+        );
+    }
 
     #[test]
     fn only_loopback_callers_that_name_no_site_are_local() {

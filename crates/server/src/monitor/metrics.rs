@@ -161,6 +161,8 @@ impl Scrape {
         scrape.gauge("memory_bytes", "Memory in use, without mapped files", s.memory_bytes);
         scrape.gauge("disk_bytes", "The base, extents and layers on disk", s.disk_bytes);
         scrape.gauge("base_bytes", "The base and the extents on disk", s.base_bytes);
+        let misfits = s.limits.as_ref().is_some_and(|it| !it.misfit.is_empty());
+        scrape.gauge("limits_misfit", "1 if the cluster's sizes do not fit it", misfits.into());
         scrape.gauge("cores", "Cores that it may use", s.cores.into());
         scrape.values.extend([
             (Gauge, "uptime_seconds", "Time since it started", s.uptime_s),
