@@ -57,6 +57,8 @@ impl Limit {
         match self {
             Self::ClientSharePercent => 1..=100,
             Self::LeaseMs
+            | Self::ForkBudgetBytes
+            | Self::ForksBudgetBytes
             | Self::CommitBudgetBytes
             | Self::MessageBudgetBytes
             | Self::Forks

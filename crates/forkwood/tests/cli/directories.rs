@@ -222,6 +222,7 @@ fn a_voter_does_not_write_over_another_clusters_voters_file() {
     let main = forkwood_server::ServerConfig::load(shell.path("main/node-1/server.toml"));
     let file = main.unwrap().voters_file.unwrap();
     let (before, config) = (fs::read(&file).unwrap(), "test/node-1/server.toml");
+    fs::remove_file(shell.voters_file("test/node-1")).unwrap();
     shell.write(config, format!("voters_file = {file:?}\n{}", shell.read(config)));
     fs::remove_dir_all(shell.path("test/node-1/data")).unwrap();
     shell.ok(&format!("found --config {config}"));

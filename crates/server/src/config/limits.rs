@@ -90,17 +90,14 @@ impl Limits {
 
 /// Configs have always had larger numbers than the log takes, to say that there is no bound.
 pub(super) fn check_ranges(values: &LimitValues) -> Result<(), BadSetting> {
-    values.iter().try_for_each(|(limit, value)| match limit {
-        Limit::ClientSharePercent => BadSetting::unless(
-            limit.range().contains(value),
-            &limit.to_string(),
-            "must be 1 to 100",
-        ),
-        _ => BadSetting::unless(
-            value >= limit.range().start(),
-            &limit.to_string(),
-            "must be above 0",
-        ),
+    values.iter().try_for_each(|(limit, value)| {
+        let (holds, why) = match limit {
+            // One server may be meant to take no writes.
+            Limit::ForkBudgetBytes | Limit::ForksBudgetBytes => return Ok(()),
+            Limit::ClientSharePercent => (limit.range().contains(value), "must be 1 to 100"),
+            _ => (value >= limit.range().start(), "must be above 0"),
+        };
+        BadSetting::unless(holds, &limit.to_string(), why)
     })
 }
 
