@@ -14,9 +14,10 @@ use crate::view::{View, encode_steps};
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Result, ServerId, TreeDigest, TreeState};
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, join_all, try_join_all};
+use futures::future::{BoxFuture, Shared, join_all, maybe_done, try_join_all};
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
@@ -58,7 +59,7 @@ impl Publications {
             digests: if peers.is_empty() { Vec::new() } else { digests(view).await },
             relays: peers.clone(),
         };
-        let (has_proved, layer) = oneshot::channel();
+        let (has_made, layer) = oneshot::channel();
         let contents = steps.clone().map(|steps| contents(view, steps, &proofs, layer));
         let source = Source::Here(contents.unwrap_or_default());
         let timing = Arc::new(Timing::start());
@@ -82,7 +83,7 @@ impl Publications {
         let mut copy = view.clone();
         copy.cursors.clone_from(&ends);
         let job =
-            self.start(view, share, prove(copy, trees.clone(), proofs, steps, has_proved, timing));
+            self.start(view, share, prove(copy, trees.clone(), proofs, steps, has_made, timing));
         let drafting = storage.drafts.add(Drafting { base, trees, job });
         *publication.running.lock() = Arc::downgrade(&drafting);
         Some((drafting, ends))
@@ -135,7 +136,8 @@ async fn open_copy(view: &View) -> Vec<Cursor> {
     ends
 }
 
-/// Proves the published `copy`, and then sends its layer's pieces to `layer`.
+/// Proves the published `copy`, and sends its layer's pieces to `layer` as soon as they are made. A
+/// server uses those only if the log has their digest, which takes the proof.
 async fn prove(
     copy: View,
     trees: Vec<TreeState>,
@@ -146,24 +148,33 @@ async fn prove(
 ) -> Result<Arc<Draft>> {
     let proofs = try_join_all(proofs.iter().map(Background::wait)).await?;
     timing.ended(Step::ProofRead);
-    let drafting = async {
+    let mut making = pin!(maybe_done(async {
         let draft = copy.draft_from(&trees, &proofs).await;
+        // Each server gives the layer a head of its own, so these numbers mean nothing.
+        let body = write::body_of(BlockNumber(0), BlockNumber(0), &draft.bodies);
+        let digest = Bytes::from(draft.digest.preamble());
+        let _none_may_want_it = layer.send([digest].into_iter().chain(body).collect());
         timing.ended(Step::LayerMade);
+        draft
+    }));
+    // On a spread base the layer has a long way to go, so it does not queue behind the hashing.
+    if !copy.block.storage.base.searches_alone() {
+        making.as_mut().await;
+    }
+    let staging = async {
+        making.as_mut().await;
+        let mut draft = making.take_output().expect("it has ended");
         copy.stage(&draft, &trees).await;
         timing.ended(Step::LayerStaged);
+        if let Some(steps) = steps {
+            let steps = steps.wait().await?;
+            draft.logged_steps = Some([&draft.digest.preamble()[..], &steps].concat().into());
+        }
         Ok(draft)
     };
     let checking = copy.check_against(&proofs).inspect(|_| timing.ended(Step::ProofChecked));
-    let (draft, ()) = futures::try_join!(drafting, checking)?;
-    let mut draft = Draft { is_proved: true, ..draft };
-    // Each server gives the layer a head of its own, so these numbers mean nothing.
-    let body = write::body_of(BlockNumber(0), BlockNumber(0), &draft.bodies);
-    let digest = Bytes::from(draft.digest.preamble());
-    if let Some(steps) = steps {
-        draft.logged_steps = Some([digest.clone(), steps.wait().await?].concat().into());
-    }
-    let _none_may_want_it = layer.send([digest].into_iter().chain(body).collect());
-    Ok(Arc::new(draft))
+    let (draft, ()) = futures::try_join!(staging, checking)?;
+    Ok(Arc::new(Draft { is_proved: true, ..draft }))
 }
 
 /// What other servers can fetch. `layer` gives that in pieces. Each is encoded when it is first

@@ -97,7 +97,7 @@ impl Publications {
     }
 }
 
-/// The layer that the origin has proved to lead from `view`'s block to `trees`.
+/// The origin's layer from `view`'s block to `trees`. It is not proved until the log has its digest.
 async fn fetch_layer(
     view: View,
     trees: Vec<TreeState>,
