@@ -32,7 +32,6 @@ use crate::trail::{Cursor, Holding};
 use crate::view::View;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Error, Parent, Result, ServerId, TreeState};
-use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -40,7 +39,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use timing::{Part, Step, Timing, Totals};
 use tokio::sync::watch;
-use transfer::Transfer;
+use transfer::{Offered, Transfer};
 
 /// A publication is kept for two slots. A segment that forks are on lives for as long as they do.
 const LIFETIME: Duration = Duration::from_secs(12);
@@ -80,7 +79,7 @@ struct Publication {
 
 enum Source {
     /// What other servers can fetch, which is nothing if the block is too large to send.
-    Here(HashMap<Content, Shared<BoxFuture<'static, Result<Bytes>>>>),
+    Here(HashMap<Content, Offered>),
     Elsewhere(Arc<Transfer>),
 }
 
@@ -133,8 +132,8 @@ impl Publications {
     pub async fn offer(&self, id: u128, content: Content) -> Result<Offer> {
         let publication = self.find(id)?;
         let Source::Here(contents) = &publication.source else { return Err(gone()) };
-        let bytes = contents.get(&content).ok_or_else(gone)?.clone().await?;
-        Ok(Offer::of(bytes, publication.announcement.relays.len()))
+        let pieces = contents.get(&content).ok_or_else(gone)?.clone().await?;
+        Ok(Offer::of(&pieces, publication.announcement.relays.len()))
     }
 
     /// Answers as the slice's origin, or as its relay.

@@ -2,6 +2,7 @@
 
 use super::payload::encode_proof;
 use super::timing::{Step, Timing};
+use super::transfer::Offered;
 use super::{Announcement, Content, Publication, Publications, Source, admit, gone, has_room};
 use crate::block::MultiProof;
 use crate::drafts::{Draft, Drafting};
@@ -14,7 +15,7 @@ use crate::view::{View, encode_steps};
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Result, ServerId, TreeDigest, TreeState};
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, join_all, maybe_done, try_join_all};
+use futures::future::{join_all, maybe_done, try_join_all};
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::pin::pin;
@@ -184,16 +185,13 @@ fn contents(
     steps: Background<Result<Bytes>>,
     proofs: &[Background<Result<MultiProof>>],
     layer: oneshot::Receiver<Vec<Bytes>>,
-) -> HashMap<Content, Shared<BoxFuture<'static, Result<Bytes>>>> {
-    let steps = async move { steps.wait().await };
-    let layer = async {
-        let pieces = layer.await.map_err(|_| gone())?;
-        Ok(sched::off_thread(move || pieces.concat().into()).await)
-    };
+) -> HashMap<Content, Offered> {
+    let steps = async move { Ok([steps.wait().await?].into()) };
+    let layer = async { Ok(layer.await.map_err(|_| gone())?.into()) };
     let mut contents = vec![(Content::Steps, steps.boxed()), (Content::Layer, layer.boxed())];
     for (tree, proof) in view.block.storage.trees().zip(proofs.iter().cloned()) {
         let kind = view.block.hasher(tree).kind();
-        let proof = async move { Ok(encode_proof(kind, proof.wait().await?).await) };
+        let proof = async move { Ok([encode_proof(kind, proof.wait().await?).await].into()) };
         contents.push((Content::Proof(tree), proof.boxed()));
     }
     contents.into_iter().map(|(content, bytes)| (content, bytes.shared())).collect()

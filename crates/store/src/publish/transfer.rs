@@ -10,9 +10,10 @@ use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
 use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, FuturesUnordered};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,21 +37,44 @@ pub(super) struct Transfer {
     relayed: Mutex<HashMap<SliceId, Shared<BoxFuture<'static, Result<Bytes>>>>>,
 }
 
+/// Some content on its origin, once it is ready. Joining its pieces would delay the first slice.
+pub(super) type Offered = Shared<BoxFuture<'static, Result<Arc<[Bytes]>>>>;
+
 impl Offer {
-    pub(super) fn of(content: Bytes, relays: usize) -> Self {
-        if relays < 2 || content.len() * relays <= MAX_DIRECT_BYTES {
-            Self::Whole(content)
+    pub(super) fn of(pieces: &[Bytes], relays: usize) -> Self {
+        let bytes: usize = pieces.iter().map(Bytes::len).sum();
+        if bytes <= MAX_DIRECT_BYTES / relays.max(1) {
+            Self::Whole(cut(pieces, 0..bytes))
         } else {
-            Self::Sliced { bytes: content.len() as u64 }
+            Self::Sliced { bytes: bytes as u64 }
         }
     }
 }
 
+/// What the `pieces` have of these bytes.
+fn cut(pieces: &[Bytes], wanted: Range<usize>) -> Bytes {
+    let mut start = 0;
+    let parts = pieces.iter().map(|piece| {
+        let within = |at: usize| at.saturating_sub(start).min(piece.len());
+        let part = piece.slice(within(wanted.start)..within(wanted.end));
+        start += piece.len();
+        part
+    });
+    match &Vec::from_iter(parts.filter(|part| !part.is_empty()))[..] {
+        [only] => only.clone(),
+        parts => parts.concat().into(),
+    }
+}
+
 impl SliceId {
-    /// This slice of `content`, which is empty past the end.
-    pub(super) fn cut_from(&self, content: &Bytes) -> Bytes {
-        let start = content.len().min(self.number as usize * SLICE_BYTES);
-        content.slice(start..content.len().min(start + SLICE_BYTES))
+    /// This slice of some content, which is empty past the end.
+    pub(super) fn cut_from(&self, pieces: &[Bytes]) -> Bytes {
+        cut(pieces, self.bytes())
+    }
+
+    fn bytes(&self) -> Range<usize> {
+        let start = self.number as usize * SLICE_BYTES;
+        start..start + SLICE_BYTES
     }
 
     /// Whom to ask, in order: two relays and then the origin. If every receiver turned to the
@@ -78,15 +102,9 @@ impl Transfer {
 
     /// Waits until the origin has `content`, and fetches it.
     pub async fn fetch(self: Arc<Self>, content: Content) -> Result<Bytes> {
-        // The link's threads carry the bytes, and the caller's put them together.
         let runtime = self.link.runtime.clone();
         let fetching = runtime.spawn(async move { self.fetch_slices(content).await });
-        let stopped = |_| Code::Unavailable.because("the runtime has stopped");
-        let mut slices = fetching.await.map_err(stopped)??;
-        if slices.len() == 1 {
-            return Ok(slices.remove(0));
-        }
-        Ok(crate::sched::off_thread(move || slices.concat().into()).await)
+        fetching.await.map_err(|_| Code::Unavailable.because("the runtime has stopped"))?
     }
 
     /// A slice from the origin, which is asked for it once.
@@ -95,10 +113,10 @@ impl Transfer {
         self.relayed.lock().entry(slice).or_insert_with(ask).clone()
     }
 
-    async fn fetch_slices(&self, content: Content) -> Result<Vec<Bytes>> {
+    async fn fetch_slices(&self, content: Content) -> Result<Bytes> {
         let publication = self.publication;
         let bytes = match self.link.ask(self.origin, &Request::Offer(publication, content)).await? {
-            Offer::Whole(bytes) => return Ok(vec![bytes]),
+            Offer::Whole(bytes) => return Ok(bytes),
             Offer::Sliced { bytes } => bytes,
         };
         // Each receiver starts at another slice, so that all relays are at work from the start.
@@ -106,13 +124,20 @@ impl Transfer {
         let first = rand::random_range(0..count.max(1));
         let numbers = stream::iter((first..count).chain(0..first));
         let fetch = |number| {
-            let slice = self.fetch_slice(SliceId { publication, content, number });
-            async move { slice.await.map(|slice| (number, slice)) }
+            let id = SliceId { publication, content, number };
+            self.fetch_slice(id).map_ok(move |slice| (id.bytes(), slice))
         };
-        let mut slices: Vec<(u32, Bytes)> =
-            numbers.map(fetch).buffer_unordered(SLICES_IN_FLIGHT).try_collect().await?;
-        slices.sort_unstable_by_key(|(number, _)| *number);
-        Ok(slices.into_iter().map(|(_, slice)| slice).collect())
+        let mut slices = numbers.map(fetch).buffer_unordered(SLICES_IN_FLIGHT);
+        let mut whole = vec![0; bytes as usize];
+        // Each is put in place while the others travel.
+        while let Some((Range { start, end }, slice)) = slices.try_next().await? {
+            let place = &mut whole[start..end.min(bytes as usize)];
+            if place.len() != slice.len() {
+                return Err(Code::Corrupt.because("a slice of a publication has the wrong length"));
+            }
+            place.copy_from_slice(&slice);
+        }
+        Ok(whole.into())
     }
 
     async fn fetch_slice(&self, slice: SliceId) -> Result<Bytes> {
@@ -146,4 +171,13 @@ fn slices_are_dealt_evenly_and_each_has_two_relays_before_the_origin() {
         assert_eq!(sources.iter().filter(|sources| sources[0] == *relay).count(), 2);
     }
     assert!(sources.iter().all(|it| it.len() == 3 && it[0] != it[1] && it[2] == origin));
+}
+
+#[test]
+fn a_cut_has_the_same_bytes_wherever_the_pieces_end() {
+    let whole = Bytes::from_iter(0..10);
+    let pieces = [0..3, 3..3, 3..4, 4..10].map(|piece| whole.slice(piece));
+    for (start, end) in (0..12).flat_map(|end| (0..=end).map(move |start| (start, end))) {
+        assert_eq!(cut(&pieces, start..end), whole.slice(start.min(10)..end.min(10)));
+    }
 }
