@@ -17,7 +17,7 @@ const WORD_BITS: u32 = FIELD_BITS - 3 * u64::BITS;
 
 /// Each bit stands for an equal range of keys. It is set if the range meets the *gap* of an added
 /// leaf: from its key to the next key that it had then. A gap only ever narrows.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Gaps {
     keys: usize,
     words: Vec<u64>,

@@ -14,6 +14,7 @@ const CACHE_LINE_BYTES: usize = 64;
 /// A key and its index, which is the order of the entries.
 type Name = (Field, u64);
 
+#[derive(Clone)]
 struct Chunk {
     len: usize,
     /// Lets a cursor far behind the segment's end pass over what it cannot see.
@@ -23,7 +24,7 @@ struct Chunk {
     places: [u32; CHUNK_ENTRIES],
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Keys {
     /// The first name of each chunk but the first, and its top bits.
     fences: Vec<Name>,

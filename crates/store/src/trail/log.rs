@@ -47,7 +47,7 @@ pub(super) fn added(changes: &[Change]) -> u64 {
 /// One segment's changes. They are only ever appended, so any prefix can be read.
 ///
 /// A position of padding takes a number and nothing else, so it is a gap between two changes.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Log {
     numbers: Range<u32>,
     pub changes: Vec<Change>,
@@ -148,6 +148,11 @@ impl<'a> Logs<'a> {
         self.0.iter().rev().find_map(|(log, count)| {
             log.keys.find(&log.changes, value, from, log.place(*count) as u32)
         })
+    }
+
+    /// A copy of the oldest log with its indexes, if all of it is on the way.
+    pub(super) fn copy_of_first(&self) -> Option<Log> {
+        self.0.last().filter(|(log, count)| log.end() == *count).map(|(log, _)| Log::clone(log))
     }
 
     pub(super) fn copy(&self, numbers: Range<u32>, into: &mut Vec<Change>) {

@@ -6,7 +6,7 @@ use std::collections::hash_map::Entry;
 /// Marks an entry of `rewrites` that is a place in `lists`. A log has at most 2^25 changes.
 const LIST: u32 = 1 << 31;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Places {
     /// The places of the changes that added leaves, whose indices therefore ascend.
     adds: Vec<u32>,

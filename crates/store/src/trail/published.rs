@@ -5,10 +5,11 @@
 //! to where it was published, and never grows. A fork of any audience moves onto it as soon as its
 //! own changes and its next step are the start of that segment's.
 
+use super::log::CHANGE_BYTES;
 use super::segment::Segment;
 use super::{CHANGES_PER_STEP, Cursor, StepList, Trail, TrailedBlock};
 use crate::block::PartialTree;
-use crate::sched::TimeSlice;
+use crate::sched::{self, TimeSlice};
 use forkwood_trees::{Item, Result, TreeId};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::Ordering::Relaxed;
@@ -46,7 +47,15 @@ impl Cursor {
     /// reverted or will write later. The cursor must be hashed.
     pub async fn copy_to_publish(&self, block: &TrailedBlock) -> Self {
         let segment = Arc::new(Self::start(block, self.tree).segment.published_child());
-        segment.copy_in(&self.changes(0).await, self.count).await;
+        // Indexing the changes again takes several times as long as copying their indexes.
+        let (cursor, changes) = (self.clone(), self.change_count() as usize);
+        if let Some(log) = sched::run_by_cost(changes, move || cursor.logs().copy_of_first()).await
+        {
+            segment.charge(log.changes.len() as u64 * CHANGE_BYTES);
+            *segment.log.write() = log;
+        }
+        let copied = segment.log.read().end();
+        segment.copy_in(&self.changes(copied).await, self.count).await;
         let copy = Self { segment, ..self.clone() };
         copy.keep_point();
         copy
