@@ -12,8 +12,8 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::Sleep;
 
-/// On a full machine, background work has one thread for this many cores. Hurried work leaves
-/// those.
+/// On a full machine, background work has one thread for this many cores. Hurried work has
+/// those only as background work does, and after it.
 const CORES_PER_RESERVED_THREAD: usize = 4;
 
 static BACKGROUND_THREADS: AtomicUsize = AtomicUsize::new(0);
@@ -167,7 +167,7 @@ impl<T> Jobs<T> {
         let may_start = may_start(&self.running, self.reserved_threads, room);
         self.awaited.has(|_| true)
             || (self.hurried_room > 0 && self.hurried.has(|_| true))
-            || may_start.is_some_and(|rule| self.background.has(rule))
+            || may_start.is_some_and(|rule| self.background.has(&rule) || self.hurried.has(rule))
     }
 
     /// The next job, given `room` cores for background work.
@@ -182,7 +182,8 @@ impl<T> Jobs<T> {
             return Some((job, Class::Hurried));
         }
         let may_start = may_start(&self.running, self.reserved_threads, room)?;
-        let (work, job) = self.background.pop(may_start)?;
+        let (work, job) =
+            self.background.pop(&may_start).or_else(|| self.hurried.pop(may_start))?;
         self.running.push(work.client_id());
         Some((job, Class::Background(work.client_id())))
     }
@@ -206,7 +207,11 @@ fn may_start<T>(
     room: usize,
 ) -> Option<impl Fn(&(Arc<Work>, T)) -> bool> {
     let has_room = running.len() < room;
-    let rule = move |(work, _): &(Arc<Work>, T)| has_room || !running.contains(&work.client_id());
+    let rule = move |(work, _): &(Arc<Work>, T)| {
+        // A hurried request has its reserved thread and more already.
+        let is_hurried = || work.request().is_hurried.load(Relaxed);
+        has_room || !(running.contains(&work.client_id()) || is_hurried())
+    };
     (has_room || running.len() < reserved_threads).then_some(rule)
 }
 
@@ -264,6 +269,15 @@ mod tests {
         works[1].followers.store(1, Relaxed);
         jobs.promote(&works[1]);
         assert_eq!(started(&mut jobs, 0), [1, 1, 1]);
+    }
+
+    #[test]
+    fn hurried_work_takes_the_last_thread_only_if_a_core_is_idle() {
+        let (mut jobs, work) = (Jobs::new(4), Work::new(Some(Share::default()), true));
+        work.is_hurried.store(true, Relaxed);
+        (0..5).for_each(|job| jobs.push(work.clone(), job));
+        assert_eq!(started(&mut jobs, 0), [0, 1, 2]);
+        assert_eq!(started(&mut jobs, 1), [3]);
     }
 
     #[test]
