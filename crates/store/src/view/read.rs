@@ -12,8 +12,9 @@ use crate::sched::{self, TimeSlice};
 use crate::trail::Cursor;
 use batch::{Batch, VALUES_PER_STEP};
 use forkwood_trees::{Answer, BlockNumber, Code, Error, LeafIndex, Read, Result, TreeId};
-use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
+use futures::{FutureExt, TryFutureExt};
+use get::Cores;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ use std::time::Duration;
 const READS_PER_STEP: usize = 32;
 /// The fewest paths that are worth waking a core for.
 const PATHS_PER_PIECE: usize = 16;
+/// Bounds the rounds that one request has under way.
+const LISTS_AT_ONCE: usize = 4;
 /// A read that is tried again alone, and takes this long, needs whatever failed its batch.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -29,6 +32,10 @@ const OPEN: Answer = Answer::Written;
 
 fn is_open(answer: &Result<Answer>) -> bool {
     matches!(answer, Ok(Answer::Written))
+}
+
+fn is_list(read: &Read) -> bool {
+    matches!(read, Read::Values { .. } | Read::SharedValues { .. })
 }
 
 impl View {
@@ -140,9 +147,12 @@ impl View {
                 read,
                 Read::Leaf { .. } | Read::Path { .. } | Read::LowLeaf { .. } | Read::Find { .. }
             );
-            if !is_batched && is_open(answer) {
+            if !is_batched && !is_list(read) && is_open(answer) {
                 *answer = Ok(Box::pin(self.answer_alone(read)).await?);
             }
+        }
+        if reads.iter().copied().any(is_list) {
+            Box::pin(self.answer_lists(reads, answers)).await?;
         }
         self.hash_for_paths(reads, answers).await?;
         let proposals = self.block.proposals_beneath();
@@ -183,10 +193,33 @@ impl View {
                 Answer::LeafBlock(self.leaf_blocks(tree, indices).await?)
             }
             Read::Get { tree, ref keys, paths } => Answer::Get(self.get(tree, keys, paths).await?),
-            Read::Values { tree, ref keys } => Answer::Values(self.values(tree, keys).await?),
-            Read::SharedValues { tree, ref keys } => self.shared_values(tree, keys).await?,
-            _ => unreachable!("the other reads are batched"),
+            _ => unreachable!("the other reads are batched, or are lists"),
         })
+    }
+
+    /// An executor has a list for each tree, and they wait for disks and holders together.
+    async fn answer_lists(&self, reads: &[&Read], answers: &mut [Result<Answer>]) -> Result<()> {
+        let mut lists = Vec::new();
+        for (&read, answer) in reads.iter().zip(answers) {
+            if is_list(read) && is_open(answer) {
+                lists.push(self.answer_list(read).map_ok(|values| *answer = Ok(values)));
+            }
+        }
+        while !lists.is_empty() {
+            let next = Vec::from_iter(lists.drain(..lists.len().min(LISTS_AT_ONCE)));
+            try_join_all(next).await?;
+        }
+        Ok(())
+    }
+
+    async fn answer_list(&self, read: &Read) -> Result<Answer> {
+        match *read {
+            Read::Values { tree, ref keys } => {
+                self.values(tree, keys, Cores::Idle).await.map(Answer::Values)
+            }
+            Read::SharedValues { tree, ref keys } => self.shared_values(tree, keys).await,
+            _ => unreachable!("no other read is a list"),
+        }
     }
 
     async fn answer_in_batch(&self, reads: &[&Read], answers: &mut [Result<Answer>]) -> Result<()> {

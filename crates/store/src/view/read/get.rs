@@ -9,6 +9,14 @@ use std::sync::Arc;
 /// The fewest steps that are worth waking a core for.
 const STEPS_PER_PIECE: usize = 4;
 
+/// The cores that a long list is looked up on.
+#[derive(Clone, Copy)]
+pub(super) enum Cores {
+    Idle,
+    /// For a list that many will wait for. They lend it their priority when they come.
+    Any,
+}
+
 /// How a list of keys is cut up.
 #[derive(Clone, Copy)]
 struct Steps {
@@ -52,22 +60,28 @@ impl View {
             };
             Ok(lows.into_iter().zip(keys).map(entry).collect())
         };
-        self.in_steps(keys, Steps::of(self, with_paths), entries).await
+        self.in_steps(keys, Steps::of(self, with_paths), Cores::Idle, entries).await
     }
 
-    pub(super) async fn values(&self, tree: TreeId, keys: &[Field]) -> Result<Values> {
+    pub(super) async fn values(
+        &self,
+        tree: TreeId,
+        keys: &[Field],
+        cores: Cores,
+    ) -> Result<Values> {
         let values = move |view: Arc<Self>, keys: Vec<Field>| async move {
             let lows = view.tree(tree).low_leaves(&keys).await?.into_iter().zip(keys);
             Ok(lows.map(|((_, leaf), key)| (leaf.key == key).then_some(leaf.value)).collect())
         };
-        Ok(self.in_steps(keys, Steps::of(self, false), values).await?.into())
+        Ok(self.in_steps(keys, Steps::of(self, false), cores, values).await?.into())
     }
 
-    /// Runs `step` on each step's keys, on as many cores as are idle, and keeps the order.
+    /// Runs `step` on each step's keys, on several `cores`, and keeps the order.
     async fn in_steps<T, F>(
         &self,
         keys: &[Field],
         Steps { keys_each, at_once }: Steps,
+        cores: Cores,
         step: impl Fn(Arc<Self>, Vec<Field>) -> F + Copy + Send + Sync + 'static,
     ) -> Result<Vec<T>>
     where
@@ -87,11 +101,14 @@ impl View {
             });
             steps.buffered(at_once).try_concat()
         };
-        let pieces = match keys.len() / (STEPS_PER_PIECE * keys_each) {
-            0 | 1 => return piece(keys).await,
-            most => most.min(1 + sched::idle_cores()),
+        let most @ 2.. = keys.len() / (STEPS_PER_PIECE * keys_each) else {
+            return piece(keys).await;
         };
-        let pieces = keys.chunks(keys.len().div_ceil(pieces)).map(piece).collect();
-        Ok(sched::on_idle_cores(pieces).await?.into_iter().flatten().collect())
+        let cut = |pieces: usize| keys.chunks(keys.len().div_ceil(pieces)).map(piece).collect();
+        let done = match cores {
+            Cores::Idle => sched::on_idle_cores(cut(most.min(1 + sched::idle_cores()))),
+            Cores::Any => sched::in_parallel(cut(most)),
+        };
+        Ok(done.await?.into_iter().flatten().collect())
     }
 }

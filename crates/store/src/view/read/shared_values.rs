@@ -1,5 +1,6 @@
 //! Answering a list of keys that many clients ask for, with one upload and one look-up.
 
+use super::get::Cores;
 use crate::sched;
 use crate::storage::shared_batches::{Batch, BatchId};
 use crate::view::View;
@@ -71,7 +72,7 @@ impl View {
         }
         batches.keep_keys(id, &batch, keys);
         let base = self.on(self.block.clone());
-        let values = self.block.if_still_valid(base.values(id.tree, keys).await)?;
+        let values = self.block.if_still_valid(base.values(id.tree, keys, Cores::Any).await)?;
         batches.fill(id, &batch, values.clone());
         Ok(values)
     }
