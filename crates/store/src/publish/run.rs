@@ -114,18 +114,27 @@ impl TreeRun {
     }
 
     /// Gives the hashed end of the steps, and the groups that they touch as the block has them.
-    ///
-    /// If the root differs, a proof tells whether this disk is to blame. All the block's forks here
-    /// are then lost, whether they followed or not.
     async fn on_own_base(&self, mut end: Cursor) -> Result<(Cursor, Arc<Groups>)> {
         let block = &self.block;
+        let unhashed = end.clone();
+        let old =
+            async { block.read_groups(self.tree, unhashed.touched_groups(block).await).await };
+        let hashing =
+            async { self.check_root_on_own_base(&mut end).await.map(|()| self.finish(&end)) };
+        let (hashed, old) = futures::join!(hashing, old);
+        hashed?;
+        Ok((end, old?))
+    }
+
+    /// If the root differs, a proof tells whether this disk is to blame. All the block's forks here
+    /// are then lost, whether they followed or not.
+    async fn check_root_on_own_base(&self, end: &mut Cursor) -> Result<()> {
+        let block = &self.block;
         if end.state(block).await? != self.state {
-            prove_trail(block, &end, end.read_multiproof(block).await?).await?;
+            prove_trail(block, end, end.read_multiproof(block).await?).await?;
             return Err(unsound("steps that do not give its root"));
         }
-        self.finish(&end);
-        let old = block.read_groups(self.tree, end.touched_groups(block).await).await?;
-        Ok((end, old))
+        Ok(())
     }
 
     /// [`TreeRun::on_own_base`] from the origin's multiproof, without reading the base. No fork
