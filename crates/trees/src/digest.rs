@@ -7,7 +7,7 @@ use crate::{Genesis, Item, Op, TreeDigest, TreeId, TreeKind, TreeState, WitnessK
 
 const TAG: &[u8; 16] = b"forkwood steps 1";
 /// BLAKE3 is several times faster on long inputs.
-const BYTES_PER_UPDATE: usize = 64 << 10;
+const STEPS_PER_UPDATE: usize = 1024;
 
 /// Makes a [`TreeDigest`] from steps.
 #[derive(Clone)]
@@ -39,18 +39,19 @@ impl StepsHasher {
 
 impl Extend<Item> for StepsHasher {
     fn extend<I: IntoIterator<Item = Item>>(&mut self, steps: I) {
-        let mut bytes = Vec::new();
+        let steps = steps.into_iter();
+        let most = steps.size_hint().1.unwrap_or(usize::MAX);
+        let mut gathered = Vec::with_capacity(most.min(STEPS_PER_UPDATE));
         for step in steps {
-            bytes.extend_from_slice(step.key.as_bytes());
-            bytes.extend_from_slice(step.value.as_bytes());
+            gathered.push([step.key.to_bytes(), step.value.to_bytes()]);
             self.steps += 1;
             // The base takes the room of one step, and BLAKE3 is quickest on aligned pieces.
-            if (self.steps + 1).is_multiple_of((BYTES_PER_UPDATE / size_of::<Item>()) as u64) {
-                self.hasher.update(&bytes);
-                bytes.clear();
+            if (self.steps + 1).is_multiple_of(STEPS_PER_UPDATE as u64) {
+                self.hasher.update(gathered.as_flattened().as_flattened());
+                gathered.clear();
             }
         }
-        self.hasher.update(&bytes);
+        self.hasher.update(gathered.as_flattened().as_flattened());
     }
 }
 

@@ -3,7 +3,10 @@
 
 use super::index::{Index, Key, KeyHash};
 use forkwood_trees::{Field, Item, Write};
-use std::sync::Arc;
+use std::{mem::MaybeUninit, sync::Arc};
+
+const ITEMS_WARMED_AT_ONCE: usize = 64;
+const MANY_ITEMS: usize = 1024;
 
 /// Numbers the items in the order in which they were written.
 #[derive(Clone, Default)]
@@ -63,6 +66,9 @@ impl Items {
     #[inline]
     pub fn push(&mut self, item: Item, key: Option<&Key>) -> Option<Indexed> {
         let position = self.log.queued_items + self.log.fresh.len() as u32;
+        if self.log.fresh.len().is_multiple_of(ITEMS_WARMED_AT_ONCE) {
+            self.log.warm_room();
+        }
         self.log.fresh.push(item);
         key.map(|key| self.point_to(key, position))
     }
@@ -77,8 +83,19 @@ impl Items {
 
     /// Takes all fresh items but the last `kept`. Give them back with [`Items::note_queued`].
     pub fn take_fresh(&mut self, kept: usize) -> Vec<Item> {
-        let count = self.log.fresh.len() - kept;
-        self.log.fresh.drain(..count).as_slice().to_vec()
+        let fresh = &mut self.log.fresh;
+        let count = fresh.len() - kept;
+        // A long list is moved, unless it would keep much unused room alive.
+        if kept == 0 && count >= MANY_ITEMS && 4 * count >= 3 * fresh.capacity() {
+            return std::mem::take(fresh);
+        }
+        fresh.drain(..count).as_slice().to_vec()
+    }
+
+    /// Makes room for this many more items, each with a key of its own.
+    pub fn reserve(&mut self, items: usize) {
+        self.index.reserve(items);
+        self.log.fresh.reserve(items);
     }
 
     /// Gives one list of `write` the next positions before the fresh items, and gives the first.
@@ -99,6 +116,12 @@ impl Items {
 }
 
 impl Log {
+    /// Releasing the view's lock waits for each store that misses the cache. These miss together.
+    fn warm_room(&mut self) {
+        self.fresh.reserve(ITEMS_WARMED_AT_ONCE);
+        self.fresh.spare_capacity_mut()[..ITEMS_WARMED_AT_ONCE].fill(MaybeUninit::new(Item::EMPTY));
+    }
+
     /// The item at `position`, and whether it is certain to be on the fork.
     #[inline]
     fn item(&self, position: u32) -> (&Item, bool) {

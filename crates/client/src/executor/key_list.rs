@@ -52,6 +52,10 @@ impl ExecutorView {
         if let Ok(writer) = self.writer() {
             self.expect_published(writer);
             self.0.base.load(writer, keys).await;
+            // A block writes most of the keys that it reads.
+            for (tree, keys) in keys.0.iter().take(MAX_LISTS) {
+                self.0.local.lock().overlay.reserve(*tree, keys.len());
+            }
             writer.note_wait();
         }
     }

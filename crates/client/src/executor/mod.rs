@@ -31,7 +31,7 @@ use index::{Key, KeySet};
 use items::Written;
 use overlay::Overlay;
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 use submit::misfit;
 use writer::Writer;
 
@@ -157,23 +157,22 @@ impl ExecutorView {
 
     /// A slot's value, or `None` if the tree lacks the key. A key of a set has the value zero.
     /// Misses that wait at the same time share a request.
+    #[inline]
     pub fn get(
         &self,
         tree: TreeId,
         key: Field,
     ) -> impl Future<Output = Result<Option<Field>>> + Send {
-        let got = self.start_get(tree, key);
-        async move {
-            let writer =
-                if let Mode::Real { writer, .. } = &self.0.mode { Some(writer) } else { None };
-            let value = match got? {
-                Got::Here(value) if !writer.is_some_and(Writer::is_starved) => return Ok(value),
-                Got::Here(value) => tokio::task::yield_now().map(|()| Ok(value)).await,
-                Got::Later(value) => value.await,
-            };
-            writer.inspect(|writer| writer.note_wait());
-            value
-        }
+        let writer = if let Mode::Real { writer, .. } = &self.0.mode { Some(writer) } else { None };
+        let later = match self.start_get(tree, key) {
+            Ok(Got::Here(value)) if !writer.is_some_and(Writer::is_starved) => {
+                return ready(Ok(value)).left_future();
+            }
+            Ok(Got::Here(value)) => tokio::task::yield_now().map(move |()| Ok(value)).boxed(),
+            Ok(Got::Later(value)) => value,
+            Err(error) => return ready(Err(error)).left_future(),
+        };
+        later.inspect(move |_| writer.into_iter().for_each(Writer::note_wait)).right_future()
     }
 
     #[inline]

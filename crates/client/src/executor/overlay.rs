@@ -69,6 +69,13 @@ impl Overlay {
         }
     }
 
+    /// Makes room for writes to about this many keys of a tree.
+    pub fn reserve(&mut self, tree: TreeId, keys: usize) {
+        if let Some(items) = self.trees.get_mut(tree.at()) {
+            items.reserve(keys.min(MAX_ITEMS_PER_WRITE));
+        }
+    }
+
     /// Notes the items of an op that was just queued, and that the server may refuse.
     pub fn note_uncertain(&mut self, write: &Arc<Write>) {
         assert!(self.fresh_items == 0 && self.queued_depth == self.checkpoints.len());
@@ -183,8 +190,12 @@ impl Overlay {
             1..=MAX_ITEMS_PER_WRITE => self.queue_write(write.into()),
             _ => {
                 for (tree, items) in write.trees {
-                    for part in items.chunks(MAX_ITEMS_PER_WRITE) {
-                        self.queue_write(Write { trees: vec![(tree, part.into())] }.into());
+                    let parts = match items.len() {
+                        ..=MAX_ITEMS_PER_WRITE => vec![items],
+                        _ => items.chunks(MAX_ITEMS_PER_WRITE).map(Vec::from).collect(),
+                    };
+                    for part in parts {
+                        self.queue_write(Write { trees: vec![(tree, part)] }.into());
                     }
                 }
             }

@@ -61,10 +61,13 @@ fn encode_keys(w: &mut Writer, keys: &[Field], form: u64) {
 }
 
 pub(super) fn encode_values(w: &mut Writer, values: &Values) {
-    w.bytes(1, &values.iter().map(|value| u8::from(value.is_some())).collect::<Vec<_>>());
+    w.start(1, values.len());
+    let flags = w.0.len();
+    w.0.extend(values.iter().map(|value| u8::from(value.is_some())));
     let present = || values.iter().flatten();
     if present().any(|value| !value.is_zero()) {
-        w.fields(2, present().collect::<Vec<_>>().into_iter());
+        w.start(2, 32 * w.0[flags..].iter().map(|flag| usize::from(*flag)).sum::<usize>());
+        present().for_each(|value| w.0.extend_from_slice(value.as_bytes()));
     }
 }
 

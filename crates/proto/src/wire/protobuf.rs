@@ -186,8 +186,9 @@ impl Writer {
         encode_varint(value, &mut self.0);
     }
 
+    /// Exactly this many bytes must follow.
     #[inline]
-    fn start(&mut self, tag: u8, bytes: usize) {
+    pub fn start(&mut self, tag: u8, bytes: usize) {
         self.0.push(tag << 3 | 2);
         encode_varint(bytes as u64, &mut self.0);
         self.0.reserve(bytes);
