@@ -8,7 +8,7 @@ use crate::peers::publication::{Content, Offer, SliceId};
 use crate::peers::{Link, Request};
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -35,6 +35,8 @@ pub(super) struct Transfer {
     relays: Vec<ServerId>,
     /// The slices that this server has asked of the origin.
     relayed: Mutex<HashMap<SliceId, Shared<BoxFuture<'static, Result<Bytes>>>>>,
+    /// Held while a proof's slices come, so that one tree is checked while the next travels.
+    proof_turn: tokio::sync::Mutex<()>,
 }
 
 /// Some content on its origin, once it is ready. Joining its pieces would delay the first slice.
@@ -96,8 +98,16 @@ impl Transfer {
         origin: ServerId,
         relays: Vec<ServerId>,
     ) -> Arc<Self> {
-        let relayed = Mutex::default();
-        Arc::new(Self { link: link.clone(), me: *me, publication, origin, relays, relayed })
+        let (relayed, proof_turn) = Default::default();
+        Arc::new(Self {
+            link: link.clone(),
+            me: *me,
+            publication,
+            origin,
+            relays,
+            relayed,
+            proof_turn,
+        })
     }
 
     /// Waits until the origin has `content`, and fetches it.
@@ -119,6 +129,8 @@ impl Transfer {
             Offer::Whole(bytes) => return Ok(bytes),
             Offer::Sliced { bytes } => bytes,
         };
+        let is_proof = matches!(content, Content::Proof(_));
+        let _turn = OptionFuture::from(is_proof.then(|| self.proof_turn.lock())).await;
         // Each receiver starts at another slice, so that all relays are at work from the start.
         let count = bytes.div_ceil(SLICE_BYTES as u64) as u32;
         let first = rand::random_range(0..count.max(1));
