@@ -3,8 +3,8 @@
 use crate::{
     Role, codec,
     consensus::{self, Entry},
-    layers::Peers,
     peer::{Feed, Lane, Request},
+    pulls::Pulls,
     raft::Host,
     relay, watched,
 };
@@ -105,8 +105,9 @@ async fn take(node: &Arc<Host>, relay: ServerId, feed: Feed) -> bool {
         let why = format!("server {relay} has lost the leader, or its disk holds it up");
         node.links.suspect(relay, &Code::Unavailable.because(why));
     }
-    for entry in &entries {
-        node.applier.apply(entry, &Peers::new(node, entry, Some(relay))).await;
+    let pulls = Pulls::new(&node.shared, Some(relay));
+    for (at, entry) in entries.iter().enumerate() {
+        pulls.apply(entry, &entries[at + 1..]).await;
     }
     // A voter asks only for entries that are committed already, so a peer without them lags too.
     !entries.is_empty() || (feed.in_touch && node.me.role == Role::Follower)

@@ -8,9 +8,9 @@ use crate::{
     relay,
 };
 use bytes::Bytes;
-use forkwood_store::{LayerSource, peers::layer_request};
+use forkwood_store::peers::layer_request;
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
-use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use itertools::Itertools;
 use std::time::Duration;
 
@@ -25,14 +25,8 @@ const HEDGE_AFTER: Duration = Duration::from_millis(250);
 const MOST_PEERS: usize = 4;
 const IDLE_PEERS: usize = 2;
 
-/// The source of one entry's layer.
-pub struct Peers<'a> {
-    node: &'a Node,
-    turns: Turns,
-}
-
-/// Which peers are asked first, and how long each is given.
-struct Turns {
+/// Which peers are asked first for one entry's layer, and how long each is given.
+pub struct Peers {
     /// The servers that will have the layer without waiting for this server, best first.
     sources: Vec<ServerId>,
     /// Servers that are asked before `sources`, while this server is catching up and so in no
@@ -43,7 +37,12 @@ struct Turns {
     is_behind: bool,
 }
 
-impl Turns {
+/// Whether this server is catching up, and so takes no clients.
+pub fn is_behind(node: &Node) -> bool {
+    !node.progress.lock().current || !node.in_touch()
+}
+
+impl Peers {
     fn before(&self, others: impl Iterator<Item = ServerId>) -> Vec<(ServerId, Duration)> {
         // A peer that lacks a block for which this server is late is a laggard too. Waiting for it
         // at every block would keep both behind for as long as blocks come.
@@ -52,10 +51,8 @@ impl Turns {
         let peers = self.idle.iter().chain(&self.sources).copied().chain(others).unique();
         peers.take(self.idle.len() + MOST_PEERS).map(|peer| (peer, wait_for(peer))).collect()
     }
-}
 
-impl<'a> Peers<'a> {
-    pub fn new(node: &'a Node, entry: &Entry, relay: Option<ServerId>) -> Self {
+    pub fn new(node: &Node, entry: &Entry, relay: Option<ServerId>) -> Self {
         let origin = consensus::submission(entry).map(|submission| submission.origin);
         // If the origin has lost its fork, all the others are waiting for it.
         let origin = origin.filter(|origin| *origin != node.me.id);
@@ -64,22 +61,21 @@ impl<'a> Peers<'a> {
         let sources =
             with_forks.unwrap_or_else(|| Vec::from_iter(origin.map(|id| relay.unwrap_or(id))));
         let per_mib = Duration::from_millis(100 * (consensus::weight_bytes(entry) >> 20));
-        let is_behind = !node.progress.lock().current || !node.in_touch();
+        let is_behind = is_behind(node);
         let mut idle = if is_behind && origin.is_some() { relay::idlest(node) } else { Vec::new() };
         idle.truncate(IDLE_PEERS);
-        Self { node, turns: Turns { sources, idle, wait: (WAIT + per_mib) * hops, is_behind } }
+        Self { sources, idle, wait: (WAIT + per_mib) * hops, is_behind }
     }
 
-    async fn download(&self, block: BlockNumber) -> Option<Bytes> {
-        let links = &self.node.links;
-        let others = relay::upstream(self.node).into_iter().filter(|id| !links.is_suspect(*id));
+    pub async fn download(&self, node: &Node, block: BlockNumber) -> Option<Bytes> {
+        let links = &node.links;
+        let others = relay::upstream(node).into_iter().filter(|id| !links.is_suspect(*id));
         let ask = |peer, wait| async move {
             let request = Request::StoreAfter { block, wait, request: layer_request(block) };
             links.fetch(peer, Lane::Layers, &request, wait + SLACK).await.map(Incoming::bytes)
         };
-        let is_suspect =
-            |peer| links.is_suspect(peer) || self.node.load_reports.has_fallen_silent(peer);
-        first_layer(block, self.turns.before(others), is_suspect, ask).await
+        let is_suspect = |peer| links.is_suspect(peer) || node.load_reports.has_fallen_silent(peer);
+        first_layer(block, self.before(others), is_suspect, ask).await
     }
 }
 
@@ -130,12 +126,6 @@ where
     }
 }
 
-impl LayerSource for Peers<'_> {
-    fn pull(&self, block: BlockNumber) -> BoxFuture<'_, Option<Bytes>> {
-        Box::pin(self.download(block))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -163,7 +153,7 @@ mod tests {
     fn a_server_that_is_behind_waits_only_for_the_layer_s_sources() {
         let [idle, source, other] = [1, 2, 3].map(ServerId);
         for (is_behind, brief) in [(false, BRIEF_WAIT), (true, Duration::ZERO)] {
-            let turns = Turns { sources: vec![source], idle: vec![idle], wait: WAIT, is_behind };
+            let turns = Peers { sources: vec![source], idle: vec![idle], wait: WAIT, is_behind };
             let asked = turns.before([source, other].into_iter());
             assert_eq!(asked, [(idle, brief), (source, WAIT), (other, brief)]);
         }

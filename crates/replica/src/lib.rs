@@ -9,7 +9,7 @@
 //! copy, store_peers                         getting a store, and its way to the peers
 //! control, holder                           planning for the holders, and a server that is one
 //! raft                                      one run of Raft, and the survey before it
-//! abridge, scrub, agreement, reserve, gossip, learning, layers, relay
+//! abridge, scrub, agreement, reserve, gossip, learning, pulls, layers, relay
 //! survivors, succession                     a new cluster from an old one's data
 //! directory                                 whose the data directory is
 //! node                                      the state that all tasks share
@@ -50,6 +50,7 @@ mod oversight;
 mod pace;
 mod peer;
 mod position;
+mod pulls;
 mod raft;
 mod read_index;
 mod recent;

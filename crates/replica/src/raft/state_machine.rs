@@ -6,9 +6,9 @@
 use super::Incarnation;
 use crate::{
     consensus::{self, Entry, LogId, Types, Voters},
-    layers::Peers,
     node::Node,
     position::Position,
+    pulls::Pulls,
 };
 use futures::{Stream, TryStreamExt};
 use openraft::{
@@ -83,14 +83,13 @@ impl RaftStateMachine<Types> for StateMachine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let mut loaded = VecDeque::new();
+        let (mut loaded, pulls) = (VecDeque::new(), Pulls::new(&self.node, None));
         while let Some((hollow, responder)) = entries.try_next().await? {
             let (applier, count) = (&self.node.applier, hollow.log_id.index + 1);
             self.run.committed.store(count, Ordering::SeqCst);
             match self.load(hollow.log_id, &mut loaded).await? {
                 Some(entry) => {
-                    let peers = Peers::new(&self.node, &entry, None);
-                    self.unless_stopped(applier.apply(&entry, &peers)).await?;
+                    self.unless_stopped(pulls.apply(&entry, loaded.make_contiguous())).await?;
                 }
                 None => {
                     applier.want(count);

@@ -7,6 +7,7 @@ mod catch_up;
 mod commits;
 mod copies;
 mod disks;
+mod distance;
 mod failover;
 mod floor;
 mod followers;

@@ -1,13 +1,17 @@
-//! A loopback proxy for each ordered pair of servers, which a test can cut or slow down.
+//! A loopback proxy for each ordered pair of servers, which a test can cut, slow down or lengthen.
 
 use forkwood_trees::ServerId;
+use futures::future::{FutureExt, OptionFuture, pending};
 use parking_lot::Mutex;
 use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    sync::watch,
+    sync::{mpsc, watch},
+    time::{Instant, sleep, sleep_until},
 };
+
+const CHUNKS_IN_FLIGHT: usize = 256;
 
 type Pair = (ServerId, ServerId);
 
@@ -18,6 +22,8 @@ struct Conditions {
     bytes_per_s: Option<u64>,
     /// The one server whose calls are throttled, if not all.
     throttled: Option<ServerId>,
+    /// A server that is far from all others, with the time that bytes take one way.
+    distant: Option<(ServerId, Duration)>,
 }
 
 #[derive(Clone, Default)]
@@ -57,6 +63,10 @@ impl Wire {
         self.throttle(bytes_per_s);
     }
 
+    pub fn move_away(&self, id: ServerId, round_trip: Duration) {
+        self.conditions.send_modify(|conditions| conditions.distant = Some((id, round_trip / 2)));
+    }
+
     pub fn heal(&self) {
         self.conditions.send_replace(Conditions::default());
     }
@@ -90,17 +100,32 @@ impl Wire {
         mut from: impl AsyncRead + Unpin,
         mut to: impl AsyncWrite + Unpin,
     ) -> Option<()> {
-        let (mut buffer, mut conditions) = (vec![0; 64 << 10], self.conditions.subscribe());
-        loop {
-            let length = from.read(&mut buffer).await.ok().filter(|length| *length > 0)?;
-            let rate = {
-                let now = conditions.wait_for(|now| !now.cut.contains(&pair)).await.ok()?;
-                now.bytes_per_s.filter(|_| now.throttled.is_none_or(|id| id == pair.0))
-            };
-            if let Some(rate) = rate {
-                tokio::time::sleep(Duration::from_secs_f64(length as f64 / rate as f64)).await;
+        let (in_flight, mut arriving) = mpsc::channel(CHUNKS_IN_FLIGHT);
+        let send = async move {
+            let (mut buffer, mut conditions) = (vec![0; 64 << 10], self.conditions.subscribe());
+            while let Ok(length @ 1..) = from.read(&mut buffer).await {
+                let now = conditions.wait_for(|now| !now.cut.contains(&pair)).await.ok()?.clone();
+                let rate = now.bytes_per_s.filter(|_| now.throttled.is_none_or(|id| id == pair.0));
+                if let Some(rate) = rate {
+                    sleep(Duration::from_secs_f64(length as f64 / rate as f64)).await;
+                }
+                let distant = now.distant.filter(|(id, _)| [pair.0, pair.1].contains(id));
+                let arrival = distant.map(|(_, delay)| Instant::now() + delay);
+                in_flight.send((arrival, buffer[..length].to_vec())).await.ok()?;
             }
-            to.write_all(&buffer[..length]).await.ok()?;
+            Some(())
+        };
+        let deliver = async {
+            loop {
+                let (arrival, bytes) = arriving.recv().await?;
+                OptionFuture::from(arrival.map(sleep_until)).await;
+                to.write_all(&bytes).await.ok()?;
+            }
+        };
+        // The end of the stream comes after all that is in flight.
+        tokio::select! {
+            ended = deliver => ended,
+            never = send.then(|_| pending()) => never,
         }
     }
 }
