@@ -1,11 +1,15 @@
 # A server that the floor has passed may copy the state again and again
 
-It stands.
-
 **Found by** an independent model tester, in one run of `faults::lost_holders::a_zone_is_lost_…` on a debug build, at a load of 580 on 32 cores.
 
-**How it shows.** A voter came back below the floor, waited 15 s, and copied the state in 17 s. Within 8 s the holders had folded past it again. That repeated until the test gave up.
+**How it showed.** A voter came back below the floor, waited 15 s, and copied the state in 17 s. Within 8 s the holders had folded past it again. That repeated until the test gave up.
 
-**Likely cause.** Layers are kept for a copy only within `pin_deadline_ms`, which that test sets to 4 s, and the budget for pins. It is the price of [the promise that changed](../tests-of-the-strided-base.md#promises-that-changed). With the default deadline it was not seen.
+**Cause.** Layers were kept for a copy only within `pin_deadline_ms`, which that test sets to 4 s, and the budget for pins. A copy that outlasts the window and the deadline ends below the floor, and the next takes as long.
+A fast chain makes that likelier, since its window passes in under a minute.
 
-**Test.** None that fails reliably.
+**Fix.** While the leader hears of a copy, only the budget bounds the layers. The deadline is there for clients, whose pins cost others something for no gain. A copy that is passed over costs more than the layers do.
+
+**Cost.** A copy that hangs, and still asks for the log, keeps up to the budget for as long as it does. Garbage stays bounded. A server that copies less than the chain writes, by more than that budget, still never arrives,
+and no rule could help it.
+
+**Test.** `replica::floor::a_copy_that_outlasts_the_deadline_for_pins_is_not_passed_over`.

@@ -21,6 +21,8 @@ pub async fn consider<T: Send + 'static>(
     };
     blocking(move || {
         let (store, position) = (&store, &*position);
+        // A copy that the deadline passed would be followed by another, which takes as long.
+        let expired = if is_being_copied { BlockNumber(0) } else { expired };
         let overdue = expired.max(store.over_pin_budget());
         let (summary, failure) = (store.chain(), OnceCell::new());
         let chain = Applied { store, position, overdue, is_being_copied, summary, failure };

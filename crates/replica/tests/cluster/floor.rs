@@ -92,6 +92,20 @@ async fn a_new_servers_copy_is_waited_for_and_one_that_hangs_only_within_the_bud
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_outlasts_the_deadline_for_pins_is_not_passed_over() {
+    let short_deadline = |it: &mut ReplicaConfig| it.store.pin_deadline = Duration::from_secs(1);
+    let (cluster, disk, _holders) = founded(short_deadline).await;
+    start_a_copy_that_hangs(&cluster).await;
+    let tip = cluster.current(VOTER).await.tip().number;
+    commit(&cluster, 20).await;
+    sleep(A_WHILE).await;
+    assert!(folded(&cluster) <= tip, "it will have to copy again");
+    cluster.wire.heal();
+    assert_catches_up(&cluster, &disk).await;
+    until_folded_but_for(&cluster, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_full_server_is_passed_over_by_the_budget_or_the_time_and_catches_up_once_it_has_room() {
     let by_budget = |config: &mut ReplicaConfig| config.store.pin_budget_layers = 2;
     let by_time = |config: &mut ReplicaConfig| config.store.pin_deadline = Duration::from_secs(5);
