@@ -52,6 +52,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [slow-holders](slow-holders.md) | How overload stays stable, and what does not shorten a round |
 | | [sliced-delivery](sliced-delivery.md) | How a published block reaches 48 servers, and what those without validators skip |
 | | [validators-before-the-block](validators-before-the-block.md) | Why validators asked the holders, and uploaded what was published |
+| | [around-unwell-servers](around-unwell-servers.md) | How published blocks and holders' slices avoid slow and silent servers |
 | | [lazy-layers](lazy-layers.md) | How a new follower serves before it has the layers |
 | Extents | [extents](extents.md), [slices](slices.md) | How to cut a base so that growth moves nothing, and what a holder gets of a block |
 | | [holders](holders.md) | How a store with no chain proves what it holds |

@@ -61,7 +61,7 @@ With the long hashing, at a load of 50, the server beside the busy loops had a p
 
 That is within the 1.5 s that a fault may add. A server that freezes during a large upload [still costs up to 2.3 s](client-failover.md).
 
-A slot still waits until the slow server can fork its block, and slices of a published block still pass through it.
+A slot still waits until the slow server can fork its block, and slices of a published block passed through it until [a later change](around-unwell-servers.md).
 
 ## Load reports stay out of the heartbeat
 

@@ -4,12 +4,14 @@ use forkwood_trees::ServerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
 /// Longer than a report takes from the deepest follower to the leader.
 pub const SILENCE: Duration = Duration::from_secs(8);
+/// A report comes each second, and two in a row are seldom late.
+const QUIET: Duration = Duration::from_secs(4);
 
 /// What a server says of itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,6 +52,12 @@ struct Posted {
     heard: Instant,
 }
 
+impl Posted {
+    fn is_unwell(&self) -> bool {
+        self.load_report.is_slow() || !self.load_report.is_ready || self.heard.elapsed() >= QUIET
+    }
+}
+
 impl LoadReports {
     pub fn post(&self, me: ServerId, load_report: LoadReport) {
         let mut gossip_table = self.0.lock();
@@ -78,6 +86,15 @@ impl LoadReports {
 
     pub fn is_slow(&self, id: ServerId) -> bool {
         self.of(id, SILENCE).is_some_and(|it| it.is_slow())
+    }
+
+    /// The servers that are slow, are not ready or have gone quiet. Others' work should avoid them.
+    pub fn unwell(&self) -> BTreeSet<ServerId> {
+        self.0.lock().iter().filter(|(_, it)| it.is_unwell()).map(|(id, _)| *id).collect()
+    }
+
+    pub fn is_unwell(&self, id: ServerId) -> bool {
+        self.0.lock().get(&id).is_some_and(Posted::is_unwell)
     }
 
     pub fn has_fallen_silent(&self, id: ServerId) -> bool {

@@ -98,9 +98,9 @@ pub fn layer_sources(node: &Node, origin: ServerId) -> Option<Vec<ServerId>> {
     let recent = node.load_reports.recent();
     let members = position.voters.voter_ids().chain(position.followers.keys().copied());
     let takes_clients = |id: &ServerId| recent.get(id).is_some_and(|offer| offer.cores > 0);
-    let (takers, rest): (Vec<_>, Vec<_>) =
-        members.filter(|id| *id != origin).partition(takes_clients);
-    let is_set_apart = |id: &ServerId| recent.contains_key(id);
+    let passes_on = |id: &ServerId| takes_clients(id) && !node.load_reports.is_unwell(*id);
+    let (takers, rest): (Vec<_>, Vec<_>) = members.filter(|id| *id != origin).partition(passes_on);
+    let is_set_apart = |id: &ServerId| recent.contains_key(id) && !takes_clients(id);
     rest.iter().any(is_set_apart).then(|| rank_sources(node.me.id, origin, takers, &rest))
 }
 

@@ -90,6 +90,11 @@ impl Peers for StorePeers {
         ids
     }
 
+    fn is_unwell(&self, peer: ServerId) -> bool {
+        let says_so = |it: Arc<Node>| it.links.is_suspect(peer) || it.load_reports.is_unwell(peer);
+        self.node.upgrade().is_some_and(says_so)
+    }
+
     fn ask(
         &self,
         to: ServerId,

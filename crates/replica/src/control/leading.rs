@@ -173,6 +173,9 @@ fn hear(
     if heartbeat.fork_server.is_some() {
         briefing.silent = oversight.silent.clone();
     }
+    if heartbeat.holder.is_some() {
+        briefing.unwell = node.load_reports.unwell();
+    }
     // One that reports on no role only asks for its orders, and must not pass for alive.
     if heartbeat != Heartbeat::default() {
         oversight.heartbeats.hear(from, heartbeat);

@@ -48,7 +48,8 @@ async fn beat(node: &Arc<HolderNode>, via: ServerId) -> Result<()> {
 
 /// Takes in the reply to a heartbeat. Whatever else it needs, it asks of the server `via`.
 pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> Result<()> {
-    let Briefing { leader, orders, twins, roster_digest, .. } = briefing;
+    let Briefing { leader, orders, twins, roster_digest, unwell, .. } = briefing;
+    *node.unwell.lock() = unwell;
     *node.leader.lock() = Some(leader);
     node.is_unlisted.store(orders.is_none() && node.orders.borrow().is_none(), Relaxed);
     // The size of the extents is fixed only once a holder is in the map.

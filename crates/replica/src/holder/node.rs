@@ -2,8 +2,11 @@
 
 use super::{stall::Stall, stamp::Stamp};
 use crate::{
-    HolderConfig, ReplicaConfig, Role, codec, peer::Links, position::Position,
-    revoked::KnownRevocations, roster::HeardRoster,
+    HolderConfig, ReplicaConfig, Role, codec,
+    peer::{Links, Request},
+    position::Position,
+    revoked::KnownRevocations,
+    roster::HeardRoster,
 };
 use bytes::Bytes;
 use forkwood_control::Orders;
@@ -16,12 +19,19 @@ use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     sync::{Arc, OnceLock, Weak, atomic::AtomicBool},
-    time::Instant,
+    time::{Duration, Instant},
 };
-use tokio::{runtime::Handle, sync::watch};
+use tokio::{
+    runtime::Handle,
+    sync::watch,
+    time::{sleep, timeout},
+};
 use tokio_util::sync::CancellationToken;
+
+const PING_PERIOD: Duration = Duration::from_millis(500);
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Whether the operator is about to stop the holder.
 #[derive(Default)]
@@ -38,6 +48,8 @@ pub struct HolderNode {
     pub roster: HeardRoster,
     /// A hint: the last leader that answered or hailed it.
     pub leader: Mutex<Option<ServerId>>,
+    /// The fork servers that the leader has said to ask last.
+    pub unwell: Mutex<BTreeSet<ServerId>>,
     /// `None` until a new holder has learned the trees.
     pub store: watch::Sender<Option<Holder>>,
     /// As it is on the disk.
@@ -70,6 +82,7 @@ impl HolderNode {
             own,
             roster: HeardRoster::default(),
             leader: Mutex::default(),
+            unwell: Mutex::default(),
             store: watch::Sender::default(),
             stamp: Mutex::new(stamp),
             orders: watch::Sender::default(),
@@ -133,6 +146,18 @@ impl HolderNode {
         members.into_iter().map(|it| it.id).collect()
     }
 
+    /// Returns once a peer answers no ping. A large reply may rightly take long, so its deadline
+    /// cannot tell a peer that is paused.
+    async fn falls_silent(&self, peer: ServerId) -> Error {
+        loop {
+            sleep(PING_PERIOD).await;
+            let ping = timeout(PING_TIMEOUT, self.links.ask(peer, &Request::Ping));
+            if peer != self.config.id && !matches!(ping.await, Ok(Ok(_))) {
+                return Code::Unavailable.because(format!("server {peer} has fallen silent"));
+            }
+        }
+    }
+
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
     }
@@ -156,15 +181,23 @@ impl Peers for ForkServers {
         self.0.upgrade().map_or(Vec::new(), |node| node.fork_servers())
     }
 
+    fn is_unwell(&self, peer: ServerId) -> bool {
+        let says_so =
+            |it: Arc<HolderNode>| peer != it.config.id && it.unwell.lock().contains(&peer);
+        self.0.upgrade().is_some_and(says_so)
+    }
+
     fn ask(&self, to: ServerId, lane: Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes>> {
         let node = self.0.upgrade();
         Box::pin(async move {
             let stopped = || Code::Unavailable.because("this server has stopped");
             let node = node.ok_or_else(stopped)?;
-            node.stop
-                .run_until_cancelled(node.links.ask_store(to, lane, body))
-                .await
-                .ok_or_else(stopped)?
+            tokio::select! {
+                biased;
+                () = node.stop.cancelled() => Err(stopped()),
+                answer = node.links.ask_store(to, lane, body) => answer,
+                silent = node.falls_silent(to), if lane == Lane::Bulk => Err(silent),
+            }
         })
     }
 }

@@ -45,6 +45,8 @@ pub struct Briefing {
     pub leader: ServerId,
     /// For a fork server: the holders that do not answer.
     pub silent: BTreeSet<ServerId>,
+    /// For a holder: the fork servers that it should ask last.
+    pub unwell: BTreeSet<ServerId>,
     /// For a holder that is in the map, as are the rest.
     pub orders: Option<Orders>,
     /// The other holders of its extents, with their addresses.

@@ -4,7 +4,11 @@ use crate::harness::{Cluster, HISTORY_BLOCKS, copy_dir, member, sample};
 use forkwood_control::{Entry, Map, Setting, Site, Stage};
 use forkwood_replica::{AdminCommand, HolderConfig, HolderServer, Losses, ReplicaConfig, Role};
 use forkwood_trees::{AttemptId, ExtentLevel, Header, ServerId};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::runtime::Runtime;
 
 const FIRST: ServerId = ServerId(1);
@@ -145,6 +149,23 @@ async fn a_lost_holder_is_made_up_for_and_releases_its_extents_when_it_returns()
     assert!(extents() > 0);
     let _back = start(&cluster, 4).await;
     cluster.until("it has released them", || extents() == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn holders_whose_fork_servers_fall_silent_fold_long_before_their_connections_break() {
+    const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(20);
+    let cluster = whole().await;
+    admin(&cluster, AdminCommand::HandOver { to: Some(FIRST) }, false).await.unwrap();
+    let _holders = spread(&cluster).await;
+    let floor = || cluster.replica(FIRST).map().floor;
+    let first = cluster.commit(FIRST).await.number;
+    cluster.under_load(FIRST, cluster.until("all fold", || floor().drop_to > first)).await;
+
+    // These two holders pull from these two servers, and no layer goes without one of them.
+    cluster.wire.cut_calls(&[4, 5].map(ServerId), &[2, 3].map(ServerId));
+    let (tip, began) = (cluster.commit(FIRST).await.number, Instant::now());
+    cluster.under_load(FIRST, cluster.until("they fold on", || floor().drop_to > tip)).await;
+    assert!(began.elapsed() < KEEP_ALIVE_TIMEOUT, "it took {:?}", began.elapsed());
 }
 
 #[tokio::test(flavor = "multi_thread")]

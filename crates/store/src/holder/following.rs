@@ -201,9 +201,11 @@ impl Inner {
         mut ask: impl FnMut(ServerId) -> Result<T>,
     ) -> Result<T> {
         let (mut servers, last) = (link.peers.ids(), *self.last_server.lock());
-        servers.sort_by_key(|&server| Some(server) != last);
+        let rank = |&server: &ServerId| (link.peers.is_unwell(server), Some(server) != last);
         let mut failure = Code::Unavailable.because("no fork server is known");
-        for server in servers {
+        // While one server keeps it waiting, it may hear of others that failed with that one.
+        while let Some(best) = servers.iter().map(rank).position_min() {
+            let server = servers.remove(best);
             link.check_open()?;
             match ask(server) {
                 Ok(answer) => {

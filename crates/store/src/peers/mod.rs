@@ -28,6 +28,12 @@ pub trait Peers: Send + Sync + 'static {
     /// The other servers that are in the cluster, or may be.
     fn ids(&self) -> Vec<ServerId>;
 
+    /// Whether a peer is known to be slow, silent or not ready. It is a hint, by which work that any
+    /// peer could do goes to the others.
+    fn is_unwell(&self, _peer: ServerId) -> bool {
+        false
+    }
+
     /// Dropping the future gives the request up. The caller sets the deadline.
     fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>>;
 

@@ -2,7 +2,7 @@
 
 use super::payload::encode_proof;
 use super::timing::{Step, Timing};
-use super::transfer::Offered;
+use super::transfer::{Offered, choose_relays};
 use super::{Announcement, Content, Publication, Publications, Source, admit, gone, has_room};
 use crate::block::MultiProof;
 use crate::drafts::{Draft, Drafting};
@@ -58,7 +58,7 @@ impl Publications {
             segments_bytes: view.bytes(),
             sketch: Sketch::of(view).await,
             digests: if peers.is_empty() { Vec::new() } else { digests(view).await },
-            relays: peers.clone(),
+            relays: choose_relays(&peers, |it| link.is_some_and(|(_, to)| to.peers.is_unwell(it))),
         };
         let (has_made, layer) = oneshot::channel();
         let contents = steps.clone().map(|steps| contents(view, steps, &proofs, layer));

@@ -42,6 +42,17 @@ pub(super) struct Transfer {
 /// Some content on its origin, once it is ready. Joining its pieces would delay the first slice.
 pub(super) type Offered = Shared<BoxFuture<'static, Result<Arc<[Bytes]>>>>;
 
+/// Those of `peers` that are to pass a publication on. Every receiver waits for the slowest of them.
+///
+/// If most seem unwell, it is more likely this server that hears badly.
+pub(super) fn choose_relays(
+    peers: &[ServerId],
+    is_unwell: impl Fn(ServerId) -> bool,
+) -> Vec<ServerId> {
+    let well = Vec::from_iter(peers.iter().copied().filter(|&peer| !is_unwell(peer)));
+    if 2 * well.len() >= peers.len() { well } else { peers.to_vec() }
+}
+
 impl Offer {
     pub(super) fn of(pieces: &[Bytes], relays: usize) -> Self {
         let bytes: usize = pieces.iter().map(Bytes::len).sum();
@@ -192,4 +203,11 @@ fn a_cut_has_the_same_bytes_wherever_the_pieces_end() {
     for (start, end) in (0..12).flat_map(|end| (0..=end).map(move |start| (start, end))) {
         assert_eq!(cut(&pieces, start..end), whole.slice(start.min(10)..end.min(10)));
     }
+}
+
+#[test]
+fn the_unwell_relay_nothing_unless_they_are_most() {
+    let peers = [2, 3, 4, 5].map(ServerId);
+    assert_eq!(choose_relays(&peers, |peer| peer.0 % 2 == 0), [3, 5].map(ServerId));
+    assert_eq!(choose_relays(&peers, |peer| peer.0 > 2), peers);
 }

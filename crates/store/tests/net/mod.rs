@@ -28,6 +28,8 @@ pub struct Net {
     pub muted: Arc<Mutex<Option<ServerId>>>,
     /// A server that no request reaches, and that nobody waits for any more.
     pub away: Arc<Mutex<Option<ServerId>>>,
+    /// A server that all others know to be slow.
+    pub unwell: Arc<Mutex<Option<ServerId>>>,
     /// Shared by the requests that are being answered.
     answering: Arc<tokio::sync::RwLock<()>>,
 }
@@ -68,6 +70,10 @@ impl Net {
 impl Peers for Port {
     fn ids(&self) -> Vec<ServerId> {
         self.0.stores.read().keys().copied().filter(|&id| id != self.1).collect()
+    }
+
+    fn is_unwell(&self, peer: ServerId) -> bool {
+        *self.0.unwell.lock() == Some(peer)
     }
 
     fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {

@@ -6,9 +6,11 @@ use crate::net::eventually;
 use forkwood_store::peers::Lane;
 use forkwood_store::{Command, Fork, NoPeers, Options, Owner, Store};
 use forkwood_trees::{
-    AttemptId, BlockNumber, Code, Field, ForkHasher, Item, Op, Read, TreeId, Write,
+    AttemptId, BlockNumber, Code, Field, ForkHasher, Item, Op, Read, ServerId, TreeId, Write,
 };
 use futures::future::{FutureExt, join_all};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -139,6 +141,28 @@ async fn a_layer_reaches_every_server_though_its_relays_hang_or_refuse() {
     builder.publish().await.unwrap();
     site.until_all_have_staged().await;
     site.commit(&mut builder, 1).await;
+    drop(builder);
+    site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_server_that_is_unwell_gets_a_block_and_passes_none_of_it_on() {
+    let history = History::new(73, 60_000, 0, 1, Field::from_noise).await;
+    let site = Site::spread(history).await;
+    site.check_all().await;
+    let asked = Arc::new(Mutex::new(BTreeSet::new()));
+    let noted = asked.clone();
+    *site.fleet.net.unwell.lock() = Some(ServerId(4));
+    *site.fleet.net.hook.lock() = Some(Arc::new(move |to, lane| {
+        noted.lock().extend((lane == Lane::Bulk).then_some(to.0));
+        async { Ok(()) }.boxed()
+    }));
+    let mut builder = fork_as(&site.stores[&1], "builder");
+    builder.run(&block(1)).await;
+    builder.publish().await.unwrap();
+    site.until_all_have_staged().await;
+    site.commit(&mut builder, 1).await;
+    assert_eq!(*asked.lock(), [1, 2, 3, 5, 6, 7].into());
     drop(builder);
     site.end().await;
 }
