@@ -19,3 +19,15 @@ export class Batcher<Item> {
     if (this.#items.push(item) === 1) process.nextTick(() => this.run(this.#items.splice(0)));
   }
 }
+
+/** Keeps what was made in this turn, so that callers who ask for the same share its batches. */
+export class MadeThisTurn<T> {
+  readonly #made = new Map<string, T>();
+
+  get(key: string, make: () => T): T {
+    if (this.#made.size === 0) process.nextTick(() => this.#made.clear());
+    const made = this.#made.get(key) ?? make();
+    this.#made.set(key, made);
+    return made;
+  }
+}

@@ -2,6 +2,7 @@
 
 import { randomBytes } from 'node:crypto';
 import { isDeepStrictEqual } from 'node:util';
+import { MadeThisTurn } from './batcher.js';
 import type { Channel } from './channel.js';
 import { type ClientConfig, loadConfig, withDefaults } from './config.js';
 import { Doubts } from './doubts.js';
@@ -15,7 +16,7 @@ import { Opening } from './opening.js';
 import { type Parent, Pipeline } from './pipeline.js';
 import { Proposals } from './proposals.js';
 import { Replayer, type Spares } from './replay/replayer.js';
-import { NamedView, Snapshot } from './snapshot.js';
+import { NamedView, type Route, Snapshot } from './snapshot.js';
 import { watchTip } from './tip-watch.js';
 import { Cluster, type Routing, SERVER_LIST_LIFE_MS } from './transport/cluster.js';
 import { encode } from './transport/codec.js';
@@ -44,6 +45,8 @@ export class Client implements AsyncDisposable {
   readonly genesis: Genesis;
   readonly #cluster: Cluster;
   readonly #proposals: Proposals;
+  readonly #snapshots = new MadeThisTurn<Snapshot>();
+  readonly #proposalViews = new MadeThisTurn<NamedView>();
   readonly #channels = new Set<Channel>();
   readonly #spares: Spares = {
     open: (parent) => this.#open(parent),
@@ -133,8 +136,10 @@ export class Client implements AsyncDisposable {
   /** Reads at a block. Making the view costs nothing, and it need not be closed. */
   at(block: number, given: { server?: number } = {}): Snapshot {
     const server = wholeOrUnset('server', options('`at`', given, 'server').server);
-    return new Snapshot(this.genesis, whole('block', block), (call) =>
-      this.#cluster.onFirst(call, { server, block }),
+    const route: Route = (call) => this.#cluster.onFirst(call, { server, block });
+    return this.#snapshots.get(
+      `${whole('block', block)} ${server}`,
+      () => new Snapshot(this.genesis, block, route),
     );
   }
 
@@ -142,8 +147,10 @@ export class Client implements AsyncDisposable {
   atProposal(id: string, given: { server?: number } = {}): View {
     const server = wholeOrUnset('server', options('`atProposal`', given, 'server').server);
     const proposal = proposalId(id);
-    return new NamedView(this.genesis, { proposal }, (call) =>
-      this.#proposals.onReaderOrArchive(proposal, call, { server }),
+    const route: Route = (call) => this.#proposals.onReaderOrArchive(proposal, call, { server });
+    return this.#proposalViews.get(
+      `${id} ${server}`,
+      () => new NamedView(this.genesis, { proposal }, route),
     );
   }
 

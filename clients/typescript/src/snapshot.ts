@@ -12,7 +12,7 @@ import { Unreachable } from './transport/failure.js';
 import { View } from './view.js';
 
 /** Gets a call to a server that can answer it. */
-type Route = (call: CallOn<void>) => Promise<void>;
+export type Route = (call: CallOn<void>) => Promise<void>;
 
 /** Reads that name their state in each request. */
 export class NamedView extends View {

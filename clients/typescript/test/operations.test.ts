@@ -2,8 +2,9 @@
 
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
-import { type Field, field, MODULUS, toHex } from '../src/index.js';
+import { type Field, field, MODULUS, toHex, type View } from '../src/index.js';
 import { LocalCluster, until } from './support/cluster.js';
+import { Network } from './support/proxy.js';
 import { Random } from './support/random.js';
 
 const cluster = await LocalCluster.start();
@@ -128,6 +129,27 @@ test('a snapshot answers more reads at once than a request holds', async () => {
     indices.map(field),
   );
   await assert.rejects(client.at(999).roots(), { code: 'block_not_found' });
+});
+
+test('reads at one block share a request, however often its view is asked for', async () => {
+  await using network = await Network.before(cluster);
+  const uploadOf = async (view: () => View) => {
+    const before = network.uploadedBytes;
+    const indices = Array.from({ length: 128 }, (_, at) => at);
+    const leaves = await Promise.all(indices.map((index) => view().leaf('nullifiers', index)));
+    assert.deepEqual(
+      leaves.map((leaf) => leaf?.key),
+      indices.map(field),
+    );
+    return network.uploadedBytes - before;
+  };
+  const one = network.client.at(0, { server: 1 });
+  await one.roots();
+  const [ofOne, ofMany] = [
+    await uploadOf(() => one),
+    await uploadOf(() => network.client.at(0, { server: 1 })),
+  ];
+  assert.ok(ofMany < 1.5 * ofOne, `${ofMany} bytes against ${ofOne}`);
 });
 
 test('forks spread over the servers, and closing frees them', async () => {
