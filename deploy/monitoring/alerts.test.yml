@@ -51,6 +51,7 @@ tests:
       - { series: forkwood_repairs_total, values: 0+0x30 1+0x30 }
       - { series: forkwood_layers, values: 1000x60 }
       - { series: forkwood_history_blocks, values: 256x60 }
+      - { series: forkwood_finality_lag_blocks, values: 240x60 }
       - { series: forkwood_fork_bytes, values: 90x60 }
       - { series: forkwood_fork_limit_bytes, values: 100x60 }
       - { series: forkwood_extents_unreadable, values: 1x60 }
@@ -78,6 +79,7 @@ tests:
           - { labels: '{alertname="ForkwoodBlocksRehashed"}', value: 1 }
           - { labels: '{alertname="ForkwoodDiskDamaged"}', value: 1 }
           - { labels: '{alertname="ForkwoodFoldingBehind"}', value: 1 }
+          - { labels: '{alertname="ForkwoodWindowTooShort"}', value: 1 }
           - { labels: '{alertname="ForkwoodMemoryShort"}', value: 1 }
           - { labels: '{alertname="ForkwoodLimitsDoNotFit"}', value: 1 }
           - { labels: '{alertname="ForkwoodExtentsUnreadable"}', value: 1 }

@@ -93,6 +93,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps {{ $value }} layers"
           action: Its disk is too slow for folding, or folding fails. See its log.
+      - alert: ForkwoodWindowTooShort
+        expr: forkwood_finality_lag_blocks > 0.8 * forkwood_history_blocks
+        labels: { severity: warning }
+        annotations:
+          summary: "Blocks are finalized {{ $value }} blocks late, near the window's end or past it"
+          action: Lengthen the window with `forkwood admin history`, or it makes blocks final before the chain does.
       - alert: ForkwoodMemoryShort
         expr: >
           forkwood_memory_bytes / forkwood_memory_limit_bytes > 0.75

@@ -17,6 +17,7 @@ mod stopped;
 mod target;
 mod timings;
 mod unfinished;
+mod window;
 
 use clap::Parser;
 use std::process::ExitCode;

@@ -172,6 +172,8 @@ fn add_store(status: &mut ServerStatus, store: &Store) {
         status,
         [
             ("layers", stats.layers),
+            ("layer_bytes", stats.layer_bytes),
+            ("finality_lag_blocks", stats.finality_lag_blocks),
             ("window_keys", stats.window_keys),
             ("hash_cache_bytes", stats.hash_cache_bytes),
             ("repairs", stats.repairs),

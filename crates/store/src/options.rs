@@ -140,7 +140,7 @@ impl Options {
             pin_budget_bytes: 4 << 30,
             pin_budget_keys: memory / 32 / WINDOW_KEY_BYTES,
             // Twice as many may wait to be folded, beside the largest window and its dropped blocks.
-            pin_budget_layers: 1 << 14,
+            pin_budget_layers: 1 << 13,
             fork_budget_bytes: (memory / 2).min(2 << 30),
             forks_budget_bytes: memory / 2,
             forks_spare_bytes: memory / 6,

@@ -224,3 +224,36 @@ fn a_search_that_must_not_wait_reads_no_cold_key_and_gives_no_other_answer() {
         assert_eq!(index.candidates_if_warm(asked, |_| true, block.number), Some(found));
     }
 }
+
+#[test]
+fn no_removal_from_a_long_window_rewrites_the_whole_index_and_reused_rows_name_their_new_keys() {
+    const BLOCKS: u64 = 1000;
+    const KEYS: u64 = 100;
+    let block = |number: u64| {
+        let leaves = number * KEYS..(number + 1) * KEYS;
+        let mut keys = Vec::from_iter(leaves.map(|it| (Field::from_noise(it), LeafIndex(it))));
+        keys.sort();
+        Arc::new(Block { number: BlockNumber(number), keys, ..Block::default() })
+    };
+    let index = WindowKeys::new(TreeId::NULLIFIERS);
+    index.add_all(&Vec::from_iter((0..BLOCKS).map(block))).unwrap();
+    let full_bytes = index.bytes();
+    let mut sweeps = 0;
+    for number in 0..BLOCKS / 4 {
+        let before = index.bytes();
+        index.remove_all(&[BlockNumber(number)]);
+        sweeps += u64::from(index.bytes() < before);
+    }
+    assert!(sweeps >= 25, "its 25 buckets were swept by {sweeps} removals");
+    assert!(index.bytes() < full_bytes * 7 / 8);
+
+    for number in BLOCKS..2 * BLOCKS {
+        index.add(&block(number)).unwrap();
+        index.remove_all(&[BlockNumber(number - BLOCKS * 3 / 4)]);
+    }
+    for leaf in (0..2 * BLOCKS * KEYS).step_by(7) {
+        let search = (Search::Find { from: LeafIndex(0) }, &Field::from_noise(leaf));
+        let found = index.candidates(search, |_| true, BlockNumber(u64::MAX)).unwrap();
+        assert_eq!(found.contains(&LeafIndex(leaf)), leaf >= BLOCKS * KEYS * 5 / 4, "leaf {leaf}");
+    }
+}

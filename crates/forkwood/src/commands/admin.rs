@@ -2,7 +2,7 @@
 
 use super::{init::Address, settings};
 use crate::arguments::{ClusterArg, Confirmation, history_blocks};
-use crate::{output, progress};
+use crate::{output, progress, window};
 use anyhow::{Context, Result};
 use forkwood_client::proto::{Losses, Replacement};
 use forkwood_client::{AdminCommand, Client, Server};
@@ -167,9 +167,8 @@ impl Command {
             }
             Self::History { blocks, cluster, confirmation } => {
                 let client = cluster.connect().await?;
-                let consequence =
-                    format!("All but the last {blocks} block(s) become final and unreadable.");
-                confirmation.ask(&consequence, "prune")?;
+                confirmation
+                    .ask(&window::consequence(&client.overview().await, blocks), "prune")?;
                 send(&client, AdminCommand::SetHistoryBlocks(blocks)).await?;
                 format!("The last {blocks} block(s) stay readable.")
             }

@@ -1,6 +1,6 @@
 //! The commands that people type to look at a chain, prove things about it and rewind it.
 
-use crate::support::{CLUSTER, Shell};
+use crate::support::{CLUSTER, Shell, eventually};
 
 fn three_blocks() -> Shell {
     let shell = Shell::with_cluster("--voters 1");
@@ -83,6 +83,24 @@ fn finality_and_a_shorter_history_need_a_confirmation() {
     shell.fails(&format!("finalize {CLUSTER} 3"), &["No rewind", "not confirmed"]);
     shell.fails(&format!("admin history 1 {CLUSTER}"), &["final and unreadable", "not confirmed"]);
     shell.ok(&format!("rewind {CLUSTER} --to 1 --yes"));
+}
+
+#[test]
+fn a_window_that_is_shorter_than_finality_is_warned_of_and_a_longer_one_is_priced() {
+    let shell = Shell::with_cluster("--voters 1 --history-blocks 3");
+    let status = || shell.ok(&format!("status {CLUSTER}"));
+    shell.commit_blocks(CLUSTER, 1..=3);
+    shell.ok(&format!("finalize {CLUSTER} 1 --yes"));
+    assert!(!status().contains("Warning"));
+    shell.commit_blocks(CLUSTER, 4..=6);
+    shell.ok(&format!("finalize {CLUSTER} 2 --yes"));
+    eventually("it warns", || status().contains("4 blocks behind the tip, but a window of 3"));
+
+    let longest = format!("admin history 16384 {CLUSTER}");
+    shell.fails(&longest, &["grows from 3 to 16384", "iB of disk", "not confirmed"]);
+    shell.ok(&format!("{longest} --yes"));
+    eventually("it warns no more", || !status().contains("Warning"));
+    shell.fails(&format!("admin history 16385 {CLUSTER} --yes"), &["16384"]);
 }
 
 #[test]

@@ -50,6 +50,8 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("pruned_pins", Gauge, "pruned_pins", "Pruned blocks that forks still keep"),
     ("proposals", Gauge, "proposals", "Proposals that it holds and that are not committed"),
     ("layers", Gauge, "layers", "Blocks that are not folded into the base"),
+    ("layer_bytes", Gauge, "layer_bytes", "The disk that those blocks take"),
+    ("finality_lag_blocks", Gauge, "finality_lag_blocks", "How far behind the tip the last `finalize` was"),
     ("window_keys", Gauge, "window_keys", "Keys of those blocks, which are indexed in memory"),
     ("hash_cache_bytes", Gauge, "hash_cache_bytes", "How much of the hash cache is filled"),
     ("archive_bytes", Gauge, "archive_bytes", "An archive's history on disk"),

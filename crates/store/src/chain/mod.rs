@@ -33,7 +33,7 @@ use std::sync::Arc;
 /// How many canonical blocks stay readable, unless the chain is given another number.
 pub const DEFAULT_HISTORY_BLOCKS: u64 = 256;
 /// The longest window. Each block in the window is one mapped file, and the kernel limits those.
-pub const MAX_HISTORY_BLOCKS: u64 = 8192;
+pub const MAX_HISTORY_BLOCKS: u64 = 16_384;
 
 /// The chain's state at one moment.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -187,6 +187,22 @@ impl Chain {
     pub fn canonical_after(&self, block: BlockNumber) -> impl Iterator<Item = BlockNumber> {
         let after = self.canonical.range(self.canonical.partition_point(|&it| it <= block)..);
         after.copied().inspect(|_| self.count_visit())
+    }
+
+    /// How many they are, at once.
+    pub fn count_canonical_after(&self, block: BlockNumber) -> usize {
+        self.canonical.len() - self.canonical.partition_point(|&it| it <= block)
+    }
+
+    /// How many blocks are [readable](Chain::readable), at once.
+    pub fn count_readable(&self) -> usize {
+        1 + self.count_canonical_after(self.oldest().number) + self.dropped.len()
+    }
+
+    /// The block that will be the window's oldest after so many more commits, or else the tip.
+    pub fn oldest_after(&self, commits: u64) -> &Arc<Header> {
+        let height = (self.tip().height.0 + commits + 1).saturating_sub(self.history_blocks);
+        self.at(self.oldest.max(Height(height))).unwrap_or(self.tip())
     }
 
     fn count_visit(&self) {

@@ -242,6 +242,7 @@ impl Inner {
         if let (Event::Refused { refusal: Refusal::GivenUp, .. }, Some(id)) = (&event, links.id) {
             self.proposals.get(id).inspect(|sealed| sealed.give_up());
         }
+        self.finality.note(&event, chain.tip());
         chain.record(event);
         if let Some((layer, roots)) = layer {
             let number = layer.number();

@@ -7,6 +7,7 @@ mod changes;
 mod embedded;
 mod events;
 mod extents;
+mod finality;
 #[cfg(test)]
 mod golden;
 mod healing;
@@ -118,6 +119,7 @@ pub(crate) struct Inner {
     blocks_adopted: AtomicU64,
     blocks_pulled: AtomicU64,
     blocks_rehashed: AtomicU64,
+    finality: finality::Finality,
 }
 
 #[derive(Default)]
@@ -153,6 +155,9 @@ pub struct Stats {
     pub folded_bytes: u64,
     /// The newest block that has been folded into the base.
     pub folded: BlockNumber,
+    /// How many blocks had come after the newest that a client has finalized, when it did so. From
+    /// `history_blocks` on, the window has made it final first.
+    pub finality_lag_blocks: u64,
     /// Blocks whose hashes came from a fork or a publication here.
     pub blocks_adopted: u64,
     /// Blocks whose hashes came from a peer.
@@ -301,6 +306,7 @@ impl Store {
             base_bytes: storage.base.disk_bytes(),
             folded_bytes: storage.base.written_bytes(),
             folded: layer_set.folded,
+            finality_lag_blocks: inner.finality.lag_blocks(),
             key_merges: storage.base.key_merges.load(Relaxed),
             holder_rounds: inner.reader.rounds.load(Relaxed),
             keys_searched: storage.base.keys_searched.load(Relaxed),

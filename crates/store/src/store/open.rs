@@ -24,6 +24,7 @@ use crate::stored::StoredState;
 use crate::trail::TrailedBlock;
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Error, Genesis, Result, TreeState};
+use itertools::Itertools;
 use parking_lot::RwLock;
 use std::path::Path;
 use std::sync::Arc;
@@ -239,6 +240,7 @@ impl Store {
             blocks_adopted: Default::default(),
             blocks_pulled: Default::default(),
             blocks_rehashed: Default::default(),
+            finality: Default::default(),
         });
         Ok(Self { _upkeep: Arc::new(Upkeep::start(inner.clone(), lock)?), inner })
     }
@@ -255,11 +257,17 @@ fn readable_blocks(
     let pruned = chain.lineage(chain.oldest().number).skip(1);
     let is_needed = |block| archived.is_some_and(|it| it.needs(chain, block));
     let needed = pruned.take_while(|header| is_needed(header.number));
-    for number in chain.readable().chain(needed).map(|header| header.number) {
+    for header in chain.readable().chain(needed).sorted_by_key(|header| header.number) {
+        let number = header.number;
         let root =
             |tree| layers.get(&number).map_or(Ok(NodePointer::BASE), |layer| layer.root(tree));
         let roots = storage.trees().map(root).collect::<Result<_>>()?;
-        let block = Block::new(storage.clone(), chain, number, roots);
+        // Or a start would take the square of the window's length.
+        let parent = blocks.readable.get(&header.parent);
+        let block = match parent {
+            Some(parent) => parent.child(header.clone(), roots),
+            None => Block::new(storage.clone(), chain, number, roots),
+        };
         blocks.readable.insert(number, Arc::new(TrailedBlock::new(block)));
     }
     Ok(blocks)

@@ -165,8 +165,13 @@ impl Inner {
     ) -> Vec<Arc<TrailedBlock>> {
         let is_needed = |block| self.archived.as_ref().is_some_and(|it| it.needs(chain, block));
         let is_gone = |block| !chain.is_readable(block) && !is_needed(block);
-        let gone = blocks.readable.extract_if(.., |block, _| is_gone(*block));
-        let gone: Vec<_> = gone.map(|(_, block)| block).collect();
+        let (readable, oldest) = (&mut blocks.readable, chain.oldest().number);
+        let mut gone = Vec::from_iter(readable.extract_if(..oldest, |block, _| is_gone(*block)));
+        // Any further one was dropped. Only then is the whole window searched, under these locks.
+        if readable.len() - readable.range(..oldest).count() > chain.count_readable() {
+            gone.extend(readable.extract_if(oldest.., |block, _| is_gone(*block)));
+        }
+        let gone = Vec::from_iter(gone.into_iter().map(|(_, block)| block));
         blocks
             .pruned
             .extend(gone.iter().map(|block| (Arc::downgrade(&block.bare), Instant::now())));
@@ -203,14 +208,16 @@ impl Inner {
         let (pins, oldest) = (live_pins(&blocks), chain.oldest().number);
         let fold_to = shared_by(&pins, &chain);
         let fold = self.layers_through(&chain, fold_to);
-        let mut plan = Plan { fold, delete: Vec::new(), pinned: Vec::new() };
-        for layer in self.storage.layer_set.load().layers.values() {
+        let layer_set = self.storage.layer_set.load();
+        let pinned = chain.canonical_after(fold_to).take_while(|&block| block <= oldest);
+        let pinned = pinned.filter_map(|block| layer_set.layers.get(&block).cloned()).collect();
+        let mut plan = Plan { fold, delete: Vec::new(), pinned };
+        if layer_set.layers.len() == chain.count_canonical_after(layer_set.folded) {
+            return plan;
+        }
+        for layer in layer_set.layers.values().filter(|it| !chain.is_canonical(it.number())) {
             let number = layer.number();
-            if chain.is_canonical(number) {
-                if fold_to < number && number <= oldest {
-                    plan.pinned.push(layer.clone());
-                }
-            } else if !blocks.readable.range(number..).any(|(_, block)| block.includes(number)) {
+            if !blocks.readable.range(number..).any(|(_, block)| block.includes(number)) {
                 if pins.iter().any(|block| block.includes(number)) {
                     plan.pinned.push(layer.clone());
                 } else {

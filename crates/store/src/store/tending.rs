@@ -189,11 +189,7 @@ impl Inner {
     fn scrub_next_to_fold(&self, checked: &mut BlockNumber) {
         let newly_near = {
             let chain = self.chain.read();
-            let history = chain.summary().history_blocks;
-            let height = (chain.tip().height.0 + BLOCKS_BEFORE_DUE).saturating_sub(history);
-            let mut blocks = chain.lineage(chain.tip().number);
-            let near_due =
-                blocks.find(|block| block.height.0 <= height).unwrap_or(chain.oldest()).number;
+            let near_due = chain.oldest_after(BLOCKS_BEFORE_DUE).number;
             let unchecked = chain.canonical_after(std::mem::replace(checked, near_due));
             Vec::from_iter(unchecked.take_while(|&block| block <= near_due))
         };

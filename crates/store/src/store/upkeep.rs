@@ -120,12 +120,12 @@ mod tests {
     use forkwood_trees::Genesis;
 
     /// The blocks that an empty commit visits and the layers whose entries it copies, after so many
-    /// others beside one pin.
-    async fn work_of_a_commit_after(blocks: usize) -> (u64, usize) {
+    /// others beside one pin, with a window of this length.
+    async fn work_of_a_commit_after(blocks: usize, history_blocks: u64) -> (u64, usize) {
         let dir = tempfile::tempdir().unwrap();
         let disk = Simulator::new(dir.path()).unwrap().disk();
         let options = Options { disk, hash_cache_bytes: 1 << 14, ..Options::default() };
-        Store::create(dir.path(), &Genesis::default(), 4, &options, &|_| ()).unwrap();
+        Store::create(dir.path(), &Genesis::default(), history_blocks, &options, &|_| ()).unwrap();
         let store = Store::open(dir.path(), options).unwrap();
         let _pin = store.snapshot(store.tip().number).unwrap();
         let commit = async || store.commit(&mut store.fork(None).unwrap(), vec![]).await.unwrap();
@@ -152,8 +152,16 @@ mod tests {
 
     #[tokio::test]
     async fn a_commit_does_no_more_work_for_the_layers_that_a_pin_keeps() {
-        let (few, many) = (work_of_a_commit_after(100).await, work_of_a_commit_after(600).await);
+        let (few, many) =
+            (work_of_a_commit_after(100, 4).await, work_of_a_commit_after(600, 4).await);
         let is_flat = 0 < few.0 && many.0 <= few.0 && many.1 <= few.1;
         assert!(is_flat, "{few:?} visits and copies beside 100 layers, and {many:?} beside 600");
+    }
+
+    #[tokio::test]
+    async fn nor_for_a_longer_window() {
+        let (short, long) = (work_of_a_commit_after(100, 96), work_of_a_commit_after(600, 596));
+        let ((short, _), (long, _)) = (short.await, long.await);
+        assert!(long <= short, "{short} visits with a window of 96, and {long} with one of 596");
     }
 }

@@ -1,6 +1,6 @@
 //! The status for people.
 
-use crate::output;
+use crate::{output, window};
 use anyhow::Result;
 use forkwood_client::ServerStatus;
 use forkwood_client::proto::{
@@ -24,7 +24,8 @@ pub fn print(overview: &ClusterOverview, all: bool) -> Result<()> {
     }
     let settings = overview.settings.iter().map(|(key, value)| format!(" {key}={value}"));
     output::line(format_args!("\nSettings:{}", String::from_iter(settings)))?;
-    let mut warnings = overview.spread.iter().flat_map(|spread| &spread.warnings);
+    let of_holders = overview.spread.iter().flat_map(|spread| spread.warnings.clone());
+    let mut warnings = of_holders.chain(window::warning(overview));
     warnings.try_for_each(|warning| output::line(format_args!("Warning: {warning}.")))
 }
 

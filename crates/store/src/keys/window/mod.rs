@@ -150,16 +150,19 @@ impl<L: SortedKeys> WindowKeys<L> {
         let mut table = old.table.clone();
         let Some(gone) = table.remove(blocks) else { return };
         prepared.drain(..).filter_map(|it| it.upgrade()).for_each(|next| *next.lock() = None);
-        let age = |bucket: &Bucket| {
+        let age = |(place, bucket): (usize, &Bucket)| {
             let mut bucket = bucket.clone();
             if bucket.span.meets(gone) {
                 bucket.stale_since.get_or_insert(old.table.removals);
             }
-            let overdue = bucket.stale_since.is_some_and(|since| table.is_overdue(since));
+            let overdue = bucket.stale_since.is_some_and(|since| table.is_overdue(since, place));
             if overdue { bucket.swept(&table) } else { Some(bucket) }
         };
         let is_live = |bucket: &&Bucket| table.oldest.is_some_and(|b| bucket.span.newest >= b);
-        let buckets = old.buckets.iter().filter(is_live).filter_map(age).collect();
+        let buckets: Vec<_> =
+            old.buckets.iter().filter(is_live).enumerate().filter_map(age).collect();
+        table.swept_to =
+            buckets.iter().filter_map(|it| it.stale_since).fold(table.removals, u64::min);
         self.current.store(Version::new(table, buckets));
     }
 

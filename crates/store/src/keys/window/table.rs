@@ -9,9 +9,13 @@ use crate::keys::entry::Entry;
 use forkwood_trees::{BlockNumber, Code, Result, TreeId};
 use std::sync::Arc;
 
-/// A removed block's slots stay until their buckets are rewritten anyway, or until this many
-/// blocks have been removed. That spares each removal a pass over the whole index.
-const MAX_STALE_BLOCKS: u64 = 32;
+/// A removed block's slots stay until their buckets are rewritten anyway, or for at least this many
+/// removals, and for this fraction of the window. So a removal passes over about as many keys as
+/// sixteen blocks have, at most, however long the window is.
+const STALE_BLOCKS: usize = 32;
+const BLOCKS_PER_STALE_BLOCK: usize = 16;
+/// Each version shares all but one page of layers with the last.
+const PAGE_ROWS: usize = 64;
 
 /// The oldest and the newest block with a key in some stretch of the index.
 #[derive(Clone, Copy)]
@@ -35,50 +39,53 @@ impl Span {
     }
 }
 
-enum Row<L> {
-    Held(BlockNumber, Arc<L>),
+#[derive(Clone, Copy)]
+enum Row {
+    Held(BlockNumber),
     /// The row's layer is gone. This has the count of removals before its own. Slots may name it
     /// for a while yet.
     Vacated(u64),
 }
 
+type Page<L> = [Option<Arc<L>>; PAGE_ROWS];
+
 pub struct Table<L> {
     tree: TreeId,
     /// Rows are used again, so that a slot names its layer in few bits.
-    rows: Vec<Row<L>>,
+    rows: Vec<Row>,
+    /// The layers of the rows that are held.
+    pages: Vec<Arc<Page<L>>>,
     pub removals: u64,
+    /// No slot names a row that was vacated before this count of removals.
+    pub swept_to: u64,
     /// The oldest block that is held.
     pub oldest: Option<BlockNumber>,
 }
 
 impl<L> Clone for Table<L> {
     fn clone(&self) -> Self {
-        let clone = |row: &Row<L>| match row {
-            Row::Held(block, layer) => Row::Held(*block, layer.clone()),
-            Row::Vacated(at) => Row::Vacated(*at),
-        };
-        Self { rows: self.rows.iter().map(clone).collect(), ..*self }
+        Self { rows: self.rows.clone(), pages: self.pages.clone(), ..*self }
     }
 }
 
-impl<L> Row<L> {
+impl Row {
     #[inline]
     fn block(&self) -> Option<BlockNumber> {
-        if let Self::Held(block, _) = self { Some(*block) } else { None }
+        if let Self::Held(block) = self { Some(*block) } else { None }
     }
 }
 
 impl<L> Table<L> {
     pub fn new(tree: TreeId) -> Self {
-        Self { tree, rows: Vec::new(), removals: 0, oldest: None }
+        Self { tree, rows: Vec::new(), pages: Vec::new(), removals: 0, swept_to: 0, oldest: None }
     }
 
     /// Lets go of the blocks' layers, and returns the span of those that were held.
     pub fn remove(&mut self, blocks: &[BlockNumber]) -> Option<Span> {
         let (before, mut gone) = (self.removals, Vec::new());
-        for row in &mut self.rows {
-            if let Some(block) = row.block().filter(|block| blocks.contains(block)) {
-                *row = Row::Vacated(before);
+        for row in 0..self.rows.len() {
+            if let Some(block) = self.rows[row].block().filter(|block| blocks.contains(block)) {
+                self.set(row, Row::Vacated(before), None);
                 gone.push(Span::of(block));
             }
         }
@@ -87,9 +94,21 @@ impl<L> Table<L> {
         gone.into_iter().reduce(Span::join)
     }
 
-    /// Whether the slots that went stale at this count of removals must be gone by now.
-    pub fn is_overdue(&self, since: u64) -> bool {
-        self.removals - since >= MAX_STALE_BLOCKS
+    fn set(&mut self, row: usize, content: Row, layer: Option<Arc<L>>) {
+        self.rows[row] = content;
+        Arc::make_mut(&mut self.pages[row / PAGE_ROWS])[row % PAGE_ROWS] = layer;
+    }
+
+    #[inline]
+    fn layer_of(&self, slot: Slot) -> Option<&L> {
+        self.pages[slot.row() / PAGE_ROWS][slot.row() % PAGE_ROWS].as_deref()
+    }
+
+    /// Whether the slots that went stale at this count of removals must leave the bucket at this
+    /// place now. Each has its own limit, so that no removal has to rewrite them all.
+    pub fn is_overdue(&self, since: u64, place: usize) -> bool {
+        let least = STALE_BLOCKS.max(self.rows.len() / BLOCKS_PER_STALE_BLOCK);
+        self.removals - since >= (least + place % least) as u64
     }
 
     #[inline]
@@ -116,15 +135,17 @@ impl<L: SortedKeys> Table<L> {
         if keys == 0 || self.rows.iter().any(|row| row.block() == Some(block)) {
             return Ok(());
         }
-        let is_free = |row: &Row<L>| matches!(row, Row::Vacated(at) if self.is_overdue(*at));
+        let is_free = |row: &Row| matches!(row, Row::Vacated(at) if *at < self.swept_to);
         let row = self.rows.iter().position(is_free).unwrap_or(self.rows.len());
         if row >= MAX_ROWS || keys > MAX_KEYS_IN_BLOCK {
             return Err(Code::Overloaded.because(format!(
                 "the window holds {MAX_ROWS} blocks of {MAX_KEYS_IN_BLOCK} keys a tree at most"
             )));
         }
-        self.rows.resize_with(self.rows.len().max(row + 1), || Row::Vacated(0));
-        self.rows[row] = Row::Held(block, layer.clone());
+        self.rows.resize(self.rows.len().max(row + 1), Row::Vacated(0));
+        let pages = self.rows.len().div_ceil(PAGE_ROWS);
+        self.pages.resize_with(pages, || [const { None }; PAGE_ROWS].into());
+        self.set(row, Row::Held(block), Some(layer.clone()));
         self.oldest = Some(self.oldest.map_or(block, |oldest| oldest.min(block)));
         for ordinal in 0..keys {
             let (key, index) = layer.key(self.tree, ordinal)?;
@@ -139,16 +160,13 @@ impl<L: SortedKeys> Table<L> {
 
     /// Whether [`Table::entry`] would not wait for the disk.
     pub fn is_warm(&self, slot: Slot) -> bool {
-        let Row::Held(_, layer) = &self.rows[slot.row()] else { return true };
-        layer.is_key_warm(self.tree, slot.ordinal())
+        self.layer_of(slot).is_none_or(|layer| layer.is_key_warm(self.tree, slot.ordinal()))
     }
 
     /// Reads the slot's whole key from its layer.
     #[inline]
     pub fn entry(&self, slot: Slot) -> Result<Entry> {
-        let Row::Held(_, layer) = &self.rows[slot.row()] else {
-            unreachable!("callers pass over the slots of removed blocks");
-        };
+        let layer = self.layer_of(slot).expect("callers pass over the slots of removed blocks");
         let (key, index) = layer.key(self.tree, slot.ordinal())?;
         Ok(Entry::whole(&key, index))
     }
