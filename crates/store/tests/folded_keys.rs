@@ -3,12 +3,13 @@
 mod shapes;
 
 use forkwood_disk::{Disk, Simulator};
-use forkwood_store::keys::{FoldedKeys, KeysBuilder, Scope, Search, Shape};
-use forkwood_trees::{BlockNumber, Code, Field, LeafIndex, Result, TreeId};
+use forkwood_store::keys::{Entry, FoldedKeys, KeysBuilder, Scope, Search, Shape};
+use forkwood_trees::{BlockNumber, Code, Field, Leaf, LeafIndex, Result, TreeId};
 use futures::executor::block_on;
 use rand::Rng;
 use shapes::{KeyShape, Keys};
-use std::{collections::BTreeSet, fs, os::unix::fs::FileExt, path::Path};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fs, os::unix::fs::FileExt, path::Path};
 
 /// Small enough that a few thousand keys fill many files in every level.
 const TINY: Shape = Shape { block_entries: 40, segment_entries: [100, 500, 900], run_entries: 700 };
@@ -271,4 +272,54 @@ fn the_scrub_finds_a_bit_that_flips_anywhere_in_a_segment_that_is_open() {
         file.write_all_at(&[byte], at).unwrap();
     }
     index.scrub(&mut |_| Ok(())).unwrap();
+}
+
+/// A holder has one leaf in eight, and its gaps shrink as any holder's leaves arrive.
+#[test]
+fn a_filter_stops_most_stray_keys_and_none_that_a_search_has_a_leaf_for() {
+    for (seed, shape) in (0..12).zip(KeyShape::ALL.into_iter().cycle()) {
+        let (with_gaps, dir) = (seed < 6, tempfile::tempdir().unwrap());
+        let (mut leaves, mut all) = (Leaves::new(shape, seed), BTreeMap::new());
+        let index = leaves.build(&Disk::default(), dir.path(), 0);
+        for block in 1..=60 {
+            let mut changed = BTreeSet::new();
+            for (key, at) in leaves.append(400) {
+                if !with_gaps || !all.contains_key(&(key, 0)) {
+                    let id = (key, if with_gaps { 0 } else { at.0 });
+                    changed
+                        .extend(all.range(..id).next_back().map(|it| *it.0).filter(|_| with_gaps));
+                    changed.insert(id);
+                    all.insert(id, at);
+                }
+            }
+            let entry = |id: &(Field, u64)| {
+                let next_key = all.range(id..).nth(1).map_or(Field::ZERO, |(next, _)| next.0);
+                let leaf = Leaf { key: id.0, next_key, ..Leaf::default() };
+                if with_gaps { Entry::linked(&leaf, all[id]) } else { (id.0, all[id]).into() }
+            };
+            let own = Vec::from_iter(changed.iter().filter(|id| all[id].0 % 8 == 0).map(entry));
+            index.add(BlockNumber(block), &own, &leaves.key_at()).unwrap();
+            // Some segments are searched before they have a filter.
+            if block % 15 != 0 || block == 60 {
+                index.make_filters(with_gaps, &|| true).unwrap();
+            }
+            if block % 5 != 0 {
+                continue;
+            }
+            let mut probes = leaves.keys.clone();
+            probes.extend(leaves.keys.iter().map(|&key| leaves.source.near(key)));
+            let search = if with_gaps { Search::Low } else { Search::Find { from: LeafIndex(0) } };
+            let (found, snapshot) = (block_on(index.candidates(search, &probes)), index.snapshot());
+            let mut strays = [0, 0];
+            for (probe, found) in probes.iter().zip(found.unwrap()) {
+                let passes = snapshot.screen(search, probe, with_gaps).passes();
+                assert!(passes || found.is_empty(), "{shape:?}: it hides {found:?} from {probe}");
+                strays[usize::from(passes)] += usize::from(found.is_empty());
+            }
+            if block == 60 && shape == KeyShape::Random {
+                assert!(strays[0] > 3 * strays[1], "stopped and passed: {strays:?}");
+                assert!((1..4 * index.entries()).contains(&index.filter_bytes()));
+            }
+        }
+    }
 }

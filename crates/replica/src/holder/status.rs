@@ -33,6 +33,8 @@ pub fn status(node: &HolderNode) -> ServerStatus {
         ("scrubs", stats.scrubs),
         ("key_merges", stats.key_merges),
         ("keys_searched", stats.keys_searched),
+        ("keys_filtered", stats.keys_filtered),
+        ("filter_bytes", stats.filter_bytes),
         ("leaves_suggested", stats.leaves_suggested),
     ];
     ServerStatus {

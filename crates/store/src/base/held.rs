@@ -34,8 +34,10 @@ pub struct HeldParts {
     pub(super) written_bytes: AtomicU64,
     /// Steps that have moved keys to a lower level of an index.
     pub(crate) key_merges: AtomicU64,
-    /// Keys searched for as a holder, and the leaves that the index suggested for them.
+    /// Keys searched for as a holder, those of them that its filters stopped, and the leaves that
+    /// the index suggested for the rest.
     pub(crate) keys_searched: AtomicU64,
+    pub(crate) keys_filtered: AtomicU64,
     pub(crate) leaves_suggested: AtomicU64,
 }
 
@@ -79,6 +81,7 @@ impl HeldParts {
             written_bytes: AtomicU64::default(),
             key_merges: AtomicU64::default(),
             keys_searched: AtomicU64::default(),
+            keys_filtered: AtomicU64::default(),
             leaves_suggested: AtomicU64::default(),
         }
     }
@@ -88,8 +91,11 @@ impl HeldParts {
     }
 
     pub(crate) fn index_bytes(&self) -> u64 {
-        let indexes = self.layouts.iter().filter_map(|layout| self.index(layout.tree));
-        indexes.map(|index| index.keys.disk_bytes()).sum()
+        self.all_indexes().map(|index| index.keys.disk_bytes()).sum()
+    }
+
+    pub(crate) fn filter_bytes(&self) -> u64 {
+        self.all_indexes().map(|index| index.keys.filter_bytes()).sum()
     }
 
     /// The room that is left on their disk.

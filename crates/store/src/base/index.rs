@@ -47,6 +47,10 @@ impl HeldParts {
         self.indexes[tree.at()].load_full()
     }
 
+    pub(super) fn all_indexes(&self) -> impl Iterator<Item = Arc<Index>> {
+        self.indexes.iter().filter_map(ArcSwapOption::load_full)
+    }
+
     /// The held parts that the index of each of their trees covers.
     pub(crate) fn indexed_parts(&self) -> PartSet {
         self.indexed_among(&self.parts.load().ids)
@@ -109,8 +113,17 @@ impl HeldParts {
                 while go_on() && file.map().load_resident() {}
             }
         }
-        for index in self.layouts.iter().filter_map(|layout| self.index(layout.tree)) {
-            index.keys.load_resident(go_on);
+        self.all_indexes().for_each(|index| index.keys.load_resident(go_on));
+    }
+
+    /// Makes the filters that the indexes lack, for as long as `go_on` says. It blocks.
+    pub(crate) fn make_filters(&self, go_on: &dyn Fn() -> bool) {
+        for layout in self.layouts.iter() {
+            if let Some(index) = self.index(layout.tree)
+                && let Err(error) = index.keys.make_filters(has_reach(layout), go_on)
+            {
+                self.damaged_keys(layout.tree, error);
+            }
         }
     }
 

@@ -6,6 +6,7 @@
 //! and with that whatever a fold may have torn.
 
 use super::held::PartTable;
+use super::index::{Index, has_reach};
 use super::layout::{Layout, STRIPE_LEVEL};
 use super::manifest::StateDigest;
 use super::parts::PartSet;
@@ -13,6 +14,7 @@ use super::records::RecordBatch;
 use super::{Folding, HeldParts, PartId, Record, part::Part};
 use crate::keys::{Candidates, IndexSnapshot, Search};
 use crate::record::{Group, NodeAt, group_level};
+use arc_swap::ArcSwapOption;
 use bytes::BytesMut;
 use forkwood_trees::{
     BlockNumber, Code, Field, LeafIndex, MAX_TREE_SIZE, Result, TreeId, TreeKind,
@@ -95,6 +97,9 @@ impl Query {
     }
 }
 
+/// The place of a query by key, and the leaves that may answer it.
+type Suggestion = (usize, Candidates);
+
 /// A record of a part that is here, which a query names or a search has suggested.
 struct Located<'a> {
     place: usize,
@@ -132,21 +137,20 @@ impl HeldParts {
         let folded = here().map(|part| part.folding().folded).min().unwrap_or_default();
         let (searched, suggested) = self.search_own(&parts.ids, queries).await;
         let mut reply = Reply { searched, ..Reply::default() };
-        let located = self.locate_all(&parts, queries, suggested);
+        let located = self.locate_all(&parts, queries, &suggested);
         let mut batch = wanting(&located);
         batch.wait().await?;
         located.iter().for_each(|located| self.copy_hit(located, &mut batch, &mut reply));
 
         // The samples of `started` must not be taken ahead of the reads above.
         fence(Ordering::Acquire);
-        let indexed = self.layouts.iter().filter_map(|layout| self.index(layout.tree));
         let newest = here().map(|part| part.started()).max_by_key(|(block, _)| *block);
         reply.state = newest.and_then(|(block, state)| Some((block, state?)));
         if reply.state.is_none() && here().any(|part| part.id.extent().is_some()) {
             return Err(Code::Unavailable.because("this holder has yet to save whose block it has"));
         }
         let started = newest.map(|(block, _)| block).into_iter();
-        let started = started.chain(indexed.map(|index| index.keys.block())).max();
+        let started = started.chain(self.all_indexes().map(|index| index.keys.block())).max();
         reply.folding = Folding { folded, started: started.unwrap_or(BlockNumber(0)) };
         reply.took = began.elapsed();
         Ok(reply)
@@ -156,26 +160,25 @@ impl HeldParts {
     pub(crate) async fn read_ahead(&self, queries: &[Query]) {
         let parts = self.parts.load_full();
         let (_, suggested) = self.search_own(&parts.ids, queries).await;
-        wanting(&self.locate_all(&parts, queries, suggested)).read_ahead();
+        wanting(&self.locate_all(&parts, queries, &suggested)).read_ahead();
     }
 
-    /// Locates the records that the queries need. `suggested` has the candidates of each query by
-    /// key.
+    /// Locates the records that the queries name, and the groups of the `suggested` leaves.
     fn locate_all<'a>(
         &'a self,
         parts: &'a PartTable,
         queries: &'a [Query],
-        suggested: Vec<Candidates>,
+        suggested: &[Suggestion],
     ) -> Vec<Located<'a>> {
-        let mut suggested = suggested.into_iter();
-        let mut located = Vec::new();
+        let mut located = Vec::with_capacity(suggested.len() + queries.len() / 8);
+        let mut suggested = suggested.iter().peekable();
         for (place, query) in queries.iter().enumerate() {
-            let layout = &self.layouts[query.tree.at()];
-            let leaves = match query.wanted {
-                Wanted::Record(_) => [LeafIndex(0)].into_iter().collect(),
-                Wanted::Key(..) => suggested.next().unwrap_or_default(),
+            let leaves: &[LeafIndex] = match query.wanted {
+                Wanted::Record(_) => &[LeafIndex(0)],
+                Wanted::Key(..) => suggested.next_if(|it| it.0 == place).map_or(&[], |it| &it.1),
             };
-            for leaf in leaves {
+            for &leaf in leaves {
+                let layout = &self.layouts[query.tree.at()];
                 let first = query.first_record(layout.kind, leaf);
                 let part = parts.get(layout.locate(first).part);
                 if let Some(part) = part.filter(|part| part.id != PartId::TOP) {
@@ -186,35 +189,38 @@ impl HeldParts {
         located
     }
 
-    /// The ones among the `held` parts that were searched, and the candidates of each query by key.
-    /// There are none of either if an index is damaged.
-    async fn search_own(&self, held: &PartSet, queries: &[Query]) -> (PartSet, Vec<Candidates>) {
+    /// The ones among the `held` parts that were searched, and what that suggests, in the order of
+    /// the queries. There are none of either if an index is damaged.
+    async fn search_own(&self, held: &PartSet, queries: &[Query]) -> (PartSet, Vec<Suggestion>) {
         let covered = self.indexed_among(held);
-        let snapshot = |layout: &Layout| self.index(layout.tree).map(|index| index.keys.snapshot());
-        let indexes: SmallVec<[_; 8]> = self.layouts.iter().map(snapshot).collect();
-        let keys = queries.iter().filter_map(|query| match &query.wanted {
-            Wanted::Key(search, key) => Some((query.tree, *search, key)),
-            Wanted::Record(_) => None,
-        });
-        let (mut suggested, mut asked, mut places) = (Vec::new(), Vec::new(), Vec::new());
-        for (tree, search, key) in keys {
-            if let Some(index) = &indexes[tree.at()] {
-                asked.push((index, search, key));
-                places.push((tree, suggested.len()));
+        let snapshot = |slot: &ArcSwapOption<Index>| Some(slot.load().as_ref()?.keys.snapshot());
+        let indexes: SmallVec<[_; 8]> = self.indexes.iter().map(snapshot).collect();
+        let key_at = |place: usize| match &queries[place] {
+            Query { tree, wanted: Wanted::Key(search, key), .. } => {
+                Some((indexes[tree.at()].as_ref()?, *search, key))
             }
-            suggested.push(Candidates::new());
-        }
-        match IndexSnapshot::candidates(asked.into_iter()).await {
+            _ => None,
+        };
+        let mut screened = Vec::with_capacity(queries.len());
+        screened.extend(queries.iter().enumerate().filter_map(|(place, query)| {
+            let (index, search, key) = key_at(place)?;
+            Some((place, index.screen(search, key, has_reach(&self.layouts[query.tree.at()]))))
+        }));
+        let keys = screened.len();
+        screened.retain(|(_, screening)| screening.passes());
+        let asked = screened.iter().map(|it| key_at(it.0).expect("only keys were screened"));
+        match IndexSnapshot::candidates(asked).await {
             Ok(candidates) => {
                 let leaves: usize = candidates.iter().map(|found| found.len()).sum();
-                self.keys_searched.fetch_add(candidates.len() as u64, Ordering::Relaxed);
+                self.keys_searched.fetch_add(keys as u64, Ordering::Relaxed);
+                self.keys_filtered.fetch_add((keys - screened.len()) as u64, Ordering::Relaxed);
                 self.leaves_suggested.fetch_add(leaves as u64, Ordering::Relaxed);
-                places.iter().zip(candidates).for_each(|(&(_, at), found)| suggested[at] = found);
+                let suggested = screened.iter().map(|it| it.0).zip(candidates).collect();
                 // Merges drop the entries of a part that has left meanwhile.
                 (self.indexed_among(&covered), suggested)
             }
-            Err((place, error)) => {
-                self.damaged_keys(places[place].0, error);
+            Err((nth, error)) => {
+                self.damaged_keys(queries[screened[nth].0].tree, error);
                 Default::default()
             }
         }

@@ -89,6 +89,8 @@ impl Drop for Upkeep {
 pub struct HolderStats {
     /// The disk space of the key indexes. [`ExtentReport::bytes`] has the rest.
     pub index_bytes: u64,
+    /// The memory of the filters in front of those.
+    pub filter_bytes: u64,
     /// The bytes received as slices.
     pub slice_bytes: u64,
     /// The bytes received as pieces of the extents that it takes.
@@ -107,6 +109,8 @@ pub struct HolderStats {
     pub key_merges: u64,
     /// Keys that it has searched an index for.
     pub keys_searched: u64,
+    /// Those of them for which a filter showed that the index has nothing.
+    pub keys_filtered: u64,
     /// Leaves that the index suggested for those keys, and that then had to be read.
     pub leaves_suggested: u64,
 }
@@ -177,6 +181,7 @@ impl Holder {
         let (inner, here) = (&self.inner, &self.inner.here);
         HolderStats {
             index_bytes: here.index_bytes(),
+            filter_bytes: here.filter_bytes(),
             slice_bytes: inner.slice_bytes.load(Relaxed),
             piece_bytes: inner.piece_bytes.load(Relaxed),
             folded_bytes: here.written_bytes(),
@@ -186,6 +191,7 @@ impl Holder {
             scrubs: inner.scrubs.load(Relaxed),
             key_merges: here.key_merges.load(Relaxed),
             keys_searched: here.keys_searched.load(Relaxed),
+            keys_filtered: here.keys_filtered.load(Relaxed),
             leaves_suggested: here.leaves_suggested.load(Relaxed),
         }
     }

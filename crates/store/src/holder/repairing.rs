@@ -137,6 +137,7 @@ impl Inner {
     pub(super) fn tend(&self, open: &AtomicBool) {
         self.options.choose_reads(|| self.here.disk_bytes());
         self.here.load_resident(&|| open.load(Relaxed));
+        self.here.make_filters(&|| open.load(Relaxed));
         while open.load(Relaxed)
             && (!self.here.damage.lock().is_empty() || !self.here.unindexed_trees().is_empty())
         {

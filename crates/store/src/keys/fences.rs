@@ -31,6 +31,12 @@ impl Fences {
         Self { entries, ends: Some([first, last]), words, shared, first_word, entries_a_word }
     }
 
+    /// The last entry, at no cost of a cache miss. Not for an empty list.
+    #[inline]
+    pub fn end(&self) -> &Entry {
+        &self.ends.as_ref().expect("the list is not empty")[1]
+    }
+
     /// How many entries are below `probe`.
     #[inline]
     pub fn rank(&self, probe: &Entry) -> usize {

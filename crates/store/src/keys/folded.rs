@@ -4,18 +4,23 @@ use super::{
     Candidates, Leaves, Search,
     directory::{Directory, Scope, Version},
     entry::Entry,
+    filter::{Cell, Filter},
     lookup,
-    merge::{Levels, Merger, Shape},
+    merge::{LEVELS, Levels, Merger, Shape},
     segment::IndexSegment,
 };
 use arc_swap::{ArcSwap, Guard};
 use forkwood_disk::Disk;
-use forkwood_trees::{BlockNumber, Code, Error, Field, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Field, LeafIndex, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 use std::sync::Arc;
+
+/// One stray key in this many passes a level's filter. The upper levels are small, so theirs can be
+/// finer.
+const FILTER_CELLS_PER_ENTRY: [usize; LEVELS] = [64, 32, 8];
 
 /// Maps keys to the few leaves that might hold them. Readers take a snapshot and no lock.
 pub struct FoldedKeys {
@@ -29,7 +34,30 @@ pub struct FoldedKeys {
 /// An index at one moment.
 pub struct IndexSnapshot(Guard<Arc<Version>>);
 
+/// What an index's filters say of one key. Those of many keys are best made before any is read, so
+/// that their cache misses overlap.
+#[derive(Clone, Copy)]
+pub struct Screening<'a>([Cell<'a>; LEVELS]);
+
+impl Screening<'_> {
+    /// False only if the search would give no candidate.
+    #[inline]
+    pub fn passes(&self) -> bool {
+        self.0.iter().fold(false, |passes, cell| passes | cell.is_marked())
+    }
+}
+
 impl IndexSnapshot {
+    /// `with_gaps` is as in [`FoldedKeys::make_filters`].
+    #[inline]
+    pub fn screen(&self, search: Search, key: &Field, with_gaps: bool) -> Screening<'_> {
+        if search == Search::Low && !with_gaps {
+            return Screening([Cell::MARKED; LEVELS]);
+        }
+        let probe = Entry::whole(key, LeafIndex(u64::MAX));
+        Screening(self.0.levels.each_ref().map(|level| level.cell_of(&probe, with_gaps)))
+    }
+
     /// [`FoldedKeys::candidates`] for keys of several indexes in one pass. An error comes with the
     /// place of the key that met it.
     pub async fn candidates(
@@ -185,6 +213,25 @@ impl FoldedKeys {
         for segment in self.current.load_full().segments() {
             while go_on() && segment.map.load_resident() {}
         }
+    }
+
+    /// Gives a filter to each segment that has none, for as long as `go_on` says. It blocks.
+    /// `with_gaps` is for an index whose entries have a reach, and is the same in every call.
+    pub fn make_filters(&self, with_gaps: bool, go_on: &dyn Fn() -> bool) -> Result<()> {
+        let (version, mut entries) = (self.current.load_full(), Vec::new());
+        for (level, cells) in version.levels.iter().zip(FILTER_CELLS_PER_ENTRY) {
+            for segment in level.segments.iter().filter(|it| it.filter.get().is_none() && go_on()) {
+                entries.clear();
+                segment.read_into(&mut entries)?;
+                segment.filter.get_or_init(|| Filter::new(&entries, cells, with_gaps));
+            }
+        }
+        Ok(())
+    }
+
+    /// The memory that the filters take.
+    pub fn filter_bytes(&self) -> u64 {
+        self.current.load().segments().filter_map(|it| it.filter.get()).map(Filter::bytes).sum()
     }
 
     /// The file name and the length of each segment.

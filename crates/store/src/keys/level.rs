@@ -1,6 +1,6 @@
 //! A level of the on-disk index: segments whose ranges ascend and do not overlap.
 
-use super::{entry::Entry, fences::Fences, segment::IndexSegment};
+use super::{entry::Entry, fences::Fences, filter::Cell, segment::IndexSegment};
 use std::{ops::Range, sync::Arc};
 
 #[derive(Default)]
@@ -24,6 +24,20 @@ impl Level {
     /// to the gap before it.
     pub fn home_of(&self, entry: &Entry) -> usize {
         self.firsts.rank(entry).saturating_sub(1)
+    }
+
+    /// The cell that is marked if a search for the probe's key may find something in this level.
+    /// The probe comes after every entry of that key.
+    #[inline]
+    pub fn cell_of(&self, probe: &Entry, with_gaps: bool) -> Cell<'_> {
+        let Some(at) = self.firsts.rank(probe).checked_sub(1) else { return Cell::CLEAR };
+        let (segment, key) = (&self.segments[at], &probe.ceiling);
+        let last = segment.fences.end();
+        match segment.filter.get() {
+            Some(filter) if *key <= last.ceiling => filter.cell_of(key),
+            Some(_) if !(with_gaps && last.reaches(key)) => Cell::CLEAR,
+            _ => Cell::MARKED,
+        }
     }
 
     /// The entries that bound what segment `home` is home to: from the first, up to the second.

@@ -7,6 +7,7 @@ mod builder;
 mod directory;
 mod entry;
 mod fences;
+mod filter;
 mod folded;
 mod level;
 mod lookup;

@@ -42,6 +42,17 @@ impl Reach {
         debug_assert!(mantissa < 256);
         Self((exponent as u16) << 8 | mantissa as u16)
     }
+
+    /// How many multiples of `2^bits` can lie above a key and up to one that it reaches.
+    pub fn in_units_of(self, bits: u32) -> u64 {
+        let (exponent, above) = (u32::from(self.0 >> 8), u64::from(self.0 & 0xff) + 1);
+        match exponent.checked_sub(bits) {
+            _ if self == Self::UNBOUNDED => u64::MAX,
+            Some(shift) if shift < above.leading_zeros() => above << shift,
+            Some(_) => u64::MAX,
+            None => above.unbounded_shr(bits - exponent) + 1,
+        }
+    }
 }
 
 #[cfg(test)]

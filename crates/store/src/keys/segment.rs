@@ -3,6 +3,7 @@
 use super::{
     entry::{Entry, KEY_BYTES, bytes, words},
     fences::Fences,
+    filter::Filter,
     page::{self, Page, page_salt},
     reach::Reach,
 };
@@ -10,7 +11,7 @@ use crate::record::{self, CHECKSUM_BYTES};
 use forkwood_disk::{Disk, File, Map, PAGE_BYTES, Prefetch};
 use forkwood_trees::{Error, Result};
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, path::Path};
+use std::{ops::Range, path::Path, sync::OnceLock};
 
 const FENCE_BYTES: usize = KEY_BYTES + 1 + INDEX_BYTES + 2;
 const INDEX_BYTES: usize = 5;
@@ -48,6 +49,8 @@ pub struct IndexSegment {
     pub map: Map,
     /// Each page's first entry, and then the last entry of all.
     pub fences: Fences,
+    /// Only a holder makes them, some time after the segment.
+    pub filter: OnceLock<Filter>,
 }
 
 /// Every look-up by key needs a page of the index, so it stays in memory if it can.
@@ -65,6 +68,10 @@ fn damaged_end(file: &File) -> Error {
 }
 
 impl IndexSegment {
+    fn new(listing: Listing, map: Map, fences: Vec<Entry>) -> Self {
+        Self { listing, map, fences: Fences::new(fences), filter: OnceLock::new() }
+    }
+
     /// Writes trimmed entries to a new file, which is not synced.
     pub fn write(disk: &Disk, dir: &Path, id: u64, entries: &[Entry]) -> Result<Self> {
         let mut out = Vec::with_capacity(12 * entries.len() + 2 * PAGE_BYTES);
@@ -86,7 +93,7 @@ impl IndexSegment {
         record::seal(&mut out[listing.pages * PAGE_BYTES..], listing.fences_salt());
         let file = disk.create(&dir.join(listing.file_name()))?;
         file.write_at(&out, 0)?;
-        let segment = Self { listing, map: map_of(&file, listing)?, fences: Fences::new(fences) };
+        let segment = Self::new(listing, map_of(&file, listing)?, fences);
         // Mapping the pages now spares the readers a fault on each.
         segment.load(0..listing.pages)?;
         Ok(segment)
@@ -106,7 +113,7 @@ impl IndexSegment {
             let key = words(record::field(fence).as_bytes());
             Entry::new(key, fence[KEY_BYTES].into(), u64::from_le_bytes(index), reach)
         });
-        Ok(Self { listing, map, fences: Fences::new(fences.collect()) })
+        Ok(Self::new(listing, map, fences.collect()))
     }
 
     /// Checks the fences in the file. Look-ups use those in memory, so only this or the next start
