@@ -1,12 +1,12 @@
 //! Carries rounds to one holder, several to a message.
 //!
-//! A message costs both servers far more than the queries in it. So only a few are in flight, and
-//! the rounds that queue meanwhile share the next, which leaves when a reply comes. Under load they
-//! are kept apart in time. A lone round never waits, and no timer is involved.
+//! Only a few messages are in flight. Small rounds wait for the [`Beat`] before they come here, so
+//! a queue forms only for large ones, or for a holder that is slow.
 //!
 //! A holder is judged by the messages that it has, never by how long a round has queued here. So a
 //! long queue makes nobody ask twice, and overload does not feed itself.
 
+use super::beat::Beat;
 use super::pace::Pace;
 use super::round::{Errand, Round};
 use crate::base::Cut;
@@ -23,11 +23,10 @@ use std::time::{Duration, Instant};
 
 /// A round with this many queries fills a message, and queues apart from the small ones.
 const LARGE_ROUND_QUERIES: usize = 256;
-/// A message takes no further round once it has this many queries.
-const MESSAGE_QUERIES: usize = 512;
-/// The messages in flight to one holder: for small rounds, and for large ones, which gain nothing
-/// by waiting for each other.
-const MESSAGES_IN_FLIGHT: [usize; 2] = [2, 8];
+/// A message takes no further round once it has this many queries: for small and for large rounds.
+const MESSAGE_QUERIES: [usize; 2] = [1024, 512];
+/// The messages in flight to one holder, likewise.
+const MESSAGES_IN_FLIGHT: [usize; 2] = [4, 8];
 /// The least wait before hedging, for small and for large rounds. Large rounds come in bursts,
 /// whose last message takes many times as long as their first.
 const MIN_HEDGE_DELAYS: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(100)];
@@ -39,11 +38,71 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The way to the holders, and the chain that their replies must be of.
 pub(super) struct Wire {
-    pub link: Link,
-    pub chain: Arc<RwLock<Chain>>,
+    link: Link,
+    chain: Arc<RwLock<Chain>>,
+    beat: Mutex<Beat<(Arc<Batcher>, Queued)>>,
 }
 
 impl Wire {
+    pub fn new(link: Link, chain: Arc<RwLock<Chain>>) -> Self {
+        Self { link, chain, beat: Mutex::new(Beat::new(Instant::now())) }
+    }
+
+    /// Gives a round to each of its holders, at once or on the next beat.
+    pub fn send(
+        self: &Arc<Self>,
+        round: &Arc<Round>,
+        errands: Vec<(&Arc<Batcher>, Errand)>,
+        now: Instant,
+    ) {
+        let queued = |(to, errand): (&Arc<Batcher>, _)| (to.clone(), (round.clone(), errand, now));
+        let errands = errands.into_iter().map(queued);
+        if is_large(round) {
+            return self.hand_over(lane_of(round), errands.collect());
+        }
+        let mut beat = self.beat.lock();
+        beat.add(round, errands);
+        self.send_due(beat, now);
+    }
+
+    fn send_due(
+        self: &Arc<Self>,
+        mut beat: MutexGuard<Beat<(Arc<Batcher>, Queued)>>,
+        now: Instant,
+    ) {
+        let due = beat.take_due(now);
+        let needs_timer = beat.due_at().is_some() && !std::mem::replace(&mut beat.is_timed, true);
+        drop(beat);
+        if needs_timer {
+            self.link.runtime.spawn(self.clone().keep_time());
+        }
+        self.hand_over(0, due);
+    }
+
+    /// Mostly a new round or a reply sets the beat off sooner than the timer can.
+    async fn keep_time(self: Arc<Self>) {
+        let next = || {
+            let mut beat = self.beat.lock();
+            beat.is_timed = beat.due_at().is_some();
+            beat.due_at()
+        };
+        while let Some(due_at) = next() {
+            tokio::time::sleep_until(due_at.into()).await;
+            self.send_due(self.beat.lock(), Instant::now());
+        }
+    }
+
+    fn hand_over(self: &Arc<Self>, lane: usize, errands: Vec<(Arc<Batcher>, Queued)>) {
+        let mut batchers = Vec::new();
+        for (batcher, queued) in errands {
+            batcher.state.lock().queues[lane].rounds.push_back(queued);
+            if !batchers.iter().any(|other| Arc::ptr_eq(other, &batcher)) {
+                batchers.push(batcher);
+            }
+        }
+        batchers.iter().for_each(|batcher| batcher.send_queued(self, lane));
+    }
+
     /// After a restore, a holder may have other blocks under the same numbers. A reply of a block
     /// past the window's oldest is let through, since each round refuses it.
     async fn read(&self, holder: ServerId, request: Request) -> Result<Reply> {
@@ -92,18 +151,15 @@ struct State {
 
 #[derive(Default)]
 struct Queue {
-    /// The waiting rounds, each with what this holder is to answer for.
-    rounds: VecDeque<(Arc<Round>, Errand, Instant)>,
+    rounds: VecDeque<Queued>,
     /// When each message in flight was sent.
     sent_at: Vec<Instant>,
     /// A moving average over its messages.
     round_trip: Duration,
-    /// Whether its last message had several rounds, and room for more.
-    is_busy: bool,
 }
 
-/// One message's rounds.
-type Batch = Vec<(Arc<Round>, Errand, Instant)>;
+/// A round, what one holder is to answer for, and since when.
+type Queued = (Arc<Round>, Errand, Instant);
 
 pub(super) fn is_large(round: &Round) -> bool {
     round.queries.len() >= LARGE_ROUND_QUERIES
@@ -132,27 +188,21 @@ impl State {
 
 impl Queue {
     /// Takes the next message's rounds, if there are any and it may leave.
-    fn next_batch(&mut self, max_in_flight: usize, now: Instant) -> Option<Batch> {
+    fn next_batch(&mut self, lane: usize, now: Instant) -> Option<Vec<Queued>> {
         // Other holders may have finished a round while it waited.
         self.rounds.retain(|(round, ..)| round.is_open());
-        if self.rounds.is_empty() || self.sent_at.len() >= max_in_flight {
+        if self.rounds.is_empty() || self.sent_at.len() >= MESSAGES_IN_FLIGHT[lane] {
             return None;
         }
-        // Messages that leave together come back together, and the second then saves nobody a wait.
-        let gap = self.round_trip / max_in_flight as u32;
-        if self.is_busy && self.sent_at.iter().any(|&at| now < at + gap) {
-            return None;
-        }
-        let (mut batch, mut queries) = (Batch::new(), 0);
-        while queries < MESSAGE_QUERIES
-            && let Some(queued) = self.rounds.pop_front()
-        {
-            queries += queued.0.count(queued.1.trees);
-            batch.push(queued);
-        }
-        self.is_busy = batch.len() > 1 && queries < MESSAGE_QUERIES;
+        let mut queries = 0;
+        let fits = |(round, errand, _): &&Queued| {
+            let had_room = queries < MESSAGE_QUERIES[lane];
+            queries += round.count(errand.trees);
+            had_room
+        };
+        let rounds = self.rounds.iter().take_while(fits).count();
         self.sent_at.push(now);
-        Some(batch)
+        Some(self.rounds.drain(..rounds).collect())
     }
 }
 
@@ -163,25 +213,9 @@ impl Batcher {
         Self { holder, request, state: Mutex::default() }
     }
 
-    /// Queues the round, and returns the earliest time at which it can be overdue.
-    pub fn ask(
-        self: &Arc<Self>,
-        wire: &Arc<Wire>,
-        round: &Arc<Round>,
-        errand: Errand,
-        now: Instant,
-    ) -> Instant {
-        let lane = lane_of(round);
-        let mut state = self.state.lock();
-        let queue = &mut state.queues[lane];
-        queue.rounds.push_back((round.clone(), errand, now));
-        let batch = queue.next_batch(MESSAGES_IN_FLIGHT[lane], now);
-        let hedge_delay = state.hedge_delay(lane);
-        drop(state);
-        if let Some(batch) = batch {
-            wire.link.runtime.spawn(self.clone().carry(wire.clone(), lane, batch, now));
-        }
-        now + hedge_delay
+    /// The earliest time at which a round that is given to it now can be overdue.
+    pub fn overdue_at(&self, round: &Round, now: Instant) -> Instant {
+        now + self.state.lock().hedge_delay(lane_of(round))
     }
 
     /// The deadlines of a round that was queued at `asked_at`. They move on with every reply.
@@ -190,45 +224,63 @@ impl Batcher {
         deadlines.expect("they count from `asked_at` at the earliest")
     }
 
-    /// Sends `batch`, and then whatever has queued by each reply.
-    async fn carry(
-        self: Arc<Self>,
-        wire: Arc<Wire>,
-        lane: usize,
-        mut batch: Batch,
-        mut sent_at: Instant,
-    ) {
+    /// Sends what has queued, in as many messages as may be in flight.
+    fn send_queued(self: &Arc<Self>, wire: &Arc<Wire>, lane: usize) {
         loop {
+            let sent_at = Instant::now();
+            let Some(batch) = self.state.lock().queues[lane].next_batch(lane, sent_at) else {
+                return;
+            };
             let lists = batch.iter().flat_map(|(round, errand, _)| round.encoded(errand.trees));
-            let reply = wire.read(self.holder, (self.request)(lists.collect())).await;
-            let now = Instant::now();
-            let (mut first_query, mut is_of_use) = (0, true);
-            for (round, errand, queued_at) in &batch {
-                let wait = sent_at.saturating_duration_since(*queued_at);
-                is_of_use &= round.deliver(self.holder, errand, reply.as_ref(), first_query, wait);
-                first_query += round.count(errand.trees) as u32;
-            }
+            let request = (self.request)(lists.collect());
+            let (batcher, wire) = (self.clone(), wire.clone());
+            wire.link.runtime.clone().spawn(async move {
+                let reply = wire.read(batcher.holder, request).await;
+                batcher.take_reply(&wire, lane, &batch, sent_at, reply);
+            });
+        }
+    }
 
-            let mut state = self.state.lock();
-            state.failed_at = (!is_of_use).then_some(now);
-            if reply.is_ok() {
-                // One stall says little about the next message.
-                let round_trip = (now - sent_at).min(2 * state.hedge_delay(lane));
-                let average = &mut state.queues[lane].round_trip;
-                *average = (*average * 7 + round_trip) / 8;
-                state.replied_at = Some(now);
-                if lane == 0 {
-                    state.pace.note(now - sent_at, batch.len(), now);
-                }
+    fn take_reply(
+        self: &Arc<Self>,
+        wire: &Arc<Wire>,
+        lane: usize,
+        batch: &[Queued],
+        sent_at: Instant,
+        reply: Result<Reply>,
+    ) {
+        let now = Instant::now();
+        let (mut first_query, mut is_of_use) = (0, true);
+        for (round, errand, queued_at) in batch {
+            let wait = sent_at.saturating_duration_since(*queued_at);
+            is_of_use &= round.deliver(self.holder, errand, reply.as_ref(), first_query, wait);
+            first_query += round.count(errand.trees) as u32;
+        }
+
+        let mut state = self.state.lock();
+        state.failed_at = (!is_of_use).then_some(now);
+        if reply.is_ok() {
+            // One stall says little about the next message.
+            let round_trip = (now - sent_at).min(2 * state.hedge_delay(lane));
+            let average = &mut state.queues[lane].round_trip;
+            *average = (*average * 7 + round_trip) / 8;
+            state.replied_at = Some(now);
+            if lane == 0 {
+                state.pace.note(now - sent_at, batch.len(), now);
             }
-            let queue = &mut state.queues[lane];
-            let at = queue.sent_at.iter().position(|&at| at == sent_at);
-            queue.sent_at.swap_remove(at.expect("each message in flight is listed"));
-            sent_at = Instant::now();
-            match queue.next_batch(MESSAGES_IN_FLIGHT[lane], sent_at) {
-                Some(next) => batch = next,
-                None => return,
-            }
+        }
+        let queue = &mut state.queues[lane];
+        let at = queue.sent_at.iter().position(|&at| at == sent_at);
+        queue.sent_at.swap_remove(at.expect("each message in flight is listed"));
+        let (round_trip, has_queue) = (queue.round_trip, !queue.rounds.is_empty());
+        drop(state);
+        if lane == 0 {
+            let mut beat = wire.beat.lock();
+            beat.note(round_trip);
+            wire.send_due(beat, now);
+        }
+        if has_queue {
+            self.send_queued(wire, lane);
         }
     }
 
@@ -249,26 +301,4 @@ impl Batcher {
             Health::Sound
         }
     }
-}
-
-#[test]
-fn shared_messages_are_kept_apart_and_lone_rounds_never_wait() {
-    use crate::base::{Effort, PartId, layout::Layout, manifest::Manifest};
-    use forkwood_trees::{TreeId, TreeKind};
-    let layouts: Arc<[Layout]> =
-        [Layout { tree: TreeId(0), kind: TreeKind::AppendOnly, cut: Cut::Whole }].into();
-    let (start, ms) = (Instant::now(), Duration::from_millis);
-    let own = Manifest::new(PartId::TOP, Cut::Whole, Default::default(), vec![0]);
-    // Queues some rounds, and gives the number in the message that then leaves.
-    let send = |queue: &mut Queue, rounds: usize, at_ms: u64| {
-        for _ in 0..rounds {
-            let round = Round::new(&[], layouts.clone(), Cut::Whole, &own, Effort::Insist);
-            queue.rounds.push_back((Arc::new(round), Errand::default(), start));
-        }
-        queue.next_batch(2, start + ms(at_ms)).map_or(0, |batch| batch.len())
-    };
-    let queue = &mut Queue { round_trip: ms(8), ..Queue::default() };
-    assert_eq!([send(queue, 1, 0), send(queue, 1, 0), send(queue, 1, 7)], [1, 1, 0]);
-    let queue = &mut Queue { round_trip: ms(8), ..Queue::default() };
-    assert_eq!([send(queue, 3, 0), send(queue, 1, 3), send(queue, 1, 4)], [3, 0, 2]);
 }

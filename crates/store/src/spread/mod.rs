@@ -7,6 +7,7 @@
 //! [`Folding`]: crate::base::Folding
 
 mod batcher;
+mod beat;
 mod pace;
 mod read;
 mod reader;

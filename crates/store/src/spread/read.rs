@@ -138,18 +138,21 @@ impl Asking<'_> {
         }
         let worst = if self.effort == Effort::Insist { Health::Down } else { Health::Doubtful };
         let earlier = Vec::from_iter(self.asked.iter().map(|asked| asked.batcher.holder));
-        let (now, mut overdue_at) = (Instant::now(), None);
+        let now = Instant::now();
         let mut chosen = self.routes.choose(parts, &earlier, worst, now);
         if earlier.is_empty() && !is_large(self.round) {
             self.routes.add_seconds(&mut chosen, now);
         }
-        for (batcher, errand) in chosen {
-            let parts = errand.parts.clone();
-            self.round.expect_reply();
-            overdue_at = overdue_at.max(Some(batcher.ask(self.wire, self.round, errand, now)));
-            self.asked.push(Asked { batcher, parts, at: now, is_hedged: false });
-        }
-        overdue_at
+        let overdue_at = chosen.iter().map(|it| it.0.overdue_at(self.round, now)).max()?;
+        self.asked.extend(chosen.iter().map(|(batcher, errand)| Asked {
+            batcher,
+            parts: errand.parts.clone(),
+            at: now,
+            is_hedged: false,
+        }));
+        self.round.expect_replies(chosen.len());
+        self.wire.send(self.round, chosen, now);
+        Some(overdue_at)
     }
 
     fn give_up_on(&mut self, holders: &[ServerId]) {

@@ -49,7 +49,7 @@ impl Reader {
     }
 
     pub fn connect(&self, link: &Link, chain: &Arc<RwLock<Chain>>) {
-        self.wire.get_or_init(|| Arc::new(Wire { link: link.clone(), chain: chain.clone() }));
+        self.wire.get_or_init(|| Arc::new(Wire::new(link.clone(), chain.clone())));
     }
 
     pub(super) fn wire(&self) -> Result<&Arc<Wire>> {

@@ -193,9 +193,9 @@ impl Round {
         self.lists.iter().filter(move |list| trees.contains(list.tree))
     }
 
-    /// Counts one more reply as owed. Call it before the holder is asked.
-    pub fn expect_reply(&self) {
-        self.state.lock().awaited += 1;
+    /// Counts more replies as owed. Call it before the holders are asked.
+    pub fn expect_replies(&self, count: usize) {
+        self.state.lock().awaited += count;
     }
 
     pub fn progress(&self) -> Progress {
