@@ -21,6 +21,7 @@ use std::{
     sync::{Arc, Weak},
     time::Duration,
 };
+use tokio::runtime::Handle;
 
 /// The longest that a heartbeat of a server which is well takes to reach the leader.
 const NEWS_DELAY: Duration = Duration::from_secs(10);
@@ -106,6 +107,13 @@ impl Peers for StorePeers {
             let node = node.ok_or_else(|| Code::Unavailable.because("this server has stopped"))?;
             node.unless_stopped(node.links.ask_store(to, lane, body)).await
         })
+    }
+
+    fn post(&self, to: ServerId, body: Bytes, runtime: &Handle, then: peers::OnReply) {
+        match self.node.upgrade().filter(|node| to != node.me.id && !node.stop.is_cancelled()) {
+            Some(node) => node.links.post_to_store(to, body, then),
+            None => peers::post_in_a_task(self, to, body, runtime, then),
+        }
     }
 
     /// A firewall can refuse connections too, so for a member that proves nothing.

@@ -5,7 +5,7 @@ use super::{
     dial::Dialer,
     pieces,
     proto::{Envelope, Piece, peer_client::PeerClient},
-    rpc::{Ended, RpcConnection},
+    rpc::{Failure, Outcome, RpcConnection},
 };
 use crate::{ReplicaConfig, codec, consensus::Voters, position::Position};
 use bytes::{Bytes, BytesMut};
@@ -174,12 +174,29 @@ impl Links {
 
     /// A call at a fraction of the cost, for those that are small and many. It has no deadline.
     pub async fn ask(&self, to: ServerId, request: &Request) -> Result<Bytes> {
-        let answer = self.rpc_connection(to)?.call(self.envelope(to, request)).await;
-        match answer {
+        Self::reply_in(to, self.rpc_connection(to)?.call(self.envelope(to, request)).await)
+    }
+
+    /// [`peers::Peers::post`], to another server.
+    pub fn post_to_store(&self, to: ServerId, body: Bytes, then: peers::OnReply) {
+        let connection = match self.rpc_connection(to) {
+            Ok(connection) => connection,
+            Err(error) => return drop(self.reads_runtime.spawn(async { then(Err(error)) })),
+        };
+        let envelope = self.envelope(to, &Request::Store(body));
+        let then = move |outcome| then(Self::reply_in(to, outcome));
+        if let Err((failure, then)) = connection.post(envelope, Some(peers::READS_TIMEOUT), then) {
+            self.reads_runtime.spawn(async move { then(Err(failure)) });
+        }
+    }
+
+    fn reply_in(from: ServerId, outcome: Outcome) -> Result<Bytes> {
+        match outcome {
             Ok(answer) if answer.failed => Err(codec::decode("a peer's error", &answer.data)?),
             Ok(answer) => Ok(answer.data),
-            Err(Ended::Refused) => Err(Self::refused_by(to)),
-            Err(Ended::Broken) => Err(unreachable(to, "its connection broke")),
+            Err(Failure::Refused) => Err(Self::refused_by(from)),
+            Err(Failure::Broken) => Err(unreachable(from, "its connection broke")),
+            Err(Failure::Late) => Err(unreachable(from, "it does not answer")),
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod control;
 mod dial;
+mod frames;
 mod links;
 mod message;
 mod rpc;
@@ -9,9 +10,9 @@ mod serving;
 
 pub use control::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, ToLeader};
 pub use dial::Socket;
+pub use frames::RPC_MARK;
 pub use links::{Answerer, Incoming, Lane, Links};
 pub use message::{Abridged, Ballot, Feed, Health, LOG_HOLD, Request};
-pub use rpc::RPC_MARK;
 pub use serving::PeerService;
 
 #[allow(clippy::all)]

@@ -1,12 +1,13 @@
 //! Takes peers' requests off the wire, and refuses strangers.
 
 use super::{
-    Answerer, Links, MAX_MESSAGE_BYTES, PIECE_BYTES, Socket, VERSION, pieces,
+    Answerer, Links, MAX_MESSAGE_BYTES, PIECE_BYTES, Socket, VERSION,
+    frames::serve_rpc,
+    pieces,
     proto::{
         Envelope, Piece,
         peer_server::{Peer, PeerServer},
     },
-    rpc::serve_rpc,
 };
 use crate::codec;
 use bytes::Bytes;

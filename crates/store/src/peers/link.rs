@@ -1,6 +1,6 @@
 //! Typed requests with deadlines, for tasks and for the store's own threads.
 
-use super::{Peers, Request, decode, encode};
+use super::{OnReply, Peers, Request, decode, encode, within};
 use crate::sched;
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
@@ -53,11 +53,12 @@ impl Link {
         let lane = request.lane();
         let deadline = request.deadline();
         let request = encode(request);
-        async move {
-            let late = |_| Code::Unavailable.because(format!("server {peer} did not answer"));
-            let reply = tokio::time::timeout(deadline, peers.ask(peer, lane, request)).await;
-            reply.map_err(late)?
-        }
+        async move { within(deadline, peer, peers.ask(peer, lane, request)).await }
+    }
+
+    /// See [`Peers::post`].
+    pub fn post(&self, peer: ServerId, request: &Request, then: OnReply) {
+        self.peers.post(peer, encode(request), &self.runtime, then);
     }
 
     pub fn ask_blocking<R>(&self, peer: ServerId, request: &Request) -> Result<R>

@@ -10,9 +10,16 @@ pub use request::layer_request;
 pub(crate) use request::{Request, SliceRequest, decode, decode_queries, encode};
 
 use bytes::Bytes;
-use forkwood_trees::{Error, Result, ServerId};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::BoxFuture;
 use std::time::Duration;
+use tokio::runtime::Handle;
+
+/// How long a request of [`Lane::Reads`] may take.
+pub const READS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Takes the outcome of [`Peers::post`]. It does not block, and may post again.
+pub type OnReply = Box<dyn FnOnce(Result<Bytes>) + Send>;
 
 /// Requests of different lanes must not share a connection, lest a read queue behind a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,6 +44,13 @@ pub trait Peers: Send + Sync + 'static {
     /// Dropping the future gives the request up. The caller sets the deadline.
     fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>>;
 
+    /// [`Peers::ask`] on [`Lane::Reads`], for the reads of holders, which are so many that a
+    /// network gains by giving them no task. `then` is called within [`READS_TIMEOUT`] or soon
+    /// after, and never from inside this call.
+    fn post(&self, peer: ServerId, request: Bytes, runtime: &Handle, then: OnReply) {
+        post_in_a_task(self, peer, request, runtime, then);
+    }
+
     /// Whether a request to a peer has failed because no store runs there.
     fn runs_no_store(&self, _peer: ServerId, _failure: &Error) -> bool {
         false
@@ -52,4 +66,26 @@ pub trait Peers: Send + Sync + 'static {
     ) -> BoxFuture<'static, bool> {
         Box::pin(async { false })
     }
+}
+
+/// What [`Peers::post`] does by default.
+pub fn post_in_a_task(
+    peers: &(impl Peers + ?Sized),
+    peer: ServerId,
+    request: Bytes,
+    runtime: &Handle,
+    then: OnReply,
+) {
+    let _entered = runtime.enter();
+    let reply = peers.ask(peer, Lane::Reads, request);
+    runtime.spawn(async move { then(within(READS_TIMEOUT, peer, reply).await) });
+}
+
+async fn within(
+    timeout: Duration,
+    peer: ServerId,
+    reply: BoxFuture<'static, Result<Bytes>>,
+) -> Result<Bytes> {
+    let late = |_| Code::Unavailable.because(format!("server {peer} did not answer"));
+    tokio::time::timeout(timeout, reply).await.map_err(late)?
 }

@@ -1,8 +1,8 @@
 //! What one store asks of another. Each request names the type of its reply.
 
-use super::Lane;
 use super::copy::{ArchiveRequest, CopyRequest};
 use super::publication::{Announcement, Content, SliceId};
+use super::{Lane, READS_TIMEOUT};
 use crate::base::damage::Suspect;
 use crate::base::piece::Piece;
 use crate::base::query::Query;
@@ -116,12 +116,12 @@ impl Request {
     }
 
     pub(super) fn deadline(&self) -> Duration {
-        Duration::from_secs(match self {
+        match self {
             // The relay must be left the time to say which holder was silent.
-            Self::RelayPiece { .. } => 70,
-            _ if self.lane() == Lane::Reads => 3,
-            _ => 60,
-        })
+            Self::RelayPiece { .. } => Duration::from_secs(70),
+            _ if self.lane() == Lane::Reads => READS_TIMEOUT,
+            _ => Duration::from_secs(60),
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use crate::base::Cut;
 use crate::base::manifest::StateDigest;
 use crate::base::query::Reply;
 use crate::chain::Chain;
-use crate::peers::{Link, Request};
+use crate::peers::{Link, Request, decode};
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
@@ -105,8 +105,8 @@ impl Wire {
 
     /// After a restore, a holder may have other blocks under the same numbers. A reply of a block
     /// past the window's oldest is let through, since each round refuses it.
-    async fn read(&self, holder: ServerId, request: Request) -> Result<Reply> {
-        let reply: Reply = self.link.ask(holder, &request).await?;
+    fn read(&self, reply: Bytes) -> Result<Reply> {
+        let reply: Reply = decode(&reply)?;
         let chain = self.chain.read();
         let is_of_chain = |(block, state)| {
             let own = || chain.lineage(block).next().filter(|_| chain.is_canonical(block));
@@ -233,11 +233,12 @@ impl Batcher {
             };
             let lists = batch.iter().flat_map(|(round, errand, _)| round.encoded(errand.trees));
             let request = (self.request)(lists.collect());
-            let (batcher, wire) = (self.clone(), wire.clone());
-            wire.link.runtime.clone().spawn(async move {
-                let reply = wire.read(batcher.holder, request).await;
-                batcher.take_reply(&wire, lane, &batch, sent_at, reply);
-            });
+            let (batcher, from) = (self.clone(), wire.clone());
+            let then = move |reply: Result<Bytes>| {
+                let reply = reply.and_then(|reply| from.read(reply));
+                batcher.take_reply(&from, lane, &batch, sent_at, reply);
+            };
+            wire.link.post(self.holder, &request, Box::new(then));
         }
     }
 
