@@ -13,9 +13,9 @@ use super::parts::PartSet;
 use super::records::RecordBatch;
 use super::{Folding, HeldParts, PartId, Record, part::Part};
 use crate::keys::{Candidates, IndexSnapshot, Search};
-use crate::record::{Group, NodeAt, group_level};
+use crate::record::{Group, NODE_BYTES, NodeAt, group_level};
 use arc_swap::ArcSwapOption;
-use bytes::BytesMut;
+use bytes::Bytes;
 use forkwood_trees::{
     BlockNumber, Code, Field, LeafIndex, MAX_TREE_SIZE, Result, TreeId, TreeKind,
 };
@@ -37,7 +37,22 @@ pub struct Query {
 pub enum Wanted {
     Record(Record),
     /// The groups of the leaves that may answer the search.
-    Key(Search, Field),
+    Key(Search, #[serde(with = "key_bytes")] Field),
+}
+
+/// A key as one run of bytes. A [`Field`] is 32 numbers, which take several times as long.
+mod key_bytes {
+    use forkwood_trees::Field;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(key: &Field, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(key.as_bytes())
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Field, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?.try_into().map_err(Error::custom)?;
+        Field::from_bytes(bytes).map_err(Error::custom)
+    }
 }
 
 /// One holder's answers to a list of queries.
@@ -52,7 +67,9 @@ pub struct Reply {
     pub searched: PartSet,
     /// In the order of their queries.
     pub hits: Vec<Hit>,
-    pub records: BytesMut,
+    /// They follow the rest of the message as they are, so that the asker need not copy them.
+    #[serde(skip)]
+    pub records: Bytes,
     /// How long the holder worked on it.
     pub took: Duration,
 }
@@ -111,6 +128,12 @@ struct Located<'a> {
 }
 
 impl Located<'_> {
+    /// At least those of its records.
+    fn bytes(&self) -> usize {
+        let path_bytes = usize::from(STRIPE_LEVEL + 1) * NODE_BYTES;
+        self.first.bytes(self.layout.kind) + usize::from(self.query.with_path) * path_bytes
+    }
+
     fn records(&self) -> impl Iterator<Item = Record> + use<> {
         let path = match self.first {
             Record::Group(group) if self.query.with_path => {
@@ -136,11 +159,13 @@ impl HeldParts {
         let here = || parts.iter().filter(|part| part.id != PartId::TOP);
         let folded = here().map(|part| part.folding().folded).min().unwrap_or_default();
         let (searched, suggested) = self.search_own(&parts.ids, queries).await;
-        let mut reply = Reply { searched, ..Reply::default() };
         let located = self.locate_all(&parts, queries, &suggested);
         let mut batch = wanting(&located);
         batch.wait().await?;
-        located.iter().for_each(|located| self.copy_hit(located, &mut batch, &mut reply));
+        let mut records = Vec::with_capacity(located.iter().map(Located::bytes).sum());
+        let mut hits = Vec::with_capacity(located.len());
+        hits.extend(located.iter().filter_map(|it| self.copy_hit(it, &mut batch, &mut records)));
+        let mut reply = Reply { searched, hits, records: records.into(), ..Reply::default() };
 
         // The samples of `started` must not be taken ahead of the reads above.
         fence(Ordering::Acquire);
@@ -226,19 +251,24 @@ impl HeldParts {
         }
     }
 
-    /// Adds the records to the reply, unless the leaf shows that it is not the one searched for.
-    fn copy_hit<'a>(&self, located: &Located<'a>, batch: &mut RecordBatch<'a>, reply: &mut Reply) {
+    /// Appends its records, unless the leaf shows that it is not the one searched for.
+    fn copy_hit<'a>(
+        &self,
+        located: &Located<'a>,
+        batch: &mut RecordBatch<'a>,
+        records: &mut Vec<u8>,
+    ) -> Option<Hit> {
         let Located { place, query, layout, part, leaf, first } = *located;
-        let (start, mut is_proof) = (reply.records.len(), false);
+        let (start, mut is_proof) = (records.len(), false);
         for record in located.records() {
-            let end = reply.records.len() + record.bytes(layout.kind);
-            let copy = |found: &[u8]| reply.records.extend_from_slice(found);
+            let end = records.len() + record.bytes(layout.kind);
+            let copy = |found: &[u8]| records.extend_from_slice(found);
             batch.with_record(part, layout, record, layout.locate(record), copy);
-            reply.records.resize(end, 0);
+            records.resize(end, 0);
             if record != first {
                 continue;
             }
-            let bytes = &reply.records[start..];
+            let bytes = &records[start..];
             let sound = match (query.wanted, first) {
                 (Wanted::Key(search, key), Record::Group(group)) => {
                     Group::decode(layout.kind, group, bytes).map(|it| Some((search, key, it)))
@@ -252,7 +282,8 @@ impl HeldParts {
                     let found = group.leaf(leaf.0);
                     is_proof = search == Search::Low && found.is_low_leaf_of(&key);
                     if !is_proof && found.key != key {
-                        return reply.records.truncate(start);
+                        records.truncate(start);
+                        return None;
                     }
                 }
                 Ok(_) => {}
@@ -260,8 +291,8 @@ impl HeldParts {
                 Err(error) => drop(self.damaged_record(layout.tree, first, error)),
             }
         }
-        let bytes = start as u32..reply.records.len() as u32;
-        reply.hits.push(Hit { query: place as u32, leaf, is_proof, bytes });
+        let bytes = start as u32..records.len() as u32;
+        Some(Hit { query: place as u32, leaf, is_proof, bytes })
     }
 }
 

@@ -5,7 +5,7 @@ use super::{Holder, Inner};
 use crate::base::damage::Suspect;
 use crate::base::layout::Layout;
 use crate::base::{Cut, Record};
-use crate::peers::{Request, decode, decode_queries, encode};
+use crate::peers::{Request, answer_read, decode, encode};
 use crate::piece::{Content, Holdings, Piece, Tier};
 use crate::record::{Group, group_leaves};
 use crate::sched;
@@ -40,7 +40,7 @@ impl Holder {
     async fn answer_decoded(&self, request: Request) -> Result<Bytes> {
         let inner = &self.inner;
         match request {
-            Request::Read(lists) => Ok(encode(&inner.here.answer(&decode_queries(&lists)?).await?)),
+            Request::Read(lists) => answer_read(&inner.here, &lists).await,
             Request::Holdings => Ok(encode(&inner.holdings())),
             Request::Piece { piece, block } => {
                 let inner = inner.clone();

@@ -1,5 +1,6 @@
 //! Typed requests with deadlines, for tasks and for the store's own threads.
 
+use super::request::encode_into;
 use super::{OnReply, Peers, Request, decode, encode, within};
 use crate::sched;
 use bytes::Bytes;
@@ -58,7 +59,8 @@ impl Link {
 
     /// See [`Peers::post`].
     pub fn post(&self, peer: ServerId, request: &Request, then: OnReply) {
-        self.peers.post(peer, encode(request), &self.runtime, then);
+        let bytes = postcard::experimental::serialized_size(request).unwrap_or_default();
+        self.peers.post(peer, encode_into(bytes, request).into(), &self.runtime, then);
     }
 
     pub fn ask_blocking<R>(&self, peer: ServerId, request: &Request) -> Result<R>

@@ -7,7 +7,9 @@ mod request;
 
 pub(crate) use link::{Link, with_link};
 pub use request::layer_request;
-pub(crate) use request::{Request, SliceRequest, decode, decode_queries, encode};
+pub(crate) use request::{
+    Request, SliceRequest, answer_read, decode, decode_reply, encode, encode_queries,
+};
 
 use bytes::Bytes;
 use forkwood_trees::{Code, Error, Result, ServerId};

@@ -5,10 +5,13 @@ use super::publication::{Announcement, Content, SliceId};
 use super::{Lane, READS_TIMEOUT};
 use crate::base::damage::Suspect;
 use crate::base::piece::Piece;
-use crate::base::query::Query;
+use crate::base::{
+    HeldParts,
+    query::{Query, Reply},
+};
 use bytes::Bytes;
 use forkwood_trees::{
-    BlockNumber, Code, ExtentId, ExtentLevel, Parent, ProposalId, Result, ServerId,
+    BlockNumber, Code, Error, ExtentId, ExtentLevel, Field, Parent, ProposalId, Result, ServerId,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -135,19 +138,47 @@ pub(crate) fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("a message is plain data").into()
 }
 
-pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
-    postcard::from_bytes(bytes)
-        .map_err(|error| Code::InvalidArgument.because(format!("a malformed message: {error}")))
+/// [`encode`] into room for `bytes`, for a message that is sent too often to let its buffer grow.
+pub(crate) fn encode_into(bytes: usize, message: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(message, Vec::with_capacity(bytes)).expect("a message is plain data")
 }
 
-/// The queries of a [`Request::Read`].
-pub(crate) fn decode_queries(lists: &[Bytes]) -> Result<Vec<Query>> {
-    let mut queries = Vec::new();
+pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(malformed)
+}
+
+fn malformed(error: postcard::Error) -> Error {
+    Code::InvalidArgument.because(format!("a malformed message: {error}"))
+}
+
+/// One of the lists of a [`Request::Read`].
+pub(crate) fn encode_queries(queries: &[Query]) -> Bytes {
+    encode_into(size_of_val(queries), &queries).into()
+}
+
+/// The reply of `here` to a [`Request::Read`].
+pub(crate) async fn answer_read(here: &HeldParts, lists: &[Bytes]) -> Result<Bytes> {
+    let mut queries =
+        Vec::with_capacity(lists.iter().map(|it| it.len() / size_of::<Field>()).sum());
     for list in lists {
-        queries.append(&mut decode::<Vec<Query>>(list)?);
+        let (count, mut rest) = postcard::take_from_bytes::<usize>(list).map_err(malformed)?;
+        if count > MAX_REQUEST_QUERIES - queries.len() {
+            return Err(Code::InvalidArgument.because("a request for too many records"));
+        }
+        for _ in 0..count {
+            let query;
+            (query, rest) = postcard::take_from_bytes(rest).map_err(malformed)?;
+            queries.push(query);
+        }
     }
-    if queries.len() > MAX_REQUEST_QUERIES {
-        return Err(Code::InvalidArgument.because("a request for too many records"));
-    }
-    Ok(queries)
+    let reply = here.answer(&queries).await?;
+    let room = size_of::<Reply>() + size_of_val(&*reply.hits) + reply.records.len();
+    let mut message = encode_into(room, &reply);
+    message.extend_from_slice(&reply.records);
+    Ok(message.into())
+}
+
+pub(crate) fn decode_reply(message: &Bytes) -> Result<Reply> {
+    let (reply, records) = postcard::take_from_bytes(message).map_err(malformed)?;
+    Ok(Reply { records: message.slice_ref(records), ..reply })
 }

@@ -13,7 +13,7 @@ use crate::base::Cut;
 use crate::base::manifest::StateDigest;
 use crate::base::query::Reply;
 use crate::chain::Chain;
-use crate::peers::{Link, Request, decode};
+use crate::peers::{Link, Request, decode_reply};
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
@@ -106,7 +106,7 @@ impl Wire {
     /// After a restore, a holder may have other blocks under the same numbers. A reply of a block
     /// past the window's oldest is let through, since each round refuses it.
     fn read(&self, reply: Bytes) -> Result<Reply> {
-        let reply: Reply = decode(&reply)?;
+        let reply = decode_reply(&reply)?;
         let chain = self.chain.read();
         let is_of_chain = |(block, state)| {
             let own = || chain.lineage(block).next().filter(|_| chain.is_canonical(block));

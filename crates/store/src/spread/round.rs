@@ -9,7 +9,7 @@ use crate::base::layout::Layout;
 use crate::base::parts::PartSet;
 use crate::base::query::{Query, Reply, Wanted};
 use crate::base::{Cut, Effort, Folding, manifest::Manifest};
-use crate::peers::encode;
+use crate::peers::encode_queries;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId, TreeId};
 use parking_lot::Mutex;
@@ -131,7 +131,7 @@ impl Round {
             lists.push(List {
                 tree: list[0].tree,
                 places: end..end + list.len(),
-                encoded: encode(&list),
+                encoded: encode_queries(list),
             });
             end += list.len();
         }

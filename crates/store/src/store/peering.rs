@@ -5,7 +5,7 @@ use crate::command::Candidate;
 use crate::owner::Owner;
 use crate::peers::copy::CopyRequest;
 use crate::peers::publication::Announcement;
-use crate::peers::{Link, Peers, Request, decode, decode_queries, encode};
+use crate::peers::{Link, Peers, Request, answer_read, decode, encode};
 use crate::publish::PublicationId;
 use crate::sched::{self, Share};
 use crate::stored::StoredState;
@@ -34,7 +34,7 @@ impl Store {
         let inner = self.inner.clone();
         let base = &self.inner.storage.base;
         match decode(&request)? {
-            Request::ReadParts(lists) => Ok(encode(&base.answer(&decode_queries(&lists)?).await?)),
+            Request::ReadParts(lists) => answer_read(base, &lists).await,
             Request::Read(_) => Err(Code::Unavailable.because("this server holds no extent")),
             Request::Holdings => Ok(encode(&inner.holdings())),
             Request::FinalHeader(block) => {
