@@ -57,9 +57,10 @@ async fn beat(
         let _or_it_is_time = timeout(HEARTBEAT_PERIOD, &mut about_to_serve).await;
         let mut heartbeat = Heartbeat { fork_server: report(node).ok(), holder: None };
         let mut figures = None;
-        if let Some(holder) = holder {
-            figures = beating::figures(holder).await.ok();
-            heartbeat.holder = beating::report(holder).await.unwrap_or(None);
+        if let Some(holder) = holder
+            && let Ok((report, own)) = beating::take_stock(holder).await
+        {
+            (heartbeat.holder, figures) = (report.unwrap_or(None), Some(own));
         }
         let question = ToLeader::Heartbeat(node.me.id, heartbeat, figures);
         let Ok(mut briefing) = ask_leader::<Briefing>(node, question).await else { continue };

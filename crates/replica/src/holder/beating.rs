@@ -1,6 +1,10 @@
 //! A holder's heartbeat: what it reports, and what it learns from the reply.
 
-use super::{duties::have, node::HolderNode, status};
+use super::{
+    duties::have,
+    node::HolderNode,
+    status::{self, Contents},
+};
 use crate::{
     codec,
     node::blocking,
@@ -8,7 +12,7 @@ use crate::{
     revoked::KnownRevocations,
     roster::Roster,
 };
-use forkwood_control::{Capacity, Heartbeat, HolderReport, Orders};
+use forkwood_control::{Capacity, Heartbeat, HolderReport, Orders, Version};
 use forkwood_store::{Condition, Holder};
 use forkwood_trees::{Code, Genesis, Result, ServerId};
 use serde::de::DeserializeOwned;
@@ -40,9 +44,9 @@ pub async fn run(node: Arc<HolderNode>) {
 }
 
 async fn beat(node: &Arc<HolderNode>, via: ServerId) -> Result<()> {
-    let heartbeat = Heartbeat { fork_server: None, holder: report(node).await? };
-    let figures = Some(figures(node).await?);
-    let question = to_leader(ToLeader::Heartbeat(node.config.id, heartbeat, figures));
+    let (report, figures) = take_stock(node).await?;
+    let heartbeat = Heartbeat { fork_server: None, holder: report? };
+    let question = to_leader(ToLeader::Heartbeat(node.config.id, heartbeat, Some(figures)));
     obey(node, via, ask(node, via, question).await?).await
 }
 
@@ -115,32 +119,38 @@ async fn create(node: &Arc<HolderNode>, charter: Charter) -> Result<()> {
     node.save(|stamp| stamp.founding = founding).await
 }
 
+/// What a heartbeat carries, from one listing of the extents' files.
+pub async fn take_stock(
+    node: &Arc<HolderNode>,
+) -> Result<(Result<Option<HolderReport>>, HolderFigures)> {
+    let node = node.clone();
+    blocking(move || {
+        // The version comes first, so that no extent which it releases is listed under it.
+        let (version, store) = (node.stamp.lock().version, node.store().ok());
+        let contents = Contents::of(store.as_ref());
+        (report(&node, version, store, &contents), status::figures(&node, &contents))
+    })
+    .await
+}
+
 /// There is nothing to report until a fork server has said whose chain the extents are of.
-pub async fn report(node: &Arc<HolderNode>) -> Result<Option<HolderReport>> {
-    let node = node.clone();
-    blocking(move || take_stock(&node)).await?
-}
-
-pub async fn figures(node: &Arc<HolderNode>) -> Result<HolderFigures> {
-    let node = node.clone();
-    blocking(move || status::figures(&node)).await
-}
-
-fn take_stock(node: &HolderNode) -> Result<Option<HolderReport>> {
-    // The version comes first, so that no extent which it releases is listed under it.
-    let (site, version) = (node.own.site.clone(), node.stamp.lock().version);
+fn report(
+    node: &HolderNode,
+    version: Version,
+    store: Option<Holder>,
+    Contents { extents: all, stats }: &Contents,
+) -> Result<Option<HolderReport>> {
+    let site = node.own.site.clone();
     // The word of version 0 counts for no holding, so this only gets it into the map.
     let joining = |site| {
         let (version, capacity, stalled_ms, extents) = Default::default();
         HolderReport { site, version, capacity, stalled_ms, extents }
     };
-    let Ok(store) = node.store() else { return Ok(Some(joining(site))) };
-    let all = store.extents();
+    let Some(store) = store else { return Ok(Some(joining(site))) };
     if all.iter().any(|it| it.condition == Condition::Unconfirmed) {
         return Ok(node.is_unlisted.load(Relaxed).then(|| joining(site)));
     }
-    let (stats, own) =
-        (store.stats(), || all.iter().filter(|it| it.condition != Condition::Foreign));
+    let own = || all.iter().filter(|it| it.condition != Condition::Foreign);
     let extent_bytes: u64 = own().map(|it| it.bytes).sum();
     let free_bytes = node.config.store.disk.free_bytes(&node.config.data_dir)?;
     let disk_bytes = free_bytes.saturating_add(extent_bytes + stats.index_bytes);

@@ -3,15 +3,32 @@
 use super::node::HolderNode;
 use crate::peer::{HEARTBEAT_PERIOD, HolderFigures};
 use forkwood_proto::proto::ServerStatus;
-use forkwood_store::{Condition, ExtentReport, HolderStats};
+use forkwood_store::{Condition, ExtentReport, Holder, HolderStats};
 use prost::Message;
 
 /// It is no longer ready when the leader has taken none of this many heartbeats.
 const MISSED_BEATS: u32 = 5;
 
+/// What a holder has at one moment.
+#[derive(Default)]
+pub struct Contents {
+    pub extents: Vec<ExtentReport>,
+    pub stats: HolderStats,
+}
+
+impl Contents {
+    /// It lists every extent's files, and so blocks.
+    pub fn of(store: Option<&Holder>) -> Self {
+        store.map(|it| Self { extents: it.extents(), stats: it.stats() }).unwrap_or_default()
+    }
+}
+
 /// It blocks.
 pub fn status(node: &HolderNode) -> ServerStatus {
-    let (extents, stats) = contents(node);
+    status_with(node, &Contents::of(node.store().ok().as_ref()))
+}
+
+fn status_with(node: &HolderNode, Contents { extents, stats }: &Contents) -> ServerStatus {
     let is_heard =
         node.briefed.lock().is_some_and(|at| at.elapsed() < MISSED_BEATS * HEARTBEAT_PERIOD);
     let obstacle = (node.store().err().map(|error| error.message))
@@ -52,19 +69,14 @@ pub fn status(node: &HolderNode) -> ServerStatus {
 }
 
 /// It blocks.
-pub fn figures(node: &HolderNode) -> HolderFigures {
-    let (mut extents, stats) = contents(node);
-    extents.retain(|it| it.condition == Condition::Serving);
-    let all_bytes: u64 = extents.iter().map(|it| it.bytes).sum();
-    let with_index = 1.0 + stats.index_bytes as f64 / all_bytes.max(1) as f64;
-    let sizes = extents.iter().map(|it| (it.extent, (it.bytes as f64 * with_index) as u64));
-    let status = status(node);
+pub fn figures(node: &HolderNode, contents: &Contents) -> HolderFigures {
+    let served = contents.extents.iter().filter(|it| it.condition == Condition::Serving);
+    let all_bytes: u64 = served.clone().map(|it| it.bytes).sum();
+    let with_index = 1.0 + contents.stats.index_bytes as f64 / all_bytes.max(1) as f64;
+    let sizes = served.map(|it| (it.extent, (it.bytes as f64 * with_index) as u64));
+    let status = status_with(node, contents);
     node.last_status.lock().clone_from(&status);
     HolderFigures { status: status.encode_to_vec().into(), extent_bytes: sizes.collect() }
-}
-
-fn contents(node: &HolderNode) -> (Vec<ExtentReport>, HolderStats) {
-    node.store().map(|store| (store.extents(), store.stats())).unwrap_or_default()
 }
 
 fn fault(ExtentReport { extent, condition, damage, .. }: &ExtentReport) -> Option<String> {

@@ -66,6 +66,7 @@ struct FetchedGroup {
     handles: u32,
 }
 
+#[derive(Default)]
 struct FetchedSearch {
     candidates: Candidates,
     folded: BlockNumber,
@@ -131,14 +132,16 @@ impl Fetched {
         retained: &mut Retained,
     ) {
         retained.fetched.get_or_insert_with(|| self.clone());
+        retained.searches.reserve(queries.len());
+        retained.groups.reserve(answers.found.len());
         let (folded, client) = (answers.folded, sched::current_client_id());
         let searches = queries.iter().zip(answers.candidates()).zip(&answers.settled);
         for ((query, candidates), _) in searches.filter(|(_, settled)| **settled) {
             let Wanted::Key(search, key) = query.wanted else { continue };
             let id = (query.tree, search, key, query.with_path, client);
             let mut shard = self.shard(key).lock();
-            let handles = shard.searches.get(&id).map_or(0, |other| other.handles) + 1;
-            shard.searches.insert(id, FetchedSearch { candidates, folded, handles });
+            let kept = shard.searches.entry(id).or_default();
+            *kept = FetchedSearch { candidates, folded, handles: kept.handles + 1 };
             retained.searches.push(id);
         }
         for Found { query, leaf, folded, records } in answers.found {

@@ -1,7 +1,7 @@
 //! A set of the base's parts.
 
 use super::{Cut, PartId};
-use forkwood_trees::TreeId;
+use forkwood_trees::{ExtentId, TreeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -18,7 +18,16 @@ impl PartSet {
     pub fn with_leaves(cut: Cut, sizes: &[u64]) -> Self {
         let Cut::Extents(level) = cut else { return cut.ids().collect() };
         let trees = (0..).map(TreeId).zip(sizes);
-        trees.flat_map(|(tree, &size)| level.extents(tree, size)).collect()
+        let mut set = Self::default();
+        for (tree, size) in trees {
+            let (first, count) =
+                (PartId::from(ExtentId { tree, number: 0 }), size.div_ceil(level.leaves()));
+            for done in (0..count).step_by(WORD_BITS as usize) {
+                let word = u64::MAX >> WORD_BITS.saturating_sub(count - done);
+                set.add(((first.0 + done) / WORD_BITS) as u32, word);
+            }
+        }
+        set
     }
 
     #[inline]
@@ -113,7 +122,6 @@ impl<P: Into<PartId>> FromIterator<P> for PartSet {
 
 #[test]
 fn sets_of_thousands_of_extents_combine_as_plain_sets_do() {
-    use forkwood_trees::ExtentId;
     use std::collections::BTreeSet;
     let every = |step| {
         let extent = |n: u32| ExtentId { tree: TreeId((n % 16) as u8), number: n / 16 };
@@ -127,4 +135,12 @@ fn sets_of_thousands_of_extents_combine_as_plain_sets_do() {
     assert!(a.intersection(&b).is_subset(&b) && !b.is_subset(&a));
     assert!(a.of_tree(TreeId(2)).iter().eq(a.iter().filter(|id| id.has_tree(TreeId(2)))));
     assert_eq!(a.len(), plain_a.len());
+}
+
+#[test]
+fn a_search_covers_each_extent_that_has_a_leaf() {
+    let level = forkwood_trees::ExtentLevel::MAX;
+    let sizes = [0, 1, 63, 64, 65, 200].map(|extents| (extents * level.leaves()).saturating_sub(1));
+    let plain = (0..).map(TreeId).zip(sizes).flat_map(|(tree, size)| level.extents(tree, size));
+    assert_eq!(PartSet::with_leaves(Cut::Extents(level), &sizes), plain.collect());
 }
