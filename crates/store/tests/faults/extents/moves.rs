@@ -3,6 +3,7 @@
 use super::{BARE, PIECE, Site, WHOLE, extent, growing};
 use crate::history::{History, files, flip};
 use crate::net::eventually;
+use forkwood_disk::Disk;
 use forkwood_disk::Moment;
 use forkwood_store::{Condition, Holder, Options, Store};
 use forkwood_trees::{Code, Field, ServerId, TreeId};
@@ -275,7 +276,8 @@ async fn an_extent_that_does_not_open_stays_until_a_checked_one_has_replaced_it(
     assert!(matches!(site.state(11, broken), Some((it, _)) if it != Condition::Serving));
     assert!(std::fs::read(&own).unwrap() == leaves);
 
-    flip(&others[1], 5);
+    // Its holder may have mended it by now, and a second flip would damage it again.
+    Disk::default().open(&others[1]).unwrap().write_at(&leaves[5..6], 5).unwrap();
     site.fleet.take(11, broken, &[12, 13]).await;
     eventually("the donor is whole", async || site.fleet.holder(12).stats().repairs > 0).await;
     site.run_to(8).await;
