@@ -48,7 +48,7 @@ pub enum Notice {
     /// This slot's time has come, and the last one's tally is due.
     Slot(u32),
     Build(Round),
-    Proposed(Round, Recipe, KeyList),
+    Proposed(Round, Box<Proposal>),
     /// Enough validators agree. The proposer and these validators send the commit.
     Agreed(Round, Vec<u32>),
     Dropped(Round),

@@ -29,6 +29,8 @@ pub enum Kind {
     Header,
     /// One server's proofs of some leaves of a new block.
     SpotCheck,
+    /// Fetching a witness, without checking it.
+    Witness,
 }
 
 impl fmt::Display for Kind {

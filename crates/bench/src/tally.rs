@@ -32,6 +32,30 @@ impl Fetched {
     }
 }
 
+/// The witnesses that validators fetched, in all.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Witnesses {
+    pub fetched: u64,
+    pub bytes: u64,
+    pub checked: u64,
+    /// For checking those, executing on them and working out the roots.
+    pub check_cpu_s: f64,
+}
+
+impl Witnesses {
+    pub(crate) fn add_one(&mut self, bytes: u64, check_cpu: Option<Duration>) {
+        let check_cpu_s = check_cpu.unwrap_or_default().as_secs_f64();
+        self.add(Self { fetched: 1, bytes, checked: check_cpu.is_some().into(), check_cpu_s });
+    }
+
+    fn add(&mut self, other: Self) {
+        self.fetched += other.fetched;
+        self.bytes += other.bytes;
+        self.checked += other.checked;
+        self.check_cpu_s += other.check_cpu_s;
+    }
+}
+
 /// Some executions of one kind that ended on one server.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Hosted {
@@ -52,6 +76,7 @@ pub struct Tally {
     pub forks_rebuilt: u64,
     /// What the builders' and the validators' views fetched.
     pub fetches: BTreeMap<Kind, Fetched>,
+    pub witnesses: Witnesses,
     /// By server id.
     pub hosted: BTreeMap<(u64, Kind), Hosted>,
     pub refusals: BTreeMap<Code, u64>,
@@ -104,6 +129,7 @@ impl Tally {
         self.writes += other.writes;
         self.bulk_writes += other.bulk_writes;
         self.replays += other.replays;
+        self.witnesses.add(other.witnesses);
         self.peak_live_forks += other.peak_live_forks;
         self.forks_lost += other.forks_lost;
         self.forks_rebuilt += other.forks_rebuilt;
@@ -128,6 +154,10 @@ impl Tally {
 
 /// The CPU time that this process has used, in user and kernel mode.
 pub fn process_cpu() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    cpu_time(rustix::time::ClockId::ProcessCPUTime)
+}
+
+pub(crate) fn cpu_time(clock: rustix::time::ClockId) -> Duration {
+    let time = rustix::time::clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

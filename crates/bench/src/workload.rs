@@ -22,6 +22,9 @@ pub struct Workload {
     pub initial_leaves: u64,
     pub execution: Execution,
     pub prefetch: bool,
+    pub verify: bool,
+    pub verify_share: f64,
+    pub unchecked_share: f64,
     pub txs_per_block: Span<u64>,
     pub notes_per_tx: f64,
     pub nullifiers_per_tx: f64,
@@ -121,6 +124,9 @@ impl Default for Workload {
             initial_leaves: 2_000_000_000,
             execution: Execution::Batches,
             prefetch: true,
+            verify: false,
+            verify_share: 1.0,
+            unchecked_share: 0.0,
             txs_per_block: Span::Exactly(8000),
             notes_per_tx: 2.0,
             nullifiers_per_tx: 2.0,
@@ -206,6 +212,8 @@ impl Workload {
         for (key, share) in [
             ("update_share", self.update_share),
             ("divergent_share", self.divergent_share),
+            ("verify_share", self.verify_share),
+            ("unchecked_share", self.unchecked_share),
             ("batch_jitter", self.batch_jitter),
             ("read_own_share", self.read_own_share),
             ("hold_share", self.hold_share),
@@ -255,6 +263,14 @@ impl Workload {
             BadSetting::unless(self.witness == WitnessMode::None, "witness", rule)?;
             BadSetting::unless(self.failover, "failover", "cannot be turned off with transfers")?;
         }
+        if self.verify {
+            let has_transfers = self.execution == Execution::Transfers;
+            BadSetting::unless(has_transfers, "verify", "needs execution = \"transfers\"")?;
+            let rule = "cannot be changed in a run that verifies";
+            BadSetting::unless(self.prefetch, "prefetch", rule)?;
+            BadSetting::unless(self.publish, "publish", rule)?;
+            BadSetting::unless(self.racers == 1, "racers", rule)?;
+        }
         if self.ahead > 0 {
             let rule = "cannot be changed in a run that works ahead";
             BadSetting::unless(self.reorg_every == 0.0, "reorg_every", rule)?;
@@ -282,6 +298,14 @@ impl Workload {
 
     pub fn revert_share(&self) -> f64 {
         self.revert_share.unwrap_or(if self.execution == Execution::Transfers { 0.1 } else { 0.0 })
+    }
+
+    /// `None` if this validator executes on a fork, and otherwise whether it checks its witness.
+    pub(crate) fn checks_witness(&self, validator: u32) -> Option<bool> {
+        let verifying = (f64::from(self.validators) * self.verify_share).round();
+        let checking = (verifying * (1.0 - self.unchecked_share)).round();
+        let validator = f64::from(validator);
+        (self.verify && validator < verifying).then_some(validator < checking)
     }
 
     pub fn period(&self) -> Duration {

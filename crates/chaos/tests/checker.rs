@@ -474,6 +474,21 @@ fn changes_that_a_block_did_not_make_are_caught() {
     }
 }
 
+#[test]
+fn a_witness_that_is_unsound_or_has_other_roots_is_found() {
+    let trees = Story::new().headers[0].trees.clone();
+    let (other, unsound) = (vec![<_>::default(); 5], Code::Corrupt.because("it does not hash"));
+    for (shown, broken) in [
+        (Ok([trees.clone(), trees.clone()]), vec![]),
+        (Ok([trees.clone(), other.clone()]), vec![Promise::Witnesses]),
+        (Ok([other, trees]), vec![Promise::Witnesses]),
+        (Err(unsound), vec![Promise::Witnesses]),
+    ] {
+        let witness = Call::Witness { block: BlockNumber(1), got: Ok(shown) };
+        assert_eq!(Story::new().commit(0).then(witness).broken(), broken);
+    }
+}
+
 impl Story {
     /// Seals an unwritten fork, whose proposal is to have `height`.
     fn seal(&mut self, fork: u64, turn: u32, height: u64) -> Proposal {

@@ -84,7 +84,7 @@ impl GenesisArgs {
         Ok(())
     }
 
-    fn given(&self) -> Result<Option<Genesis>> {
+    pub fn given(&self) -> Result<Option<Genesis>> {
         match &self.genesis {
             Some(file) => read_genesis(file).map(Some),
             None => Ok(self.profile.as_deref().map(Genesis::profile).transpose()?),

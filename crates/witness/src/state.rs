@@ -58,6 +58,12 @@ impl PartialState {
         Ok(Self { trees, checkpoints: Vec::new(), held: Vec::new() })
     }
 
+    /// The trees that it was checked as, without their content at genesis.
+    pub fn genesis(&self) -> Genesis {
+        let trees = self.trees.iter().map(|tree| tree.spec.clone()).collect();
+        Genesis { name: String::new(), trees, seed: None }
+    }
+
     /// A slot's value, or `None` if the tree is proved to lack the key. A key of a set has the value
     /// zero.
     #[inline]

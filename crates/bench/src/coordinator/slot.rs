@@ -139,7 +139,7 @@ impl Coordinator {
     }
 
     fn proposed(&self, round: Round, state: &mut RoundState, at: Instant, proposal: Proposal) {
-        self.announce(Notice::Proposed(round, proposal.recipe, proposal.keys.clone()));
+        self.announce(Notice::Proposed(round, Box::new(proposal.clone())));
         let on_block = |&validator: &u32| {
             round.block_of(&self.workload, validator, &proposal.recipe) == proposal.recipe
         };

@@ -61,6 +61,7 @@ pub struct Report {
     pub writes_per_s: f64,
     pub bulk_writes: u64,
     pub replays: u64,
+    pub witnesses: crate::tally::Witnesses,
     pub peak_live_forks: u64,
     pub forks_lost: u64,
     /// Forks that a client replayed on another server, since theirs was silent or had lost them.
@@ -220,6 +221,7 @@ impl Report {
             writes_per_s: rounded(total.writes as f64 / seconds),
             bulk_writes: total.bulk_writes,
             replays: total.replays,
+            witnesses: total.witnesses,
             peak_live_forks: per_slot.iter().map(|row| row.peak_live_forks).max().unwrap_or(0),
             forks_lost: total.forks_lost,
             forks_rebuilt: total.forks_rebuilt,

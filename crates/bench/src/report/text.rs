@@ -1,6 +1,7 @@
 //! The report as lines for people, which the terminal and the HTML page both show.
 
 use super::{Operations, Report};
+use crate::tally::Witnesses;
 use crate::{latencies::Percentiles, outcome::Kind};
 use std::fmt;
 
@@ -59,6 +60,15 @@ impl Report {
             let cost =
                 format!("{keys:.0} keys in {round_trips:.1} round trips, {misses:.1} misses");
             facts.push(("fetched", format!("a {kind}: {cost}")));
+        }
+        if let Witnesses { fetched: fetched @ 1.., bytes, checked, check_cpu_s } = self.witnesses {
+            let each_mb = bytes as f64 / 1e6 / fetched as f64;
+            let each_s = check_cpu_s / checked.max(1) as f64;
+            let checks = format!("{checked} checked and executed, in {each_s:.2} s of CPU each");
+            facts.push((
+                "witnesses",
+                format!("{fetched} fetched, of {each_mb:.1} MB each; {checks}"),
+            ));
         }
         for (kind, Operations { answered, refused, abandoned, .. }) in &self.operations {
             if refused + abandoned > 0 {

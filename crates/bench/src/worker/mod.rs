@@ -7,6 +7,7 @@ mod roles;
 mod script;
 mod shared;
 mod transfers;
+mod verify;
 mod writes;
 
 use crate::assignment::{Identity, Role};
@@ -136,15 +137,15 @@ impl Worker {
                 Notice::Ahead(proposal) => self.shared.extend(proposal),
                 Notice::Slot(slot) => self.start_slot(slot).await,
                 Notice::Build(round) => self.open(round),
-                Notice::Proposed(round, recipe, keys) => {
+                Notice::Proposed(round, proposal) => {
+                    let (recipe, proposal) =
+                        (proposal.recipe, Arc::<crate::message::Proposal>::from(proposal));
                     if self.shared.workload.execution == Execution::Transfers {
                         let transfers = self.shared.transfers(recipe);
                         *self.shared.proposed_transfers.lock() = Some((recipe, transfers));
                     }
                     *self.shared.proposed_writes.lock() = Some(self.shared.writes(recipe));
-                    self.take_turns(round, Role::Validator, |turn| {
-                        turn.validate(recipe, keys.clone())
-                    });
+                    self.take_turns(round, Role::Validator, |turn| turn.validate(proposal.clone()));
                 }
                 Notice::Agreed(round, racers) => {
                     self.rounds.get(&round).map(|open| open.racers.send_replace(Some(racers)));

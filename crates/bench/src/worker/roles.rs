@@ -4,6 +4,7 @@ use super::ahead;
 use super::execute::{Executed, execute};
 use super::script::ExecutionOptions;
 use super::shared::Shared;
+use super::verify;
 use crate::message::{Entry, News, Progress, Proposal, Round};
 use crate::outcome::{Kind, Outcome};
 use crate::tally::Hosted;
@@ -103,7 +104,7 @@ impl Turn {
         true
     }
 
-    pub async fn validate(mut self, proposed: Recipe, keys: KeyList) {
+    pub async fn validate(mut self, proposal: Arc<Proposal>) {
         let shared = &self.shared.clone();
         let workload = &shared.workload;
         let (mut rng, options) = self.prepare("validator");
@@ -119,10 +120,26 @@ impl Turn {
         if workload.start_spread_ms > 0 {
             sleep(Duration::from_millis(workload.start_spread_ms).mul_f64(rng.unit())).await;
         }
-        let recipe = self.round.block_of(workload, self.number, &proposed);
+        let recipe = self.round.block_of(workload, self.number, &proposal.recipe);
+        // A block of the validator's own has no witness.
+        let checks = workload.checks_witness(self.number).filter(|_| recipe == proposal.recipe);
+        if let Some(checks) = checks {
+            let operation = shared.meter().begin(Kind::Validation, Instant::now());
+            let done = verify::validate(shared, &self.client, &proposal, options, checks).await;
+            operation.end_as(if done.is_some() { Outcome::Answered } else { Outcome::Refused });
+            let Some((roots, split)) = done else { return };
+            return self.tell(Progress::Voted { validator: self.number, roots, split }).await;
+        }
         let base = Some(recipe.base);
-        let validating =
-            execute(shared, &self.client, base, |_| recipe, options, Some(&keys), &mut rng);
+        let validating = execute(
+            shared,
+            &self.client,
+            base,
+            |_| recipe,
+            options,
+            Some(&proposal.keys),
+            &mut rng,
+        );
         let Some(done) = measured(shared, Kind::Validation, validating).await else { return };
         let (roots, split) = (done.roots.clone(), done.split(&self.client));
         self.tell(Progress::Voted { validator: self.number, roots, split }).await;

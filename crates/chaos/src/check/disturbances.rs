@@ -63,6 +63,11 @@ impl<'a> Disturbances<'a> {
         harmed.any(|disk| calm.spread || event.server.is_none_or(|server| server == disk))
     }
 
+    /// Whether any fault came before the event's end.
+    pub fn has_harmed_before(&self, event: &Event) -> bool {
+        self.calm_before(event.sent_us).is_none() || self.between(0, event.got_us).next().is_some()
+    }
+
     pub fn any_disk(&self, from_us: u64, event: &Event) -> bool {
         let hits_a_disk = |span: &Span| span.disk.is_some() || span.fills_a_disk;
         self.calm_before(from_us).is_none() || self.between(from_us, event.got_us).any(hits_a_disk)

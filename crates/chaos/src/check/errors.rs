@@ -117,7 +117,9 @@ impl<'a> Errors<'a> {
             Call::Header { .. } | Call::Scan { .. } | Call::Fork { block: Some(_), .. } => {
                 names_a_block
             }
-            Call::Changes { block, .. } => {
+            // Each server that had the order of its writes may have lost its disk since.
+            Call::Witness { .. } if self.disturbances.has_harmed_before(event) => names_a_block,
+            Call::Changes { block, .. } | Call::Witness { block, .. } => {
                 let parent = blocks.header(block).map_or(block, |header| header.parent);
                 let is_pruned = |block| self.window.may_be_pruned_by(block, event);
                 code == Code::BlockPruned && (is_pruned(block) || is_pruned(parent))

@@ -13,6 +13,7 @@ mod report;
 mod timeline;
 mod views;
 mod window;
+mod witnesses;
 
 use crate::{
     history::{Call, Ending, Event},
@@ -59,6 +60,7 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
     let disturbances = &disturbances::Disturbances::gather(events);
     errors::Errors::new(events, window, &forks, disturbances).check(events, violations);
     report.archive_answers = archives::check(order, disturbances, events, violations);
+    report.witnesses = witnesses::check(blocks, events, violations);
     report.calm_calls = disturbances.calm_calls(events);
 
     report.forks = forks.len() as u64;

@@ -25,6 +25,7 @@ pub enum Promise {
     Finality,
     Window,
     Events,
+    Witnesses,
     Archive,
     Recovery,
     NoCrash,
@@ -60,6 +61,8 @@ pub struct Report {
     pub calm_calls: u64,
     /// Reads, forks and changes that were answered at a block which an archive had put away.
     pub archive_answers: u64,
+    /// Witnesses that were checked with no server, and compared with their blocks' headers.
+    pub witnesses: u64,
     pub blocks: u64,
     pub rewinds: u64,
     pub forks: u64,
@@ -125,6 +128,9 @@ impl fmt::Display for Report {
         writeln!(f, "errors   {}", counts(&self.errors))?;
         if self.archive_answers > 0 {
             writeln!(f, "archives {} calls were answered at old blocks", self.archive_answers)?;
+        }
+        if self.witnesses > 0 {
+            writeln!(f, "witness  {} were checked with no server", self.witnesses)?;
         }
         if !self.reached.is_empty() {
             writeln!(f, "reached  {}", listed(&self.reached))?;

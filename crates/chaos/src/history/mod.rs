@@ -11,7 +11,7 @@ pub use pending::{Describe, Pending};
 
 use forkwood_trees::{
     Answer, BlockNumber, Code, Error, EventCursor, EventKind, Genesis, Header, Height, Leaf,
-    LeafIndex, Op, Proposal, ProposalId, Read, Result, ServerId, TreeChanges, TreeId,
+    LeafIndex, Op, Proposal, ProposalId, Read, Result, ServerId, TreeChanges, TreeId, TreeState,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -97,6 +97,11 @@ pub enum Call {
     Changes {
         block: BlockNumber,
         got: Result<Vec<TreeChanges>>,
+    },
+    /// The roots before and after that a block's witness was found to show, or why it is unsound.
+    Witness {
+        block: BlockNumber,
+        got: Result<Result<[Vec<TreeState>; 2]>>,
     },
     /// The next event of a stream, whose last was `after`.
     ChainEvent {
@@ -352,6 +357,7 @@ impl Call {
             | Self::Outcome { got, .. } => (got.as_ref().err(), &[]),
             Self::CanonicalAt { got, .. } => (got.as_ref().err(), &[]),
             Self::Changes { got, .. } => (got.as_ref().err(), &[]),
+            Self::Witness { got, .. } => (got.as_ref().err(), &[]),
             Self::ChainEvent { got, .. } => (got.as_ref().err(), &[]),
             Self::Scan { got, .. } => (got.as_ref().err(), &[]),
             Self::Fork { got, .. } => (got.as_ref().err(), &[]),

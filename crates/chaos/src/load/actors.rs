@@ -58,6 +58,9 @@ pub async fn read_history(shared: Arc<Shared>) {
     let block = BlockNumber(traffic.rng.random_range(oldest..=newest + 1));
     let Ok(header) = probe.header(block).await else { return };
     drop(probe.read(block, traffic.reads(12, &header.trees)).await);
+    if block > shared.start && traffic.rng.random_ratio(1, 4) {
+        probe.witness(block, header.parent, traffic.reads(12, &header.trees)).await;
+    }
     if traffic.rng.random_ratio(1, 3)
         && let Ok(pin) = probe.fork(Some(block)).await
     {
@@ -73,6 +76,12 @@ pub async fn read_archive(shared: Arc<Shared>, archive: ServerId) {
     let probe = if traffic.rng.random() { reader.on(archive) } else { reader };
     let newest = shared.probe.newest_seen().max(shared.start);
     let block = BlockNumber(traffic.rng.random_range(shared.start.0..=newest.0));
+    if block > shared.start
+        && traffic.rng.random_ratio(1, 4)
+        && let Ok(header) = probe.header(block).await
+    {
+        probe.witness(block, header.parent, traffic.reads(12, &header.trees)).await;
+    }
     if probe.read_old_block(block, &mut traffic).await.is_ok()
         && traffic.rng.random_ratio(1, 3)
         && let Ok(pin) = probe.fork(Some(block)).await

@@ -5,6 +5,7 @@ mod executor;
 mod fork;
 mod proposals;
 mod replayable;
+mod witnesses;
 
 pub use executor::RecordedView;
 pub use fork::RecordedFork;

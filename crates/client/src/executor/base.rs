@@ -7,7 +7,7 @@
 use super::{cache::Cache, index::Key, items::Items};
 use crate::Client;
 use forkwood_trees::{
-    Answer, Code, Error, Field, Header, Op, Parent, Read, Result, TreeId, TreeKind, Values,
+    Answer, Code, Error, Field, Genesis, Header, Op, Parent, Read, Result, TreeId, TreeKind, Values,
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -37,9 +37,15 @@ pub struct Fetches {
 pub(super) struct BaseReader {
     pub header: Header,
     pub cached_keys: usize,
-    pub client: Client,
+    source: Source,
     state: Mutex<State>,
     room_in_flight: Semaphore,
+}
+
+pub(super) enum Source {
+    Servers(Client),
+    /// A verifying view reads only its witness, which is of these trees.
+    Witness(Genesis),
 }
 
 struct State {
@@ -105,22 +111,39 @@ impl Drop for Unanswered {
 
 impl BaseReader {
     pub fn new(client: Client, header: Header, parent: Parent, cached_keys: usize) -> Arc<Self> {
+        Self::of(Source::Servers(client), header, parent, cached_keys)
+    }
+
+    pub fn of(source: Source, header: Header, parent: Parent, cached_keys: usize) -> Arc<Self> {
         let cache = Cache::new(cached_keys);
         let parent = Arc::new(SetOnce::new_with(Some(Some(parent))));
         let state =
             Mutex::new(State { parent, cache, gathering: None, fetches: Fetches::default() });
         let room_in_flight = Semaphore::new(BATCHES_IN_FLIGHT);
-        Arc::new(Self { header, cached_keys, client, state, room_in_flight })
+        Arc::new(Self { header, cached_keys, source, state, room_in_flight })
+    }
+
+    pub fn client(&self) -> &Client {
+        let Source::Servers(client) = &self.source else { unreachable!("a witness has no misses") };
+        client
+    }
+
+    #[inline]
+    fn genesis(&self) -> &Genesis {
+        match &self.source {
+            Source::Servers(client) => client.genesis(),
+            Source::Witness(genesis) => genesis,
+        }
     }
 
     #[inline]
     pub fn kind(&self, tree: TreeId) -> Result<TreeKind> {
-        Ok(self.client.genesis().tree(tree)?.kind)
+        Ok(self.genesis().tree(tree)?.kind)
     }
 
     #[inline]
     pub fn check_kind(&self, tree: TreeId, kinds: &[TreeKind]) -> Result<()> {
-        let spec = self.client.genesis().tree(tree)?;
+        let spec = self.genesis().tree(tree)?;
         if kinds.contains(&spec.kind) {
             return Ok(());
         }
@@ -241,7 +264,7 @@ impl BaseReader {
     async fn fetch_at(&self, parent: Parent, keys: &[Key]) -> Result<Vec<Option<Field>>> {
         let lists = lists_of(keys);
         self.count_round_trip(keys.len());
-        let answers = self.client.read_at(parent, lists.iter().map(read_of).collect()).await;
+        let answers = self.client().read_at(parent, lists.iter().map(read_of).collect()).await;
         let cached = lists.iter().zip(answers).map(|((tree, keys), answer)| {
             self.remember(parent, *tree, keys, answer?).map(Answer::Values)
         });

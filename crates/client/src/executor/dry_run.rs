@@ -19,6 +19,9 @@ impl ExecutorView {
         transactions: &'a [T],
         execute: impl Fn(Self, &'a T) -> F,
     ) -> Result<()> {
+        if self.as_verifying().is_some() {
+            return self.check_sound();
+        }
         let (base, mut room) = (&self.0.base, self.0.base.cached_keys);
         for _ in 0..MAX_DRY_PASSES {
             self.check_sound()?;

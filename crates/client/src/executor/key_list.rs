@@ -67,7 +67,7 @@ impl BaseReader {
     fn announce(&self, list: &KeyList) {
         let Some(parent) = self.parent_now().filter(|_| !list.0.is_empty()) else { return };
         for (ops, weight) in cut_into_requests(reads_of(&list.0, listed).map(Op::Read).collect()) {
-            let client = self.client.clone();
+            let client = self.client().clone();
             tokio::spawn(async move {
                 let request = wire::encode_reads(parent, &ops, weight.request_bytes);
                 let send = |turn: Turn| {
@@ -83,7 +83,7 @@ impl BaseReader {
         let (mut lists, mut room) = (Vec::new(), self.cached_keys);
         for (tree, keys) in list.0.iter().take(MAX_LISTS) {
             let count = keys.len().min(room).min(KEYS_PER_READ);
-            let is_indexed = self.client.genesis().tree(*tree).is_ok_and(|t| t.kind.is_indexed());
+            let is_indexed = self.client().genesis().tree(*tree).is_ok_and(|t| t.kind.is_indexed());
             if is_indexed && count > 0 {
                 room -= count;
                 let keys = if count < keys.len() { keys[..count].into() } else { keys.clone() };
@@ -112,7 +112,7 @@ impl BaseReader {
         self.count_round_trip(0);
         let answers = match writer.is_open() {
             true => writer.ask(reads.map(Op::Read).collect(), (0..lists.len()).collect()).await,
-            false => self.client.read_for(Purpose::Fork, parent, reads.collect()).await,
+            false => self.client().read_for(Purpose::Fork, parent, reads.collect()).await,
         };
         let mut answers = answers.into_iter();
         lists.retain(|(tree, keys)| {

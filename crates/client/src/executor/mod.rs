@@ -14,6 +14,7 @@ mod known;
 mod overlay;
 mod proposals;
 mod submit;
+mod verifying;
 mod writer;
 
 pub use base::Fetches;
@@ -26,6 +27,7 @@ use forkwood_trees::{
     Answer, AttemptId, BlockNumber, ChainVersion, Code, ExpectedRoots, Field, Header, Item, Op,
     Proposal, Read, Result, TreeId, TreeKind, TreeState,
 };
+use forkwood_witness::PartialState;
 use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use index::{Key, KeySet};
 use items::Written;
@@ -33,6 +35,7 @@ use overlay::Overlay;
 use parking_lot::Mutex;
 use std::{future::ready, sync::Arc, time::Duration};
 use submit::misfit;
+use verifying::Verifying;
 use writer::Writer;
 
 /// How much an [`ExecutorView`] caches, and how it batches its writes.
@@ -91,6 +94,7 @@ enum Mode {
     },
     /// A pass of a dry run, with the keys that it lacked.
     Dry(Mutex<KeySet>),
+    Verifying(Verifying),
 }
 
 impl ExecutorView {
@@ -180,6 +184,9 @@ impl ExecutorView {
         self.check_sound()?;
         let base = &self.0.base;
         base.check_kind(tree, &[TreeKind::IndexedSet, TreeKind::IndexedMap])?;
+        if let Some(verifying) = self.as_verifying() {
+            return verifying.call(|state| state.get(tree, key)).map(Got::Here);
+        }
         let key = Key::new(tree, key);
         let mut local = self.0.local.lock();
         Ok(match (local.overlay.get(&key), &self.0.mode) {
@@ -200,6 +207,7 @@ impl ExecutorView {
                     Got::Later(base.miss(key, &writer.runtime, &|| writer.stand_by()).boxed())
                 }
             },
+            (_, Mode::Verifying(_)) => unreachable!("its witness has answered"),
             (None, Mode::Dry(missed)) => Got::Here(base.peek(&key).unwrap_or_else(|| {
                 missed.lock().add(key);
                 None
@@ -235,17 +243,17 @@ impl ExecutorView {
     /// Saves the view's state, and gives the number of open checkpoints. Writes that a checkpoint
     /// could revert stay in the client until a call needs them on the server.
     pub fn checkpoint(&self) -> Result<u32> {
-        self.change(|overlay| Ok(overlay.checkpoint()))
+        self.change(|overlay| Ok(overlay.checkpoint()), |state| Ok(state.checkpoint()))
     }
 
     /// Ends the newest checkpoint and undoes the writes since. Gives the number still open.
     pub fn revert(&self) -> Result<u32> {
-        self.change(Overlay::revert)
+        self.change(Overlay::revert, PartialState::revert)
     }
 
     /// Ends the newest checkpoint and keeps the writes since. Gives the number still open.
     pub fn keep(&self) -> Result<u32> {
-        self.change(Overlay::keep)
+        self.change(Overlay::keep, PartialState::keep)
     }
 
     /// The roots with every write so far, those under open checkpoints too.
@@ -311,7 +319,7 @@ impl ExecutorView {
     pub fn rebuilds(&self) -> u64 {
         match &self.0.mode {
             Mode::Real { writer, .. } => writer.rebuilds(),
-            Mode::Dry(_) => 0,
+            Mode::Dry(_) | Mode::Verifying(_) => 0,
         }
     }
 
@@ -325,6 +333,7 @@ impl ExecutorView {
                 writer.check_sound()
             }
             Mode::Dry(_) => Ok(()),
+            Mode::Verifying(verifying) => verifying.check_sound(),
         }
     }
 
@@ -339,14 +348,22 @@ impl ExecutorView {
             // Nothing in a dry run can read it.
             return Ok(());
         }
-        self.change(|overlay| {
+        let write = |overlay: &mut Overlay| {
             overlay.write(tree, item, kind.is_indexed());
             Ok(())
-        })
+        };
+        self.change(write, |state| state.write(tree, item))
     }
 
     #[inline]
-    fn change<T>(&self, change: impl FnOnce(&mut Overlay) -> Result<T>) -> Result<T> {
+    fn change<T>(
+        &self,
+        change: impl FnOnce(&mut Overlay) -> Result<T>,
+        on_witness: impl FnOnce(&mut PartialState) -> Result<T>,
+    ) -> Result<T> {
+        if let Some(verifying) = self.as_verifying() {
+            return verifying.call(on_witness);
+        }
         self.check_sound()?;
         let mut local = self.0.local.lock();
         self.check_not_frozen(&local)?;
@@ -365,7 +382,7 @@ impl ExecutorView {
     }
 
     fn expect_published(&self, writer: &Writer) {
-        if self.0.base.client.cluster.dialer.config.digests {
+        if self.0.base.client().cluster.dialer.config.digests {
             let mut local = self.0.local.lock();
             local.overlay.holds_items_back = true;
             writer.expect_published();
@@ -376,6 +393,9 @@ impl ExecutorView {
         match &self.0.mode {
             Mode::Real { writer, .. } => Ok(writer),
             Mode::Dry(_) => Err(Code::InvalidArgument.because("a dry run has no fork")),
+            Mode::Verifying(_) => {
+                Err(Code::InvalidArgument.because("a verifying view has no fork"))
+            }
         }
     }
 

@@ -24,6 +24,16 @@ impl ExecutorView {
     /// - A key that was found keeps its index, and a low leaf brings its content along.
     /// - The refusal of an insert with witnesses, or of a write to a set, is only that op's answer.
     pub fn submit(&self, ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send + use<> {
+        match self.as_verifying() {
+            Some(verifying) => std::future::ready(verifying.submit(&ops)).left_future(),
+            None => self.submit_to_fork(ops).right_future(),
+        }
+    }
+
+    fn submit_to_fork(
+        &self,
+        ops: Vec<Op>,
+    ) -> impl Future<Output = Vec<Result<Answer>>> + Send + use<> {
         let mut sources = Vec::with_capacity(ops.len());
         let ends_with_roots = matches!(ops.last(), Some(Op::Read(Read::Roots)));
         let mut local = self.0.local.lock();
@@ -110,7 +120,7 @@ impl ExecutorView {
     ) -> impl Future<Output = Result<TreeState>> + Send + use<> {
         let state = self.check_sound().and(self.0.base.kind(tree)).map(|_| {
             let known = self.0.local.lock().overlay.known.state(tree);
-            let Some(known) = known else {
+            let Some(known) = known.filter(|_| self.as_verifying().is_none()) else {
                 let of_tree = move |trees: Vec<TreeState>| trees.get(tree.at()).copied();
                 let asked = self.roots().map(move |trees| of_tree(trees?).ok_or_else(misfit));
                 return asked.right_future();

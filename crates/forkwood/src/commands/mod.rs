@@ -25,6 +25,7 @@ mod status;
 mod timings;
 pub mod upgrade;
 mod verify;
+mod witness;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -58,6 +59,9 @@ pub enum Command {
     /// Get or check a proof of membership or non-membership
     #[command(subcommand)]
     Proof(proof::Command),
+    /// Save a block's witness, or check one with no server
+    #[command(subcommand)]
+    Witness(witness::Command),
     /// List the live forks, and who pins which block
     Forks(forks::Args),
     /// Move the tip back to an earlier block
@@ -110,6 +114,7 @@ impl Command {
             Self::Changes(args) => args.run().await,
             Self::Leaf(args) => args.run().await,
             Self::Proof(command) => command.run().await,
+            Self::Witness(command) => command.run().await,
             Self::Forks(args) => args.run().await,
             Self::Rewind(args) => args.run().await,
             Self::Finalize(args) => args.run().await,

@@ -428,3 +428,23 @@ async fn reads_that_wait_for_a_frozen_server_and_fail_are_in_the_read_times() {
     assert!(report.forks_lost > 0, "the freeze missed the validator: {report}");
     assert!(report.read_ms.max >= 2000.0, "{report}");
 }
+
+#[test]
+fn verifying_validators_work_out_the_proposers_roots_from_its_witness() {
+    let shell = shell();
+    let verify = "--set execution=transfers --set verify=true";
+    for (settings, fetched, checked) in [
+        ("", 24, 24),
+        ("--set verify_share=0.5 --set unchecked_share=0.67", 12, 4),
+        ("--set ahead=2", 24, 24),
+    ] {
+        let report = shell.json(&format!("bench w.toml {CLUSTER} --json {verify} {settings}"));
+        assert_clean(&report);
+        let counts = ["fetched", "checked"].map(|key| report["witnesses"][key].as_u64().unwrap());
+        // A run that works ahead validates blocks beyond its last slot.
+        assert!(
+            counts == [fetched, checked] || settings.contains("ahead") && counts[1] > 0,
+            "{report}"
+        );
+    }
+}

@@ -42,3 +42,4 @@ mod survivors;
 mod timings_run;
 mod upgrade;
 mod volumes;
+mod witnesses;

@@ -34,5 +34,6 @@ mod spare_copies;
 mod standard_grpc;
 mod support;
 mod timing;
+mod verifying_view;
 mod view_edges;
 mod witnesses;

@@ -1,0 +1,54 @@
+//! `forkwood witness` saves a block's witness, and checks it with no server.
+
+use crate::support::{CLUSTER, Shell};
+use serde_json::{Value, json};
+
+fn commit(shell: &Shell, n: u64) -> Value {
+    let [key, other] = [n, n + 1000].map(|n| format!("{:#x}", 0x1000 + n));
+    let leaves =
+        json!({"notes": [key], "nullifiers": [key], "public_data": [["0x5", key], [other, key]]});
+    let script = [
+        json!({"op": "fork", "name": "f"}),
+        json!({"op": "write", "fork": "f", "leaves": leaves}),
+        json!({"op": "roots", "fork": "f"}),
+        json!({"op": "commit", "fork": "f"}),
+    ];
+    let script = script.map(|line| format!("{line}\n")).concat();
+    let answers = shell.ok_with(&format!("run {CLUSTER}"), script.as_bytes());
+    serde_json::from_str::<Value>(answers.lines().nth(2).unwrap()).unwrap()["trees"].take()
+}
+
+#[track_caller]
+fn assert_exits_1(shell: &Shell, line: &str, reason: &str) {
+    let output = shell.output(line, b"");
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains(reason), "`{line}`: {said}");
+    assert!(output.stdout.is_empty());
+}
+
+#[test]
+fn a_saved_witness_shows_its_roots_with_no_server_and_a_bad_one_exits_1() {
+    let shell = Shell::with_cluster("--voters 1 --profile aztec --leaves 5000");
+    let roots = [1, 2, 3].map(|n| commit(&shell, n));
+    shell.write("keys.json", r#"{"public_data": ["0x7", "0x77777"]}"#);
+    shell.ok(&format!("witness get {CLUSTER} --block 2 --to w"));
+    shell.ok(&format!("witness get {CLUSTER} --block 2 --keys keys.json --to more"));
+    shell.ok(&format!("witness check w {CLUSTER} --block 2"));
+    assert_exits_1(&shell, &format!("witness check w {CLUSTER} --block 3"), "other roots");
+    assert_exits_1(&shell, &format!("witness get {CLUSTER} --block 0 --to none"), "no parent");
+    assert!(!shell.path("none").exists());
+    shell.ok("cluster down --dir c");
+
+    let [checked, more] =
+        ["w", "more"].map(|file| shell.json(&format!("witness check {file} --json")));
+    assert_eq!([&checked["before"], &checked["after"]], [&roots[0], &roots[1]]);
+    assert_eq!((&checked["items"], &more["after"]), (&4.into(), &roots[1]));
+    assert!(more["leaves"].as_u64() > checked["leaves"].as_u64());
+    assert!(shell.ok("witness check w --profile aztec").starts_with("Valid"));
+    assert_exits_1(&shell, "witness check w --profile ledgerline", "other trees");
+    let mut bytes = std::fs::read(shell.path("w")).unwrap();
+    bytes[700] ^= 1;
+    shell.write("w", bytes);
+    assert_exits_1(&shell, "witness check w --json", "checksum");
+    assert_exits_1(&shell, "witness check keys.json", "not a witness");
+}
