@@ -70,6 +70,6 @@ impl Limit {
 
     /// Whether it means anything to a server that only holds.
     pub fn binds_holders(self) -> bool {
-        matches!(self, Self::ResidentBytes | Self::ScrubBytesPerS)
+        self == Self::ScrubBytesPerS
     }
 }

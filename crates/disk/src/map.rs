@@ -38,7 +38,10 @@ const PRESSED_TRUST_S: u32 = 2;
 const PRESSED_FOR_S: u32 = 10;
 /// From this many cold pages a second on, one that nobody uses may be evicted within any time of
 /// trust. The kernel's word is then kept only for the page that is about to be used.
-const CHURNING_PAGES_PER_S: u32 = 4096;
+/// A small machine meets fewer, and has a small page cache.
+static CHURNING_PAGES_PER_S: LazyLock<u32> = LazyLock::new(|| {
+    512 * std::thread::available_parallelism().map_or(1, usize::from).min(8) as u32
+});
 
 static PRESSED_UNTIL_S: AtomicU32 = AtomicU32::new(0);
 static CHURNING_UNTIL_S: AtomicU32 = AtomicU32::new(0);
@@ -241,12 +244,12 @@ pub(crate) fn note_cold_page() {
         PRESSED_UNTIL_S.store(until_s, Relaxed);
         COLD_PAGES_THIS_S.0.store(0, Relaxed);
     }
-    if COLD_PAGES_THIS_S.0.fetch_add(1, Relaxed) == CHURNING_PAGES_PER_S {
+    if COLD_PAGES_THIS_S.0.fetch_add(1, Relaxed) == *CHURNING_PAGES_PER_S {
         CHURNING_UNTIL_S.store(until_s, Relaxed);
     }
 }
 
-/// Whether this process has lately met thousands of cold pages a second.
+/// Whether this process has lately met hundreds of cold pages a second for each core.
 #[inline]
 pub fn is_churning() -> bool {
     let until_s = CHURNING_UNTIL_S.load(Relaxed);

@@ -194,13 +194,24 @@ impl ServerConfig {
         Sizes::new(&self.limits, self.memory_bytes(), open_files())
     }
 
+    /// What the store may lock, and what it may keep of the pages that it reads past the page cache.
+    fn memory_for_cold_reads(&self) -> (u64, u64) {
+        if self.member().is_ok_and(|member| member.role == Role::Holder) {
+            // It has no forks to leave room for. The rest is for key filters, folds and fetches.
+            let memory_bytes = self.memory_bytes();
+            return (memory_bytes / 16 * 9, (memory_bytes / 64).min(MAX_DIRECT_READ_BYTES));
+        }
+        let resident_bytes = self.sizes().resident_bytes;
+        let direct_read_bytes = (resident_bytes / 8).min(MAX_DIRECT_READ_BYTES);
+        (resident_bytes - direct_read_bytes, direct_read_bytes)
+    }
+
     pub fn store_options(&self) -> Options {
         let limits = &self.limits;
         let default = Options::for_memory(self.memory_bytes());
-        let resident_bytes = self.sizes().resident_bytes;
-        let direct_read_bytes = (resident_bytes / 8).min(MAX_DIRECT_READ_BYTES);
+        let (resident_bytes, direct_read_bytes) = self.memory_for_cold_reads();
         Options {
-            disk: self.disk.clone().with_resident_bytes(resident_bytes - direct_read_bytes),
+            disk: self.disk.clone().with_resident_bytes(resident_bytes),
             direct_read_bytes,
             page_cache_bytes: limits.page_cache_bytes,
             lease: duration(limits.lease_ms, default.lease),
@@ -278,4 +289,16 @@ fn a_size_that_leaves_no_memory_is_named() {
             assert_eq!(config.validate().unwrap_err().key, format!("limits.{size}_bytes"));
         }
     }
+}
+
+#[test]
+fn a_small_holder_locks_its_indexes_and_reads_directly_where_a_fork_server_does_neither() {
+    let options = |role| {
+        let member = Member { id: ServerId(1), address: "127.0.0.1:1".into(), role };
+        let mut config = ServerConfig::new("test".into(), member.id, "data".into(), vec![member]);
+        config.limits.memory_bytes = Some(4 << 30);
+        let options = config.store_options();
+        (options.disk.resident_bytes() >> 20, options.direct_read_bytes >> 20)
+    };
+    assert_eq!([Role::Holder, Role::Follower].map(options), [(2304, 64), (0, 0)]);
 }
