@@ -60,6 +60,14 @@ async fn followers_that_hold_no_part_break_no_promise() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn limits_that_change_under_load_break_no_promise() -> Result<()> {
+    let rig = Rig::new(LocalOptions { holders: 3, history_blocks: 3, ..seeded(20_000) }).await?;
+    let load = rig.usual_load();
+    rig.inflict(&[Fault::SetLimits], 6).await?;
+    rig.finish(load).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn servers_that_the_floor_passes_break_no_promise() -> Result<()> {
     pass_servers_over(LocalOptions { holders: 6, ..seeded(20_000) }).await
 }
