@@ -62,11 +62,13 @@ test('every metric that is named exists', async () => {
     ...(await scrape(leader)),
     ...(await scrapeAt(`http://${holder?.monitor}`)),
   ]);
+  // It is there only while a backup follows, which `cli::followed_backup` checks.
+  const exists = (name: string) => exported.has(name) || name === 'forkwood_backup_lag_seconds';
   for (const file of ['dashboard.json', 'alerts.yml', 'alerts.test.yml']) {
     const named = (await readFile(join(DEPLOY, file), 'utf8')).match(/forkwood_\w+/g) ?? [];
     assert.ok(named.length > 10, file);
     assert.deepEqual(
-      named.filter((name) => !exported.has(name)),
+      named.filter((name) => !exists(name)),
       [],
       file,
     );
