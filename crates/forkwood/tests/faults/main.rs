@@ -2,6 +2,7 @@
 //! and checking all that its clients saw against the guarantees.
 
 mod archives;
+mod backups;
 mod bad_disks;
 mod disk_faults;
 mod flipped_bits;

@@ -4,6 +4,8 @@
 pub(crate) mod board;
 pub(crate) mod reading;
 mod segments;
+#[cfg(test)]
+mod tests;
 mod writing;
 
 pub use board::{Note, Notice, Stage};
@@ -27,7 +29,7 @@ pub enum BackupRequest {
     HoldLog,
     /// The backup of this name has all that was acknowledged until `lag` ago: `()`.
     Lag { name: String, lag: Duration },
-    /// Replaces one writer's note, and gives those of all writers of that name: `Vec<Notice>`.
+    /// Replaces one writer's note: `Vec<Notice>`, which has the first's, or for the first all.
     Post { name: String, note: Note },
 }
 

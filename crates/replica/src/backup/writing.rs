@@ -11,7 +11,7 @@ use std::{
 };
 
 /// A segment is read whole.
-const SEGMENT_BYTES: u64 = 32 << 20;
+const SEGMENT_BYTES: u64 = if cfg!(test) { 200 } else { 32 << 20 };
 
 /// The only writer of one backup's log. Every call blocks.
 pub struct BackupLog {
@@ -26,7 +26,7 @@ pub struct BackupLog {
 
 impl BackupLog {
     /// Begins or goes on with the log of the backup in `dir`, whose store has this `stamp`.
-    pub fn open(dir: &Path, stamp: &[u8], cluster: &str) -> Result<Self> {
+    pub fn open(disk: Disk, dir: &Path, stamp: &[u8], cluster: &str) -> Result<Self> {
         let refusal = |why: &str| Code::InvalidArgument.because(format!("{} {why}", dir.display()));
         let position = (!stamp.is_empty()).then(|| Position::from_stamp(stamp)).transpose()?;
         let position = position.ok_or_else(|| refusal("holds a store that is no backup"))?;
@@ -36,7 +36,6 @@ impl BackupLog {
         if position.registry.renumbered.is_some() {
             return Err(refusal("was restored, and has left the cluster's chain"));
         }
-        let disk = Disk::default();
         disk.create_dir(&dir.join(LOG))?;
         let _lock = File::open(dir.join(LOG))?;
         _lock.try_lock().map_err(|_| refusal("is being followed by another command"))?;

@@ -197,7 +197,7 @@ impl Survivors {
         }
         replay.apply_all(&self.in_doubt).await?;
         let Position { last, map, registry, .. } = replay.position;
-        if let Some(mut newest) = self.newest {
+        if let Some(mut newest) = self.newest.filter(|newest| newest.last != last) {
             // Whoever was revoked later, or was made a server later, must be refused all the same.
             (newest.last, newest.map, newest.registry.renumbered) =
                 (last, map, registry.renumbered);

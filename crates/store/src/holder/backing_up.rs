@@ -3,7 +3,7 @@
 //! No floor waits for it. So it pins the window's oldest block on its donor, follows up to there, and
 //! moves the pin on, for as long as it fetches.
 
-use super::{Condition, Holder};
+use super::{Condition, EXTENTS_AT_ONCE, Holder};
 use crate::base::Floor;
 use crate::options::Options;
 use crate::peers::copy::CopyRequest;
@@ -19,8 +19,6 @@ use tokio::sync::watch;
 
 /// How often the pin moves on. Each time costs a fold, and until then the donor keeps the layers.
 const FOLLOW_PERIOD: Duration = Duration::from_secs(5);
-/// A small extent has too few stripes for all cores.
-const EXTENTS_AT_ONCE: usize = 4;
 /// A pass after the first takes only extents that have begun since, or whose layers were lost.
 const MOST_PASSES: usize = 32;
 const PASS_PAUSE: Duration = Duration::from_millis(200);

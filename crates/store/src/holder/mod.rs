@@ -37,6 +37,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+/// What a backup or a restore fetches together, since a small extent has too few stripes for all cores.
+const EXTENTS_AT_ONCE: usize = 4;
+
 /// An open holder. Clones share it, and it closes with the last of them. Async calls need a tokio
 /// runtime. After an error, a crash or a dropped future, any call may be repeated.
 #[derive(Clone)]

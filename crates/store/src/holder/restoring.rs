@@ -1,7 +1,7 @@
 //! Holders in a restore: filled from a store, read by one, or kept for a new cluster.
 
 use super::copies::ExtentCopy;
-use super::{Condition, Holder};
+use super::{Condition, EXTENTS_AT_ONCE, Holder};
 use crate::base::Floor;
 use crate::base::manifest::StateDigest;
 use crate::command::{Command, NoPeers, Setting};
@@ -13,7 +13,8 @@ use bytes::Bytes;
 use forkwood_trees::{
     AttemptId, BlockNumber, Code, ExtentId, ExtentLevel, Result, ServerId, TreeId,
 };
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, TryFutureExt};
+use futures::stream::{self, TryStreamExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
@@ -41,11 +42,13 @@ impl Holder {
     /// Gives the holder in `dir`, which is made if need be, these `extents` of the first of some open
     /// `stores`, such as a backup. The others give the parts that it lacks. Returns the extents'
     /// block, which is the oldest of that store's window. It resumes if it was cut short.
+    /// `progress` is called for each extent.
     pub async fn restore(
         dir: &Path,
         (level, extents): (ExtentLevel, &BTreeSet<ExtentId>),
         stores: &[Store],
         options: &Options,
+        progress: &(dyn Fn() + Sync),
     ) -> Result<BlockNumber> {
         let none = || Code::InvalidArgument.because("there is no store to restore from");
         let from = stores.first().ok_or_else(none)?;
@@ -59,9 +62,12 @@ impl Holder {
         // No slice can end before the block that the store's top is of.
         let floor = Floor { fold_to: block, drop_to: from.inner.storage.base.top_written_to() };
         holder.follow(floor).await?;
-        for &extent in extents {
-            holder.take(extent, floor, (0..stores.len() as u64).map(ServerId).collect()).await?;
-        }
+        let take = |extent| {
+            let donors = (0..stores.len() as u64).map(ServerId).collect();
+            holder.take(extent, floor, donors).map_ok(|()| progress())
+        };
+        let all = stream::iter(extents.iter().copied().map(Ok));
+        all.try_for_each_concurrent(EXTENTS_AT_ONCE, take).await?;
         holder.follow(floor).await?;
         let mut all = holder.extents().into_iter();
         match all.find(|it| (&it.condition, it.block) != (&Condition::Serving, block)) {

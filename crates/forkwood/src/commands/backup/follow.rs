@@ -5,6 +5,7 @@ use super::servers::{REPORT_PERIOD, ask_voter, check_is_of_this_release, tell_vo
 use crate::{output, shares::Manifest, signals, stopped::reading};
 use anyhow::{Context, Result, bail, ensure};
 use forkwood_client::Client;
+use forkwood_disk::Disk;
 use forkwood_replica::backup::{BackupLog, BackupRequest, Batch};
 use forkwood_store::Store;
 use forkwood_trees::{Code, Error};
@@ -42,7 +43,7 @@ pub async fn follow(client: &Client, dir: &Path, name: &str) -> Result<()> {
     for (_, status) in client.status().await {
         status.iter().try_for_each(|status| check_is_of_this_release(&status.version))?;
     }
-    let log = BackupLog::open(dir, &stamp, &client.cluster_name().await?)?;
+    let log = BackupLog::open(Disk::default(), dir, &stamp, &client.cluster_name().await?)?;
     if let Some(manifest) = &manifest {
         board::say_is_complete(client, name, manifest).await;
     }

@@ -7,6 +7,7 @@ use forkwood_control::FirstHolders;
 use forkwood_server::{Role, ServerConfig};
 use forkwood_store::{EXTENTS, Holder, Options};
 use forkwood_trees::ServerId;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 pub struct Target {
@@ -56,16 +57,20 @@ impl Target {
 
     /// Restores what the first map deals to this holder, and returns how many extents that is.
     pub async fn restore_share(&self, donors: &Donors) -> Result<usize> {
-        let (from, _busy) = (donors.furthest(), progress::spinner("Restoring extents"));
+        let from = donors.furthest();
         let extent_level =
             if donors.is_on_holders { donors.level } else { self.first.extent_level };
         let (first, oldest) =
             (FirstHolders { extent_level, ..self.first.clone() }, from.chain().oldest);
         let sizes = Vec::from_iter(oldest.trees.iter().map(|tree| tree.size));
         let map = first.map(from.genesis(), oldest.number, &sizes)?;
-        let share = self.holder().into_iter().flat_map(|(_, id)| map.extents_of(id)).collect();
+        let share: BTreeSet<_> =
+            self.holder().into_iter().flat_map(|(_, id)| map.extents_of(id)).collect();
         let (dir, options) = (self.dir.join(EXTENTS), self.holder_options());
-        let restored = Holder::restore(&dir, (extent_level, &share), &donors.stores, &options);
+        let bar = progress::bar("Restoring extents", share.len() as u64);
+        let count = || bar.inc(1);
+        let restored =
+            Holder::restore(&dir, (extent_level, &share), &donors.stores, &options, &count);
         restored.await.map(|_| share.len()).map_err(|error| donors.explain(error))
     }
 

@@ -205,7 +205,8 @@ async fn holders_and_a_fork_server_are_restored_from_one_whole_store() {
         site.fleet.mount(id, tempdir().unwrap());
         let share = site.all_extents().into_iter().skip(id as usize % 2).step_by(2).collect();
         let (dir, options) = (site.fleet.disks[&id].0.path(), site.fleet.options(id));
-        let block = Holder::restore(dir, (site.fleet.level, &share), &backup, &options).await;
+        let block =
+            Holder::restore(dir, (site.fleet.level, &share), &backup, &options, &|| ()).await;
         assert_eq!(block, Ok(site.fleet.floor.fold_to));
         assert!(site.fleet.disks[&id].1.used_bytes() < backup[0].stats().base_bytes * 3 / 4);
         site.fleet.start(id).await;
