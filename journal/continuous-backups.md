@@ -48,3 +48,19 @@ A store without leaves cannot fold, so it keeps a layer of each block. A whole o
 Having the new holders fold while the log is applied would need neither, but it would need the cluster running before it is founded.
 
 Each host applies the whole log, unless it is given a restored voter's data. That is the price of the small log.
+
+## What it costs
+
+The [figures](../docs/performance.md#backups) are from a busy machine. The roofline of both commands is hashing each leaf once, since no donor is trusted: about 3.8 µs of CPU a leaf there, against 107 bytes of disk.
+Twelve writers spend 76% of their CPU in the hash kernel, and about a tenth more in all than one writer. The servers' relaying adds a sixth. The log takes 1.54 MB a block, where the leaves alone are 1.536 MB.
+
+Applying the log runs at only nine times the chain's own speed, one block after another. So a day-old copy costs nearly three hours, and the age of the copy, not its size, sets the time of a restore.
+Hashing the next block while this one is linked and written would be the first thing to try.
+
+We tried to count missed slots beside twelve writers. Other work took the machine's load from 225 to over 450 during that run, and the control before it had barely kept the clock, so it shows nothing.
+
+## Wrong guesses
+
+- We expected the log's entries to need cutting into chunks, as layers do for a backup. A reply may have 255 MB, which is more than any entry.
+- We took a share's floor to be one block. A holder spools slices only for extents that have reached `drop_to`, so that must stay at the previous pin.
+- The log's directory was first `log/`. An operator may well have such a directory in a `data_dir`, which would then have passed for a backup.
