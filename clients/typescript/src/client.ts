@@ -24,6 +24,7 @@ import type { Link } from './transport/link.js';
 import { releasingLosers } from './transport/tries.js';
 import type { ChainSummary, ExpectedRoots, Header, Proposal } from './types.js';
 import type { View } from './view.js';
+import { toWire, type WitnessRequest, witnessCall } from './witness/fetch.js';
 
 export interface ForkOptions {
   /** Default: the tip, linearizably. */
@@ -68,7 +69,7 @@ export class Client implements AsyncDisposable {
     const settings = withDefaults(typeof config === 'string' ? await loadConfig(config) : config);
     const cluster = new Cluster(settings);
     try {
-      return new Client(cluster, new Genesis(await cluster.describe()));
+      return new Client(cluster, Genesis.described(await cluster.describe()));
     } catch (error) {
       cluster.close();
       throw error;
@@ -259,6 +260,26 @@ export class Client implements AsyncDisposable {
   /** The leaves that a block added or altered, or `block_pruned` once no server has its parent. */
   async changes(block: number): Promise<Changes> {
     return changes(this.#cluster, this.genesis, whole('block', block));
+  }
+
+  /** A block's witness with its writes, as a server gave it: **nothing is checked**. */
+  witness(request: WitnessRequest, given: { withoutWrites?: boolean } = {}): Promise<Buffer> {
+    return this.witnessIf(request, given, async (witness) => witness);
+  }
+
+  /** @internal */
+  async witnessIf<T>(
+    request: WitnessRequest,
+    given: { withoutWrites?: boolean },
+    check: (witness: Buffer) => Promise<T>,
+  ): Promise<T> {
+    const { withoutWrites = false } = options('`witness`', given, 'withoutWrites');
+    const wire = toWire(this.genesis, request, withoutWrites);
+    const routing = { toValidators: true, server: wholeOrUnset('server', request.server) };
+    const call = await witnessCall(wire, check);
+    return wire.proposal
+      ? this.#proposals.onReaderOrArchive(wire.proposal, call, routing)
+      : this.#cluster.onFirst(call, { ...routing, block: wire.block });
   }
 
   /**

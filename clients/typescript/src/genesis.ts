@@ -13,12 +13,17 @@ export class Genesis {
   readonly trees: readonly Tree[];
 
   /** @internal */
-  constructor({ trees, genesisToml }: proto.Description) {
+  constructor(trees: readonly Tree[]) {
+    this.trees = trees;
+  }
+
+  /** @internal */
+  static described({ trees, genesisToml }: proto.Description): Genesis {
     const specs = parse(genesisToml, { integersAsBigInt: true }).trees as Record<
       string,
       bigint | undefined
     >[];
-    this.trees = trees.map(({ name, kind, height }, id) => {
+    const described = trees.map(({ name, kind, height }, id) => {
       const { node_separator: nodeSeparator, leaf_separator: leafSeparator } = specs[id] ?? {};
       return {
         name,
@@ -28,6 +33,7 @@ export class Genesis {
         ...(leafSeparator !== undefined && { leafSeparator }),
       };
     });
+    return new Genesis(described);
   }
 
   tree(name: string): Tree {
@@ -52,20 +58,26 @@ export class Genesis {
   }
 
   /** @internal */
+  inOrder(given: Roots): proto.TreeState[] {
+    const { roots } = this.commitContent(undefined, given);
+    if (roots.length !== this.trees.length) throw invalid('the state of every tree is needed');
+    return roots.toSorted((a, b) => a.tree - b.tree).map(({ root, size = 0 }) => ({ root, size }));
+  }
+
+  /** @internal */
   header(header: proto.Header): Header {
     return { ...header, metadata: Buffer.from(header.metadata), trees: this.roots(header.trees) };
   }
 
   /** @internal */
   headerToWire(header: Header): proto.Header {
-    const { metadata, roots } = this.commitContent(header?.metadata, header?.trees);
-    if (roots.length !== this.trees.length) throw invalid('a header has the state of every tree');
-    const states = roots.toSorted((a, b) => a.tree - b.tree);
+    const { metadata } = this.commitContent(header?.metadata);
+    const trees = this.inOrder(header?.trees);
     return {
       number: whole('number', header.number),
       parent: header.parent,
       height: header.height,
-      trees: states.map(({ root, size = 0 }) => ({ root, size })),
+      trees,
       metadata,
     };
   }

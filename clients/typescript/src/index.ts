@@ -13,3 +13,7 @@ export type { Genesis } from './genesis.js';
 export type { Snapshot } from './snapshot.js';
 export type * from './types.js';
 export type { View } from './view.js';
+export type { WitnessRequest } from './witness/fetch.js';
+export { Replay, type WrittenStep } from './witness/replay.js';
+export type { Trusted } from './witness/trusted.js';
+export { VerifyingView } from './witness/verifying-view.js';

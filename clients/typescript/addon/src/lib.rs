@@ -1,6 +1,9 @@
 //! The TypeScript client's addon. It only converts, and `../src/addon.ts` has its types.
 
-use napi::bindgen_prelude::{Buffer, Error, Result};
+mod convert;
+pub mod verifier;
+
+use napi::bindgen_prelude::{Buffer, Result};
 use napi_derive::napi;
 
 /// The sponge of two to five fields, laid end to end.
@@ -11,7 +14,7 @@ pub fn hash(fields: &[u8]) -> Result<Buffer> {
         (&[a, b, c], []) => forkwood_hash::hash(&[a, b, c]),
         (&[a, b, c, d], []) => forkwood_hash::hash(&[a, b, c, d]),
         (&[a, b, c, d, e], []) => forkwood_hash::hash(&[a, b, c, d, e]),
-        _ => return Err(Error::from_reason("a hash takes two to five fields of 32 bytes")),
+        _ => return Err(convert::invalid("a hash takes two to five fields of 32 bytes")),
     };
     Ok(hash.to_vec().into())
 }

@@ -1,13 +1,18 @@
 // `forkwood/proofs` in Node.js, where the servers' own code hashes.
 
-import { findAddon } from '../addon.js';
+import { type Addon, loadAddon } from '../addon.js';
 import { toBigInt } from '../field.js';
 import { checksWith } from './checks.js';
 import { hash } from './poseidon2.js';
 
 export type { FieldLike, Proof, TreeSpec } from './checks.js';
 
-const addon = findAddon();
+let addon: Addon | undefined;
+try {
+  addon = loadAddon();
+} catch {
+  // The package was packed on another kind of machine, and the checks are only slower.
+}
 const packed = (inputs: readonly bigint[]) =>
   Buffer.from(inputs.map((input) => input.toString(16).padStart(64, '0')).join(''), 'hex');
 

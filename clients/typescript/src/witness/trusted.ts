@@ -1,0 +1,31 @@
+// What a witness is checked against.
+
+import { type Addon, loadAddon, rethrow } from '../addon.js';
+import { Genesis } from '../genesis.js';
+import { invalid, list, options } from '../input.js';
+import type { Roots, Tree } from '../types.js';
+
+/** Both must come from a source that you trust, since every answer follows from them. */
+export interface Trusted {
+  /** In their order, as `client.genesis.trees` gives them. */
+  trees: readonly Tree[];
+  /** The roots and sizes of the block's parent. */
+  parent: Roots;
+}
+
+/** @internal Has the addon check a witness in one of its two ways. */
+export async function check<Way extends 'verify' | 'replay'>(
+  way: Way,
+  witness: Uint8Array,
+  trusted: Trusted,
+): Promise<[Genesis, Awaited<ReturnType<Addon[Way]>>]> {
+  const { trees, parent } = options('what is trusted', trusted, 'trees', 'parent');
+  if (!(witness instanceof Uint8Array)) throw invalid('a witness must be a buffer');
+  const genesis = new Genesis(list('`trees`', trees));
+  try {
+    const checked = await loadAddon()[way](witness, trees, genesis.inOrder(parent));
+    return [genesis, checked as Awaited<ReturnType<Addon[Way]>>];
+  } catch (error) {
+    rethrow(error);
+  }
+}
