@@ -27,6 +27,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [folded-key-index](folded-key-index.md), [window-key-index](window-key-index.md) | How to find a low leaf in the base, and in 256 layers |
 | | [chain-archive](chain-archive.md) | Where headers and verdicts are kept for good |
 | Replication | [delivering-blocks](delivering-blocks.md) | How a block's hashes reach every server |
+| | [mirrors](mirrors.md) | How another company runs a fork server, with no trust either way |
 | | [catching-up](catching-up.md) | When a restarted voter may vote |
 | | [lost-voters](lost-voters.md) | How a sound majority goes on without the voters that it waits for |
 | | [earlier-voters](earlier-voters.md) | How no minority can lead a second chain |

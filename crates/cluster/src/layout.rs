@@ -199,6 +199,7 @@ impl Layout {
         adjust: impl FnOnce(&mut ServerConfig) -> Result<()>,
     ) -> Result<Member> {
         let (id, mut config) = (self.next_id()?, self.template(role)?);
+        ensure!(config.mirror.is_none(), "{} is a mirror's, not a cluster's", self.dir.display());
         let member = Member { id, address, role };
         if role == Role::Holder {
             // The last holder's config lacks the voters that have been issued since.
@@ -256,7 +257,8 @@ impl Layout {
         for id in self.server_ids()? {
             let config = self.server_config(id)?;
             let member = config.member()?;
-            servers.extend((member.role == Role::Voter).then(|| member.address.clone()));
+            let is_a_seed = member.role == Role::Voter || config.mirror.is_some();
+            servers.extend(is_a_seed.then(|| member.address.clone()));
             cluster = Some(config.cluster);
         }
         let tls = self.authority()?.issue(out, name, role, &[], days)?;
@@ -284,7 +286,11 @@ impl Layout {
     }
 
     /// The directory is made aside, since every `node-K/` counts as a server's.
-    fn write_server(&self, authority: &Authority, mut config: ServerConfig) -> Result<()> {
+    pub(crate) fn write_server(
+        &self,
+        authority: &Authority,
+        mut config: ServerConfig,
+    ) -> Result<()> {
         write(&self.dir.join(LAST_ID_FILE), &format!("{}\n", config.id.0.max(self.last_id()?)))?;
         let scratch = Scratch::new(&self.dir, "server")?;
         let post = Post::of(&config)?;

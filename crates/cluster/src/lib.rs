@@ -4,6 +4,7 @@ mod authority;
 mod dealing;
 pub mod layout;
 pub mod local;
+mod mirror;
 mod seeding;
 
 pub use authority::{Authority, DEFAULT_DAYS};

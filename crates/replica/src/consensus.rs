@@ -125,11 +125,15 @@ pub fn submission(entry: &Entry) -> Option<&Submission> {
 
 /// Empties the steps of a commit. One that is refused has the same effect without them.
 pub fn drop_steps(entry: &mut Entry) {
-    if let EntryPayload::Normal(Submission { action: Action::Chain(command), .. }) =
-        &mut entry.payload
-        && let Some(candidate) = command.candidate_mut()
-    {
+    if let Some(candidate) = candidate_mut(entry) {
         candidate.steps = Bytes::new();
+    }
+}
+
+pub fn candidate_mut(entry: &mut Entry) -> Option<&mut Candidate> {
+    match &mut entry.payload {
+        EntryPayload::Normal(Submission { action: Action::Chain(it), .. }) => it.candidate_mut(),
+        _ => None,
     }
 }
 

@@ -82,6 +82,9 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
             }
             continue;
         }
+        if has_store && node.config.store.mirror {
+            return node.halt(no_second_copy(cause(need.as_ref())));
+        }
         if has_store && last_failure.is_none() {
             tracing::warn!(
                 why = cause(need.as_ref()),
@@ -118,6 +121,15 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
             }
         }
     }
+}
+
+/// A copy takes its roots on the donor's word. So a cluster that could make a mirror copy again could
+/// make it accept any state.
+fn no_second_copy(why: &str) -> Error {
+    Code::Corrupt.because(format!(
+        "this mirror cannot go on from the blocks that it has proved: {why}; to start from the \
+         cluster's present state, which it then takes on trust, empty its data directory"
+    ))
 }
 
 /// Why a server that has a store gives it up.
@@ -160,6 +172,9 @@ impl Copier {
                 if self.shut != Shut::Damaged {
                     return opened;
                 }
+            }
+            if config.store.mirror {
+                return Err(CopyError::Misfit(no_second_copy("its store is damaged")));
             }
         }
         let least_applied = node.applier.applied().max(1) + u64::from(must_be_ahead);
@@ -257,6 +272,9 @@ fn is_voter(node: &Node, id: ServerId) -> bool {
 /// Keeps asking the voters to keep their logs. Without this, a copy that took longer than the log
 /// lasts would be followed by another.
 async fn hold_logs<T>(node: &Node) -> T {
+    if node.config.store.mirror {
+        return std::future::pending().await;
+    }
     loop {
         // A voter that does not answer is not one to get entries from.
         let hold = |id| node.links.call::<()>(id, Lane::Control, &Request::HoldLog, PING_TIMEOUT);

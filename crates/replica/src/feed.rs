@@ -15,7 +15,7 @@ use std::{
 };
 
 /// A relay answers at least this often, with or without entries, and at least once in a lease.
-const POLL: Duration = Duration::from_millis(250);
+pub const POLL: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_millis(650);
 /// How long a follower waits for a silent voter whose log may reach back, before it copies the state.
 /// That ends its forks, and leaves a gap in an archive for good.
@@ -107,7 +107,11 @@ async fn take(node: &Arc<Host>, relay: ServerId, feed: Feed) -> bool {
     }
     let pulls = Pulls::new(&node.shared, Some(relay));
     for (at, entry) in entries.iter().enumerate() {
-        pulls.apply(entry, &entries[at + 1..]).await;
+        match node.config.store.mirror {
+            // With no layer from another, it hashes the block's steps, which must give its roots.
+            true => node.applier.apply(entry, &forkwood_store::NoPeers).await,
+            false => pulls.apply(entry, &entries[at + 1..]).await,
+        }
     }
     // A voter asks only for entries that are committed already, so a peer without them lags too.
     !entries.is_empty() || (feed.in_touch && node.me.role == Role::Follower)
@@ -121,8 +125,12 @@ pub async fn answer(node: &Host, from: u64) -> Result<Feed> {
         let news = recent.wait_for(|recent| recent.committed() > from);
         let _ = tokio::time::timeout(POLL.min(node.config.leader_lease), news).await;
     }
+    answer_at_once(node, from).await
+}
+
+pub async fn answer_at_once(node: &Host, from: u64) -> Result<Feed> {
     let (mut entries, committed) = {
-        let recent = recent.borrow();
+        let recent = node.applier.recent.borrow();
         (recent.message(from), recent.committed())
     };
     // A voter's `None` makes the asker give up its state, so only the log itself may say it.

@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! replica, lifecycle, service, backup_service, founding     the way in, and the answers to peers
+//! mirror                                    what a mirror may ask, and its own task
 //! admin, enlist, revoke, voter, submit, confirm, feed   what needs Raft
 //! copy, store_peers                         getting a store, and its way to the peers
 //! control, holder                           planning for the holders, and a server that is one
@@ -45,6 +46,7 @@ mod learning;
 mod lifecycle;
 mod load_reports;
 mod log;
+mod mirror;
 mod node;
 mod oversight;
 mod pace;

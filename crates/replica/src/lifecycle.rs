@@ -5,6 +5,7 @@ use crate::{
     enlist::{declare_archive, enlist, keep_archive_declared},
     feed, gossip,
     holder::Holding,
+    mirror,
     node::{Node, blocking},
     raft::Host,
     relay, reserve, revoke, scrub,
@@ -65,12 +66,16 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     node.spawn(copy::run(node.shared.clone(), shut));
     node.spawn(feed::run(node.clone()));
     node.spawn(confirm::run(node.clone()));
-    node.spawn(gossip::run(node.shared.clone()));
-    node.spawn(gossip::hail_lost_followers(node.shared.clone()));
     node.spawn(become_current(node.clone()));
-    node.spawn(keep_archive_declared(node.clone()));
     node.spawn(reserve::run(node.shared.clone()));
     node.spawn(watch_disk(node.shared.clone()));
+    if node.config.store.mirror {
+        node.spawn(mirror::follow_publications(node.clone()));
+        return Ok(None);
+    }
+    node.spawn(gossip::run(node.shared.clone()));
+    node.spawn(gossip::hail_lost_followers(node.shared.clone()));
+    node.spawn(keep_archive_declared(node.clone()));
     node.spawn(control::leading::run(node.clone()));
     node.spawn(control::obeying::run(node.shared.clone(), holder));
     Ok(holding)
@@ -105,11 +110,13 @@ async fn become_current(node: Arc<Host>) {
         node.applier.reach(1).await;
         stores.mark_unchanged();
         node.applier.reach(node.read_index.count().await).await;
-        revoke::reconcile(&node).await;
-        if !std::mem::replace(&mut listed, true) {
-            enlist(&node).await;
+        if !node.config.store.mirror {
+            revoke::reconcile(&node).await;
+            if !std::mem::replace(&mut listed, true) {
+                enlist(&node).await;
+            }
+            declare_archive(&node).await;
         }
-        declare_archive(&node).await;
         {
             let mut progress = node.progress.lock();
             progress.current = true;

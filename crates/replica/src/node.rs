@@ -30,6 +30,7 @@ use tokio::{runtime::Handle, sync::watch};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 pub const HANGS: &str = "it has been saving one change for seconds; its disk may hang";
+const MIRRORS_TURNS: usize = 4;
 
 pub struct Node {
     pub config: Arc<ReplicaConfig>,
@@ -58,6 +59,8 @@ pub struct Node {
     pub room: Mutex<Option<Room>>,
     /// The most that the leader has asked to have reserved since then.
     pub to_reserve: watch::Sender<u64>,
+    /// The requests of all mirrors that read the disk take turns.
+    pub mirrors_turns: tokio::sync::Semaphore,
     pub runtime: Handle,
     pub tasks: TaskTracker,
     pub stop: CancellationToken,
@@ -117,6 +120,7 @@ impl Node {
             unsettled: Unsettled::default(),
             room: Mutex::default(),
             to_reserve: watch::Sender::default(),
+            mirrors_turns: tokio::sync::Semaphore::new(MIRRORS_TURNS),
             runtime,
             tasks: TaskTracker::new(),
             stop: CancellationToken::new(),
@@ -317,6 +321,7 @@ impl Node {
             && (!position.is_voter(self.me.id) || self.roster.leaves_out(self.me.id, &position));
         // It still gets entries, but no client learns of it, and it commits no proposal.
         let has_left = !is_voter
+            && !self.config.store.mirror
             && self.progress.lock().current
             && self.roster.leaves_out(self.me.id, &position);
         let (uncallable, hangs) = (self.why_leader_is_uncallable(), self.holds_up_entries());

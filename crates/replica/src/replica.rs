@@ -6,7 +6,7 @@ use crate::{
     consensus::Action,
     control::{obeying::ask_leader, overview},
     holder::Holding,
-    lifecycle,
+    lifecycle, mirror,
     node::{Node, joined},
     peer::{PeerService, ToLeader},
     raft::{Host, lost},
@@ -108,6 +108,11 @@ impl Replica {
         }
     }
 
+    /// Answers the body of a `Pull` from the mirror with this identity. It is safe for anyone.
+    pub async fn answer_mirror(&self, identity: &str, body: &[u8]) -> Result<bytes::Bytes> {
+        mirror::answer(&self.node, identity, body).await
+    }
+
     /// Where peers' connections should be served, out of the way of forks.
     pub fn runtime(&self) -> &Handle {
         &self.node.runtime
@@ -188,8 +193,11 @@ impl Replica {
         self.node.hold_head(identity, hold, false).await
     }
 
-    /// The voters, then the followers, as far as this server knows.
+    /// The voters, then the followers, as far as this server knows. A mirror's clients have only it.
     pub fn members(&self) -> Vec<Member> {
+        if self.node.config.store.mirror {
+            return vec![self.node.me.clone()];
+        }
         self.node.roster.members(&self.node.applier.position(), &self.node.config)
     }
 
@@ -210,7 +218,8 @@ impl Replica {
 
     /// The members that keep an archive, whether they run or not.
     pub fn archives(&self) -> impl Iterator<Item = ServerId> {
-        self.node.roster.archives(&self.node.applier.position()).into_iter()
+        let archives = self.node.roster.archives(&self.node.applier.position());
+        archives.into_iter().filter(|_| !self.node.config.store.mirror)
     }
 
     /// Reaches the other servers within a few seconds.

@@ -116,6 +116,9 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::Drain { .. } => {
             return Err(Code::InvalidArgument.because("a fork server is drained by its client"));
         }
+        Request::Publications { .. } => {
+            return Err(Code::InvalidArgument.because("publications are announced to a member"));
+        }
         Request::Ping => encode(&node.health()),
         Request::HoldLog => {
             node.oversight.lock().copied_at = Some(std::time::Instant::now());

@@ -34,8 +34,9 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
         node.progress.lock().copying = Some("it is starting its archive".into());
     }
     let config = node.config.clone();
-    // It must delete no layer before its map is read.
-    let options = Options { floor: Some(Floor::default()), ..config.store.clone() };
+    // A member must delete no layer before its map is read. No holder waits for a mirror's.
+    let floor = (!config.store.mirror).then(Floor::default);
+    let options = Options { floor, ..config.store.clone() };
     let opened = blocking(move || Store::open_if_sound(&config.data_dir, options));
     let store = opened.await.map_err(OpenError::Refused)??;
     let position = Position::of(&store, &node.config).map_err(OpenError::Refused)?;

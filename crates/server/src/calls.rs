@@ -54,6 +54,7 @@ fn role_for(path: &str) -> Access {
         Some("Describe" | "Fork" | "Read" | "Tip" | "GetHeader" | "CanonicalAt") => Access::Reader,
         Some("WatchTip" | "Events" | "Changes" | "Status" | "Overview") => Access::Reader,
         Some("GetProposal" | "ReleaseProposal" | "PublishKeys" | "GetWitness") => Access::Reader,
+        Some("Pull") => Access::Mirror,
         Some(_) => Access::Admin,
         None if path.starts_with("/grpc.health.") || path.starts_with(REFLECTION_PATH) => {
             Access::Reader

@@ -58,6 +58,7 @@ mod commands;
 mod cursors;
 mod events;
 mod key_lists;
+mod mirrors;
 mod proposals;
 mod reads;
 mod service;

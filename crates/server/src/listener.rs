@@ -163,12 +163,13 @@ async fn until_it_has_spoken(tcp: &TcpStream) -> Result<(), Failure> {
 async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> Result<(), Failure> {
     let node = router.node.clone();
     let tcp = Counted::new(tcp, node.traffic.clone())?;
+    let here = |who: Identity| if node.config.mirror.is_some() { who.on_mirror() } else { who };
     let Some(tls) = tls else {
         tcp.hold_little_unsent();
-        return admit_client(router, Identity::local(), None, Box::new(tcp));
+        return admit_client(router, here(Identity::local()), None, Box::new(tcp));
     };
     let (identity, pass, mut socket) = tls.admit(tcp).await?;
-    let pass = Some(pass);
+    let (identity, pass) = (here(identity), Some(pass));
     if !identity.roles.contains(&Access::Peer) {
         socket.get_ref().0.hold_little_unsent();
         socket.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));

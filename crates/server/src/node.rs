@@ -141,7 +141,8 @@ impl Node {
     /// A server that has just started cannot tell whether its caller was revoked meanwhile, nor what
     /// the limits are.
     pub fn check_has_caught_up(&self) -> Result<()> {
-        if self.replica.has_caught_up() {
+        // A mirror's revocations and limits are its owner's.
+        if self.replica.has_caught_up() || self.config.mirror.is_some() {
             return Ok(());
         }
         let (id, reason) = (self.config.id, self.replica.status().reason);

@@ -67,8 +67,13 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
     let revocations = replica_config.revocations.clone();
     let gate_for = |protocol| Gate::new(&config, protocol, revocations.subscribe());
     let gate = gate_for("h2")?;
-    replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
     let limiter = Limiter::of(&config, &mut replica_config)?;
+    if config.mirror.is_some() {
+        // The cluster's revocations and limits are not for the clients of this server's owner.
+        (replica_config.revocations, replica_config.take_limits) = Default::default();
+    } else {
+        replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
+    }
     let bind_monitor = async || monitor::Listener::bind(&config, gate_for("http/1.1")?).await;
     if config.member()?.role == Role::Holder {
         let monitor = bind_monitor().await?;

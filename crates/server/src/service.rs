@@ -296,7 +296,17 @@ impl Forkwood for Service {
     }
 
     async fn overview(&self, _: Request<Empty>) -> Reply<proto::ClusterOverview> {
+        if self.0.config.mirror.is_some() {
+            return Ok(Response::new(self.0.overview_of_mirror()));
+        }
         reply(self.0.replica.overview()).await
+    }
+
+    async fn pull(
+        &self,
+        request: Request<proto::PullRequest>,
+    ) -> Reply<BoxStream<proto::PullPiece>> {
+        reply(crate::mirrors::pull(&self.0, caller(&request), &request.get_ref().body)).await
     }
 
     async fn back_up(&self, request: Request<proto::BackupMessage>) -> Reply<proto::BackupMessage> {

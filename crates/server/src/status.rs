@@ -62,6 +62,7 @@ impl Node {
         let mut status = ServerStatus {
             id: replica.id.0,
             role: match (replica.is_member, leads) {
+                _ if self.config.mirror.is_some() => "mirror".into(),
                 (false, _) => "non-member".into(),
                 (true, true) => "leader".into(),
                 (true, false) => replica.role.to_string(),

@@ -84,6 +84,8 @@ pub struct Options {
     /// Whether to begin an archive, which keeps every canonical block from then on readable. It
     /// needs a whole base. A store that has begun one goes on with it, whatever this says.
     pub archive: bool,
+    /// Whether it follows a cluster from outside. A copy then gets a whole base, as an archive's does.
+    pub mirror: bool,
     /// The caller's own lock on the directory, if it has one. [`Options::claim`] sets it.
     pub claim: Weak<Claim>,
     /// Overrides some of the above, which must therefore be read through [`Options::budgets`].
@@ -155,6 +157,7 @@ impl Options {
             migrates: false,
             admit_copy: None,
             archive: false,
+            mirror: false,
             claim: Weak::new(),
             revision: Revision::default(),
             hash_cache_bytes: (memory / 16).min(512 << 20),

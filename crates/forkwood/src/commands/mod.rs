@@ -15,6 +15,7 @@ mod found;
 mod init;
 mod issue;
 mod leaf;
+mod mirror;
 mod proof;
 mod restore;
 mod rewind;
@@ -70,6 +71,8 @@ pub enum Command {
     Finalize(rewind::FinalizeArgs),
     /// Write the configs, genesis and certificates for a list of hosts
     Init(init::Args),
+    /// Write the config and certificates of a mirror, which follows a cluster from outside
+    Mirror(mirror::Args),
     /// Create a founding server's state, once, before its first start
     Found(found::Args),
     /// Issue credentials to a client or to a new server
@@ -119,6 +122,7 @@ impl Command {
             Self::Rewind(args) => args.run().await,
             Self::Finalize(args) => args.run().await,
             Self::Init(args) => args.run(),
+            Self::Mirror(args) => args.run().await,
             Self::Found(args) => args.run(),
             Self::Issue(command) => command.run().await,
             Self::Admin(command) => command.run().await,

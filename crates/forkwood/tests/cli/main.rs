@@ -27,6 +27,7 @@ mod logs_and_signals;
 mod lost_voters;
 mod membership;
 mod migration;
+mod mirror;
 mod old_data;
 mod one_off;
 mod operating_holders;

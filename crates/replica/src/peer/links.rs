@@ -4,13 +4,15 @@ use super::{
     ENTRY_BYTES_HEADER, MAX_MESSAGE_BYTES, Request, VERSION,
     dial::Dialer,
     pieces,
-    proto::{Envelope, Piece, peer_client::PeerClient},
+    proto::{Envelope, peer_client::PeerClient},
+    pull::{DISTANCE, Pieces, pull},
     rpc::{Failure, Outcome, RpcConnection},
 };
 use crate::{ReplicaConfig, codec, consensus::Voters, position::Position};
 use bytes::{Bytes, BytesMut};
 use forkwood_store::peers;
 use forkwood_trees::{Code, Error, Result, ServerId};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
 use std::{
@@ -42,7 +44,7 @@ pub enum Lane {
 #[derive(Default)]
 struct Link {
     address: String,
-    lanes: HashMap<Lane, PeerClient<Channel>>,
+    lanes: HashMap<Lane, Channel>,
     rpc_connection: Option<RpcConnection>,
     cut: CancellationToken,
 }
@@ -144,7 +146,10 @@ impl Links {
         request: &Request,
         timeout: Duration,
     ) -> Result<Bytes> {
-        let (mut client, cut) = self.client(to, lane)?;
+        if self.config.store.mirror {
+            return self.fetch(to, lane, request, timeout).await?.bytes().await;
+        }
+        let (channel, cut) = self.channel(to, lane)?;
         let mut first = self.envelope(to, request);
         let (bytes, mut pieces) = (first.body.len(), pieces(first.body));
         first.body = pieces.next().unwrap_or_default();
@@ -153,7 +158,7 @@ impl Links {
         if let Some(bytes) = request.entry_bytes(bytes) {
             call.metadata_mut().insert(ENTRY_BYTES_HEADER, bytes.into());
         }
-        let reply = within(to, timeout, &cut, client.call(call)).await;
+        let reply = within(to, timeout, &cut, client(channel).call(call)).await;
         Ok(reply?.into_inner().data)
     }
 
@@ -174,6 +179,9 @@ impl Links {
 
     /// A call at a fraction of the cost, for those that are small and many. It has no deadline.
     pub async fn ask(&self, to: ServerId, request: &Request) -> Result<Bytes> {
+        if self.config.store.mirror {
+            return self.call_raw(to, Lane::Control, request, STORE_TIMEOUT).await;
+        }
         Self::reply_in(to, self.rpc_connection(to)?.call(self.envelope(to, request)).await)
     }
 
@@ -235,9 +243,13 @@ impl Links {
         request: &Request,
         timeout: Duration,
     ) -> Result<Incoming> {
-        let (mut client, cut) = self.client(to, lane)?;
-        let reply = within(to, timeout, &cut, client.fetch(self.envelope(to, request))).await;
-        Ok(Incoming { from: to, pieces: reply?.into_inner(), cut })
+        let ((channel, cut), envelope) = (self.channel(to, lane)?, self.envelope(to, request));
+        let pieces = if self.config.store.mirror {
+            within(to, timeout + DISTANCE, &cut, pull(channel, envelope)).await?
+        } else {
+            within(to, timeout, &cut, client(channel).fetch(envelope)).await?.into_inner().boxed()
+        };
+        Ok(Incoming { from: to, pieces, cut })
     }
 
     fn envelope(&self, to: ServerId, request: &Request) -> Envelope {
@@ -278,30 +290,33 @@ impl Links {
         }
     }
 
-    fn client(&self, to: ServerId, lane: Lane) -> Result<(PeerClient<Channel>, CancellationToken)> {
+    fn channel(&self, to: ServerId, lane: Lane) -> Result<(Channel, CancellationToken)> {
         let mut link = self.link(to)?;
         if !link.lanes.contains_key(&lane) {
             // The connection lives on the replica's runtime, whichever task asked for it.
             let _entered = self.runtime.enter();
             let channel = self.dialer(&link).channel().map_err(|error| unreachable(to, error))?;
-            let client = PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-            link.lanes.insert(lane, client);
+            link.lanes.insert(lane, channel);
         }
         Ok((link.lanes[&lane].clone(), link.cut.clone()))
     }
 }
 
+fn client(channel: Channel) -> PeerClient<Channel> {
+    PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES)
+}
+
 /// A reply on its way.
 pub struct Incoming {
     from: ServerId,
-    pieces: tonic::Streaming<Piece>,
+    pieces: Pieces,
     cut: CancellationToken,
 }
 
 impl Incoming {
     pub async fn bytes(mut self) -> Result<Bytes> {
         let mut whole = BytesMut::new();
-        while let Some(piece) = within(self.from, STALL, &self.cut, self.pieces.message()).await? {
+        while let Some(piece) = within(self.from, STALL, &self.cut, self.pieces.try_next()).await? {
             if whole.is_empty() {
                 whole.reserve((piece.total_bytes as usize).min(MAX_MESSAGE_BYTES));
             }

@@ -104,6 +104,9 @@ pub enum Request {
     Drain { attempt: AttemptId, is_draining: bool },
     /// Whether the receiver can call this holder: `bool`.
     Reaches { id: ServerId, address: String },
+    /// From a mirror, waiting briefly for the first: the id and announcement of each publication
+    /// that is not `known`, as `Vec<(u128, Bytes)>`.
+    Publications { known: Vec<u128> },
 }
 
 /// A [`Request::Submit`] or [`Request::Append`] whose published blocks lack their steps.

@@ -5,6 +5,7 @@ mod dial;
 mod frames;
 mod links;
 mod message;
+mod pull;
 mod rpc;
 mod serving;
 

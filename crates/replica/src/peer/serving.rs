@@ -45,7 +45,7 @@ impl PeerService {
         })
     }
 
-    async fn serve(&self, envelope: Envelope) -> Result<Bytes> {
+    pub(crate) async fn serve(&self, envelope: Envelope) -> Result<Bytes> {
         admit(self.0.links(), &envelope)?;
         let request = codec::decode("a peer's request", &envelope.body)?;
         let reply = self.0.clone().answer(ServerId(envelope.from), request).await?;

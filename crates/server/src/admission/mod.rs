@@ -81,7 +81,8 @@ impl Admission {
     }
 
     pub fn account(self: &Arc<Self>, identity: &Identity) -> Arc<Account> {
-        let is_reader = identity.roles.iter().all(|role| *role == Access::Reader);
+        let is_reader =
+            identity.roles.iter().all(|role| matches!(role, Access::Reader | Access::Mirror));
         self.account_named(&identity.name, is_reader)
     }
 

@@ -35,6 +35,7 @@ impl ServerConfig {
         config.former_voters_file = Some(beside);
         config.pid_file = config.pid_file.map(|file| dir.join(file));
         config.tls = config.tls.map(|tls| tls.beside(path));
+        config.mirror = config.mirror.map(|tls| tls.beside(path));
         Ok(config)
     }
 

@@ -70,6 +70,8 @@ pub struct ServerConfig {
     pub tls: Option<TlsFiles>,
     /// In a file, it stands for `tls`: a directory with `ca.pem`, one `node-ID.pem` and its key.
     pub tls_dir: Option<PathBuf>,
+    /// Makes it a mirror, which calls the cluster with these files. `tls` is then its owner's.
+    pub mirror: Option<TlsFiles>,
     /// The server puts these in the log at its start. They come from an earlier release or cluster.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<Revoked>,
@@ -125,6 +127,7 @@ impl ServerConfig {
             dial: BTreeMap::new(),
             tls: None,
             tls_dir: None,
+            mirror: None,
             revoked: BTreeSet::new(),
             holder: None,
             migration: None,
@@ -165,6 +168,8 @@ impl ServerConfig {
         let has_its_zone = zone.map_or(role != Role::Holder, |zone| !zone.is_empty());
         BadSetting::unless(has_its_zone, "holder.zone", "must name this holder's zone")?;
         let may_archive = role == Role::Follower && zone.is_none();
+        let why = "is for a follower without `[holder]` or `archive`";
+        BadSetting::unless(may_archive && !self.archive || self.mirror.is_none(), "mirror", why)?;
         let why = "is for a follower without `[holder]`";
         BadSetting::unless(may_archive || !self.archive, "archive", why)
     }
@@ -225,6 +230,7 @@ impl ServerConfig {
             fold_batch_bytes: limits.fold_batch_bytes,
             scrub_bytes_per_s: limits.scrub_bytes_per_s.unwrap_or(default.scrub_bytes_per_s),
             archive: self.archive,
+            mirror: self.mirror.is_some(),
             migrates: self.migration.is_some(),
             ..default
         }
@@ -252,7 +258,8 @@ impl ServerConfig {
             .revocations
             .send_modify(|known| known.revoked = self.revoked.iter().cloned().collect());
         config.store = self.store_options();
-        config.tls = self.tls.as_ref().map(TlsFiles::for_client).transpose()?.map(Into::into);
+        let for_peers = self.mirror.as_ref().or(self.tls.as_ref());
+        config.tls = for_peers.map(TlsFiles::for_client).transpose()?.map(Into::into);
         config.leader_lease = duration(self.leader_lease_ms, config.leader_lease);
         config.log_keep_bytes = self.log_keep_bytes.unwrap_or(config.log_keep_bytes);
         Ok(config)

@@ -26,13 +26,15 @@ pub enum Access {
     Committer,
     /// May do all that a committer may, and rewind, finalize and administer.
     Admin,
+    /// May read, and pull what a mirror needs.
+    Mirror,
     /// A server of the cluster. It may read, and it alone may replicate.
     Peer,
 }
 
 impl Access {
-    pub const ALL: [Self; 5] =
-        [Self::Reader, Self::Proposer, Self::Committer, Self::Admin, Self::Peer];
+    pub const ALL: [Self; 6] =
+        [Self::Reader, Self::Proposer, Self::Committer, Self::Admin, Self::Mirror, Self::Peer];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -40,6 +42,7 @@ impl Access {
             Self::Proposer => "proposer",
             Self::Committer => "committer",
             Self::Admin => "admin",
+            Self::Mirror => "mirror",
             Self::Peer => "peer",
         }
     }
@@ -49,7 +52,7 @@ impl Access {
             Self::Reader => true,
             Self::Proposer => matches!(self, Self::Proposer | Self::Committer | Self::Admin),
             Self::Committer => matches!(self, Self::Committer | Self::Admin),
-            Self::Admin | Self::Peer => self == other,
+            Self::Admin | Self::Mirror | Self::Peer => self == other,
         }
     }
 }
@@ -90,12 +93,20 @@ pub struct Identity {
     /// When its certificate runs out.
     pub expires: Option<SystemTime>,
     pub is_revoked: bool,
+    /// Whether it is calling a mirror.
+    pub is_on_mirror: bool,
 }
 
 impl Identity {
     /// Whoever reaches a server that has no TLS, and so listens on loopback only.
     pub fn local() -> Self {
-        Self { name: "local".into(), roles: Access::ALL.into(), expires: None, is_revoked: false }
+        Self {
+            name: "local".into(),
+            roles: Access::ALL.into(),
+            expires: None,
+            is_revoked: false,
+            is_on_mirror: false,
+        }
     }
 
     /// Reads a certificate that TLS has verified. One with no name has no role.
@@ -107,7 +118,7 @@ impl Identity {
             let units = subject.iter_organizational_unit();
             let roles = units.filter_map(|unit| unit.as_str().ok()?.parse().ok()).collect();
             let expires = Some(certificate.validity().not_after.to_datetime().into());
-            Some(Self { name, roles, expires, is_revoked: false })
+            Some(Self { name, roles, expires, ..Self::local() })
         };
         named().unwrap_or(Self { name: String::new(), roles: Vec::new(), ..Self::local() })
     }
@@ -115,6 +126,12 @@ impl Identity {
     /// Reads the first certificate of a PEM file, and does not verify it.
     pub fn from_file(path: &Path) -> Result<Self> {
         Ok(Self::from_certificate(&CertificateDer::from_pem_file(path).map_err(in_file(path))?))
+    }
+
+    /// A mirror changes nothing and publishes nothing, so there every role is a reader's.
+    pub fn on_mirror(self) -> Self {
+        let roles = Vec::from_iter(self.roles.first().map(|_| Access::Reader));
+        Self { roles, is_on_mirror: true, ..self }
     }
 
     /// The role that decides what its forks may do.
@@ -134,6 +151,11 @@ impl Identity {
         }
         if self.roles.iter().any(|role| role.includes(needed)) {
             return Ok(());
+        }
+        if self.is_on_mirror && needed != Access::Reader {
+            let why =
+                format!("this server is a mirror; call the cluster, with the role `{needed}`");
+            return Err(Code::PermissionDenied.because(why));
         }
         let why = format!("the certificate of {:?} lacks the role (OU) `{needed}`", self.name);
         Err(Code::PermissionDenied.because(why))

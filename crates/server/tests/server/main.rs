@@ -16,6 +16,7 @@ mod last_resort;
 mod limits;
 mod look_ahead;
 mod lost_forks;
+mod mirrors;
 mod misread_input;
 mod neighbours;
 mod own_authority;

@@ -5,7 +5,7 @@
 use super::chunk;
 use crate::layer::Layer;
 use crate::layer::set::LayerSet;
-use crate::peers::copy::{LentFile, Listing, Rest, SessionId};
+use crate::peers::copy::{LentFile, Listing, Rest, SessionId, is_a_mirrors};
 use crate::view::View;
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Code, Result};
@@ -14,6 +14,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 const MAX_SESSIONS: usize = 16;
+/// Beside those, so that no mirror keeps a member from copying.
+const MAX_MIRRORS_SESSIONS: usize = 4;
 /// An unused session ends after this, which is long enough for the borrower to restart.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -46,16 +48,16 @@ impl CopySessions {
     pub fn keep(&self, layer: &Layer, budget_bytes: u64) {
         let mut table = self.0.lock();
         table.gone = layer.number();
-        table.sessions.retain(|_, session| {
+        table.sessions.retain(|&id, session| {
             if session.folded_after < layer.number() {
                 session.folded.insert(layer.number(), layer.body());
             }
-            session.kept_bytes() <= budget_bytes
+            session.kept_bytes(id) <= budget_bytes
         });
     }
 
     pub fn end_larger_than(&self, bytes: u64) {
-        self.0.lock().sessions.retain(|_, session| session.kept_bytes() <= bytes);
+        self.0.lock().sessions.retain(|&id, session| session.kept_bytes(id) <= bytes);
     }
 
     pub fn end_idle(&self) {
@@ -109,7 +111,9 @@ impl CopySessions {
 
     fn with<T>(&self, id: SessionId, work: impl FnOnce(&mut CopySession) -> T) -> Result<T> {
         let SessionTable { sessions, gone } = &mut *self.0.lock();
-        if sessions.len() >= MAX_SESSIONS && !sessions.contains_key(&id) {
+        let alike = sessions.keys().filter(|other| is_a_mirrors(**other) == is_a_mirrors(id));
+        let most = if is_a_mirrors(id) { MAX_MIRRORS_SESSIONS } else { MAX_SESSIONS };
+        if alike.count() >= most && !sessions.contains_key(&id) {
             return Err(Code::Overloaded.because("too many servers are copying from this one"));
         }
         let session = sessions.entry(id).or_insert_with(|| CopySession {
@@ -129,8 +133,11 @@ impl CopySessions {
 }
 
 impl CopySession {
-    fn kept_bytes(&self) -> u64 {
-        self.folded.values().map(|bytes| bytes.len() as u64).sum()
+    /// A member soon ends the session in which it was lent the window. A mirror need not.
+    fn kept_bytes(&self, id: SessionId) -> u64 {
+        let pruned = LentFile::LayerBody(BlockNumber(0))..=LentFile::LayerBody(self.folded_after);
+        let of_window = self.rest.range(pruned).map(|(_, body)| body).filter(|_| is_a_mirrors(id));
+        self.folded.values().chain(of_window).map(|bytes| bytes.len() as u64).sum()
     }
 
     fn folded_after(&mut self, block: BlockNumber) -> Option<Listing> {

@@ -164,7 +164,7 @@ fn copy(
     let copy = StateCopy {
         options,
         may_lack_leaves: match purpose {
-            Purpose::Join => !options.archive && !Archive::exists(dir),
+            Purpose::Join => !options.archive && !options.mirror && !Archive::exists(dir),
             Purpose::Backup | Purpose::Restore | Purpose::Chain(_) => options.top_only,
         },
         staging,

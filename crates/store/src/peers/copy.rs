@@ -7,6 +7,19 @@ use serde::{Deserialize, Serialize};
 /// A random name for what one store keeps for another's copy.
 pub(crate) type SessionId = u128;
 
+/// The sessions of mirrors start with these 48 bits, which a random one all but never does.
+const MIRRORS_PREFIX: u128 = 0x6d69_7272_6f72;
+
+/// A mirror has one session, whatever it calls it, and so can neither take many nor name another's.
+pub(crate) fn session_of_mirror(identity: &str) -> SessionId {
+    let hash = *blake3::hash(identity.as_bytes()).as_bytes().first_chunk().expect("it has 32");
+    MIRRORS_PREFIX << 80 | u128::from_le_bytes(hash) >> 48
+}
+
+pub(crate) fn is_a_mirrors(session: SessionId) -> bool {
+    session >> 80 == MIRRORS_PREFIX
+}
+
 /// Layers, ascending, with the lengths of their bodies.
 pub(crate) type Listing = Vec<(BlockNumber, u64)>;
 

@@ -11,6 +11,7 @@
 mod abridge;
 mod find;
 mod follow;
+mod mirrors;
 mod origin;
 mod payload;
 mod receive;
@@ -52,6 +53,8 @@ pub(crate) struct Publications {
     link: OnceLock<(ServerId, Link)>,
     /// The publications of this server and of others, oldest first.
     live: Mutex<Vec<Arc<Publication>>>,
+    /// Told after each addition to those.
+    admitted: tokio::sync::Notify,
     /// The last tip on which a publication was given priority.
     hurried: Mutex<Option<BlockNumber>>,
     /// How many more publications a server of a spread base runs before any fork here needs them.

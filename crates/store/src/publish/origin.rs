@@ -73,6 +73,7 @@ impl Publications {
             timing.clone(),
         );
         let replaced = admit(&mut self.live.lock(), publication.clone());
+        self.admitted.notify_waiters();
         storage.drafts.forget(&replaced);
         if let Some((_, link)) = link {
             announce(link, peers, announcement);

@@ -45,6 +45,7 @@ impl Publications {
             Publication::new(storage, announcement.clone(), share, source, Some(steps), timing);
         let replaced = admit(&mut live, publication);
         drop(live);
+        self.admitted.notify_waiters();
         storage.drafts.forget(&replaced);
         Ok(())
     }

@@ -16,6 +16,7 @@ mod kept;
 mod key_lists;
 mod lending;
 mod migrating;
+mod mirroring;
 mod open;
 mod past;
 mod peering;

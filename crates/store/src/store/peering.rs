@@ -130,7 +130,7 @@ impl Store {
 
 impl Inner {
     /// Relays a peer's publication from now on, and prepares for it if its base is here soon.
-    async fn hear_of(self: &Arc<Self>, announcement: &Announcement) -> Result<()> {
+    pub(super) async fn hear_of(self: &Arc<Self>, announcement: &Announcement) -> Result<()> {
         self.publications.hear(&self.storage, announcement)?;
         let (owner, share) = (Owner::Builder(announcement.publisher.clone()), Share::default());
         let base = self.published_view(announcement.base, &owner, &share);

@@ -23,7 +23,9 @@ pub fn print(overview: &ClusterOverview, all: bool) -> Result<()> {
         print_spread(spread)?;
     }
     let settings = overview.settings.iter().map(|(key, value)| format!(" {key}={value}"));
-    output::line(format_args!("\nSettings:{}", String::from_iter(settings)))?;
+    if !overview.settings.is_empty() {
+        output::line(format_args!("\nSettings:{}", String::from_iter(settings)))?;
+    }
     let of_holders = overview.spread.iter().flat_map(|spread| spread.warnings.clone());
     let mut warnings = of_holders.chain(window::warning(overview));
     warnings.try_for_each(|warning| output::line(format_args!("Warning: {warning}.")))

@@ -1,0 +1,152 @@
+//! A mirror is sent only what is committed or published, and takes no block on trust.
+
+use crate::support::*;
+use forkwood_client::{Client, ClientConfig};
+use forkwood_server::{Member, Role, ServerConfig, credentials::Access};
+use forkwood_trees::*;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy, split},
+    net::{TcpListener, TcpStream},
+    task::JoinHandle,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+const MIRROR: u64 = 1000;
+
+/// A note that is easy to find among other bytes.
+fn note(byte: u8) -> Field {
+    Field::from_bytes([byte; 32]).unwrap()
+}
+
+fn write(byte: u8) -> Write {
+    Write::default().with(TreeId::NOTES, [note(byte)])
+}
+
+/// Stands in for the mirror's one server. It keeps all that it passes on, and can alter a note.
+#[derive(Default)]
+struct Tap {
+    sent: Mutex<Vec<u8>>,
+    lie: Mutex<Option<[Field; 2]>>,
+}
+
+impl Tap {
+    fn has_sent(&self, bytes: &[u8]) -> bool {
+        self.sent.lock().windows(bytes.len()).any(|it| it == bytes)
+    }
+
+    fn pass(&self, bytes: &mut [u8]) {
+        if let Some([truth, lie]) = *self.lie.lock() {
+            while let Some(at) = bytes.windows(32).position(|it| it == truth.as_bytes()) {
+                bytes[at..at + 32].copy_from_slice(lie.as_bytes());
+            }
+        }
+        self.sent.lock().extend_from_slice(bytes);
+    }
+
+    async fn listen(self: Arc<Self>, server: &ServerConfig, mirror: &ClientConfig) -> String {
+        let address = server.member().unwrap().address.clone();
+        let host = address.rsplit_once(':').unwrap().0.to_owned();
+        let listener = TcpListener::bind((&*host, 0)).await.unwrap();
+        let own = listener.local_addr().unwrap().to_string();
+        let acceptor =
+            TlsAcceptor::from(Arc::new(server.tls.as_ref().unwrap().for_server().unwrap()));
+        let connector =
+            TlsConnector::from(Arc::new(mirror.tls.as_ref().unwrap().for_client().unwrap()));
+        let serve = async move |tcp: TcpStream| -> std::io::Result<()> {
+            let (mut asked, mut to_mirror) = split(acceptor.accept(tcp).await?);
+            let real = connector
+                .connect(host.clone().try_into().unwrap(), TcpStream::connect(&address).await?);
+            let (mut answered, mut to_server) = split(real.await?);
+            tokio::spawn(async move { copy(&mut asked, &mut to_server).await });
+            let mut bytes = vec![0; 1 << 16];
+            while let count @ 1.. = answered.read(&mut bytes).await? {
+                self.pass(&mut bytes[..count]);
+                to_mirror.write_all(&bytes[..count]).await?;
+                to_mirror.flush().await?;
+            }
+            Ok(())
+        };
+        tokio::spawn(async move {
+            while let Ok((tcp, _)) = listener.accept().await {
+                let serve = serve.clone();
+                tokio::spawn(async move { serve(tcp).await });
+            }
+        });
+        own
+    }
+}
+
+/// A mirror without TLS of its own, and a client of it, which would have every role on a member.
+async fn mirror_of(cluster: &Cluster) -> (Client, Arc<Tap>, JoinHandle<Result<()>>) {
+    let (server, tap) = (&cluster.configs[0], Arc::<Tap>::default());
+    let issued = cluster.client_config("mirror", Access::Mirror);
+    let (voter, id) = (server.member().unwrap().clone(), ServerId(MIRROR));
+    let host = voter.address.rsplit_once(':').unwrap().0;
+    let dial = [(voter.id, tap.clone().listen(server, &issued).await)].into();
+    let address = TcpListener::bind((host, 0)).await.unwrap().local_addr().unwrap().to_string();
+    let members = vec![voter, Member { id, address: address.clone(), role: Role::Follower }];
+    let plain = ServerConfig::new("test".into(), id, cluster.dir.path().join("mirror"), members);
+    let config = ServerConfig { mirror: issued.tls, dial, ..plain };
+    let serving = tokio::spawn(forkwood_server::serve(config, std::future::pending()));
+    let (servers, liveness_ms, retry_ms) = (vec![address], 10_000, 120_000);
+    let config = ClientConfig { servers, liveness_ms, retry_ms, ..ClientConfig::default() };
+    let client = Client::connect(&config).await.unwrap();
+    until(async || client.status_of(MIRROR).await.unwrap().ready).await;
+    (client, tap, serving)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_gets_winners_and_published_work_and_nothing_else() {
+    let cluster = Cluster::of(1).await;
+    let builder = cluster.client("builder", Access::Committer).await;
+    let (validator, tap, _serving) = mirror_of(&cluster).await;
+    let fork_with = async |client: &Client, byte| {
+        let fork = client.fork(Some(BlockNumber(0))).await.unwrap();
+        fork.write(write(byte)).await.unwrap();
+        fork
+    };
+    let (winner, loser) = (fork_with(&builder, 1).await, fork_with(&builder, 2).await);
+    let secret = fork_with(&builder, 3).await.seal().await.unwrap();
+    let open = fork_with(&builder, 4).await.seal().await.unwrap();
+    let losers_root = loser.roots().await.unwrap()[0].root;
+
+    builder.publish_proposal(open.id).await.unwrap();
+    until(async || counter(&validator, MIRROR, "previews").await == 1).await;
+    let on_proposal = validator.fork_proposal(open.id).await.unwrap();
+    assert_eq!(on_proposal.roots().await.unwrap(), open.trees);
+    assert_eq!(validator.fork_proposal(secret.id).await.err().unwrap().code, Code::ForkNotFound);
+
+    let block = winner.commit(b"the winner's".into()).await.unwrap();
+    assert_eq!(loser.commit(b"the loser's".into()).await.unwrap_err().code, Code::StaleBase);
+    assert_eq!(validator.tip().await.unwrap(), block);
+    assert!([1, 4].into_iter().all(|byte| tap.has_sent(note(byte).as_bytes())));
+    for hidden in [note(2), note(3), losers_root, secret.trees[0].root] {
+        assert!(!tap.has_sent(hidden.as_bytes()), "{hidden}");
+    }
+    assert!(tap.has_sent(b"the winner's") && !tap.has_sent(b"the loser's"));
+
+    let own = validator.fork(None).await.unwrap();
+    let refusal = own.commit(Vec::new()).await.unwrap_err();
+    assert!(refusal.code == Code::PermissionDenied && refusal.message.contains("is a mirror"));
+    builder.refresh_servers().await.unwrap();
+    assert_eq!((builder.servers().len(), validator.servers().len()), (1, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_stops_at_a_block_whose_writes_do_not_give_its_roots() {
+    let cluster = Cluster::of(1).await;
+    let (validator, tap, serving) = mirror_of(&cluster).await;
+    *tap.lie.lock() = Some([note(1), note(2)]);
+    let fork = cluster.admin().await.fork(None).await.unwrap();
+    fork.write(write(1)).await.unwrap();
+    fork.publish().await.unwrap();
+    fork.commit(Vec::new()).await.unwrap();
+
+    let status = async || validator.status_of(MIRROR).await.unwrap();
+    until(async || status().await.waiting_for.contains("do not give its roots")).await;
+    assert_eq!(status().await.tip, 0);
+    let end = serving.await.unwrap().unwrap_err();
+    assert!(end.message.contains("cannot go on from the blocks that it has proved"), "{end}");
+}
