@@ -66,6 +66,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | Clients | [transport](transport.md), [typescript-transport](typescript-transport.md) | How forks travel over gRPC, and survive a broken connection |
 | | [client-failover](client-failover.md) | How a client rides out a silent server |
 | | [saying-what-is-meant](saying-what-is-meant.md) | How no request is misread, and Aztec nodes share a chain |
+| | [typescript-verifier](typescript-verifier.md) | How TypeScript verifies a block with the Rust code |
 | | [typescript-execution](typescript-execution.md) | How TypeScript executors and Aztec's callers avoid round trips |
 | | [executor-view](executor-view.md) | How an executor's dependent reads take two round trips a block |
 | | [round-trips](round-trips.md) | Where a distant slot's round trips went, and how windows grow with the link |

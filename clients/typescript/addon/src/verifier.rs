@@ -95,7 +95,7 @@ impl PartialState {
 
     #[napi(catch_unwind)]
     pub fn roots(&mut self) -> Result<Vec<State>> {
-        Ok(convert::states(unless_closed(&mut self.0)?.roots()))
+        unless_closed(&mut self.0)?.roots().map(convert::states).map_err(thrown)
     }
 
     #[napi]
