@@ -236,3 +236,24 @@ fn one_that_cannot_catch_up_says_so_and_keeps_what_it_has() {
     shell.fails(&follow(), &["can no longer catch up", "keeps what it has"]);
     assert!(shell.ok("restore --from b --data d").contains("up to block 3 "));
 }
+
+#[test]
+fn it_does_not_follow_a_cluster_that_was_founded_again_from_the_same_files() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    let mut follower = Running::start(&shell, &follow());
+    shell.commit_blocks(CLUSTER, 1..=4);
+    until_covered(&shell, "b", 4);
+    shell.ok("cluster down --dir c");
+    std::fs::remove_dir_all(shell.path("c/node-1/data")).unwrap();
+    std::fs::remove_file(shell.voters_file("c/node-1")).unwrap();
+    shell.ok("found --config c/node-1/server.toml");
+    shell.ok("cluster up --dir c");
+    let (is_fine, said) = follower.end();
+    assert!(!is_fine && said.contains("another chain"), "{said}");
+
+    shell.commit_blocks(CLUSTER, 101..=120);
+    let (is_fine, said) = Running::start(&shell, &follow()).end();
+    assert!(!is_fine && said.contains("its block 4 is not the cluster's"), "{said}");
+    assert!(shell.ok("restore --from b --data d").contains("up to block 4 "));
+}

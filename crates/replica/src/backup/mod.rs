@@ -13,9 +13,10 @@ pub use reading::LoggedBlocks;
 pub use segments::is_followed;
 pub use writing::BackupLog;
 
-use crate::{codec, consensus::Entry};
+use crate::codec;
+use crate::consensus::{self, Entry};
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Result};
+use forkwood_trees::{BlockNumber, Result, TreeState};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
 
@@ -24,7 +25,10 @@ use std::time::Duration;
 pub enum BackupRequest {
     /// The committed entries from an index on, of the cluster with that founding digest: [`Batch`].
     /// It fails as `BlockPruned` if the voter's log no longer has them.
-    Entries { founding: Vec<u8>, from: u64 },
+    ///
+    /// A cluster that is founded anew from the same files has the same digest, so it must also have
+    /// the backup's `newest` block.
+    Entries { founding: Vec<u8>, from: u64, newest: (BlockNumber, Vec<TreeState>) },
     /// Keeps the log for a few seconds more, as for a server that copies the state: `()`.
     HoldLog,
     /// The backup of this name has all that was acknowledged until `lag` ago: `()`.
@@ -47,7 +51,9 @@ impl BackupRequest {
 #[derive(Serialize, Deserialize)]
 pub struct Batch {
     pub(crate) entries: Vec<Decided>,
-    /// Whether the voter hears the leader, and knows of no later entry.
+    /// Whether the voter has all that was acknowledged before the request, as a majority confirms.
+    pub keeps_up: bool,
+    /// Whether the backup has all that too, with these entries.
     pub is_current: bool,
 }
 
@@ -65,4 +71,12 @@ pub(crate) struct Decided {
     pub entry: Entry,
     /// The verdict of a commit that has won. A repeat names the same block again.
     pub block: Option<BlockNumber>,
+}
+
+impl Decided {
+    /// The block that it names, with its roots and sizes.
+    fn state(&self) -> Option<(BlockNumber, Vec<TreeState>)> {
+        let candidate = consensus::submission(&self.entry)?.action.candidate()?;
+        Some((self.block?, candidate.trees.clone()))
+    }
 }

@@ -2,7 +2,7 @@ use super::*;
 use crate::consensus::{Leadership, LogId};
 use crate::position::Position;
 use forkwood_disk::{Disk, Simulator};
-use forkwood_trees::ServerId;
+use forkwood_trees::{Header, ServerId};
 use std::path::Path;
 
 const ENTRIES: u64 = 24;
@@ -20,14 +20,19 @@ fn stamp() -> Vec<u8> {
 /// Adds what the log asks for, in pairs, and counts the entries that are durable.
 fn fill(disk: Disk, dir: &Path, durable: &mut u64) -> Result<()> {
     let mut log = BackupLog::open(disk, dir, &stamp(), "c")?;
-    while let BackupRequest::Entries { founding, from: from @ ..=ENTRIES } = log.request() {
+    let (number, parent, height, trees, metadata) = Default::default();
+    let copied = Header { number, parent, height, trees, metadata };
+    while let BackupRequest::Entries { founding, from: from @ ..=ENTRIES, .. } =
+        log.request(&copied)
+    {
         let last = ENTRIES.min(from + 1);
         let decided = |index| Decided {
             founding: founding.clone(),
             entry: Entry { log_id: id(index), payload: openraft::EntryPayload::Blank },
             block: None,
         };
-        log.append(&Batch { entries: (from..=last).map(decided).collect(), is_current: true })?;
+        let entries = (from..=last).map(decided).collect();
+        log.append(&Batch { entries, keeps_up: true, is_current: true })?;
         *durable = last;
     }
     Ok(())

@@ -1,10 +1,10 @@
 //! Adding to a backup's log.
 
 use super::segments::{self, FOLLOWED, LOG, MAGIC, Segments, VERSION};
-use super::{BackupRequest, Batch};
+use super::{BackupRequest, Batch, Decided};
 use crate::{codec, position::Position};
 use forkwood_disk::{Disk, Journal};
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{BlockNumber, Code, Header, Result, TreeState};
 use std::{
     fs::File,
     path::{Path, PathBuf},
@@ -21,6 +21,8 @@ pub struct BackupLog {
     journal: Journal,
     /// The index of the entry that it takes next.
     next: u64,
+    /// `None` while the log has no block.
+    newest: Option<(BlockNumber, Vec<TreeState>)>,
     _lock: File,
 }
 
@@ -54,12 +56,27 @@ impl BackupLog {
                 _ => error,
             })?;
         let (founding, next) = (position.founding, first + count);
-        Ok(Self { disk, dir: dir.into(), founding, journal, next, _lock })
+        let mut log = Self { disk, dir: dir.into(), founding, journal, next, newest: None, _lock };
+        for &first in found.firsts.iter().rev() {
+            let entries = segments::read(dir, first).map_err(|error| damaged(error.message))?;
+            entries.iter().for_each(|decided| log.note(decided));
+            if log.newest.is_some() {
+                break;
+            }
+        }
+        Ok(log)
     }
 
-    /// The request for what it lacks.
-    pub fn request(&self) -> BackupRequest {
-        BackupRequest::Entries { founding: self.founding.clone(), from: self.next }
+    fn note(&mut self, decided: &Decided) {
+        if decided.block > self.newest.as_ref().map(|(block, _)| *block) {
+            self.newest = decided.state();
+        }
+    }
+
+    /// The request for what it lacks. `copied` is the tip of the backup's store.
+    pub fn request(&self, copied: &Header) -> BackupRequest {
+        let newest = self.newest.clone().unwrap_or_else(|| (copied.number, copied.trees.clone()));
+        BackupRequest::Entries { founding: self.founding.clone(), from: self.next, newest }
     }
 
     /// The batch is durable on return.
@@ -72,6 +89,7 @@ impl BackupLog {
             }
             self.journal.append(&codec::encode(decided))?;
             self.next += 1;
+            self.note(decided);
         }
         self.journal.sync()?;
         if self.journal.bytes() >= SEGMENT_BYTES {

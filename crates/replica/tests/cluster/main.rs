@@ -3,6 +3,7 @@
 // The replica's futures nest deeper than the default allows.
 #![recursion_limit = "256"]
 
+mod backups;
 mod catch_up;
 mod commits;
 mod copies;

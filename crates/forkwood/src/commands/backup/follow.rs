@@ -8,7 +8,7 @@ use forkwood_client::Client;
 use forkwood_disk::Disk;
 use forkwood_replica::backup::{BackupLog, BackupRequest, Batch};
 use forkwood_store::Store;
-use forkwood_trees::{Code, Error};
+use forkwood_trees::{Code, Error, Header};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -38,7 +38,7 @@ pub async fn follow(client: &Client, dir: &Path, name: &str) -> Result<()> {
         manifest.is_some() || Store::have_every_leaf(std::slice::from_ref(&store)),
         "{shown} lacks the leaves, and is no backup"
     );
-    let stamp = store.stamp();
+    let (stamp, copied) = (store.stamp(), store.tip());
     drop(store);
     for (_, status) in client.status().await {
         status.iter().try_for_each(|status| check_is_of_this_release(&status.version))?;
@@ -51,7 +51,7 @@ pub async fn follow(client: &Client, dir: &Path, name: &str) -> Result<()> {
     let follower = Follower { client, dir, current_at: None.into() };
     tokio::select! {
         () = signals::stop_request()? => {}
-        failed = follower.append_all(log) => {
+        failed = follower.append_all(log, &copied) => {
             return failed.with_context(|| format!("{shown} is no longer kept current, and keeps what it has"));
         }
         never = follower.report(name) => never,
@@ -70,10 +70,10 @@ struct Follower<'a> {
 }
 
 impl Follower<'_> {
-    async fn append_all(&self, mut log: BackupLog) -> Result<()> {
+    async fn append_all(&self, mut log: BackupLog, copied: &Header) -> Result<()> {
         let mut turn = usize::from(rand::random::<u16>());
         loop {
-            let (batch, asked_at) = self.next_batch(&log.request(), &mut turn).await?;
+            let (batch, asked_at) = self.next_batch(&log.request(copied), &mut turn).await?;
             block_in_place(|| log.append(&batch).and_then(|()| log.check_is_in_place()))?;
             if batch.is_current {
                 let before = self.current_at.lock().replace(asked_at);
@@ -85,7 +85,7 @@ impl Follower<'_> {
         }
     }
 
-    /// Stays with one voter while that has news or hears the leader, and otherwise asks them in turn.
+    /// Stays with one voter while that keeps up, and otherwise asks them in turn.
     async fn next_batch(
         &self,
         request: &BackupRequest,
@@ -99,9 +99,10 @@ impl Follower<'_> {
                 let (voter, asked_at) = (voters[*turn % voters.len()], Instant::now());
                 let failure = match ask_voter::<Batch>(self.client, voter, request, timeout).await {
                     Ok(batch) if batch.is_current || !batch.is_empty() => {
+                        *turn += usize::from(!batch.keeps_up);
                         return Ok((batch, asked_at));
                     }
-                    Ok(_) => Code::Unavailable.because("it hears no leader"),
+                    Ok(_) => Code::Unavailable.because("it is behind, or hears no leader"),
                     Err(error) => error,
                 };
                 failures.insert(voter, failure);
