@@ -40,7 +40,8 @@ impl Place {
     }
 
     fn of_name(name: &str) -> Option<Self> {
-        name.strip_prefix("share-")?.replace("-of-", "/").parse().ok()
+        let (share, shares) = forkwood_store::share_named(name)?;
+        format!("{share}/{shares}").parse().ok()
     }
 
     /// Refuses a directory that has anything but shares of as many writers.

@@ -87,6 +87,7 @@ pub use holder::{
     BackupShare, Condition, ExtentReport, Fit, Holder, HolderStats, SurvivingLeaves, VerifiedHolder,
 };
 pub use layer::files::LAYERS;
+pub use names::share_named;
 pub use options::{AdmitCopy, CopyClaim, CopyRoom, Options, WINDOW_KEY_BYTES, memory_bytes};
 pub use owner::Owner;
 pub use proposal::ProposalLease;

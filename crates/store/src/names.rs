@@ -11,6 +11,12 @@ pub(crate) const SET_ASIDE: &str = "set-aside";
 /// In the data directory, or in an archive's own: the order of each block's writes.
 pub(crate) const ORDERS: &str = "orders";
 
+/// The two numbers in the name of a share's directory in a backup, `share-K-of-N`.
+pub fn share_named(name: &str) -> Option<(u16, u16)> {
+    let (share, shares) = name.strip_prefix("share-")?.split_once("-of-")?;
+    share.parse().ok().zip(shares.parse().ok())
+}
+
 pub(crate) fn is_tie(name: &str) -> bool {
     name.starts_with(TIE)
 }

@@ -130,6 +130,10 @@ fn a_missing_foreign_or_damaged_share_is_refused_and_named() {
         shell.fails(&restore("b/share-1-of-3", "new", id), &["lacks share 2, 3 of 3"]);
     }
     assert!(shell.ok("restore --from b --block 2 --data d").contains("up to block 2 "));
+    shell.fails("run --data other", &["is a backup in shares"]);
+    mv(&shell, "other", "new/node-1/data");
+    shell.fails("found --config new/node-1/server.toml", &["is a backup in shares"]);
+    mv(&shell, "new/node-1/data", "other");
     mv(&shell, "b/share-1-of-3", "new/node-1/data");
     shell.fails("found --config new/node-1/server.toml", &["forkwood restore"]);
 }

@@ -8,7 +8,7 @@ use super::{
 use crate::archive::{ARCHIVE, Archive};
 use crate::base::{PartId, manifest};
 use crate::layer::files::LAYERS;
-use crate::names::is_tie;
+use crate::names::{is_tie, share_named};
 use forkwood_disk::{Disk, is_attached};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use std::io::ErrorKind;
@@ -191,6 +191,9 @@ impl Inspected {
             Contents::Store => Err(self.refusal("already holds a store")),
             Contents::Remains(names) => Err(self.refusal_of_remains(names)),
             _ if self.is_a_servers() => Err(self.refusal("belongs to a server")),
+            _ if self.names.iter().any(|name| share_named(name).is_some()) => {
+                Err(self.refusal("is a backup in shares, which only `restore` and `verify` read"))
+            }
             Contents::Empty | Contents::OtherFiles | Contents::CutCreation => Ok(()),
         }
     }
