@@ -257,3 +257,25 @@ fn it_does_not_follow_a_cluster_that_was_founded_again_from_the_same_files() {
     assert!(!is_fine && said.contains("its block 4 is not the cluster's"), "{said}");
     assert!(shell.ok("restore --from b --data d").contains("up to block 4 "));
 }
+
+#[test]
+fn a_voter_that_has_outlived_the_holders_adds_its_later_blocks() {
+    let shell = Shell::with_cluster("--voters 1 --holders 3 --leaves 30000 --history-blocks 4");
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    let follower = Running::start(&shell, &follow());
+    shell.commit_blocks(CLUSTER, 1..=12);
+    until_covered(&shell, "b", 12);
+    drop(follower);
+    shell.ok(&format!("admin set fold_batch_bytes=0 {CLUSTER}"));
+    shell.commit_blocks(CLUSTER, 13..=14);
+    eventually("the voter drops a layer", || !shell.path("c/node-1/data/layers/2").exists());
+    let expected = answers(&shell, CLUSTER);
+    shell.ok("cluster down --dir c");
+
+    assert!(shell.ok("restore --from c/node-1/data b --data d").contains("up to block 14 "));
+    assert_eq!(answers(&shell, "--data d"), expected);
+    init(&shell, "new", 1, 1, "--copies 1");
+    (1..=2).for_each(|id| _ = shell.ok(&restore("c/node-1/data b", "new", id)));
+    let _servers = found_and_serve(&shell, "new", 1..=2);
+    assert_eq!(answers(&shell, NEW), expected);
+}

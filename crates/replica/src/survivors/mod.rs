@@ -86,6 +86,25 @@ impl Survivors {
         Ok(Self { furthest, all, committed, in_doubt, newest: None })
     }
 
+    /// Goes on from a followed backup instead, if the log of a voter in `dirs` leads from its end to
+    /// the furthest state. It blocks.
+    pub fn start_from_a_backup(&mut self, dirs: &[&Path]) {
+        let backups = (0..self.all.len()).filter(|&at| self.all[at].1.is_some());
+        let Some(backup) = backups.max_by_key(|&at| end(&self.all[at]).last) else { return };
+        let (from, to) = (end(&self.all[backup]).last, end(&self.all[self.furthest]).last);
+        // A log that is damaged has been refused already, so this one has only been purged.
+        let stretch_in = |dir: &&Path| {
+            let mut entries = Unapplied::read(&dir.join(RAFT).join(RAFT_LOG), from?).ok()?.entries;
+            entries.truncate(entries.iter().position(|entry| Some(entry.log_id) == to)? + 1);
+            Some(entries)
+        };
+        let stretch = (from == to).then(Vec::new).or_else(|| dirs.iter().find_map(stretch_in));
+        if let Some(stretch) = stretch {
+            self.committed.splice(..0, stretch);
+            self.furthest = backup;
+        }
+    }
+
     /// Has the chain end with the commit of `block`, and chooses the state that is nearest to that.
     /// `chains` are those of the stores.
     pub fn stop_at(&mut self, block: BlockNumber, chains: &[ChainSummary]) -> Result<()> {

@@ -6,7 +6,8 @@ use crate::stopped::check_has_history;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forkwood_replica::{Renumbered, Survivors};
 use forkwood_store::{
-    ChainSummary, Floor, Holder, Options, RAFT, RAFT_LOG, Store, SurvivingLeaves, restore_state,
+    ChainSummary, Floor, Holder, Inspected, Options, RAFT, RAFT_LOG, Store, SurvivingLeaves,
+    restore_state,
 };
 use forkwood_trees::{BlockNumber, Code, Error, ExtentLevel, Header};
 use std::ops::RangeInclusive;
@@ -55,6 +56,11 @@ impl Donors {
         );
         let busy = progress::spinner("Reading logs");
         let mut survivors = Survivors::read(&stamps)?;
+        // A fork server's layers do not reach back to a backup's leaves. A restored one's do.
+        let has_run = Inspected::of(stamps[survivors.furthest].0)?.is_a_servers();
+        if has_run && stores[survivors.furthest].is_top_only() {
+            survivors.start_from_a_backup(&Vec::from_iter(stamps.iter().map(|(dir, _)| *dir)));
+        }
         drop(busy);
         if let Some(block) = block {
             survivors.stop_at(block, &Vec::from_iter(stores.iter().map(Store::chain)))?;
