@@ -191,12 +191,18 @@ impl ServerConfig {
         self.limits.memory_bytes.unwrap_or_else(forkwood_store::memory_bytes)
     }
 
+    /// Whether it is a holder that takes no forks.
+    pub fn only_holds(&self) -> bool {
+        self.member().is_ok_and(|me| me.role == Role::Holder)
+    }
+
     pub(crate) fn busy_span(&self) -> Duration {
         self.busy_span.unwrap_or(BUSY_SPAN)
     }
 
     pub(crate) fn sizes(&self) -> Sizes {
-        Sizes::new(&self.limits, self.memory_bytes(), open_files())
+        let sizes = Sizes::new(&self.limits, self.memory_bytes(), open_files());
+        if self.only_holds() { sizes.of_holder(&self.limits, self.memory_bytes()) } else { sizes }
     }
 
     /// What the store may lock, and what it may keep of the pages that it reads past the page cache.
