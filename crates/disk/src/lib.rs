@@ -29,6 +29,7 @@ mod resident;
 mod scratch;
 mod sim;
 mod stalls;
+mod turns;
 mod unreadable;
 
 pub use anchor::{Anchor, LOST_AND_FOUND, is_attached};
@@ -42,6 +43,7 @@ pub use reserve::{Reserve, Volume};
 pub use scratch::Scratch;
 pub use sim::{Harm, Moment, Simulator, WriteFault};
 pub use stalls::{Reader, longest_stall};
+pub use turns::{take_short_turns, with_usual_turns};
 
 use std::{io, ops::Range, path::Path};
 

@@ -50,6 +50,9 @@ fn run(line: CommandLine) -> anyhow::Result<()> {
     let is_server = matches!(line.command, commands::Command::Serve(_));
     line.logging.start(line.command.default_log_filter(), is_server)?;
     raise_file_limit();
+    if let commands::Command::Serve(serve) = &line.command {
+        serve.put_reads_first();
+    }
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if let commands::Command::Serve(serve) = &line.command
         && let Some(most) = serve.most_threads()

@@ -29,6 +29,14 @@ impl Args {
         Some((memory_bytes / MEMORY_PER_THREAD_BYTES).max(2) as usize)
     }
 
+    /// Call it before the runtime starts its threads, which inherit this. A round waits for its
+    /// slowest holder, and a small one answers on the core that also folds.
+    pub fn put_reads_first(&self) {
+        if ServerConfig::load(&self.config).is_ok_and(|config| config.only_holds()) {
+            forkwood_disk::take_short_turns();
+        }
+    }
+
     pub async fn run(self) -> Result<()> {
         let mut config = ServerConfig::load(&self.config)?;
         setup::check_may_serve(&config.data_dir)?;

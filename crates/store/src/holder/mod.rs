@@ -31,6 +31,7 @@ use crate::peers::{Link, Peers, with_link};
 use crate::sched::{self, Threads};
 use copies::Entry;
 use files::{Files, Identity, Journal};
+use forkwood_disk::with_usual_turns;
 use forkwood_trees::{Code, ExtentId, ExtentLevel, Genesis, Result, ServerId};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, BTreeSet};
@@ -206,6 +207,6 @@ impl Holder {
         let inner = self.inner.clone();
         let alone = || Code::Unavailable.because("the holder has no peers yet");
         let peers = inner.link.get().ok_or_else(alone)?.peers.clone();
-        with_link(peers, move |link| work(&inner, link)).await
+        with_link(peers, move |link| with_usual_turns(|| work(&inner, link))).await
     }
 }

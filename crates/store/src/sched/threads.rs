@@ -1,5 +1,6 @@
 //! Background threads that repeat their work until their owner closes.
 
+use forkwood_disk::with_usual_turns;
 use forkwood_trees::{Code, Result};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -29,13 +30,15 @@ impl Threads {
         work: fn(&T, &AtomicBool),
     ) -> Result<()> {
         let (owner, open) = (owner.clone(), self.open.clone());
-        self.handles.push(thread::Builder::new().name(name.into()).spawn(move || {
+        let repeat = move || {
             while open.load(Relaxed) {
                 work(&owner, &open);
                 // The work may have used up the call that was to wake this thread.
                 let _ends_the_loop = rest(tick, &open);
             }
-        })?);
+        };
+        self.handles
+            .push(thread::Builder::new().name(name.into()).spawn(|| with_usual_turns(repeat))?);
         Ok(())
     }
 

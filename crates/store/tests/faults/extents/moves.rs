@@ -3,8 +3,7 @@
 use super::{BARE, PIECE, Site, WHOLE, extent, growing};
 use crate::history::{History, files, flip};
 use crate::net::eventually;
-use forkwood_disk::Disk;
-use forkwood_disk::Moment;
+use forkwood_disk::{Disk, Moment};
 use forkwood_store::{Condition, Holder, Options, Store};
 use forkwood_trees::{Code, Field, ServerId, TreeId};
 use std::sync::Arc;

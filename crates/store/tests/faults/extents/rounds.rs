@@ -2,6 +2,7 @@
 
 use super::{BARE, Site};
 use crate::history::{History, KeyShape, ascending};
+use crate::net::eventually;
 use forkwood_store::{HolderStats, Options, Store};
 use forkwood_trees::{Answer, Field, LeafIndex, Op, Read, SharedKeys, TreeId, Write};
 use futures::future::{FutureExt, join_all};
@@ -222,5 +223,28 @@ async fn a_holder_that_is_slow_and_never_overdue_loses_its_rounds_to_the_next_co
     join_all((0..8).map(chain)).await;
     let [slow, quick] = messages.each_ref().map(|count| count.load(Relaxed));
     assert!(slow > 0 && slow * 8 < quick, "{slow} and {quick} messages");
+    site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn holders_filter_absent_values_and_find_those_that_each_fold_brings() {
+    let history = History::new(63, 20_000, 16, 500, Field::from_noise).await;
+    let mut site = Site::with_copies(history, 12, &[11]).await;
+    let tree = TreeId::NOTES;
+    for block in [8, 16] {
+        site.run_to(block).await;
+        let (store, reference) = (&site.stores[&BARE], &site.history.reference);
+        let size = reference.header(site.fleet.floor.fold_to).unwrap().trees[tree.at()].size;
+        let mut values = Vec::from_iter((0..400).map(|n| Field::from_noise(4_000_000 + n)));
+        values.extend(join_all((size - 100..size).map(|at| key_at(reference, tree, at))).await);
+        let ops = [Op::from(Read::Find { tree, values, from: LeafIndex(0) })];
+        let expected = reference.fork(None).unwrap().run(&ops).await;
+        eventually("most absent values are filtered", async || {
+            let before = site.sum(|it| it.keys_filtered);
+            assert_eq!(store.fork(None).unwrap().run(&ops).await, expected);
+            site.sum(|it| it.keys_filtered) - before > 300
+        })
+        .await;
+    }
     site.end().await;
 }
