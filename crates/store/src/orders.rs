@@ -65,6 +65,10 @@ impl Orders {
         Ok(self.disk.write_atomic(&self.path(block), &order.0)?)
     }
 
+    pub fn has(&self, block: BlockNumber) -> Result<bool> {
+        Ok(self.disk.exists(&self.path(block))?)
+    }
+
     /// The block's file, if it is here and sound. It blocks.
     pub fn read(&self, block: &Header) -> Option<Order> {
         Order::checked(block, self.map(block.number).ok()?)

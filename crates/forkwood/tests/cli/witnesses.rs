@@ -52,3 +52,17 @@ fn a_saved_witness_shows_its_roots_with_no_server_and_a_bad_one_exits_1() {
     assert_exits_1(&shell, "witness check w --json", "checksum");
     assert_exits_1(&shell, "witness check keys.json", "not a witness");
 }
+
+#[test]
+fn old_blocks_keep_their_witnesses_when_their_archive_is_replaced() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    shell.ok("cluster add --dir c --archive");
+    let has_all = || shell.read("c/node-3/log").contains("writes after height 0");
+    crate::support::eventually("the new archive has every order", has_all);
+    shell.kill("c/node-2/pid");
+    for block in 1..=8 {
+        shell.ok(&format!("witness get {CLUSTER} --block {block} --to w"));
+        shell.ok(&format!("witness check w {CLUSTER} --block {block}"));
+    }
+}

@@ -12,6 +12,15 @@ use std::sync::atomic::Ordering::Relaxed;
 /// Healing leaves this much of the disk to the new blocks, which no peer may have yet.
 const SPARE_BYTES: u64 = 256 << 20;
 
+impl Archived {
+    pub(super) fn check_has_room(&self) -> Result<()> {
+        match self.archive.free_bytes()? {
+            SPARE_BYTES.. => Ok(()),
+            _ => Err(Code::Storage.because("the archive's disk has no room for what it lacks")),
+        }
+    }
+}
+
 impl Inner {
     /// One round, with whichever peers answer. It blocks.
     pub(super) fn heal_archive(&self, archived: &Archived, go_on: GoOn) -> Result<()> {
@@ -26,10 +35,7 @@ impl Inner {
         if archive.is_whole() {
             return Ok(());
         }
-        let while_there_is_room = || match archive.free_bytes()? {
-            SPARE_BYTES.. => go_on(),
-            _ => Err(Code::Storage.because("the archive's disk has no room for what it lacks")),
-        };
+        let while_there_is_room = || archived.check_has_room().and_then(|()| go_on());
         let offers = self.link.get().and_then(|link| Offer::ask_all(link).ok()).unwrap_or_default();
         let fetched = &|_| ();
         let copy = ArchiveCopy {
