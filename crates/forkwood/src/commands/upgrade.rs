@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use forkwood_control::Capacity;
 use forkwood_disk::Disk;
 use forkwood_server::{PARTS_PER_HOLDER, ServerConfig, upgrade_config};
-use forkwood_store::{Contents, Inspected, Options, Store};
+use forkwood_store::{Contents, EXTENTS, Inspected, Options, Store};
 use forkwood_trees::{Code, Error};
 use indicatif::DecimalBytes;
 use std::path::{Path, PathBuf};
@@ -64,7 +64,11 @@ fn upgrade_data(share: &Share) -> Result<()> {
     let found = Inspected::of(&share.data_dir)?;
     found.check_is_finished()?;
     let will_be_copied = found.contents != Contents::Store && found.has_a_cut_copy();
-    if will_be_copied || matches!(found.contents, Contents::Empty | Contents::OtherFiles) {
+    let only_holds = found.contents == Contents::Remains(vec![EXTENTS]);
+    if will_be_copied
+        || only_holds
+        || matches!(found.contents, Contents::Empty | Contents::OtherFiles)
+    {
         let dir = share.data_dir.display();
         return output::line(format_args!("{dir} holds no store, so it needs no upgrade."));
     }

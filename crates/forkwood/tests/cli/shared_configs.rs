@@ -144,3 +144,13 @@ fn a_voters_file_follows_its_setting_and_no_copy_that_it_left_behind_stands_in_f
     shell.sh(".", "rm -r c/data");
     shell.fails(&format!("found --config {config}"), &["has run in the cluster"]);
 }
+
+#[test]
+fn every_kind_of_server_of_this_release_needs_no_upgrade() {
+    let shell = Shell::with_cluster("--voters 1 --holders 1 --copies 1");
+    shell.ok("cluster down --dir c");
+    for id in 1..=2 {
+        let said = shell.ok(&format!("upgrade --config c/node-{id}/server.toml"));
+        assert!(said.contains("needs no upgrade"), "{said}");
+    }
+}
