@@ -29,6 +29,11 @@ decides a later entry with the same id. No verdict depends on a candidate's step
 A follower that cannot get a block's layer copies the state after 15 s, and so would have taken the lie together with its roots. So would one that is told that the log is purged. Hence one rule: a mirror copies only into an empty
 directory. The price is that a mirror which was down for long needs its owner. A setting that copies anyway was left out, since it would quietly undo the proof.
 
+**That rule was first too strict.** A mirror was also refused `HoldLog`, so that it could make a voter keep nothing. Beside two runs of `chaos`, whose logs are tiny, both mirrors finished their first copy, found the log gone and
+exited for good. A large state would do the same with the default log, since its copy is checked and indexed for long after its chain was taken. So a mirror may have the log kept as a joining follower does, which is bounded,
+and may repeat its copy until it has been ready once. The first try at that shared the followers' note of a copy, which also keeps the floor from passing overdue pins. A mirror
+now has a note of its own, which only the log reads.
+
 **Identities.** The cluster's revocations are names, and the owner's clients have names from another authority. Had the mirror enforced the log's, revoking the cluster's `alice` would have shut out the owner's.
 The cluster's limits are left out likewise, or the operator could set the owner's memory.
 

@@ -62,6 +62,7 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
         failed_donors: Vec::new(),
         shut,
         had_donor_at: Instant::now(),
+        has_copied: false,
     };
     let mut last_failure = None;
     let mut needed_since = None;
@@ -82,7 +83,7 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
             }
             continue;
         }
-        if has_store && node.config.store.mirror {
+        if has_store && !copier.may_replace() {
             return node.halt(no_second_copy(cause(need.as_ref())));
         }
         if has_store && last_failure.is_none() {
@@ -159,9 +160,15 @@ struct Copier {
     shut: Shut,
     /// When a try last ended that had found a donor.
     had_donor_at: Instant,
+    has_copied: bool,
 }
 
 impl Copier {
+    /// A mirror's first copy may be overtaken by the log. Nobody relies on it until it is ready.
+    fn may_replace(&self) -> bool {
+        !self.node.config.store.mirror || self.has_copied && !self.node.progress.lock().has_joined
+    }
+
     async fn replace_store(&mut self, must_be_ahead: bool) -> Result<(), CopyError> {
         let (node, config) = (self.node.clone(), self.node.config.clone());
         let is_shut = node.applier.store().is_err() && Store::exists(&config.data_dir);
@@ -173,7 +180,7 @@ impl Copier {
                     return opened;
                 }
             }
-            if config.store.mirror {
+            if !self.may_replace() {
                 return Err(CopyError::Misfit(no_second_copy("its store is damaged")));
             }
         }
@@ -216,6 +223,7 @@ impl Copier {
         let copied = copy_state(&config.data_dir, &options, peers, donor, fetched).await;
         self.had_donor_at = Instant::now();
         copied?;
+        self.has_copied = true;
         self.open().await?;
         self.failed_donors.clear();
         tracing::info!(donor = donor.0, applied = node.applier.applied(), "copied the state");
@@ -272,9 +280,6 @@ fn is_voter(node: &Node, id: ServerId) -> bool {
 /// Keeps asking the voters to keep their logs. Without this, a copy that took longer than the log
 /// lasts would be followed by another.
 async fn hold_logs<T>(node: &Node) -> T {
-    if node.config.store.mirror {
-        return std::future::pending().await;
-    }
     loop {
         // A voter that does not answer is not one to get entries from.
         let hold = |id| node.links.call::<()>(id, Lane::Control, &Request::HoldLog, PING_TIMEOUT);

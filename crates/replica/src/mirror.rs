@@ -58,6 +58,11 @@ impl Answerer for Door {
             Request::Roster => encode(&Roster::of(&node.applier.position(), &node.config)),
             Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
             Request::ReadIndex { .. } => encode(&confirm::answer(node, false).await?),
+            // What a voter keeps for this is bounded, and the same for any number of askers.
+            Request::HoldLog => {
+                node.oversight.lock().mirror_copied_at = Some(std::time::Instant::now());
+                encode(&())
+            }
             Request::Entries { from } => encode(&decided_entries(node, from).await?),
             Request::Publications { known } => {
                 let store = node.applier.store()?;
@@ -143,7 +148,7 @@ async fn ask_for_publications(
 }
 
 #[tokio::test]
-async fn a_mirror_can_neither_join_nor_write_nor_hold_anything_back() {
+async fn a_mirror_can_neither_join_nor_write_nor_hold_back_the_floor() {
     use crate::consensus::{Action, Leadership, Submission};
     use crate::{Member, ReplicaConfig, Role, node::Node, peer::ToLeader};
     let id = ServerId(1);
@@ -152,14 +157,15 @@ async fn a_mirror_can_neither_join_nor_write_nor_hold_anything_back() {
     let node = Arc::new(Host::new(Node::new(config, tokio::runtime::Handle::current()).unwrap()));
     let ask =
         |request| Arc::new(Door { node: node.clone(), identity: "m".into() }).answer(id, request);
-    assert!(ask(Request::Ping).await.is_ok());
+    ask(Request::HoldLog).await.unwrap();
+    assert!(node.oversight.lock().must_keep_log());
+    assert!(!node.oversight.lock().is_being_copied(), "the floor would wait for it");
 
     let action = Action::AddFollower { id: ServerId(9), address: "b:1".into() };
     let (leader, submission) =
         (Leadership { term: 1, node_id: id }, Submission { origin: id, nonce: 0, action });
     for request in [
         Request::Submit { leader, submission, built_on: None, layer_bytes: None, by: None },
-        Request::HoldLog,
         Request::Hail { address: "b:1".into() },
         Request::ToLeader { question: ToLeader::Health, leader_only: false },
         Request::LogTail { from: 0, last: consensus::LogId::new(leader, 1) },

@@ -24,6 +24,8 @@ pub struct Oversight {
     pub folded_early: BlockNumber,
     /// When a server that copies the state last asked for the log to be kept.
     pub copied_at: Option<Instant>,
+    /// The same for a mirror, for which only the log is kept and no fold waits.
+    pub mirror_copied_at: Option<Instant>,
     /// Each oldest block that there has been since, and from when.
     windows: VecDeque<(Instant, BlockNumber)>,
 }
@@ -31,6 +33,10 @@ pub struct Oversight {
 impl Oversight {
     pub fn is_being_copied(&self) -> bool {
         self.copied_at.is_some_and(|at| at.elapsed() < LOG_HOLD)
+    }
+
+    pub fn must_keep_log(&self) -> bool {
+        self.copied_at.max(self.mirror_copied_at).is_some_and(|at| at.elapsed() < LOG_HOLD)
     }
 
     pub fn note_window(&mut self, oldest: BlockNumber, pin_deadline: Duration) {

@@ -123,3 +123,18 @@ fn a_mirror_that_the_log_has_left_behind_stops_until_its_owner_empties_it() {
     until_ready(&shell);
     assert_eq!(roots(&shell, MIRROR), roots(&shell, CLUSTER));
 }
+
+#[test]
+fn a_first_copy_is_not_overtaken_by_a_short_log() {
+    let shell = Shell::with_cluster("--voters 1 --leaves 200000");
+    shell.ok(&format!("admin set log_keep_bytes=1 {CLUSTER}"));
+    let dir = set_up(&shell);
+    let _mirror = [shell.serve(&dir)];
+    let mut blocks = (1..).step_by(3);
+    while !shell.read(&format!("{dir}/log")).contains("copied the state") {
+        let first = blocks.next().filter(|first| *first < 4000).expect("the copy never ended");
+        shell.commit_blocks(CLUSTER, first..=first + 2);
+    }
+    until_ready(&shell);
+    assert_eq!(roots(&shell, MIRROR), roots(&shell, CLUSTER));
+}

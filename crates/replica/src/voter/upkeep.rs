@@ -208,7 +208,7 @@ async fn trim(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     }
     // A follower that only lags would otherwise end its forks and copy the whole state.
     let needed = node.load_reports.oldest_needed_entry(FOLLOWER_SILENCE);
-    let is_held = node.oversight.lock().is_being_copied();
+    let is_held = node.oversight.lock().must_keep_log();
     let needed = if is_held { 0 } else { needed.unwrap_or(u64::MAX) };
     let room_bytes = node.room().map_or(0, |room| room.for_log);
     let keep_bytes = node.applier.position().log_keep_bytes(node.config.log_keep_bytes);
