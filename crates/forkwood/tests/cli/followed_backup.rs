@@ -5,6 +5,7 @@ use crate::spread::answers;
 use crate::support::{CLUSTER, Shell, eventually, free_addresses, http_get};
 use forkwood_cluster::layout::Layout;
 use serde_json::{Value, json};
+use std::io::{BufRead, BufReader};
 use std::process::Child;
 use std::time::Duration;
 
@@ -16,6 +17,15 @@ pub struct Running(pub Child);
 impl Running {
     pub fn start(shell: &Shell, line: &str) -> Self {
         Self(shell.command(line).spawn().unwrap())
+    }
+
+    /// Returns once the follower is current. Until then `verify` could take its directory from it.
+    fn following(shell: &Shell) -> Self {
+        let mut follower = Self::start(shell, &follow());
+        let mut lines = BufReader::new(follower.0.stdout.as_mut().unwrap()).lines();
+        let is_current = lines.any(|line| line.unwrap().ends_with("is current."));
+        assert!(is_current, "{}", follower.end().1);
+        follower
     }
 
     /// Whether it succeeded, and all that it printed.
@@ -74,7 +84,7 @@ fn it_is_restored_at_any_block_after_its_own_kills_a_reorg_and_the_loss_of_leade
     };
     commit(1..=3);
     (0..4).for_each(|_| kill_at_random(&shell, &follow(), 400));
-    let mut follower = Running::start(&shell, &follow());
+    let mut follower = Running::following(&shell);
     until_covered(&shell, "b", 3);
     shell.fails(&follow(), &["another command"]);
     commit(4..=9);
@@ -94,7 +104,7 @@ fn it_is_restored_at_any_block_after_its_own_kills_a_reorg_and_the_loss_of_leade
             kill_at_random(&shell, &follow(), 300);
         }
     });
-    follower = Running::start(&shell, &follow());
+    follower = Running::following(&shell);
     until_covered(&shell, "b", 40);
 
     // Block 9 was dropped later, and has left the window since.
@@ -127,7 +137,7 @@ fn a_spread_cluster_is_restored_onto_other_holders_with_its_later_revocations() 
     let shell = Shell::with_cluster("--voters 1 --holders 3 --leaves 60000 --history-blocks 4");
     shell.commit_blocks(CLUSTER, 1..=8);
     shell.ok(&format!("backup {CLUSTER} --to b"));
-    let _follower = Running::start(&shell, &follow());
+    let _follower = Running::following(&shell);
     shell.commit_blocks(CLUSTER, 9..=24);
     let expected = answers(&shell, CLUSTER);
     shell.ok("issue client bob --role committer --dir c --out bob");
@@ -174,7 +184,7 @@ fn a_missing_or_damaged_stretch_is_refused_and_named() {
             let path = shell.path("b").join(segment(first));
             forkwood_disk::Journal::open(&<_>::default(), &path, *b"FWBAKLOG", 1).unwrap();
         }
-        let _follower = Running::start(&shell, &follow());
+        let _follower = Running::following(&shell);
         shell.commit_blocks(CLUSTER, blocks.clone());
         until_covered(&shell, "b", *blocks.end());
         firsts.push(shell.read("b/followed").parse().unwrap());
@@ -221,7 +231,7 @@ fn one_that_cannot_catch_up_says_so_and_keeps_what_it_has() {
     shell.write(config, format!("log_keep_bytes = 4096\n{}", shell.read(config)));
     shell.ok("cluster up --dir c");
     shell.commit_blocks(CLUSTER, 1..=2);
-    let follower = Running::start(&shell, &follow());
+    let follower = Running::following(&shell);
     until_covered(&shell, "b", 2);
     shell.commit_blocks(CLUSTER, 3..=3);
     until_covered(&shell, "b", 3);
@@ -241,7 +251,7 @@ fn one_that_cannot_catch_up_says_so_and_keeps_what_it_has() {
 fn it_does_not_follow_a_cluster_that_was_founded_again_from_the_same_files() {
     let shell = Shell::with_cluster("--voters 1");
     shell.ok(&format!("backup {CLUSTER} --to b"));
-    let mut follower = Running::start(&shell, &follow());
+    let mut follower = Running::following(&shell);
     shell.commit_blocks(CLUSTER, 1..=4);
     until_covered(&shell, "b", 4);
     shell.ok("cluster down --dir c");
@@ -262,7 +272,7 @@ fn it_does_not_follow_a_cluster_that_was_founded_again_from_the_same_files() {
 fn a_voter_that_has_outlived_the_holders_adds_its_later_blocks() {
     let shell = Shell::with_cluster("--voters 1 --holders 3 --leaves 30000 --history-blocks 4");
     shell.ok(&format!("backup {CLUSTER} --to b"));
-    let follower = Running::start(&shell, &follow());
+    let follower = Running::following(&shell);
     shell.commit_blocks(CLUSTER, 1..=12);
     until_covered(&shell, "b", 12);
     drop(follower);
