@@ -8,7 +8,7 @@ Three kinds of bytes passed through any fork server, whatever its state.
 |---|---|
 | A published block, in slices through all other servers | Each receiver waited 750 ms for the second relay. A layer of 35 MB has 70 slices, so among 54 servers every receiver met that relay, in every slot until it was back |
 | A layer that is pulled down the tree of servers with clients | 250 ms for its children, for the first 8 s. A slow one was never left |
-| A holder's slice | The holder's fold waited until HTTP/2 gave the connection up, after about 25 s |
+| A holder's slice | The holder's fold waited until HTTP/2 gave the connection up, after about 25 s. With two such servers in its way, the test took 54 s |
 
 These are from the timeouts in the code. Only the last was reproduced, by its test.
 

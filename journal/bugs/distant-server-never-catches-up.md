@@ -25,4 +25,4 @@ the feed itself below it.
 
 **Cost.** Up to about 40 MB for the layers that wait. A block of the default workload is over the bound, so nothing changes for it.
 
-**Tests.** `replica::distance`.
+**Tests.** `replica::distance`. In the tester's script the follower is now ready after 4 s, on a debug build. Before, it was still behind after 45 s.

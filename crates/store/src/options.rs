@@ -64,6 +64,8 @@ pub struct Options {
     pub fold_batch_bytes: Option<u64>,
     /// Layers that wait are still read, so they compete for the page cache.
     pub max_fold_batch_bytes: u64,
+    /// Commits are not slowed for up to 512 layers that are due, while those take at most this much.
+    pub small_backlog_bytes: u64,
     /// The page cache to count on. `None` follows what the machine or the container has left.
     pub page_cache_bytes: Option<u64>,
     /// Memory for the newest pages that were read past a page cache that is too small for the base.
@@ -149,6 +151,7 @@ impl Options {
             scrub_bytes_per_s: 8 << 20,
             fold_batch_bytes: None,
             max_fold_batch_bytes: memory / 8,
+            small_backlog_bytes: (memory / 8).min(1 << 30),
             page_cache_bytes: None,
             direct_read_bytes: 0,
             archive_every_events: 256,

@@ -19,13 +19,28 @@ async fn empty_blocks(count: usize) -> History {
 async fn a_commit_waits_for_its_share_of_folding_and_not_for_all_that_a_pin_has_kept() {
     let (history, dir) = (empty_blocks(400).await, tempdir().unwrap());
     let disk = Simulator::new(dir.path()).unwrap();
-    let store = history.create(dir.path(), &options(disk.disk())).unwrap();
+    let options = Options { small_backlog_bytes: 0, ..options(disk.disk()) };
+    let store = history.create(dir.path(), &options).unwrap();
     let pin = store.snapshot(store.tip().number).unwrap();
     history.run_to(&store, 300).await;
     disk.set_full_under(Some(&dir.path().join("base")));
     drop(pin);
     while history.step(&store).await == Ok(true) {}
     assert_eq!((applied(&store), store.stats().folded.0), (300 + 64, 0));
+
+    disk.set_full_under(None);
+    eventually("all is applied", async || history.step(&store).await == Ok(false)).await;
+    history.check(&store, 7).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn small_blocks_go_on_for_longer_while_folding_is_stuck_and_not_for_ever() {
+    let (history, dir) = (empty_blocks(700).await, tempdir().unwrap());
+    let disk = Simulator::new(dir.path()).unwrap();
+    let store = history.create(dir.path(), &options(disk.disk())).unwrap();
+    disk.set_full_under(Some(&dir.path().join("base")));
+    while history.step(&store).await == Ok(true) {}
+    assert_eq!((store.chain().oldest.number.0, store.stats().folded.0), (513 + 64, 0));
 
     disk.set_full_under(None);
     eventually("all is applied", async || history.step(&store).await == Ok(false)).await;

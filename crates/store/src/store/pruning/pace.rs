@@ -14,6 +14,9 @@ use std::time::Duration;
 /// Folding is behind while more layers than this are due, besides two batches, and nothing pins
 /// them.
 const MAX_FOLDS_BEHIND: usize = 64;
+/// The same for layers that together fit `small_backlog_bytes`. A fast chain makes 64 in seconds,
+/// which a disk that hiccups may take for one fold.
+const MAX_SMALL_FOLDS_BEHIND: usize = 512;
 /// What a commit owes while folding is behind. More than one, so that the backlog shrinks. A pin's
 /// layers all fall due at once, so a commit cannot wait for the whole backlog.
 const FOLDS_PER_COMMIT: usize = 2;
@@ -81,11 +84,15 @@ impl Inner {
         let due = self.due_layers();
         let backlog = self.storage.base.backlog(&due);
         let sizes = due.iter().map(|layer| layer.disk_bytes());
+        let mut left_bytes = self.storage.options.small_backlog_bytes;
+        let fits = |bytes: &u64| left_bytes.checked_sub(*bytes).map(|it| left_bytes = it).is_some();
+        let small = sizes.clone().take(MAX_SMALL_FOLDS_BEHIND).take_while(fits).count();
+        let most = MAX_FOLDS_BEHIND.max(small);
         let batch = || match self.batch_bytes() {
             0 => 0,
             bytes => schedule::full_batch(sizes, bytes).unwrap_or(due.len()),
         };
-        backlog > MAX_FOLDS_BEHIND && backlog > MAX_FOLDS_BEHIND + 2 * batch()
+        backlog > most && backlog > most + 2 * batch()
     }
 
     pub(in crate::store) fn watch_pile(&self) {
