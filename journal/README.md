@@ -25,6 +25,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [shortcuts](shortcuts.md) | How to find a node's layer without following links |
 | | [base-layout](base-layout.md) | How to lay out the base, and fold into it in place |
 | | [folded-key-index](folded-key-index.md), [window-key-index](window-key-index.md) | How to find a low leaf in the base, and in 256 layers |
+| | [fast-chains](fast-chains.md) | What five blocks a second do to folds and memory, and how long the window can be |
 | | [chain-archive](chain-archive.md) | Where headers and verdicts are kept for good |
 | Replication | [delivering-blocks](delivering-blocks.md) | How a block's hashes reach every server |
 | | [mirrors](mirrors.md) | How another company runs a fork server, with no trust either way |
@@ -93,6 +94,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [live-servers](live-servers.md) | Whether a slot waits for a server that is still copying |
 | | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md) | What the first version did, and the first release |
 | | [slot-on-separate-machines](slot-on-separate-machines.md), [scaling-out](scaling-out.md), [rehearsals](rehearsals.md) | Where a slot's time goes on five machines, and on many |
+| | [ways-in](ways-in.md) | What the same work costs through each client, and beside Aztec |
 | | [overload](overload.md) | What slows the slots during and after a fault or an overrun |
 | Bugs | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.3.0 cost the default slot |
 | | [check-of-the-safety-fixes](check-of-the-safety-fixes.md) | Whether the safety fixes of 0.4.0 kept their tests as strict, and which attacks they withstood |

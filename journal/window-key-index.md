@@ -37,7 +37,7 @@ cache miss, and the profile showed much time in the allocator too.
 
 **Flat shelves** hold up to 4,096 keys in one array, with a short second array for recent blocks. An add copies only the short
 ones, and merges about one shelf in twenty; each shelf has its own limit, so that they do not all fill at once. A removal only
-vacates the layer's row. Its keys are dropped when their shelf is next rewritten, or after 32 more removals.
+vacates the layer's row. Its keys are dropped when their shelf is next rewritten, or after 32 more removals, [and later in a long window](fast-chains.md#a-long-window).
 
 The cost is the oldest view, which sees one key in 256 and now scans two arrays for it. That is the rare reader, so it was accepted.
 With ascending or descending keys an add takes 0.4 ms, and with clustered ones 5.9 ms.
