@@ -34,6 +34,7 @@ pub struct Workload {
     pub key_skew: f64,
     pub validators: u32,
     pub start_spread_ms: u64,
+    pub echo_share: f64,
     pub divergent_share: f64,
     pub diverge_at: Span<f64>,
     pub txs_per_write: Vec<u64>,
@@ -136,6 +137,7 @@ impl Default for Workload {
             key_skew: 0.0,
             validators: 400,
             start_spread_ms: 0,
+            echo_share: 0.0,
             divergent_share: 0.0,
             diverge_at: Span::Between([0.0, 1.0]),
             txs_per_write: vec![27],
@@ -211,6 +213,7 @@ impl Workload {
         let whole = |span: Span<u64>| span.ends().map(|end| end as f64);
         for (key, share) in [
             ("update_share", self.update_share),
+            ("echo_share", self.echo_share),
             ("divergent_share", self.divergent_share),
             ("verify_share", self.verify_share),
             ("unchecked_share", self.unchecked_share),
@@ -271,6 +274,14 @@ impl Workload {
             BadSetting::unless(self.publish, "publish", rule)?;
             BadSetting::unless(self.racers == 1, "racers", rule)?;
         }
+        let has_keys = self.execution == Execution::Transfers && self.prefetch;
+        let rule = "needs transfers, with `prefetch`";
+        BadSetting::unless(has_keys || self.echo_share == 0.0, "echo_share", rule)?;
+        BadSetting::unless(
+            !self.verify || self.echo_share == 0.0,
+            "echo_share",
+            "cannot be used with `verify`",
+        )?;
         if self.ahead > 0 {
             let rule = "cannot be changed in a run that works ahead";
             BadSetting::unless(self.reorg_every == 0.0, "reorg_every", rule)?;
@@ -306,6 +317,15 @@ impl Workload {
         let checking = (verifying * (1.0 - self.unchecked_share)).round();
         let validator = f64::from(validator);
         (self.verify && validator < verifying).then_some(validator < checking)
+    }
+
+    /// The first validators execute, since those are the ones that the audit samples most.
+    pub(crate) fn echoes(&self, validator: u32) -> bool {
+        validator >= self.executing_validators()
+    }
+
+    pub(crate) fn executing_validators(&self) -> u32 {
+        self.validators - (f64::from(self.validators) * self.echo_share).round() as u32
     }
 
     pub fn period(&self) -> Duration {

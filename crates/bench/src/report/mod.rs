@@ -312,6 +312,12 @@ impl Report {
                 self.unfinished_slots, self.blocks_committed
             ));
         }
+        if self.workload.echo_share > 0.0 {
+            self.notes.push(format!(
+                "{} validators executed each block, and the others repeated their requests",
+                self.workload.executing_validators()
+            ));
+        }
         if !self.own_identities {
             self.notes.push(
                 "all clients had one identity, so they shared work that a network's clients could \

@@ -1,5 +1,6 @@
 //! Executing a block on a fork: sending its script through the pipeline, and checking the answers.
 
+use super::echo::Recording;
 use super::script::{Check, ExecutionOptions, Script};
 use super::shared::{LiveFork, Shared, may_pass};
 use super::transfers;
@@ -7,7 +8,7 @@ use crate::fork::{AnyFork, ForkKind};
 use crate::history::RETRY_PAUSE;
 use crate::{Execution, outcome::Kind, split::Split};
 use crate::{recipe::Recipe, rng::SeededRng, sample::Sample, targets::Targets};
-use forkwood_client::{Client, KeyList};
+use forkwood_client::Client;
 use forkwood_trees::{Answer, BlockNumber, Code, Op, Read, Result, TreeState};
 use futures::{FutureExt, StreamExt, future::join, stream::FuturesOrdered};
 use tokio::task::yield_now;
@@ -39,10 +40,11 @@ pub async fn execute(
     base: Option<BlockNumber>,
     recipe_on: impl Fn(BlockNumber) -> Recipe,
     options: ExecutionOptions,
-    proposed_keys: Option<&KeyList>,
+    proposed: Option<&Recording>,
     rng: &mut SeededRng,
 ) -> Option<Executed> {
     let kind = match options.execution {
+        Execution::Transfers if options.echoes => ForkKind::Plain,
         Execution::Transfers => ForkKind::View,
         // A replayable fork's requests cannot overlap.
         Execution::Batches if shared.workload.failover && shared.workload.pipeline > 0 => {
@@ -60,7 +62,10 @@ pub async fn execute(
             let (fork, chain) = (&*live.fork, shared.chain());
             let recipe = recipe_on(live.fork.base().number);
             let roots = if let AnyFork::View(view) = fork {
-                transfers::execute(shared, view, recipe, options, proposed_keys).await?
+                let keys = proposed.map(|proposed| &proposed.keys);
+                transfers::execute(shared, view, recipe, options, keys).await?
+            } else if let Some(proposed) = proposed.filter(|_| options.echoes) {
+                proposed.echo(shared, client, fork).await?
             } else {
                 let targets = shared.targets(&chain, live.fork.base(), &recipe);
                 send(shared, fork, Script::new(targets, shared.writes(recipe), options, rng))

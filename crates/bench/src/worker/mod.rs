@@ -1,6 +1,7 @@
 //! One process's share of the clients, which act on the coordinator's notices.
 
 mod ahead;
+mod echo;
 mod execute;
 mod neighbours;
 mod roles;
@@ -145,7 +146,10 @@ impl Worker {
                         *self.shared.proposed_transfers.lock() = Some((recipe, transfers));
                     }
                     *self.shared.proposed_writes.lock() = Some(self.shared.writes(recipe));
-                    self.take_turns(round, Role::Validator, |turn| turn.validate(proposal.clone()));
+                    let recording = echo::Recording::new(recipe, proposal.keys.clone());
+                    self.take_turns(round, Role::Validator, |turn| {
+                        turn.validate(proposal.clone(), recording.clone())
+                    });
                 }
                 Notice::Agreed(round, racers) => {
                     self.rounds.get(&round).map(|open| open.racers.send_replace(Some(racers)));

@@ -31,6 +31,7 @@ pub async fn write_in_bulk(shared: Arc<Shared>, client: Client, number: u32) {
             witness: WitnessMode::None,
             revert_share: 0.0,
             execution: Execution::Batches,
+            echoes: false,
             timed: false,
             sampled_in_common: false,
             sampled: number == 0,

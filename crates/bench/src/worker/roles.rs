@@ -1,6 +1,7 @@
 //! The clients that act once a round: builders, validators and replayers.
 
 use super::ahead;
+use super::echo::Recording;
 use super::execute::{Executed, execute};
 use super::script::ExecutionOptions;
 use super::shared::Shared;
@@ -104,7 +105,7 @@ impl Turn {
         true
     }
 
-    pub async fn validate(mut self, proposal: Arc<Proposal>) {
+    pub async fn validate(mut self, proposal: Arc<Proposal>, recording: Arc<Recording>) {
         let shared = &self.shared.clone();
         let workload = &shared.workload;
         let (mut rng, options) = self.prepare("validator");
@@ -131,15 +132,10 @@ impl Turn {
             return self.tell(Progress::Voted { validator: self.number, roots, split }).await;
         }
         let base = Some(recipe.base);
-        let validating = execute(
-            shared,
-            &self.client,
-            base,
-            |_| recipe,
-            options,
-            Some(&proposal.keys),
-            &mut rng,
-        );
+        let echoes = recipe == proposal.recipe && workload.echoes(self.number);
+        let options = ExecutionOptions { echoes, ..options };
+        let validating =
+            execute(shared, &self.client, base, |_| recipe, options, Some(&recording), &mut rng);
         let Some(done) = measured(shared, Kind::Validation, validating).await else { return };
         let (roots, split) = (done.roots.clone(), done.split(&self.client));
         self.tell(Progress::Voted { validator: self.number, roots, split }).await;
@@ -183,6 +179,7 @@ impl Turn {
             witness: workload.witness,
             revert_share: 0.0,
             execution: workload.execution,
+            echoes: false,
             timed: false,
             sampled_in_common: false,
             sampled: rng.chance(SAMPLED_PER_ROUND / f64::from(clients)),

@@ -15,6 +15,8 @@ pub struct ExecutionOptions {
     pub reads_per_write: u32,
     pub witness: WitnessMode,
     pub revert_share: f64,
+    /// Whether it only repeats the requests of another validator.
+    pub echoes: bool,
     /// Whether its reads count towards the validators' read latency.
     pub timed: bool,
     /// Whether the audit gets its roots and the answers around one of its writes.

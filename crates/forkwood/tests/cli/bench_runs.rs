@@ -91,6 +91,13 @@ fn every_setting_runs_without_a_wrong_answer_on_one_growing_chain() {
     run("key_shape=descending witness=batch revert_share=0.3 roots_every=2 pipeline=3");
     run("key_shape=clustered divergent_share=0.5 start_spread_ms=5 notes_per_tx=0.3");
     run("execution=transfers round_trip_ms=10 link_mbit_s=100");
+    // Only a published block can be named by its digests.
+    for publish in [true, false] {
+        let echoed =
+            run(&format!("execution=transfers validators=4 echo_share=0.75 publish={publish}"));
+        assert_eq!(echoed["fetches"]["validation"]["executions"], 4, "{echoed}");
+        assert_eq!(echoed["operations"]["validation"]["answered"], 4 * 4, "{echoed}");
+    }
     run("revert_share=0.3 replay_reverts=true txs_per_write=[7] failover=false");
     run("execution=transfers key_shape=clustered divergent_share=0.5 history_readers=1 \
          history_depth=3 reorg_every=2 racers=2 finalize_lag=4");
