@@ -120,10 +120,9 @@ impl Fork {
                 for stretch in stretches(&ops) {
                     let _at_hand = state.prefetch(stretch).await;
                     state.run(&ops[..answers.len() + stretch.len()], &mut answers).await?;
-                    let View { block, cursors, .. } = &state.view;
-                    cursors.iter().for_each(|cursor| cursor.hash_early(block));
                 }
                 state.count_down_foreseen();
+                state.view.cursors.iter().for_each(|cursor| cursor.hash_early(&state.view.block));
                 Ok(state)
             };
             (ran.await, answers)

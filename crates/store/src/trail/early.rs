@@ -12,19 +12,13 @@ use super::overlay::Overlay;
 use super::plan::{Plan, Subtree};
 use super::points::NEAR;
 use crate::block::Block;
-use crate::record::top_level;
 use crate::sched;
 use forkwood_trees::Result;
 use rustc_hash::FxHashMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// Hashing early starts at this many changes, which are enough to fill the vector lanes.
 const WORTH_HASHING_EARLY: u32 = 32;
-/// The new changes for which it starts on a fork that has asked for no hash.
-const LONG_RUN: RangeInclusive<u32> = 1024..=1 << 15;
-/// The leaves that such a fork changes later are likely to meet these in the top so many levels.
-const LEVELS_SHARED_IN_A_BLOCK: u8 = 16;
 
 /// Leaves of one segment that were hashed ahead of any point.
 #[derive(Default)]
@@ -44,9 +38,9 @@ impl EarlyLeaves {
 }
 
 impl Cursor {
-    /// Starts on the hashes that a fork is likely to ask for.
+    /// Starts on the hashes that a fork is likely to ask for, if it has asked for some before.
     pub fn hash_early(&self, block: &Arc<Block>) {
-        let Some(last) = &self.hashed else { return self.hash_first_changes_early(block) };
+        let Some(last) = &self.hashed else { return };
         if self.segment.is_published {
             return self.foresee_points(block);
         }
@@ -68,36 +62,9 @@ impl Cursor {
                 && cursor.has_leaves_to_hash_early(last.count)
             {
                 // The fork meets any error again when it asks.
-                drop(cursor.hash_leaves(last.count, Some(overlay), &block).await);
+                drop(cursor.hash_leaves(last.count, overlay, &block).await);
             }
         });
-    }
-
-    /// An executor asks for no hash until its block is whole, and meanwhile its writes wait for the
-    /// link and for the holders.
-    fn hash_first_changes_early(&self, block: &Arc<Block>) {
-        if !block.hasher(self.tree).kind().is_indexed()
-            || !self.has_long_unhashed_run()
-            || sched::idle_cores() == 0
-        {
-            return;
-        }
-        let (cursor, block) = (self.clone(), block.clone());
-        sched::spawn(async move {
-            let Ok(_turn) = cursor.segment.advancing.take(cursor.count) else { return };
-            if cursor.has_long_unhashed_run() {
-                // The fork meets any error again when it asks.
-                drop(cursor.hash_leaves(0, None, &block).await);
-            }
-        });
-    }
-
-    fn has_long_unhashed_run(&self) -> bool {
-        let seen = || self.segment.hashes.lock().early.count;
-        !self.segment.is_published
-            && LONG_RUN.contains(&self.count.saturating_sub(seen()))
-            && self.is_at_front()
-            && self.hashed_before().is_none()
     }
 
     fn has_leaves_to_hash_early(&self, hashed_count: u32) -> bool {
@@ -109,7 +76,7 @@ impl Cursor {
     async fn hash_leaves(
         &self,
         hashed_count: u32,
-        overlay: Option<&Overlay>,
+        overlay: &Overlay,
         block: &Arc<Block>,
     ) -> Result<()> {
         let from = hashed_count.max(self.segment.hashes.lock().early.count);
@@ -117,36 +84,23 @@ impl Cursor {
         changes.retain(|change| !change.leaf.is_empty());
         let old = changes.partition_point(|change| change.index < block.size(self.tree));
         // A new leaf is soon to have a neighbour.
-        let mut tops = match overlay {
-            Some(overlay) => overlay.free_levels(changes[..old].iter().map(|change| change.index)),
-            None => vec![top_level(self.size).saturating_sub(LEVELS_SHARED_IN_A_BLOCK); old],
-        };
+        let mut tops = overlay.free_levels(changes[..old].iter().map(|change| change.index));
         tops.resize(changes.len(), 0);
         for (at, pair) in changes.windows(2).enumerate() {
             let apart = meeting_level(pair[0].index, pair[1].index) - 1;
             tops[at] = tops[at].min(apart);
             tops[at + 1] = tops[at + 1].min(apart);
         }
-        let job = |(changes, tops): (&[Change], &[u8])| {
-            let (count, source) = (self.count, self.source(block));
-            let (changes, tops) = (changes.to_vec(), tops.to_vec());
-            async move {
-                let alone =
-                    |(at, level)| Subtree { level, before: None, after: None, changes: at..at + 1 };
-                let subtrees = tops.into_iter().enumerate().map(alone).collect();
-                let plan = Plan::new(count, 0, subtrees, &changes, &source.early);
-                plan.run(&source, &Lanes::alone(&source.block)).await
-            }
-        };
-        let jobs = changes.chunks(NEAR as usize).zip(tops.chunks(NEAR as usize)).map(job);
-        let done = sched::in_parallel(jobs.collect()).await?;
+        let alone = |(at, level)| Subtree { level, before: None, after: None, changes: at..at + 1 };
+        let subtrees = tops.into_iter().enumerate().map(alone).collect();
+        let source = self.source(block);
+        let plan = Plan::new(self.count, 0, subtrees, &changes, &source.early);
+        let (nodes, bytes) = plan.run(&source, &Lanes::alone(block)).await?;
 
         let early = &mut self.segment.hashes.lock().early;
         early.count = self.count;
-        for (nodes, bytes) in done {
-            early.bytes += bytes;
-            early.nodes.extend(nodes.into_iter().map(|node| (node.last_change, node)));
-        }
+        early.bytes += bytes;
+        early.nodes.extend(nodes.into_iter().map(|node| (node.last_change, node)));
         Ok(())
     }
 }
@@ -181,11 +135,11 @@ mod tests {
             at_once.write(&write(number)).await.unwrap();
             view.write(&write(number)).await.unwrap();
             let cursor = &view.cursors[TREE.at()];
-            let last = cursor.hashed.as_ref();
-            let (count, overlay) = last.map_or((0, None), |it| (it.count, it.overlay()));
-            cursor.hash_leaves(count, overlay, &view.block).await.unwrap();
-            assert!(cursor.segment.hashes.lock().early.nodes.len() >= 40);
-            if number % 3 == 2 {
+            if let Some(last) = &cursor.hashed {
+                cursor.hash_leaves(last.count, last.overlay().unwrap(), &view.block).await.unwrap();
+                assert!(cursor.segment.hashes.lock().early.nodes.len() >= 40);
+            }
+            if number % 3 == 0 {
                 view.roots().await.unwrap();
             }
         }
