@@ -88,3 +88,7 @@ A run of reverts [had been mended](bugs/reverts-hash-each-step.md): its script s
 
 A validator's values are now encoded with no list in between. In a short run a fifth of the servers' profile was TLS handshakes, which go on for the first slots, so such runs overstate a validator's cost.
 With 1,000 transfers and the connections made, the threads that serve clients spend 0.46 ms on each validator.
+
+**A crowd.** Executing a block costs the generator 14 ms a validator, so 10,000 would need 70 cores for a slot of 2 s. With `echo_share` most of them send only the requests of one that executed.
+Three servers on a busy Intel machine carried 1,000 validators, of which 10 executed, in slots of 0.6 s. That took 3.9 s of the servers' CPU and 1.1 s of the generator's. With 12 validators the servers had spent 3.7 s at another time.
+The target of 10,000 on five servers was not run.
