@@ -49,4 +49,7 @@ when the publish had returned, and was timed from opening its view to its roots.
 
 The gain is smaller than the tester's, because a validator's view has since come down to about three round trips. It is larger for code that reads key by key, and for many validators behind one link.
 
+**Under faults.** A mirror ran beside two runs of `chaos`, one with holders, whose logs were made long. Through 22 faults, 954 blocks and 92 rewinds it changed its voter several times, pulled no layer and ended at the cluster's tip,
+and `forkwood verify` passed on its disk. No client read from it meanwhile. One of the runs broke `recovery` at a load of about 500, because an archive had not folded in time. That was not looked into.
+
 **Left open.** A winner's steps cross the link twice, as the publication and as the entry. The proposer's key list is not passed on, so the first validator sends it to the mirror. `chaos` runs no mirror.
