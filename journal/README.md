@@ -51,6 +51,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [all-keys](all-keys.md), [one-round](one-round.md) | How a request waits for the holders once and not twice |
 | | [look-ahead](look-ahead.md) | How queued requests share a round that none of them waits for |
 | | [quickest-copy](quickest-copy.md) | When a server leaves its own copy, and when it asks two |
+| | [cheaper-messages](cheaper-messages.md) | When rounds leave, what a message and a search cost, and what a one-core holder needs |
 | | [slow-holders](slow-holders.md) | How overload stays stable, and what does not shorten a round |
 | | [sliced-delivery](sliced-delivery.md) | How a published block reaches 48 servers, and what those without validators skip |
 | | [last-write-to-commit](last-write-to-commit.md) | What is in series between a builder's last write and the commit, and how a slot is timed |
