@@ -1,7 +1,7 @@
 //! The `GetWitness` call.
 
 use crate::{
-    admission::Reservation,
+    admission::{LARGE_STALL_TIMEOUT, Reservation},
     lag::MaxLag,
     node::{Caller, Node},
     outbox::holding,
@@ -11,8 +11,9 @@ use crate::{
 use bytes::Bytes;
 use forkwood_proto::{proto::WitnessPiece, wire};
 use forkwood_store::Making;
-use forkwood_trees::{Code, KeysDigest, Parent, Result, SharedKeys, WitnessRequest};
+use forkwood_trees::{Code, Error, KeysDigest, Parent, Result, SharedKeys, WitnessRequest};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
+use tokio::time::sleep;
 
 pub(crate) async fn answer(
     node: &Arc<Node>,
@@ -28,7 +29,7 @@ pub(crate) async fn answer(
     let decode = move || wire::decode_witness_request(&message).map(|it| (name_of(&it), it));
     let (name, request) = wire::off_thread_if_large(length, decode).await?;
     let witness = async {
-        let Some(making) = find_or_start(node, caller, max_lag, place, name, request).await? else {
+        let Some(making) = find_or_start(node, caller, max_lag, name, request).await? else {
             return Ok(None);
         };
         drop(memory);
@@ -43,11 +44,29 @@ pub(crate) async fn answer(
         let unknown = wire::frame(&WitnessPiece { keys_unknown: true, ..Default::default() });
         return stream.send(unknown, place.holder()).await.map_err(refusal);
     };
-    for piece in wire::witness_pieces(&witness) {
-        stream.send_parts(piece, place.holder()).await.map_err(refusal)?;
+    let send = async {
+        for piece in wire::witness_pieces(&witness) {
+            stream.send_parts(piece, place.holder()).await.map_err(refusal)?;
+        }
+        Ok::<_, Error>(())
+    };
+    tokio::select! {
+        biased;
+        sent = send => sent?,
+        in_the_way = until_in_the_way(node) => return Err(in_the_way),
     }
     node.counters.witnesses_sent.fetch_add(1, Relaxed);
     Ok(())
+}
+
+/// A witness is charged to one client and sent to many, so the account cannot tell who keeps it
+/// alive. Whoever is slow to take it therefore gives way by itself, once a claim waits.
+async fn until_in_the_way(node: &Node) -> Error {
+    sleep(LARGE_STALL_TIMEOUT).await;
+    while node.admission.waiters() == 0 {
+        sleep(LARGE_STALL_TIMEOUT / 12).await;
+    }
+    Code::Overloaded.because("the server is short of memory, and the witness was taken too slowly")
 }
 
 /// The digests of listed keys are this server's own work, so nobody can plant a witness under one.
@@ -65,7 +84,6 @@ async fn find_or_start(
     node: &Arc<Node>,
     caller: &Caller,
     max_lag: MaxLag,
-    place: &Reservation,
     name: Name,
     request: WitnessRequest<SharedKeys>,
 ) -> Result<Option<Making>> {
@@ -96,7 +114,7 @@ async fn find_or_start(
     }
     // The memory comes first, so that nobody ever waits for a client that is short of it.
     let bytes = transition.work_bytes(reads.iter().map(|(_, keys)| keys.len()).sum());
-    let mut memory = place.holder().reserve_work(bytes, 0).await?;
+    let mut memory = caller.account.trusted_holder().reserve_work(bytes, 0).await?;
     let keep = move |witness: Vec<u8>| -> Result<Bytes> {
         memory.keep_message(witness.capacity() as u64)?;
         Ok(holding(witness, memory))

@@ -8,7 +8,7 @@
 mod stalls;
 
 use crate::config::Sizes;
-pub(super) use stalls::LARGE_STALL_TIMEOUT;
+pub(crate) use stalls::LARGE_STALL_TIMEOUT;
 use stalls::Stalls;
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},

@@ -11,6 +11,7 @@ mod pulse;
 pub(crate) mod reclaim;
 mod reservation;
 
+pub(crate) use ledger::LARGE_STALL_TIMEOUT;
 pub(crate) use ledger::{Class, Held, Level, Use};
 pub(crate) use pulse::Pulse;
 pub(crate) use reservation::{Reservation, Reserved};

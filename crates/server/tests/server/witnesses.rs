@@ -1,8 +1,8 @@
 //! Servers make a block's witness once, whole or spread, and only for those who may see the block.
 
 use crate::support::*;
-use forkwood_client::Client;
-use forkwood_server::credentials::Access;
+use forkwood_client::{Client, proto, proto::forkwood_client::ForkwoodClient};
+use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::*;
 use forkwood_witness::Replay;
 use futures::future::join_all;
@@ -108,4 +108,40 @@ async fn a_request_that_has_no_witness_is_refused_with_the_reason() {
         let error = client.witness(&request).await.unwrap_err();
         assert!(error.code == code && error.message.contains(reason), "{error}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_that_takes_none_of_its_witnesses_keeps_nobody_from_theirs() {
+    let limits =
+        Limits { memory_bytes: Some(4 << 30), client_share_percent: Some(5), ..<_>::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let (builder, admin) =
+        (cluster.client("builder", Access::Committer).await, cluster.admin().await);
+    let number = commit(&builder, notes(1..125_000)).await.number;
+    let ask = |n: u64| {
+        let (tree, keys) = (TreeId::NULLIFIERS.0.into(), Field::from(n).to_bytes().into());
+        let list = proto::Get {
+            tree,
+            keys,
+            form: proto::get::Form::SharedValues.into(),
+            known_keys: None,
+        };
+        proto::WitnessRequest { block: Some(number.0), reads: vec![list], ..Default::default() }
+    };
+    // Each differs from the others, takes 4 MB, and is never read.
+    let (mut frozen, asked) = (Vec::new(), 160);
+    for n in 0..asked {
+        let mut client = ForkwoodClient::new(cluster.channel("greedy", Access::Reader).await);
+        frozen.push(client.get_witness(ask(n)).await);
+    }
+    until(async || counter(&admin, 1, "witnesses_made").await > asked / 2).await;
+
+    let (reader, request) =
+        (cluster.client("reader", Access::Reader).await, WitnessOf::Block(number));
+    assert!(reader.witness(&request.into()).await.unwrap().len() > 3_900_000);
+    commit(&builder, block(0..10)).await;
+    // All of them would take 640 MB. Its share and the headroom for messages are about 410.
+    assert!(gauge(&cluster, "readers_bytes").await < 500_000_000);
+    drop(frozen);
+    until(async || gauge(&cluster, "readers_bytes").await < 50_000_000).await;
 }

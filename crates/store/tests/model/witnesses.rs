@@ -88,6 +88,9 @@ async fn a_witness_of_a_fork_a_proposal_or_a_block_answers_as_the_model_does() {
             for _ in 0..draw.below(40) {
                 ops.push(draw.op(&pair.state));
                 pair.run(&ops[ops.len() - 1..]).await;
+                if draw.chance(5) {
+                    pair.fork.publish().await.unwrap();
+                }
             }
             let trees = pair.state.roots();
             let request =
