@@ -17,6 +17,7 @@ at that time. [docs/](../README.md#documentation) describes the product as it is
 | | [proposers](proposers.md) | How a builder publishes without the right to commit |
 | | [silence-of-a-proposals-server](silence-of-a-proposals-server.md) | Who judges that a proposal's server is waited for no longer |
 | | [proving-commits](proving-commits.md) | How one server's bad disk is kept out of the chain |
+| | [witnesses](witnesses.md) | How a block is checked with no trust in a server, and where the order of its writes is kept |
 | | [commit-path](commit-path.md) | Why a commit sends no steps, and what it still waits for |
 | | [scheduling](scheduling.md) | How bulk work gives way to reads |
 | | [memory-budgets](memory-budgets.md), [one-account](one-account.md) | How no client can run a server out of memory, or hold up another |
