@@ -9,6 +9,7 @@ use crate::{
     proto,
     remembered::Remembered,
     servers::{Link, Purpose},
+    transit::UsualTransit,
     turns::{Failed, Round, Turn, first_answer},
     wire::{self, Broken, Response, ResponseBody, Weight},
 };
@@ -67,6 +68,7 @@ pub(crate) struct Cluster {
     pub sought_archives: tokio::sync::Mutex<Option<Instant>>,
     /// When the sums began, and the sums. `None` until the caller first asks for them.
     pub request_times: Mutex<Option<(Instant, RequestTimes)>>,
+    pub usual_transit: Mutex<UsualTransit>,
     /// By `from` and `to`.
     pub rewinds_in_doubt: Doubts<(BlockNumber, BlockNumber)>,
     pub proposals: Remembered,
@@ -95,6 +97,7 @@ impl Client {
             archived_below: AtomicU64::default(),
             sought_archives: <_>::default(),
             request_times: Mutex::default(),
+            usual_transit: Mutex::default(),
             rewinds_in_doubt: <_>::default(),
             proposals: <_>::default(),
         };
@@ -258,7 +261,7 @@ impl Client {
     }
 
     /// Gives the sums for the requests that were sent and answered since the last call, and starts
-    /// them afresh. Servers report their part only for forks that are opened after the first call.
+    /// them afresh.
     pub fn take_request_times(&self) -> RequestTimes {
         let afresh = (Instant::now(), RequestTimes::default());
         let taken = self.cluster.request_times.lock().replace(afresh);

@@ -41,6 +41,7 @@ mod requests;
 mod rules;
 mod servers;
 mod timing;
+mod transit;
 mod turns;
 mod witnesses;
 

@@ -191,7 +191,7 @@ impl Client {
             proposal,
             too_busy_percent,
             resume_token: resume_token.to_be_bytes().into(),
-            timed: self.cluster.request_times.lock().is_some(),
+            timed: true,
         });
         let (call, response) = attach(turn, proto::ForkRequest { open, ..<_>::default() }).await?;
         Ok(match response.body {

@@ -3,6 +3,7 @@
 use crate::{
     Server,
     connection::{Connection, Dialer, Failure, Health, run_to_end},
+    transit::Transits,
 };
 use parking_lot::Mutex;
 use std::{
@@ -50,6 +51,7 @@ pub(crate) struct Link {
     pub is_local: OnceLock<bool>,
     pub is_local_only: AtomicBool,
     nearness: Mutex<Nearness>,
+    pub transits: Mutex<Transits>,
 }
 
 impl Link {
@@ -68,6 +70,7 @@ impl Link {
             is_local: OnceLock::new(),
             is_local_only: false.into(),
             nearness: Mutex::default(),
+            transits: Mutex::default(),
         })
     }
 
@@ -133,8 +136,13 @@ impl Link {
         self.is_local.get() == Some(&true)
     }
 
+    /// By its own word, or by what this client has seen.
     pub fn is_slow(&self) -> bool {
-        self.health.slow_by_us.load(Relaxed) > 0
+        self.health.slow_by_us.load(Relaxed) > 0 || self.is_sluggish()
+    }
+
+    pub fn is_sluggish(&self) -> bool {
+        self.transits.lock().is_sluggish(Instant::now())
     }
 
     /// Whether to measure the round trip now. It says so once.

@@ -28,10 +28,12 @@ use smallvec::{SmallVec, smallvec};
 use std::{
     collections::VecDeque,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Instant,
+    time::{Duration, Instant},
 };
 use tokio::sync::{mpsc, oneshot};
 
+/// The round trip of a larger request and response tells of the link's width, and not of its delay.
+const MOST_TRANSIT_BYTES: usize = 64 << 10;
 /// Unanswered requests, and their bytes, beyond which jobs wait in the queue.
 const WINDOW_REQUESTS: usize = 256;
 const WINDOW_BYTES: usize = 4 << 20;
@@ -427,12 +429,19 @@ impl Pipeline {
     }
 
     fn note_time(&self, response: &[u8]) {
-        if let Some((since, times)) = &mut *self.client.cluster.request_times.lock()
-            && let Some(request) = self.unanswered.front()
+        let Some(request) = self.unanswered.front() else { return };
+        let Ok(Some(timing)) = Response::decode_timing(response) else { return };
+        let (cluster, now) = (&self.client.cluster, Instant::now());
+        if let Some((since, times)) = &mut *cluster.request_times.lock()
             && request.sent >= *since
-            && let Ok(Some(timing)) = Response::decode_timing(response)
         {
-            times.add(request.sent.elapsed(), &timing);
+            times.add(now - request.sent, &timing);
+        }
+        if self.unanswered.len() == 1 && request.bytes + response.len() <= MOST_TRANSIT_BYTES {
+            let transit =
+                (now - request.sent).saturating_sub(Duration::from_nanos(timing.total_ns));
+            let usual = &mut cluster.usual_transit.lock();
+            self.seat.0.transits.lock().add(transit, usual, now);
         }
     }
 

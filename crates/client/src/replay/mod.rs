@@ -1,6 +1,7 @@
 //! A fork that keeps a record of its changes, and so can move to another server.
 
 mod matching;
+mod moving;
 mod record;
 mod seal;
 
@@ -11,6 +12,7 @@ use forkwood_trees::{
 };
 use futures::future::{BoxFuture, FutureExt, MaybeDone, Shared, maybe_done};
 use matching::Matching;
+use moving::Moving;
 use record::Record;
 use std::{
     future::pending,
@@ -21,7 +23,7 @@ use std::{
 const MAX_REBUILDS: usize = 3;
 
 /// When its server falls silent during a call, it is rebuilt on another, and goes on with whichever
-/// answers first. Calls do not overlap, so batch the ops that may share a round trip.
+/// answers first. It also leaves a server that has become sluggish. Calls do not overlap, so batch the ops that may share a round trip.
 ///
 /// A fork that is known to be lost gives `fork_not_found` until its caller asks for a
 /// [`rebuild`](Self::rebuild), unless it is [`rebuilding_when_lost`](Self::rebuilding_when_lost).
@@ -32,6 +34,7 @@ pub struct ReplayableFork {
     base: Header,
     record: Record,
     matching: Option<Matching>,
+    moving: Moving,
     standing: Standing,
     /// Why it runs nothing more until its caller asks for a rebuild.
     loss: Option<Error>,
@@ -76,6 +79,7 @@ impl ReplayableFork {
             base: fork.base().clone(),
             record: Record::on(fork.proposal()),
             matching: None,
+            moving: Moving::default(),
             fork,
             standing: Standing::InStep,
             loss: None,
@@ -154,6 +158,9 @@ impl ReplayableFork {
     ) -> impl Future<Output = Vec<Result<Answer>>> + Send {
         self.start_call(ops.iter().any(Op::is_change));
         async move {
+            if sent.is_none() {
+                self.leave_if_sluggish(&ops).await;
+            }
             let answers = match sent {
                 None if self.will_try_match(&ops) => Box::pin(self.run_matching(ops)).await,
                 sent => self.run(ops, sent).await,
@@ -301,6 +308,7 @@ impl ReplayableFork {
     fn move_to(&mut self, fork: Fork) {
         (self.fork, self.standing) = (fork, Standing::InStep);
         self.rebuilds += 1;
+        self.moving.cancel();
     }
 
     async fn prepare(&mut self) -> Result<()> {

@@ -7,6 +7,7 @@ use futures::{StreamExt, stream};
 /// Bounds the witnesses that a replay has in memory.
 const BATCHES_IN_FLIGHT: usize = 64;
 
+#[derive(Clone)]
 pub(super) struct Record {
     /// The proposal that the changes build on.
     pub parent: Option<Proposal>,
@@ -44,20 +45,27 @@ impl Record {
 
     /// Makes a new fork of `base` with the changes, and checks it against the last roots.
     pub async fn replay(&self, client: &Client, base: &Header) -> Result<Fork> {
-        let fork = match &self.parent {
-            Some(parent) => fork_proposal(client, parent, base).await?,
-            None => fork_block(client, base).await?,
-        };
+        let fork = self.open(client, base).await?;
+        self.fill(&fork).await.map(|()| fork)
+    }
+
+    pub async fn open(&self, client: &Client, base: &Header) -> Result<Fork> {
+        match &self.parent {
+            Some(parent) => fork_proposal(client, parent, base).await,
+            None => fork_block(client, base).await,
+        }
+    }
+
+    pub async fn fill(&self, fork: &Fork) -> Result<()> {
         let checked = self.roots.as_ref().map_or(0, |(batches, _)| *batches);
-        apply(&fork, &self.changes[..checked]).await?;
+        apply(fork, &self.changes[..checked]).await?;
         if let Some((_, seen)) = &self.roots {
             let roots = Answer::Roots(fork.roots().await?);
             if roots != *seen {
                 return Err(Code::Corrupt.because(format!("replay gave {roots:?}, not {seen:?}")));
             }
         }
-        apply(&fork, &self.changes[checked..]).await?;
-        Ok(fork)
+        apply(fork, &self.changes[checked..]).await
     }
 }
 
@@ -87,7 +95,7 @@ async fn fork_proposal(client: &Client, parent: &Proposal, base: &Header) -> Res
     Ok(fork)
 }
 
-async fn apply(fork: &Fork, batches: &[Vec<Op>]) -> Result<()> {
+pub(super) async fn apply(fork: &Fork, batches: &[Vec<Op>]) -> Result<()> {
     let submitted = stream::iter(0..batches.len()).map(|at| fork.submit(batches[at].clone()));
     let mut answered = submitted.buffered(BATCHES_IN_FLIGHT);
     while let Some(answers) = answered.next().await {

@@ -1,7 +1,7 @@
 //! A replayable fork on a proposal. Its record starts again at each seal, so it can be rebuilt for
 //! as long as some server has its proposal.
 
-use super::{Record, ReplayableFork, Standing, is_lost};
+use super::{Moving, Record, ReplayableFork, Standing, is_lost};
 use crate::{Client, Fork};
 use forkwood_trees::{Code, Proposal, ProposalId, Result};
 use std::future::pending;
@@ -56,6 +56,7 @@ impl ReplayableFork {
             self.move_to(fork);
         }
         (self.record, self.matching) = (Record::on(Some(proposal.clone())), None);
+        self.moving = Moving::default();
         Ok(proposal)
     }
 

@@ -75,3 +75,35 @@ async fn no_block_lacks_a_change_whose_future_was_dropped() {
         assert_eq!(fork.commit(vec![]).await.unwrap().trees[0].size, before + 2);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_leaves_a_sluggish_server_in_the_middle_of_its_block_with_every_change() {
+    let cluster = Cluster::of(3).await;
+    let client = cluster.admin().await;
+    let usual = client.fork(None).await.unwrap();
+    for _ in 0..1000 {
+        usual.sizes().await.unwrap();
+    }
+    drop(usual);
+    // On a busy machine every server may seem sluggish for a while, and a fork tries only twice.
+    for _ in 0..5 {
+        let mut fork = ReplayableFork::open(&client, None).await.unwrap();
+        let (first_server, mut count) = (fork.server(), 0);
+        fork.submit(vec![Op::Checkpoint]).await.remove(0).unwrap();
+        cluster.proxy(first_server).slow_uplink(4000);
+        while fork.server() == first_server && count < 150 {
+            count += 1;
+            fork.submit(vec![notes(count..count + 1).into()]).await.remove(0).unwrap();
+        }
+        cluster.proxy(first_server).slow_uplink(u32::MAX);
+        if fork.server() != first_server {
+            let plain = client.fork(None).await.unwrap();
+            plain.write(notes(1..count + 1)).await.unwrap();
+            let after = fork.submit(vec![Read::Roots.into(), Op::Revert, Read::Sizes.into()]).await;
+            assert_eq!(after[0], plain.roots().await.map(Answer::Roots));
+            assert!(matches!(&after[2], Ok(Answer::Sizes(sizes)) if sizes[0] == 0));
+            return;
+        }
+    }
+    panic!("no fork has left its sluggish server");
+}

@@ -7,10 +7,10 @@ use forkwood_trees::*;
 async fn a_client_that_asks_learns_where_its_requests_spent_their_time() {
     let cluster = Cluster::of(1).await;
     let client = cluster.admin().await;
-    let untimed = client.fork(None).await.unwrap();
+    let earlier = client.fork(None).await.unwrap();
     assert_eq!(client.take_request_times().requests, 0);
-    untimed.write(notes(1..3)).await.unwrap();
-    assert_eq!(client.take_request_times().server.total_ns, 0);
+    earlier.write(notes(1..3)).await.unwrap();
+    assert!(client.take_request_times().server.total_ns > 0);
 
     let fork = client.fork(None).await.unwrap();
     fork.write(notes(10..2000)).await.unwrap();

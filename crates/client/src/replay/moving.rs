@@ -1,0 +1,93 @@
+//! Leaving a server that has become [sluggish](crate::transit), in the middle of a block.
+//!
+//! A second fork is made on another server while the first goes on answering. It takes over between
+//! two calls, once it lacks only the changes that were made meanwhile.
+
+use super::{ReplayableFork, Standing, record::apply};
+use crate::Fork;
+use forkwood_trees::Op;
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
+
+/// Each costs a server the block so far.
+const MOST_TRIES: u32 = 2;
+/// A second fork that no call has taken by then is closed.
+const STANDBY_LIFE: Duration = Duration::from_secs(1);
+/// The longest that a call waits for the second fork to catch up.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Moving {
+    tries: u32,
+    standby: Option<Standby>,
+}
+
+struct Standby {
+    making: JoinHandle<Option<()>>,
+    fork: Arc<Mutex<Option<Fork>>>,
+    /// How many of the record's batches it is given.
+    batches: usize,
+}
+
+impl Drop for Standby {
+    fn drop(&mut self) {
+        self.making.abort();
+    }
+}
+
+impl Moving {
+    /// For when the record starts again, or the fork has changed.
+    pub fn cancel(&mut self) {
+        self.standby = None;
+    }
+}
+
+impl ReplayableFork {
+    /// Comes before a call of `ops`. Whatever fails here leaves the fork where it is.
+    pub(super) async fn leave_if_sluggish(&mut self, ops: &[Op]) {
+        // Validators wait for the server that has published the block.
+        if ops.iter().any(|op| matches!(op, Op::Publish)) {
+            self.moving = Moving { tries: MOST_TRIES, standby: None };
+        }
+        if !matches!(self.standing, Standing::InStep) || self.loss.is_some() {
+            return;
+        }
+        let Some(standby) = &self.moving.standby else { return self.start_standby() };
+        let (ready, batches) = (standby.fork.lock().take(), standby.batches);
+        if ready.is_some() || standby.making.is_finished() {
+            self.moving.cancel();
+        }
+        let Some(fork) = ready.filter(|_| self.fork.0.link.is_sluggish()) else { return };
+        let caught_up = timeout(CATCH_UP_TIMEOUT, apply(&fork, &self.record.changes[batches..]));
+        if let Ok(Ok(())) = caught_up.await {
+            self.move_to(fork);
+        }
+    }
+
+    fn start_standby(&mut self) {
+        if self.moving.tries == MOST_TRIES || !self.fork.0.link.is_sluggish() {
+            return;
+        }
+        self.moving.tries += 1;
+        if self.client.known_links().len() < 2 {
+            return;
+        }
+        let (client, base, left) = (self.client.clone(), self.base.clone(), self.server());
+        let (record, fork) = (self.record.clone(), Arc::<Mutex<Option<Fork>>>::default());
+        let (batches, ready) = (record.changes.len(), fork.clone());
+        let making = tokio::spawn(async move {
+            let fork = record.open(&client, &base).await.ok().filter(|it| it.server() != left)?;
+            record.fill(&fork).await.ok()?;
+            // Its first path would otherwise wait for all the hashing.
+            fork.roots().await.ok()?;
+            *ready.lock() = Some(fork);
+            sleep(STANDBY_LIFE).await;
+            ready.lock().take().map(drop)
+        });
+        self.moving.standby = Some(Standby { making, fork, batches });
+    }
+}
