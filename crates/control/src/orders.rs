@@ -2,6 +2,7 @@
 
 use crate::heartbeat::Have;
 use crate::map::{Floor, Holder, Stage, Version};
+use crate::plan::BATCH_BLOCKS;
 use crate::situation::Situation;
 use forkwood_trees::{ExtentId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,8 @@ pub struct Orders {
     pub version: Version,
     /// It pulls the slices of all that it has, whole or in part, up to `fold_to`.
     pub floor: Floor,
+    /// Whether it may put a fold off for a few blocks, and be sure that the floor will wait.
+    pub has_slack: bool,
     /// What it is to delete.
     pub release: Vec<ExtentId>,
     /// What it lacks and can get.
@@ -47,8 +50,14 @@ impl Situation<'_> {
     /// The orders of every holder in the map.
     pub fn orders(self) -> BTreeMap<ServerId, Orders> {
         let floor = self.map.floor;
-        let blank =
-            |it: &Holder| Orders { version: it.version, floor, release: vec![], fetch: vec![] };
+        let has_slack = self.chain.overdue().0 + BATCH_BLOCKS <= floor.drop_to.0;
+        let blank = |it: &Holder| Orders {
+            version: it.version,
+            floor,
+            has_slack,
+            release: vec![],
+            fetch: vec![],
+        };
         let mut all: BTreeMap<_, _> =
             self.map.holders.iter().map(|(&id, it)| (id, blank(it))).collect();
         let (filled, whole_bases) = (self.extents_at(floor.drop_to), self.whole_bases());

@@ -5,6 +5,7 @@ mod moves;
 mod placement;
 mod stages;
 
+pub(crate) use floor::BATCH_BLOCKS;
 pub(crate) use moves::unplaceable;
 
 use crate::chain::Chain;

@@ -275,6 +275,17 @@ fn a_pin_holds_the_floor_until_it_is_overdue_and_no_longer() {
 }
 
 #[test]
+fn holders_may_put_folds_off_only_while_the_floor_is_far_from_overdue() {
+    let has_slack = |world: &World| world.situation().orders().values().any(|it| it.has_slack);
+    let mut world = world();
+    world.run(5 * MINUTE);
+    assert!(has_slack(&world));
+    world.chain.servers[7].pinned_until = u64::MAX;
+    world.run_until(HOUR, |world| !has_slack(world));
+    assert!(world.chain.oldest - world.map.floor.drop_to.0 <= BUDGET - 6);
+}
+
+#[test]
 fn a_restore_from_a_survivor_that_lagged_finds_the_extents_where_they_have_moved() {
     let mut world = World::new(Layout { fetch_ms: 3_000, ..Layout::roomy(6, 1) }, 0);
     let survivor = (world.map.clone(), world.chain.clone());

@@ -1,11 +1,14 @@
 //! Carries out a holder's orders: releasing, folding and fetching, side by side.
 
-use super::node::HolderNode;
+use super::{fold_turns::FoldTurns, node::HolderNode};
 use crate::watched;
 use forkwood_control::{Fetch, Have, Orders};
 use forkwood_store::{Condition, ExtentReport, Floor};
 use forkwood_trees::Result;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::{
     sync::Notify,
     time::{sleep, timeout},
@@ -58,7 +61,13 @@ async fn release(node: &HolderNode) {
 }
 
 async fn fold(node: &HolderNode, fetched: &Notify) {
+    let mut turns = FoldTurns::default();
     loop {
+        let fold_to = orders_where(node, |_| true).await.floor.fold_to;
+        let keys = node.store().map_or(0, |store| store.keys_searched());
+        let wait = turns.wait_before(fold_to, keys, Instant::now(), rand::random());
+        let is_urgent = |now: &Orders| !now.has_slack || now.floor.fold_to != fold_to;
+        let _or_its_turn_has_come = timeout(wait, orders_where(node, is_urgent)).await;
         let orders = orders_where(node, |_| true).await;
         node.folding.lock().begin();
         if went_well("a fold", async { node.store()?.follow(floor(&orders)).await }.await).await {

@@ -2,6 +2,7 @@
 
 pub mod beating;
 mod duties;
+mod fold_turns;
 mod node;
 mod service;
 mod stall;

@@ -120,6 +120,11 @@ pub struct HolderStats {
 }
 
 impl Holder {
+    /// [`HolderStats::keys_searched`] alone, which blocks on nothing.
+    pub fn keys_searched(&self) -> u64 {
+        self.inner.here.keys_searched.load(Relaxed)
+    }
+
     /// Gives the holder its peers. [`Peers::ids`] are the servers to pull slices from, the best
     /// first, and [`Peers::ask`] must also reach its donors and twins. Call it once, inside the
     /// runtime that is to carry the requests.
