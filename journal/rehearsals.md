@@ -44,3 +44,50 @@ A mistake in our own script cost twelve minutes: the servers' machines skipped o
 
 With the holders' memory mended, and their messages cheaper, what is left between the slot and its floor? Five things can be switched while the load runs, so they are compared in turn on the same machines:
 direct reads, a second copy for every builder's round, the beat of the validators' rounds, short time slices for the servers' threads, and cores that never halt.
+
+## The second rehearsal
+
+The same layout on other machines, whose hosts were busier, with the holders' memory mended and [their messages cheaper](cheaper-messages.md). One run of 54 slots, one after another, changed a switch every 17 s.
+A holder's time on a builder's message fell from 3.3 ms to 1.1, and the servers' CPU from 168 s a slot to 120. **The slot did not fall.** It took 7.8 s at the median. The floor took 8.2 s and then 5.7, just afterwards.
+
+| Switch | Builds, s | Mean validator, ms | Verdict |
+|---|---|---|---|
+| None | 2.4, 2.6, 2.9, 3.1, 5.4 | 3,205 | |
+| No direct reads | 2.6, 2.7, 2.9, 3.2, 4.0, 4.0 | 3,400 | The holder takes 432 ms of a build, against 352. Direct reads stay |
+| Every builder's round goes to two copies | 2.3, 2.5, 2.9, 3.6, 4.3, 4.5 | 3,224 | No gain over the rule that asks twice after long tails |
+| A beat of a third of the round trip, and not a half | 2.3 to 4.2, with a median of 2.8 | 3,098 | Within the noise |
+| Time slices of 0.1 ms for all of a server's threads | 2.5, 2.6, 2.6, 2.8, 4.4, 7.9 | 3,214 | None |
+| The fork servers' cores never halt | 5.2, 5.4, 6.2, 6.3 | 4,325 | **Far worse** |
+| Nor do the holders' | 3.1, 3.5, 5.9, 6.0 | 3,698 | Worse |
+
+**Wrong guess: that waking a halted virtual core is what makes a round trip take 3 ms, where the least is 0.65.** A busy core fares worse, presumably since its host then makes it wait its turn. On such machines, less CPU is less delay.
+
+Other workloads, in one short run each: `pipeline=0` took 2.9 s at the median and 3.5 at worst, and transfers 2.4 and 2.9. With the generators on the servers' machines the default took 9.0 s.
+There, a client whose own server is slow goes to another, and still runs on the slow machine.
+
+The slots themselves showed two causes of the tail:
+
+1. **A slow chain is slow in every part at once:** network, hashing, look-ups and the wait for a core. A good build took 2.3 to 2.9 s, with 520 to 750 ms on the client's network. Two in five took 3.8 to 7.9 s, with up to 2,170.
+   The slowest validators took 4.85 s against a mean of 3.5, and were mostly one server's. Which server it was changed from slot to slot, so the probe's 4 to 8 s come too late.
+2. **Every eighth slot has a fold,** in which all 52 holders spend a second of CPU at the same moment. Those builds took 2.5, 5.4, 4.8, 3.0, 7.2, 4.0 and 5.2 s, and no copy was quicker than another.
+
+## Leaving a server in the middle of a block
+
+| Option | Verdict |
+|---|---|
+| Rank the servers more finely between slots | A server's speed in one slot says little about the next |
+| Run each fork on two servers, and take the first answer | It doubles the packets, which are what makes a server slow |
+| The server says in each response that it is slow now | It would need the others' figures of the same moment, and load reports are 1 to 2 s old |
+| The client compares its requests' times with its own past | Those depend on what is asked |
+| **The client compares their time in transit with its own past** | Kept. It is the round trip less the time that the server reports, so it does not depend on the request. It also told better: the slowest validators had 1.7 times the mean's transit, and 1.4 times its total |
+
+A replayable fork already had the record from which to move. It now makes the second fork beside the first, so a move that fails or comes too late costs the client nothing. A slow machine under the client looks the same, and wastes two tries.
+
+## Folds in turn
+
+Each busy holder now waits a random part of three fifths of the last period. A round then meets one folding holder at most, and its server can turn to another copy.
+The first draft had no limit but 25 s. With a `pin_deadline_ms` of about a minute, the floor would have passed the holders that drew the longest waits, and they would have fetched all their extents again. So the leader's orders say whether there is slack.
+
+## The third question
+
+Do these two shorten the tail? The machines' speed changes too much between runs, so the same cluster runs the generator with and without moves, in turn.
