@@ -6,4 +6,4 @@
 
 **Fix.** An archive fetches the orders that it lacks in the background, from the tip back to the first block of which no peer has one. The test is in `cli::witnesses`.
 
-**Left open.** `admin remove` waits for the history and not for these, so the manual names the line of the log to wait for. A backup still lacks them.
+**Left open.** A backup still lacks them. `admin remove` [came to wait for them](removal-outruns-the-orders.md).

@@ -96,6 +96,16 @@ pub fn is_one(dir: &Path) -> bool {
     dir.join(MANIFEST).exists()
 }
 
+/// Refuses a share or a followed backup as a server's directory, since the server would spoil it.
+pub fn check_is_a_store_at_most(dir: &Path) -> Result<()> {
+    ensure!(
+        !forkwood_replica::backup::is_followed(dir) && !is_one(dir),
+        "{} is a backup that has more than its store; give it to `forkwood restore --from`",
+        dir.display()
+    );
+    Ok(())
+}
+
 /// The shares in `dir` in their order, or else `dir`.
 pub fn in_or_itself(dir: &Path) -> Result<Vec<PathBuf>> {
     let mut places = Vec::from_iter(names(dir)?.iter().filter_map(|name| Place::of_name(name)));

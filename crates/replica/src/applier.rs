@@ -226,13 +226,7 @@ impl Applier {
             let keep_bytes = position.log_keep_bytes(self.log_keep_bytes);
             self.recent.send_modify(|recent| recent.push(relayed, keep_bytes));
         }
-        let is_repeat = match submission.map(|submission| &submission.action) {
-            Some(
-                Action::ChangeMembers { attempt, .. }
-                | Action::Control { attempt: Some(attempt), .. },
-            ) => store.verdict(*attempt).await?.is_some(),
-            _ => false,
-        };
+        let is_repeat = consensus::is_repeat(entry, &store).await?;
         let (mut next, command) = position.after(entry, is_repeat);
         if let Some(Action::Control { entry, .. }) = submission.map(|it| &it.action)
             && !is_repeat

@@ -2,7 +2,7 @@
 
 use crate::revoked::Revocations;
 use bytes::Bytes;
-use forkwood_store::{Candidate, Command};
+use forkwood_store::{Candidate, Command, Store};
 use forkwood_trees::{AttemptId, BlockNumber, ServerId};
 use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
@@ -120,6 +120,16 @@ pub fn submission(entry: &Entry) -> Option<&Submission> {
     match &entry.payload {
         EntryPayload::Normal(submission) => Some(submission),
         _ => None,
+    }
+}
+
+/// Whether it is an operator's change under an attempt that has a verdict in `store` already.
+pub async fn is_repeat(entry: &Entry, store: &Store) -> forkwood_trees::Result<bool> {
+    match submission(entry).map(|submission| &submission.action) {
+        Some(
+            Action::ChangeMembers { attempt, .. } | Action::Control { attempt: Some(attempt), .. },
+        ) => Ok(store.verdict(*attempt).await?.is_some()),
+        _ => Ok(false),
     }
 }
 

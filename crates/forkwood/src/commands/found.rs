@@ -2,9 +2,8 @@
 
 use crate::arguments::{default_history_blocks, history_blocks, read_genesis};
 use crate::{output, progress};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use forkwood_cluster::{Seeding, layout};
-use forkwood_replica::backup::is_followed;
 use forkwood_server::ServerConfig;
 use forkwood_store::load::{Seeded, StripeRoots};
 use forkwood_store::{Options, Store};
@@ -27,11 +26,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let config = ServerConfig::load(&self.config)?;
-        ensure!(
-            !is_followed(&config.data_dir) && !crate::shares::is_one(&config.data_dir),
-            "{} is a backup that has more than its store; give it to `forkwood restore --from`",
-            config.data_dir.display()
-        );
+        crate::shares::check_is_a_store_at_most(&config.data_dir)?;
         if Store::exists(&config.data_dir) {
             crate::setup::check_is_this_users(&config.data_dir)?;
         }

@@ -40,6 +40,7 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         let mut config = ServerConfig::load(&self.config)?;
         setup::check_may_serve(&config.data_dir)?;
+        crate::shares::check_is_a_store_at_most(&config.data_dir)?;
         config.release_memory = Some(allocator::release_free_memory);
         config.build = Some(env!("FORKWOOD_VERSION"));
         if let Some(file) = self.simulate_disk {

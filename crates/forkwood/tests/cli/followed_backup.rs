@@ -289,3 +289,17 @@ fn a_voter_that_has_outlived_the_holders_adds_its_later_blocks() {
     let _servers = found_and_serve(&shell, "new", 1..=2);
     assert_eq!(answers(&shell, NEW), expected);
 }
+
+#[test]
+fn no_server_starts_on_a_followed_backup_or_on_a_share() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1 --leaves 20000");
+    drop(Running::following(&shell));
+    shell.ok(&format!("backup {CLUSTER} --to s --share 1/1"));
+    shell.kill("c/node-2/pid");
+    mv(&shell, "c/node-2/data", "lost");
+    for backup in ["b", "s/share-1-of-1"] {
+        mv(&shell, backup, "c/node-2/data");
+        shell.fails("serve --config c/node-2/server.toml --stop-with-stdin", &["forkwood restore"]);
+        mv(&shell, "c/node-2/data", backup);
+    }
+}

@@ -12,6 +12,10 @@ fn until_status(shell: &Shell, id: u64, key: &str, value: Value) {
     });
 }
 
+pub fn until_archived(shell: &Shell, id: u64, last: u64) {
+    until_status(shell, id, "archived", json!([{"first": 0, "last": last}]));
+}
+
 /// Each holder has every extent, so none can take over from another.
 fn three_full_holders() -> Shell {
     let shell = Shell::with_cluster("--holders 3 --leaves 20000");
@@ -68,7 +72,8 @@ fn an_archive_is_removed_only_once_another_has_its_blocks() {
     shell.fails(&remove, &["does not answer", "block 0"]);
 
     let mut old = shell.serve("c/node-2");
-    until_status(&shell, 3, "archived", json!([{"first": 0, "last": 6}]));
+    until_archived(&shell, 3, 6);
+    eventually("it has the orders", || shell.read("c/node-3/log").contains("has the order"));
     shell.ok(&remove);
     old.wait().unwrap();
     assert_eq!(roots(), before);

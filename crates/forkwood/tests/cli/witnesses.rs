@@ -1,6 +1,6 @@
 //! `forkwood witness` saves a block's witness, and checks it with no server.
 
-use crate::support::{CLUSTER, Shell};
+use crate::support::{CLUSTER, Shell, eventually};
 use serde_json::{Value, json};
 
 fn commit(shell: &Shell, n: u64) -> Value {
@@ -59,10 +59,27 @@ fn old_blocks_keep_their_witnesses_when_their_archive_is_replaced() {
     shell.commit_blocks(CLUSTER, 1..=8);
     shell.ok("cluster add --dir c --archive");
     let has_all = || shell.read("c/node-3/log").contains("writes after height 0");
-    crate::support::eventually("the new archive has every order", has_all);
+    eventually("the new archive has every order", has_all);
     shell.kill("c/node-2/pid");
     for block in 1..=8 {
         shell.ok(&format!("witness get {CLUSTER} --block {block} --to w"));
         shell.ok(&format!("witness check w {CLUSTER} --block {block}"));
     }
+}
+
+#[test]
+fn an_archive_is_removed_only_once_another_has_the_orders_of_its_blocks() {
+    let shell = Shell::with_cluster("--voters 1 --archives 2 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    shell.kill("c/node-3/pid");
+    // A link to nowhere keeps it from saving any.
+    shell.sh("c/node-3/data/archive", "rm -rf orders; ln -s nowhere orders");
+    let mut other = shell.serve("c/node-3");
+    crate::last_copies::until_archived(&shell, 3, 8);
+    let remove = format!("admin remove 2 {CLUSTER}");
+    shell.fails(&remove, &["witnesses", "--drop-history"]);
+    shell.sh("c/node-3/data/archive", "rm orders");
+    eventually("it may go", || shell.output(&remove, b"").status.success());
+    shell.ok(&format!("witness get {CLUSTER} --block 1 --to w"));
+    other.wait().unwrap();
 }

@@ -243,8 +243,8 @@ struct Replay<'a> {
 
 impl Replay<'_> {
     async fn apply(&mut self, entry: &Entry) -> Result<Verdict> {
-        // Whether a change of members is a repeat matters only to the old cluster's members.
-        let (next, mut command) = self.position.after(entry, false);
+        let is_repeat = consensus::is_repeat(entry, self.store).await?;
+        let (next, mut command) = self.position.after(entry, is_repeat);
         next.registry.renumbered.inspect(|renumbered| renumbered.change(command.to_mut()));
         let mut tries = 0..LEAF_READS;
         let verdict = loop {

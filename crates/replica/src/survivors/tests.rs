@@ -38,12 +38,15 @@ async fn candidates(notes: std::ops::Range<u64>) -> Vec<Candidate> {
 
 /// A directory whose log has these commands, each in its term, and knows the first to be committed.
 async fn voter(commands: Vec<(u64, Command)>) -> TempDir {
+    voter_with(commands.into_iter().map(|(term, it)| (term, Action::Chain(it))).collect()).await
+}
+
+async fn voter_with(actions: Vec<(u64, Action)>) -> TempDir {
     let dir = tempdir().unwrap();
     let mut log = Log::open(&Disk::default(), &dir.path().join(RAFT).join(RAFT_LOG), 1).unwrap();
     log.skip_to(id(0, 0)).await.unwrap();
-    for ((term, command), index) in commands.into_iter().zip(1..) {
-        let submission =
-            Submission { origin: ServerId(1), nonce: 0, action: Action::Chain(command) };
+    for ((term, action), index) in actions.into_iter().zip(1..) {
+        let submission = Submission { origin: ServerId(1), nonce: 0, action };
         let payload = openraft::EntryPayload::Normal(submission);
         log.append([Entry { log_id: id(term, index), payload }], IOFlushed::noop()).await.unwrap();
         log.save_committed(Some(id(1, 1))).await.unwrap();
@@ -112,4 +115,18 @@ async fn no_log_is_applied_to_a_state_whose_blocks_have_other_numbers_by_now() {
         Survivors::read(&stores).err().map(|error| error.code)
     };
     assert_eq!((refusal(&early), refusal(&late)), (None, Some(Code::InvalidArgument)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_setting_does_not_undo_a_later_one() {
+    let set = |(attempt, bytes)| {
+        let setting = forkwood_control::Setting::parse("log_keep_bytes", bytes).unwrap();
+        let entry = forkwood_control::Entry::Set(vec![setting]);
+        (1, Action::Control { attempt: Some(AttemptId(attempt)), entry })
+    };
+    let dir = voter_with([(1, "100000000"), (2, "200000000"), (1, "100000000")].map(set).into());
+    let (dir, (store, _dir)) = (dir.await, new_store());
+    let survivors = Survivors::read(&[(dir.path(), stamp("c"))]).unwrap();
+    survivors.apply_to(&store, &|| ()).await.unwrap();
+    assert_eq!(Position::from_stamp(&store.stamp()).unwrap().log_keep_bytes(0), 200_000_000);
 }

@@ -19,6 +19,7 @@ pub struct Holdings {
     has_parts: bool,
     archived: Vec<RangeInclusive<BlockNumber>>,
     is_archive_damaged: bool,
+    has_orders: bool,
 }
 
 impl Holdings {
@@ -26,6 +27,7 @@ impl Holdings {
         let (store, mut own) = (node.applier.store()?, Self::default());
         if let Some(archive) = store.archive() {
             (own.archived, own.is_archive_damaged) = (archive.blocks, archive.damage.is_some());
+            own.has_orders = archive.has_orders;
         }
         Ok(Self { has_parts: is_migrating(node) && store.floor_needs().has_base, ..own })
     }
@@ -74,6 +76,12 @@ pub async fn check(
             "{has} old blocks that no other sound archive shows, such as block {block}; wait until \
              another has copied them, or give them up for good with --drop-history"
         ));
+    }
+    let has_old_blocks = archived.iter().any(|range| *range.start() < window_start);
+    if has_old_blocks && !accepted.history && !staying.iter().any(|it| it.has_orders) {
+        let why = "may be the last that can give old blocks' witnesses; wait until another archive \
+                   has fetched what those need, or give them up for good with --drop-history";
+        return refuse(why.into());
     }
     if !accepted.copies && answer.map_or(is_migrating(node), |it| it.has_parts) {
         let why = "may have parts of the base that the holders have yet to take over; wait until \

@@ -77,6 +77,8 @@ pub struct ArchiveSummary {
     pub fault: Option<Error>,
     /// The part of that which costs a copy blocks. A copy builds its own key indexes.
     pub damage: Option<Error>,
+    /// Whether it has fetched from its peers the orders of writes that old blocks' witnesses need.
+    pub has_orders: bool,
 }
 
 impl Archive {

@@ -35,13 +35,25 @@ pub(crate) struct Archived {
     pub(super) changing_spans: Mutex<()>,
     /// New blocks wait for that lock, so healing ends its round.
     pub(super) awaits_spans: AtomicBool,
+    /// Whether a round of gathering the blocks' orders has ended since the store was opened.
+    pub(super) has_orders: AtomicBool,
 }
 
 impl Archived {
     pub(super) fn new(archive: Archive, opened_at: BlockNumber) -> Self {
         let (present, open, unmended, unhealed, changing_spans, awaits_spans) = Default::default();
-        let archive = Arc::new(archive);
-        Self { archive, opened_at, present, open, unmended, unhealed, changing_spans, awaits_spans }
+        let (archive, has_orders) = (Arc::new(archive), false.into());
+        Self {
+            archive,
+            opened_at,
+            present,
+            open,
+            unmended,
+            unhealed,
+            changing_spans,
+            awaits_spans,
+            has_orders,
+        }
     }
 
     /// The store may fold up to this block.
@@ -92,6 +104,7 @@ impl Store {
             disk_bytes: archived.archive.held().iter().map(Held::disk_bytes).sum(),
             fault,
             damage: archived.archive.damage(),
+            has_orders: archived.has_orders.load(Relaxed),
         })
     }
 

@@ -163,6 +163,7 @@ impl Inner {
             }
         }
         if open.load(Relaxed) {
+            archived.has_orders.store(true, Relaxed);
             tracing::info!(
                 "the archive has the order of each block's writes after height {height}"
             );

@@ -1,0 +1,9 @@
+# A restore applied a repeated setting again
+
+**Seen** by an independent model tester, in the code. A retried `admin set` can be in the log twice, with another between them. The old cluster ignored the repeat and a restore did not, so the new cluster had the older limit.
+
+**Cause.** The restore took no entry for a repeat. That was harmless while it mattered only to the old cluster's members, but a restored cluster now keeps the limits.
+
+**Fix.** A server and a restore ask the store in the same way. The test is in `survivors::tests`.
+
+**Left open.** `restore --block N` takes the limits from the end of the log, which it reads with no store to ask.
