@@ -126,4 +126,4 @@ In the layout with a delay, and a busy loop on every holder's core, the builder'
 Short turns for a fork server's `reads` threads moved time from flight to other waits at the full peak, and gained nothing.
 
 **Its index was not locked.** A server below 12 GiB locked nothing, so as to keep its memory for forks, and so never read past the page cache either. A holder has no forks. Each page of a 2 GB index is wanted too seldom to stay cached
-beside 14 GB of leaves, so it now locks up to five eighths of its memory. That is reasoned, and was not measured.
+beside 14 GB of leaves, so it now locks them. [The rehearsals](rehearsals.md) measured that.

@@ -8,7 +8,7 @@ use crate::{
 };
 use forkwood_control::{Limit, LimitValues, Setting};
 use forkwood_proto::proto::{ClusterOverview, ServerLimits};
-use forkwood_replica::{ReplicaConfig, Role};
+use forkwood_replica::ReplicaConfig;
 use forkwood_store::{Budgets, Options};
 use forkwood_trees::{BadSetting, Code, Result};
 use parking_lot::Mutex;
@@ -36,7 +36,7 @@ impl Limiter {
         let limiter = Arc::new(Self {
             writes: Arc::new(RecentWrites::new(sizes.write_cache_bytes)),
             admission: Admission::new(sizes),
-            only_holds: config.member()?.role == Role::Holder,
+            only_holds: config.only_holds(),
             store: replica.store.clone(),
             log_keep_bytes: replica.log_keep_bytes,
             taken: Mutex::default(),

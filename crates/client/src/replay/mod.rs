@@ -158,9 +158,7 @@ impl ReplayableFork {
     ) -> impl Future<Output = Vec<Result<Answer>>> + Send {
         self.start_call(ops.iter().any(Op::is_change));
         async move {
-            if sent.is_none() {
-                self.leave_if_sluggish(&ops).await;
-            }
+            self.leave_if_sluggish(&ops, sent.is_some()).await;
             let answers = match sent {
                 None if self.will_try_match(&ops) => Box::pin(self.run_matching(ops)).await,
                 sent => self.run(ops, sent).await,

@@ -48,12 +48,12 @@ impl Moving {
 
 impl ReplayableFork {
     /// Comes before a call of `ops`. Whatever fails here leaves the fork where it is.
-    pub(super) async fn leave_if_sluggish(&mut self, ops: &[Op]) {
+    pub(super) async fn leave_if_sluggish(&mut self, ops: &[Op], are_sent: bool) {
         // Validators wait for the server that has published the block.
         if ops.iter().any(|op| matches!(op, Op::Publish)) {
             self.moving = Moving { tries: MOST_TRIES, standby: None };
         }
-        if !matches!(self.standing, Standing::InStep) || self.loss.is_some() {
+        if are_sent || !matches!(self.standing, Standing::InStep) || self.loss.is_some() {
             return;
         }
         let Some(standby) = &self.moving.standby else { return self.start_standby() };

@@ -201,13 +201,12 @@ impl ServerConfig {
     }
 
     pub(crate) fn sizes(&self) -> Sizes {
-        let sizes = Sizes::new(&self.limits, self.memory_bytes(), open_files());
-        if self.only_holds() { sizes.of_holder(&self.limits, self.memory_bytes()) } else { sizes }
+        Sizes::new(&self.limits, self.memory_bytes(), open_files())
     }
 
     /// What the store may lock, and what it may keep of the pages that it reads past the page cache.
     fn memory_for_cold_reads(&self) -> (u64, u64) {
-        if self.member().is_ok_and(|member| member.role == Role::Holder) {
+        if self.only_holds() {
             // It has no forks to leave room for. The rest is for key filters, folds and fetches.
             let memory_bytes = self.memory_bytes();
             return (memory_bytes / 16 * 9, (memory_bytes / 64).min(MAX_DIRECT_READ_BYTES));

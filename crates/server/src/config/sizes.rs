@@ -119,12 +119,6 @@ impl Sizes {
         }
     }
 
-    /// A server that only holds has no forks to keep memory for. Its index is read too thinly to stay
-    /// in a page cache that leaves pass through, and each key would then wait for the disk twice.
-    pub fn of_holder(self, limits: &Limits, memory_bytes: u64) -> Self {
-        Self { resident_bytes: limits.resident_bytes.unwrap_or(memory_bytes / 8 * 5), ..self }
-    }
-
     /// A request that needs no more than this is small, and never waits behind a large one.
     pub fn small_claim_bytes(&self) -> u64 {
         self.small_headroom_bytes / 4
@@ -166,14 +160,4 @@ fn the_default_locked_memory_never_makes_other_sizes_invalid() {
     assert!((40..100).contains(&valid), "{valid} sizes were valid");
     let for_forks = Limits { forks_budget_bytes: Some(20 << 30), ..Limits::default() };
     assert_eq!(sizes(&for_forks).resident_bytes, 0);
-}
-
-#[test]
-fn a_small_holder_locks_the_index_of_150_million_leaves_unless_told_not_to() {
-    let locked = |resident_bytes| {
-        let limits = Limits { resident_bytes, ..Limits::default() };
-        Sizes::new(&limits, 4 << 30, u64::MAX).of_holder(&limits, 4 << 30).resident_bytes
-    };
-    assert!((15 * 150_000_000..3 << 30).contains(&locked(None)));
-    assert_eq!(locked(Some(0)), 0);
 }

@@ -1,7 +1,8 @@
 //! A replayable fork reports its loss, and is then rebuilt with the same state elsewhere.
 
 use crate::support::*;
-use forkwood_client::ReplayableFork;
+use forkwood_client::{Client, ClientConfig, ExecutorView, ReplayableFork, ViewOptions};
+use forkwood_server::credentials::Access;
 use forkwood_trees::*;
 use futures::FutureExt;
 
@@ -76,15 +77,46 @@ async fn no_block_lacks_a_change_whose_future_was_dropped() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_fork_leaves_a_sluggish_server_in_the_middle_of_its_block_with_every_change() {
-    let cluster = Cluster::of(3).await;
-    let client = cluster.admin().await;
+/// It takes no server for silent, so only a sluggish one is left.
+async fn client_that_knows_its_usual_transit(cluster: &Cluster) -> Client {
+    let config = cluster.client_config("builder", Access::Committer);
+    let client = Client::connect(&ClientConfig { liveness_ms: 60_000, ..config }).await.unwrap();
     let usual = client.fork(None).await.unwrap();
     for _ in 0..1000 {
         usual.sizes().await.unwrap();
     }
-    drop(usual);
+    client
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_that_has_published_behind_writes_in_flight_stays_on_its_server() {
+    let cluster = Cluster::of(3).await;
+    let client = client_that_knows_its_usual_transit(&cluster).await;
+    let fork = ReplayableFork::open(&client, None).await.unwrap();
+    let proxy = cluster.proxy(fork.server());
+    let view = ExecutorView::of(&client, fork, ViewOptions::default());
+    let append = |value: u64| view.append(TreeId::NOTES, Field::from(value)).unwrap();
+    proxy.set_paused(true);
+    (1..5000).for_each(append);
+    let pause = || tokio::time::sleep(std::time::Duration::from_millis(100));
+    pause().await;
+    let published = view.publish();
+    pause().await;
+    proxy.set_paused(false);
+    published.await.unwrap();
+    let rebuilds = view.rebuilds();
+    proxy.slow_uplink(4000);
+    for value in 5000..5120 {
+        append(value);
+        view.roots().await.unwrap();
+    }
+    assert_eq!(view.rebuilds(), rebuilds);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_leaves_a_sluggish_server_in_the_middle_of_its_block_with_every_change() {
+    let cluster = Cluster::of(3).await;
+    let client = client_that_knows_its_usual_transit(&cluster).await;
     // On a busy machine every server may seem sluggish for a while, and a fork tries only twice.
     for _ in 0..5 {
         let mut fork = ReplayableFork::open(&client, None).await.unwrap();
