@@ -109,17 +109,10 @@ impl Client {
     }
 
     async fn fork_where_there_is_room(&self, parent: Option<Parent>) -> Option<Fork> {
-        let mut links = self.links();
-        servers::rank(&mut links, Purpose::Build);
-        let class = |link: &Link| (link.class(Purpose::Build), link.is_slow());
-        let best = class(links.first()?);
-        links.retain(|link| class(link) == best);
-        let farthest = links.iter().filter_map(|link| link.distance()).min().map(servers::reach);
-        links.retain(|link| farthest.is_none() || link.distance() <= farthest);
-        if links.len() < 2 && farthest.is_none() {
+        let links = servers::for_a_builder(self.links(), CANDIDATES);
+        if links.len() < 2 && links.first()?.distance().is_none() {
             return None;
         }
-        links.truncate(CANDIDATES);
         let mut too_busy_percent = FIRST_LIMIT_PERCENT;
         let mut refusals = Vec::new();
         let mut round_trip =

@@ -223,6 +223,33 @@ pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
     });
 }
 
+/// The servers among which a builder looks for idle cores, the best first: at most `most` of one
+/// class, and then some that gather validators in place of those that are slow.
+///
+/// Sound servers stand in for the validators' slow ones, so all the loss would fall on the builders.
+/// Validators are mostly idle while they build.
+pub(crate) fn for_a_builder(mut links: Vec<Arc<Link>>, most: usize) -> Vec<Arc<Link>> {
+    rank(&mut links, Purpose::Build);
+    let Some(first) = links.first().cloned() else { return links };
+    let class = |link: &Link| link.class(Purpose::Build);
+    let (mut best, others): (Vec<_>, Vec<_>) = links
+        .into_iter()
+        .partition(|it| class(it) == class(&first) && it.is_slow() == first.is_slow());
+    let farthest = best.iter().filter_map(|link| link.distance()).min().map(reach);
+    let is_in_reach = |link: &Arc<Link>| farthest.is_none() || link.distance() <= farthest;
+    best.retain(is_in_reach);
+    best.truncate(most);
+    let slow = others.iter().filter(|link| class(link) == class(&first)).count();
+    let may_stand_in = |link: &Arc<Link>| {
+        link.tier() == first.tier()
+            && class(link) != class(&first)
+            && !link.is_slow()
+            && is_in_reach(link)
+    };
+    best.extend(others.into_iter().filter(may_stand_in).take(slow.min(most / 2)));
+    best
+}
+
 /// Counts one fork against a server for as long as it lives.
 pub(crate) struct Seat(pub Arc<Link>);
 
@@ -272,6 +299,19 @@ mod tests {
         let links = links(&[2500, 1300, 1400, 900, 2400], 3);
         assert_eq!(firsts(&links, Purpose::Fork), [1, 2]);
         assert_eq!(firsts(&links, Purpose::Build), [3]);
+    }
+
+    #[test]
+    fn a_builder_may_use_a_server_of_the_validators_for_each_of_its_own_that_is_slow() {
+        let links = links(&[1000; 8], 4);
+        let gather = |slow: usize| {
+            links[4..4 + slow].iter().for_each(|it| it.health.slow_by_us.store(500, Relaxed));
+            let chosen = for_a_builder(links.clone(), 8);
+            assert!(!chosen.iter().any(|link| link.is_slow()));
+            Vec::from_iter(chosen.iter().map(|link| link.server.id < 4))
+        };
+        assert_eq!(gather(0), [false; 4]);
+        assert_eq!(gather(3), [false, true, true, true]);
     }
 
     #[test]
