@@ -91,3 +91,37 @@ The first draft had no limit but 25 s. With a `pin_deadline_ms` of about a minut
 ## The third question
 
 Do these two shorten the tail? The machines' speed changes too much between runs, so the same cluster runs the generator with and without moves, in turn.
+
+## The third rehearsal
+
+The same layout again. Each row is a run of 10 slots, one after another, and the first of 14. All had folds in turn. The generator without moves was the second rehearsal's.
+
+| In order | Slot p50 / worst, s | Worst build; worst validation, s | Slowest validators, mean ms | Moves a slot, of 144 forks |
+|---|---|---|---|---|
+| Moves at 1.4 times the usual transit | 6.6 / 8.6 | 4.1; 5.2 | 3,828 | 152 |
+| No moves | 7.1 / 10.5 | 5.7; 4.8 | 4,021 | 0 |
+| Moves at 1.4 | 7.0 / 8.0 | 4.2; 4.4 | 3,860 | 117 |
+| No moves | 8.1 / 10.1 | 3.8; 6.8 | 5,254 | 0 |
+| Moves at 1.75 | 7.1 / 8.6 | 4.0; 4.8 | 4,115 | 58 |
+
+So moves took about 2 s off the worst slot, and 0.5 to 1 s off the median, for 1% more of the servers' CPU. That is two pairs, on machines whose floor went from 7.2 s to 5.2 within 13 s.
+
+**Wrong guess: that only the forks of a bad server would move.** Nearly every fork moves once. A run of 32 is that noisy, and validators' first runs meet the published block's traffic. The threshold stayed, since the higher one was no better and a move costs little.
+
+Folds in turn were not switched off in this cluster, so their gain is not measured alone. Without moves, the worst of 20 builds took 5.7 s and the next 4.1. In the second rehearsal, five of seven slots with a fold had builds of 4 s or more.
+
+**The builders were left with too few servers.** A sound server stands in for each of the validators' that is slow, so the builders lose one for every slow server of either kind. With six of 18 out of use they had five. After the run with failures they had two,
+eight builders shared one, and a pipelined build took 4.7 s where the second rehearsal's took 1.2. A builder now also tries the validators' servers, which are mostly idle while it builds. That came after the cluster was given back.
+
+One holder's machine was lost during the last two runs, with no fault of ours aimed at it. It was in the zone that had been cut off. It may have been taken back or have run out of memory, and its log went with it. A holder locks 1.7 to 2.2 GB of its 4, so watch that.
+
+## What is left
+
+The default slot is about 1 s over the clock at the median, and the floor is as long on these hosts. The mean validator spends 2.5 of its 3.1 s on two round trips a request, which take 3.4 and 4.0 ms under load. On an idle server the first takes 1 to 1.5 ms.
+
+| Idea | Would give |
+|---|---|
+| Fewer holders in a copy, on larger disks. Each beat sends a packet to every holder, and a server's packets seem to be what lengthens its round trips | The study of routes measured 2.2 s against 3.6 for builders, with 7 holders against 15 |
+| Pass the layers only through servers without validators. They cross the validators' servers in their first 0.4 s | Perhaps 0.15 s |
+| Clients that read the holders themselves | The best tail of that study, but it needs key ranges |
+| With transfers: upload the block's 2.5 MB sooner, and stage the layer sooner. `forkable` waits 0.2 s for it | 0.4 s of 2.1 |

@@ -36,7 +36,7 @@ that its client gave up on may still win.
 
 ## The rehearsal on 63 machines
 
-The run on a thousand machines is to follow a rehearsal that misses no slot. This one missed, so it did not follow. [performance.md](../docs/performance.md#two-billion-leaves-on-48-servers) has the table.
+The run on a thousand machines is to follow a rehearsal that misses no slot. This one missed, so it did not follow. [figures-of-the-strided-base.md](figures-of-the-strided-base.md) has the table.
 It took 23 minutes and about 195 core-hours: 2 minutes to start and seed, 2 to fill the window, and 3 for each scenario with its audit. Hashing the seed beforehand made seeding a matter of 80 s.
 
 **Wrong guess: that three copies would route around a bad machine.** They do for holders, but validators gather on the lowest ids, and two of those six servers were on hosts that stole half as much time as they ran, or as much.
