@@ -62,7 +62,9 @@ impl Window {
         let wanted = (3 * self.most_trip_bytes).next_power_of_two();
         let allowed = if wanted > least { wanted.min(room_bytes()) } else { least };
         let bytes = 1 << allowed.clamp(least, MAX_STREAM_WINDOW_BYTES.into()).ilog2();
-        // HTTP/2 refuses a change until the last one is acknowledged.
+        // HTTP/2 refuses a change until the last one is acknowledged, and the room may go on
+        // shrinking meanwhile. So a window that must narrow goes all the way, and then widens again.
+        let bytes = if bytes < self.bytes { STREAM_WINDOW_BYTES } else { bytes };
         let has_changed = bytes != self.bytes && set(bytes).is_ok();
         if has_changed {
             self.bytes = bytes;
@@ -99,7 +101,8 @@ mod tests {
     fn it_narrows_without_room_and_when_a_ping_shows_that_the_first_was_merely_late() {
         let mut window = Window::default();
         growth(&mut window, 150, 6250);
-        for (room_bytes, bytes) in [(3 << 20, 2 << 20), (0, 256 << 10), (u64::MAX, 4 << 20)] {
+        let steps = [(3 << 20, 256 << 10), (3 << 20, 2 << 20), (0, 256 << 10), (u64::MAX, 4 << 20)];
+        for (room_bytes, bytes) in steps {
             assert!(!window.adjust(|| room_bytes, |_| Err(h2::Reason::INTERNAL_ERROR.into())));
             assert!(window.adjust(|| room_bytes, |_| Ok(())));
             assert_eq!(window.bytes, bytes);
