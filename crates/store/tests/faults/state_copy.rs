@@ -111,7 +111,8 @@ async fn a_slow_copy_that_keeps_breaking_fetches_about_one_state() {
         attempts.fetch_add(1, Relaxed);
     }
     let state_bytes = donors.stores[0].stats().base_bytes;
-    assert!(attempts.load(Relaxed) > 2 && donors.fetched.load(Relaxed) < 2 * state_bytes);
+    let (attempts, fetched) = (attempts.load(Relaxed), donors.fetched.load(Relaxed));
+    assert!(attempts > 2 && fetched < 2 * state_bytes, "{attempts}: {fetched} of {state_bytes}");
     donors.check(dir.path()).await;
     donors.net.dissolve().await;
 }
