@@ -3,6 +3,7 @@ FROM rust:1-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
+COPY tools tools
 RUN cargo install --locked --path crates/forkwood --root /usr/local
 
 FROM debian:bookworm-slim

@@ -1,7 +1,9 @@
 //! Options that several subcommands share.
 
-use anyhow::{Context, Result, bail, ensure};
-use forkwood_client::{Client, ClientConfig, read_settings};
+use anyhow::{Result, bail, ensure};
+use forkwood_access::target::connect;
+use forkwood_aztec::SOCKET_HISTORY_BLOCKS;
+use forkwood_client::{Client, read_settings};
 use forkwood_cluster::layout::Holding;
 use forkwood_server::Role;
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
@@ -43,11 +45,6 @@ impl TemporaryArg {
             clap::Error::raw(clap::error::ErrorKind::MissingRequiredArgument, choices).exit();
         }
     }
-}
-
-pub async fn connect(config: &Path) -> Result<Client> {
-    let client = Client::connect(&ClientConfig::load(config)?).await;
-    client.with_context(|| format!("cannot reach the cluster of {}", config.display()))
 }
 
 #[derive(clap::Args)]
@@ -95,9 +92,6 @@ impl GenesisArgs {
 pub fn read_genesis(file: &Path) -> Result<Genesis> {
     Ok(read_settings(file, Genesis::validate)?)
 }
-
-/// Aztec 6 keeps 64 checkpoints behind its finalized block.
-pub const SOCKET_HISTORY_BLOCKS: u64 = 2048;
 
 /// A block that leaves the window is final, and Aztec may unwind an unproven epoch of 384 blocks.
 pub fn default_history_blocks(genesis: &Genesis) -> u64 {

@@ -2,20 +2,14 @@
 
 mod allocator;
 mod arguments;
-mod aztec_socket;
 mod commands;
 mod leaves;
 mod logging;
 mod output;
-pub mod progress;
 mod script;
-mod setup;
 mod share;
 mod shares;
 mod signals;
-mod stopped;
-mod target;
-mod timings;
 mod unfinished;
 mod window;
 

@@ -2,12 +2,14 @@
 
 use crate::{
     AdminCommand, Member, Role,
-    codec::{decode, encode},
-    consensus::{Action, Entry, Leadership, LogId, Submission, Vote},
-    log::{Log, tests as log},
+    durable::log::{Log, tests as log},
     peer::{Feed, Request},
-    position::Position,
-    status::Order,
+    schema::{
+        codec::{decode, encode},
+        consensus::{Action, Entry, Leadership, LogId, Submission, Vote},
+        position::Position,
+        status::Order,
+    },
 };
 use forkwood_trees::{AttemptId, ServerId};
 use openraft::{BasicNode, EntryPayload, Membership, raft::AppendEntriesRequest};

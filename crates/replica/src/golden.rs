@@ -3,10 +3,10 @@
 //! Postcard names nothing, so the order of variants and fields is the format, in openraft's types
 //! too. A new variant goes last and gets a line here. No line may change.
 
-use crate::codec;
-use crate::consensus::{Action, Entry, Leadership, LogId, MemberChange, Submission, Vote};
-use crate::log::Log;
-use crate::position::Position;
+use crate::durable::log::Log;
+use crate::schema::codec;
+use crate::schema::consensus::{Action, Entry, Leadership, LogId, MemberChange, Submission, Vote};
+use crate::schema::position::Position;
 use forkwood_disk::{Disk, Journal};
 use forkwood_store::Command;
 use forkwood_trees::{AttemptId, ServerId};

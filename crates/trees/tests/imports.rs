@@ -1,4 +1,5 @@
-//! In every crate of the workspace, the top-level modules import one way.
+//! In every crate of the workspace, the top-level modules import one way, and so do those of a
+//! folder that only groups modules.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -54,16 +55,17 @@ fn first_names(paths: &str) -> Vec<&str> {
     names
 }
 
-fn imports(src: &Path) -> Imports {
-    let (roots, modules): (Vec<_>, Vec<_>) =
-        entries(src).into_iter().partition(|path| ["lib", "main"].contains(&stem(path).as_str()));
+/// The imports among the modules in `dir`, which is `src` or one of its [`groups`].
+fn imports_in(src: &Path, dir: &Path) -> Imports {
+    let is_root = |path: &PathBuf| ["lib", "main", "mod"].contains(&stem(path).as_str());
+    let modules = Vec::from_iter(entries(dir).into_iter().filter(|path| !is_root(path)));
+    let folder = if dir == src { String::new() } else { stem(dir) + "::" };
     let mut owners: BTreeMap<_, _> = modules.iter().map(|path| (stem(path), stem(path))).collect();
-    let root: String = roots.iter().map(|path| code(path)).collect();
-    for export in root.split(" use ").skip(1).filter_map(|rest| rest.split_once("::")) {
-        if let (module, names) = export
-            && owners.contains_key(module)
-        {
-            for name in first_names(names) {
+    let root: String = entries(src).into_iter().filter(is_root).map(|path| code(&path)).collect();
+    for export in root.split(&format!(" use {folder}")).skip(1) {
+        let (module, names) = (first_word(export), export.split(';').next().unwrap());
+        if owners.contains_key(module) {
+            for name in names.split([':', '{', ',']).map(first_word).filter(|it| !it.is_empty()) {
                 owners.entry(name.to_owned()).or_insert_with(|| module.to_owned());
             }
         }
@@ -71,11 +73,23 @@ fn imports(src: &Path) -> Imports {
     let mut imports = Imports::new();
     for path in &modules {
         let code = code(path);
-        let names = code.split("crate::").skip(1).flat_map(first_names);
+        let prefixes = ["crate::", &folder].into_iter().filter(|prefix| !prefix.is_empty());
+        let names = prefixes.flat_map(|prefix| code.split(prefix).skip(1)).flat_map(first_names);
         let modules = names.filter_map(|name| owners.get(name)).filter(|it| **it != stem(path));
         imports.entry(stem(path)).or_default().extend(modules.cloned());
     }
     imports
+}
+
+fn imports(src: &Path) -> Imports {
+    imports_in(src, src)
+}
+
+/// The folders of `src` whose `mod.rs` only lists modules.
+fn groups(src: &Path) -> impl Iterator<Item = PathBuf> {
+    let only_lists = |line: &str| line.is_empty() || line.starts_with("pub mod ");
+    let is_list = move |file: PathBuf| file.exists() && code(&file).lines().all(only_lists);
+    entries(src).into_iter().filter(move |dir| is_list(dir.join("mod.rs")))
 }
 
 /// The shortest chain of imports from `from` to `to`.
@@ -99,21 +113,25 @@ fn chain<'a>(imports: &'a Imports, from: &'a str, to: &str) -> Option<Vec<&'a st
 #[test]
 fn modules_import_one_way() {
     let mut faults = Vec::new();
-    for dir in entries(Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()) {
-        let (name, imports) = (stem(&dir), imports(&dir.join("src")));
-        let cycles = imports.keys().filter_map(|module| chain(&imports, module, module));
-        if let Some(cycle) = cycles.min_by_key(Vec::len) {
-            faults.push(format!("{name} has a cycle: {}", cycle.join(" imports ")));
+    let workspace = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap();
+    for package in ["crates", "tools"].into_iter().flat_map(|dir| entries(&workspace.join(dir))) {
+        let src = package.join("src");
+        for dir in groups(&src).chain([src.clone()]) {
+            let imports = imports_in(&src, &dir);
+            let cycles = imports.keys().filter_map(|module| chain(&imports, module, module));
+            if let Some(cycle) = cycles.min_by_key(Vec::len) {
+                faults.push(format!("{} has a cycle: {}", dir.display(), cycle.join(" imports ")));
+            }
         }
     }
     assert!(faults.is_empty(), "{faults:#?}");
 }
 
-/// The store and the server list their modules in groups, with an empty line between two groups.
+/// These crates list their modules in groups, with an empty line between two groups.
 #[test]
 fn no_module_imports_from_a_later_group() {
     let mut faults = Vec::new();
-    for name in ["store", "server"] {
+    for name in ["store", "replica", "server"] {
         let src = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name(name).join("src");
         let root = fs::read_to_string(src.join("lib.rs")).unwrap();
         let group_of = |module: &str| {
@@ -134,4 +152,7 @@ fn grouped_and_exported_names_count_as_imports() {
     assert_eq!(first_names("{a::{b, c}, d,\n    E};\nuse x::{y}"), ["a", "d", "E"]);
     let own = imports(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"));
     assert!(own["events"].contains("leaf"));
+    let replica = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("replica").join("src");
+    let schema = groups(&replica).find(|dir| stem(dir) == "schema").unwrap();
+    assert!(imports_in(&replica, &schema)["position"].contains("goal"));
 }

@@ -2,8 +2,9 @@
 
 use super::{init::Address, settings};
 use crate::arguments::{ClusterArg, Confirmation, history_blocks};
-use crate::{output, progress, window};
+use crate::{output, window};
 use anyhow::{Context, Result};
+use forkwood_access::progress;
 use forkwood_client::proto::{Losses, Replacement};
 use forkwood_client::{AdminCommand, Client, Server};
 use forkwood_trees::{Code, Error};

@@ -174,7 +174,7 @@ impl Args {
         });
         lowered.iter().for_each(|note| eprintln!("{note}"));
         let seed = Seed { seed: workload.seed, leaves: workload.initial_leaves };
-        let cluster = crate::setup::start_seeded(dir.path(), seed, local).await?;
+        let cluster = forkwood_access::setup::start_seeded(dir.path(), seed, local).await?;
         let config = cluster.client_config()?;
         options.identities = Some(identities_from(&dir.path().join(AUTHORITY_DIR), &config)?);
         let mut report = forkwood_bench::run(&workload, &config, &options).await?;

@@ -1,11 +1,13 @@
 //! `forkwood cluster`: a cluster of processes on this machine.
 
 use crate::arguments::{
-    GenesisArgs, HoldingArgs, connect, default_history_blocks, extent_level, history_blocks,
+    GenesisArgs, HoldingArgs, default_history_blocks, extent_level, history_blocks,
 };
-use crate::stopped::{first_lacking, history_of};
-use crate::{output, progress, setup};
+use crate::output;
 use anyhow::{Result, ensure};
+use forkwood_access::stopped::{first_lacking, history_of};
+use forkwood_access::target::connect;
+use forkwood_access::{progress, setup};
 use forkwood_client::{AdminCommand, Client, Server, ServerStatus, proto::Replacement};
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use forkwood_trees::{ExtentLevel, ServerId};

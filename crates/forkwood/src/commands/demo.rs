@@ -31,7 +31,7 @@ impl Args {
             let seed = Some(Seed { seed: workload.seed, leaves });
             let genesis = Genesis { seed, ..Genesis::default() };
             let options = LocalOptions { genesis, ..LocalOptions::default() };
-            let cluster = crate::setup::create_cluster(dir.path(), &options)?;
+            let cluster = forkwood_access::setup::create_cluster(dir.path(), &options)?;
             cluster.up().await?;
             run_slots(&cluster, dir.path(), &workload).await?;
             kill_the_leader(&cluster).await

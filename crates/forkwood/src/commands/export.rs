@@ -1,12 +1,11 @@
 //! `forkwood export` and `forkwood import`.
 
 use super::block::show_trees;
-use crate::arguments::{
-    GenesisArgs, connect, default_history_blocks, history_blocks, read_genesis,
-};
+use crate::arguments::{GenesisArgs, default_history_blocks, history_blocks, read_genesis};
 use crate::leaves::{self, GENESIS_FILE, ROOTS_FILE, Roots, import::create_store};
-use crate::{output, signals, target::Target, unfinished::Unfinished};
+use crate::{output, signals, unfinished::Unfinished};
 use anyhow::Result;
+use forkwood_access::target::{Target, connect};
 use forkwood_client::read_settings;
 use forkwood_store::{Options, Store, Work};
 use forkwood_trees::BlockNumber;

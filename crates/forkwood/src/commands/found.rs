@@ -1,8 +1,9 @@
 //! `forkwood found`: a founding server's state, from its config and a genesis.
 
 use crate::arguments::{default_history_blocks, history_blocks, read_genesis};
-use crate::{output, progress};
+use crate::output;
 use anyhow::Result;
+use forkwood_access::progress;
 use forkwood_cluster::{Seeding, layout};
 use forkwood_server::ServerConfig;
 use forkwood_store::load::{Seeded, StripeRoots};
@@ -28,14 +29,14 @@ impl Args {
         let config = ServerConfig::load(&self.config)?;
         crate::shares::check_is_a_store_at_most(&config.data_dir)?;
         if Store::exists(&config.data_dir) {
-            crate::setup::check_is_this_users(&config.data_dir)?;
+            forkwood_access::setup::check_is_this_users(&config.data_dir)?;
         }
         let beside_config = || self.config.with_file_name(layout::GENESIS_FILE);
         let genesis = read_genesis(&self.genesis.unwrap_or_else(beside_config))?;
         let (id, dir) = (config.id, config.data_dir.display());
         let history_blocks = self.history_blocks.unwrap_or(default_history_blocks(&genesis));
         let (first, member) =
-            (crate::setup::first_holders(&self.config, &config)?, config.member()?);
+            (forkwood_access::setup::first_holders(&self.config, &config)?, config.member()?);
         let bar = progress::seeding(&genesis);
         let progress = |leaves| bar.set_position(leaves);
         let create = |options: &Options| {

@@ -1,8 +1,9 @@
 //! `forkwood init`: configs and certificates for real hosts.
 
 use crate::arguments::{GenesisArgs, extent_level};
-use crate::{output, progress};
+use crate::output;
 use anyhow::{Context, Result, ensure};
+use forkwood_access::progress;
 use forkwood_cluster::Dealing;
 use forkwood_cluster::layout::Layout;
 use forkwood_control::FirstHolders;

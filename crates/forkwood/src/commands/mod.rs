@@ -95,7 +95,7 @@ pub enum Command {
     Import(export::ImportArgs),
     /// Serve the socket through which Aztec's node and VM reach their world state
     #[command(subcommand)]
-    Msgpack(crate::aztec_socket::Command),
+    Msgpack(forkwood_aztec::Command),
     /// Print a shell's completion script
     Completions(completions::Args),
 }
@@ -132,7 +132,7 @@ impl Command {
             Self::Restore(args) => args.run().await,
             Self::Export(args) => args.run().await,
             Self::Import(args) => args.run().await,
-            Self::Msgpack(command) => command.run().await,
+            Self::Msgpack(command) => command.run(crate::signals::stop_request()?).await,
             Self::Completions(args) => args.run(),
         }
     }

@@ -2,9 +2,10 @@
 
 use super::block::is_canonical;
 use super::leaf::{self, Found};
-use crate::arguments::{GenesisArgs, connect};
+use crate::arguments::GenesisArgs;
 use crate::{output, script::reply::WitnessJson};
 use anyhow::{Context, Result, ensure};
+use forkwood_access::target::connect;
 use forkwood_trees::{BlockNumber, Field, TreeHasher, TreeKind, Witness};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;

@@ -1,8 +1,9 @@
 //! `forkwood run`.
 
-use crate::arguments::{GenesisArgs, TemporaryArg, connect, history_blocks};
-use crate::{script, target::Target};
+use crate::arguments::{GenesisArgs, TemporaryArg, history_blocks};
+use crate::script;
 use anyhow::{Context, Result, ensure};
+use forkwood_access::target::{Target, connect};
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, Options, Store};
 use std::io::Read;
 use std::path::{Path, PathBuf};

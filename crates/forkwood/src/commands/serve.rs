@@ -1,7 +1,8 @@
 //! `forkwood serve`: one server, from its config.
 
-use crate::{allocator, setup, signals};
+use crate::{allocator, signals};
 use anyhow::Result;
+use forkwood_access::setup;
 use forkwood_cluster::local::pid_file::PidFile;
 use forkwood_server::ServerConfig;
 use std::path::PathBuf;

@@ -1,7 +1,8 @@
 //! `forkwood admin set` and `forkwood admin settings`.
 
-use crate::{arguments::Confirmation, output, progress};
+use crate::{arguments::Confirmation, output};
 use anyhow::{Context, Result, ensure};
+use forkwood_access::progress;
 use forkwood_client::proto::{ClusterOverview, Losses, ServerLimits, ServerRow, Settings};
 use forkwood_client::{AdminCommand, Client};
 use forkwood_control::Limit;

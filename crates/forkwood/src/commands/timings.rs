@@ -1,10 +1,10 @@
 //! `forkwood timings`.
 
-use crate::timings::{
-    Figure, Setup, archive, aztec, lifecycle, neighbours, operations, three_digits,
-};
 use crate::{arguments::history_blocks, output, signals::until_stopped};
 use anyhow::Result;
+use forkwood_timings::{
+    Figure, Setup, archive, aztec, lifecycle, neighbours, operations, three_digits,
+};
 use std::{path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]

@@ -1,11 +1,8 @@
 //! `forkwood upgrade`: brings a stopped server's config and data up from an earlier release.
 
-use crate::{
-    output,
-    setup::{check_is_this_users, upgrade},
-    share::Share,
-};
+use crate::{output, share::Share};
 use anyhow::{Context, Result};
+use forkwood_access::setup::{check_is_this_users, upgrade};
 use forkwood_control::Capacity;
 use forkwood_disk::Disk;
 use forkwood_server::{PARTS_PER_HOLDER, ServerConfig, upgrade_config};

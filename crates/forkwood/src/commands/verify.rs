@@ -1,7 +1,8 @@
 //! `forkwood verify`.
 
-use crate::{output, progress, share::Share, shares, stopped::reading};
+use crate::{output, share::Share, shares};
 use anyhow::{Context, Result};
+use forkwood_access::{progress, stopped::reading};
 use forkwood_replica::backup::{LoggedBlocks, is_followed};
 use forkwood_store::{
     Contents, EXTENTS, Holder, Inspected, Store, SurvivingLeaves, Verified, VerifiedHolder,

@@ -1,9 +1,10 @@
 //! `forkwood witness`: saves a block's witness from a cluster, or checks one with no server.
 
 use super::block::is_canonical;
-use crate::arguments::{ClusterArg, GenesisArgs, connect};
+use crate::arguments::{ClusterArg, GenesisArgs};
 use crate::{output, script::reply::Trees};
 use anyhow::{Context, Result, ensure};
+use forkwood_access::target::connect;
 use forkwood_trees::{BlockNumber, Field, Genesis, ProposalId, TreeState};
 use forkwood_trees::{WitnessOf, WitnessRequest};
 use forkwood_witness::{Claim, MAX_WITNESS_BYTES, Replay};

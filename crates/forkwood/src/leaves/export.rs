@@ -1,9 +1,9 @@
 //! Writes out the leaves of one block.
 
 use super::{GENESIS_FILE, ROOTS_FILE, Roots, columns, tree_file};
-use crate::progress;
-use crate::target::Fork;
 use anyhow::{Context, Result, bail};
+use forkwood_access::progress;
+use forkwood_access::target::Fork;
 use forkwood_trees::{Answer, Genesis, Header, LeafIndex, Read, TreeId, TreeKind};
 use futures::{StreamExt, stream};
 use std::io::Write;
@@ -95,7 +95,8 @@ async fn the_block_stays_pinned_while_the_disk_stalls() {
     let (data, genesis) = (dir.path().join("data"), Genesis::default());
     Store::create(&data, &genesis, 2, &Options::default(), &|_| ()).unwrap();
     let store = Store::open(&data, Options { lease, ..Options::default() }).unwrap();
-    let target = crate::target::Target::Embedded { store, replicated: false, _copy: None };
+    let target =
+        forkwood_access::target::Target::Embedded { store, replicated: false, _copy: None };
     let snapshot = target.fork(None).await.unwrap();
     // To open a pipe takes until it has a reader.
     let pipe = tree_file(dir.path(), &genesis.trees[0]).unwrap();

@@ -2,8 +2,8 @@
 
 use super::staged::StagedTree;
 use super::{Roots, tree_file};
-use crate::progress;
 use anyhow::{Context, Result};
+use forkwood_access::progress;
 use forkwood_disk::Disk;
 use forkwood_store::load::{LeafSource, load};
 use forkwood_store::{Options, Store};

@@ -1,6 +1,6 @@
 //! A script's forks by name. They are kept alive while its input or its output is slow.
 
-use crate::target::{Fork, Target};
+use forkwood_access::target::{Fork, Target};
 use forkwood_trees::{Answer, Code, Error, Header, Read, Result};
 use futures::future::join_all;
 use parking_lot::Mutex;

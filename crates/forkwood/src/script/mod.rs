@@ -10,8 +10,8 @@ pub mod reply;
 mod request;
 mod session;
 
-use crate::target::Target;
 use anyhow::Context;
+use forkwood_access::target::Target;
 use forkwood_trees::Genesis;
 use futures::{FutureExt, future::BoxFuture};
 use input::{Input, Line};

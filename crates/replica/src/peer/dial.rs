@@ -1,6 +1,6 @@
 //! Opening connections to one peer, bare or for gRPC.
 
-use crate::config::{AdmitPeer, Expulsion};
+use crate::schema::config::{AdmitPeer, Expulsion};
 use forkwood_proto::wire::{Counted, Traffic};
 use hyper_util::rt::TokioIo;
 use std::{

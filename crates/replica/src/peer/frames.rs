@@ -2,7 +2,7 @@
 
 use super::dial::Socket;
 use super::proto::{Envelope, RpcRequest, RpcResponse};
-use crate::codec;
+use crate::schema::codec;
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;

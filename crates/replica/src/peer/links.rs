@@ -8,7 +8,10 @@ use super::{
     pull::{DISTANCE, Pieces, pull},
     rpc::{Failure, Outcome, RpcConnection},
 };
-use crate::{ReplicaConfig, codec, consensus::Voters, position::Position};
+use crate::{
+    ReplicaConfig,
+    schema::{codec, consensus::Voters, position::Position},
+};
 use bytes::{Bytes, BytesMut};
 use forkwood_store::peers;
 use forkwood_trees::{Code, Error, Result, ServerId};

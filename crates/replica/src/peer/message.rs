@@ -1,10 +1,12 @@
 //! What one server asks of another. Each request names its reply.
 
 use crate::{
-    applier::Digest,
-    consensus::{Entry, Leadership, LogId, Submission, Types, Vote, Voters},
-    load_reports::GossipTable,
-    status::Order,
+    durable::applier::Digest,
+    schema::{
+        consensus::{Entry, Leadership, LogId, Submission, Types, Vote, Voters},
+        load_reports::GossipTable,
+        status::Order,
+    },
 };
 use forkwood_store::PublicationId;
 use forkwood_trees::{AttemptId, HeadHold, ServerId};

@@ -1,7 +1,7 @@
 //! A mirror's calls. They go to the clients' service, where it has a reader's budget.
 
 use super::proto::{Envelope, Piece};
-use crate::codec;
+use crate::schema::codec;
 use forkwood_proto::proto::{PullPiece, PullRequest, forkwood_client::ForkwoodClient};
 use forkwood_proto::wire::from_status;
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};

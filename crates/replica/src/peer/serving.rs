@@ -9,7 +9,7 @@ use super::{
         peer_server::{Peer, PeerServer},
     },
 };
-use crate::codec;
+use crate::schema::codec;
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};

@@ -3,8 +3,8 @@
 
 use super::Incarnation;
 use crate::{
-    consensus::{Action, Leadership, Voters, are_majority},
-    node::Node,
+    schema::consensus::{Action, Leadership, Voters, are_majority},
+    state::node::Node,
 };
 use forkwood_trees::ServerId;
 use openraft::LogIdOptionExt;

@@ -1,6 +1,6 @@
 //! A voter's own files, in `raft/` beside the store.
 
-use crate::{ReplicaConfig, log::Log};
+use crate::{ReplicaConfig, durable::log::Log};
 use forkwood_disk::Disk;
 use forkwood_store::{RAFT, RAFT_LOG as LOG};
 use std::{
@@ -91,5 +91,5 @@ impl Files {
 /// Checks every record of a stopped voter's log. Any other data directory has none, and passes.
 pub fn verify_log(data_dir: &Path) -> io::Result<()> {
     let path = data_dir.join(RAFT).join(LOG);
-    if path.try_exists()? { crate::log::verify(&Disk::default(), &path) } else { Ok(()) }
+    if path.try_exists()? { crate::durable::log::verify(&Disk::default(), &path) } else { Ok(()) }
 }

@@ -3,7 +3,7 @@
 //! Holds are renewed every few seconds, so they stay out of the log. The leader writes what it
 //! knows into each guarded rewind, and so the verdict is still the same on every replica.
 
-use crate::consensus::Leadership;
+use crate::schema::consensus::Leadership;
 use forkwood_store::Store;
 use forkwood_trees::{BlockNumber, Code, HeadHold, Header, Height, Result};
 use std::{

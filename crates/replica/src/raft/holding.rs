@@ -6,10 +6,10 @@ use super::{
 };
 use crate::{
     Role,
-    consensus::Leadership,
-    node::{Node, blocking},
     peer::{Lane, Request},
-    relay,
+    schema::consensus::Leadership,
+    state::node::{Node, blocking},
+    upkeep::relay,
 };
 use forkwood_store::Store;
 use forkwood_trees::{BlockNumber, ChainMarks, ChainVersion, Code, HeadHold, Result};

@@ -11,12 +11,13 @@ use super::{
 };
 use crate::{
     ReplicaConfig,
-    applier::Digest,
-    consensus::{self, Entry, Leadership, LogId, Types, Vote, Voters},
-    log::Log,
-    node::Node,
+    durable::{applier::Digest, log::Log},
     peer::Ballot,
-    position::Position,
+    schema::{
+        consensus::{self, Entry, Leadership, LogId, Types, Vote, Voters},
+        position::Position,
+    },
+    state::node::Node,
 };
 use forkwood_trees::{Code, Result, ServerId};
 use openraft::{

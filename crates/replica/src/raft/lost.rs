@@ -9,11 +9,11 @@ use super::{
     survey::{self, Floor, Heard, Standing},
 };
 use crate::{
-    applier::Digest,
-    consensus::{LogId, Vote},
-    learning::learn_members,
-    node::Node,
+    durable::applier::Digest,
     peer::{Lane, Request},
+    schema::consensus::{LogId, Vote},
+    state::node::Node,
+    upkeep::learning::learn_members,
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::{join_all, try_join_all};

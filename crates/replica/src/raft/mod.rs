@@ -26,7 +26,7 @@ pub use propose::FULL_DISK_PATIENCE;
 pub use survey::Floor;
 pub use witnesses::Witnesses;
 
-use crate::{ReplicaConfig, consensus::Types, node::Node};
+use crate::{ReplicaConfig, schema::consensus::Types, state::node::Node};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use network::Network;
 use openraft::{LogIdOptionExt, SnapshotPolicy};

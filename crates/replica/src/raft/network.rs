@@ -5,10 +5,10 @@
 
 use super::{Incarnation, incarnation::SKIP_TIMEOUT};
 use crate::{
-    abridge,
-    consensus::{Types, Vote, are_majority},
-    node::Node,
     peer::{Ballot, Lane, Request},
+    schema::consensus::{Types, Vote, are_majority},
+    state::node::Node,
+    upkeep::abridge,
 };
 use forkwood_trees::ServerId;
 use openraft::{
@@ -157,7 +157,7 @@ impl RaftNetworkV2<Types> for Network {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Member, ReplicaConfig, Role, log::tests::entry};
+    use crate::{Member, ReplicaConfig, Role, durable::log::tests::entry};
     use openraft::{EntryPayload, Membership, storage::RaftLogStorageExt};
 
     #[tokio::test]

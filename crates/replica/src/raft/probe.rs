@@ -6,8 +6,8 @@ use super::{
     survey::{self, Floor, Heard, Standing},
 };
 use crate::{
-    node::Node,
     peer::{Lane, Request},
+    state::node::Node,
 };
 use forkwood_trees::{Result, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};

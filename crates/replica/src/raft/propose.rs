@@ -10,8 +10,8 @@ use super::{
     tenure,
 };
 use crate::{
-    consensus::{self, Action, Leadership, Submission},
-    node::{Node, joined},
+    schema::consensus::{self, Action, Leadership, Submission},
+    state::node::{Node, joined},
 };
 use forkwood_store::Command;
 use forkwood_trees::{Code, Error, Parent, Result, ServerId};

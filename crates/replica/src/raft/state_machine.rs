@@ -5,10 +5,12 @@
 
 use super::Incarnation;
 use crate::{
-    consensus::{self, Entry, LogId, Types, Voters},
-    node::Node,
-    position::Position,
-    pulls::Pulls,
+    schema::{
+        consensus::{self, Entry, LogId, Types, Voters},
+        position::Position,
+    },
+    state::node::Node,
+    upkeep::pulls::Pulls,
 };
 use futures::{Stream, TryStreamExt};
 use openraft::{

@@ -4,8 +4,8 @@
 //! `docs/replication.md` argues each clause.
 
 use crate::{
-    consensus::{LogId, Vote, Voters, are_majority},
-    room::Room,
+    schema::consensus::{LogId, Vote, Voters, are_majority},
+    state::room::Room,
 };
 use forkwood_trees::{Error, ServerId};
 use itertools::Itertools;

@@ -9,9 +9,9 @@ use super::{
     survey::{Floor, Heard, Standing},
 };
 use crate::{
-    consensus::{Entry, LogId},
-    node::Node,
     peer::{Lane, Request},
+    schema::consensus::{Entry, LogId},
+    state::node::Node,
 };
 use forkwood_trees::{Result, ServerId};
 use openraft::{

@@ -6,9 +6,11 @@
 //! members after that entry.
 
 use crate::{
-    consensus::{Action, Submission},
-    node::Node,
-    position::Position,
+    schema::{
+        consensus::{Action, Submission},
+        position::Position,
+    },
+    state::node::Node,
 };
 use forkwood_trees::{Code, Error, ProposalId, Result, ServerId};
 

@@ -2,11 +2,12 @@
 //! voter, since it is ready as long as its relay is.
 
 use crate::{
-    Role, abridge, codec,
-    node::Node,
-    pace,
+    Role,
+    durable::pace,
     peer::{Health, Lane, Request},
-    relay,
+    schema::codec,
+    state::node::Node,
+    upkeep::{abridge, relay},
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
 use std::time::Duration;

@@ -6,9 +6,12 @@
 
 use super::Files;
 use crate::{
-    ReplicaConfig, codec,
-    config::resolved,
-    consensus::{LogId, Voters},
+    ReplicaConfig,
+    schema::{
+        codec,
+        config::resolved,
+        consensus::{LogId, Voters},
+    },
 };
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Result, ServerId};

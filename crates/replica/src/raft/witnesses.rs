@@ -3,7 +3,7 @@
 //! A survey of the old voters must always learn of the change, though removed servers are wiped
 //! and a minority of the rest loses its disks. `docs/replication.md` argues each clause.
 
-use crate::consensus::{Voters, are_majority};
+use crate::schema::consensus::{Voters, are_majority};
 use forkwood_trees::ServerId;
 use std::collections::BTreeSet;
 

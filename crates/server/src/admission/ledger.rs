@@ -7,7 +7,7 @@
 
 mod stalls;
 
-use crate::config::Sizes;
+use crate::settings::config::Sizes;
 pub(crate) use stalls::LARGE_STALL_TIMEOUT;
 use stalls::Stalls;
 use std::{

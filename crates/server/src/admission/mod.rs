@@ -16,7 +16,7 @@ pub(crate) use ledger::{Class, Held, Level, Use};
 pub(crate) use pulse::Pulse;
 pub(crate) use reservation::{Reservation, Reserved};
 
-use crate::{
+use crate::settings::{
     config::{CONNECTION_BYTES, Sizes},
     credentials::{Access, Identity},
 };

@@ -6,7 +6,7 @@ use super::{
     leases::{self, Charged},
     ledger::{ClientId, Shortage, Wanted},
 };
-use crate::memory::Memory;
+use crate::gauges::memory::Memory;
 use forkwood_store::{ForkWatcher, Store, WINDOW_KEY_BYTES};
 use std::{
     cmp::Reverse,
@@ -203,7 +203,7 @@ mod tests {
     use crate::{
         Limits,
         admission::{Seat, Use, ledger::WAYS_BACK},
-        config::Sizes,
+        settings::config::Sizes,
     };
     use forkwood_store::{Fork, Options, Owner};
     use forkwood_trees::{AttemptId, Field, ProposalId, TreeId, Write};

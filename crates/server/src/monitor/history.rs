@@ -1,7 +1,7 @@
 //! The recent past that the status page draws: a sample each second, and each block's slot time.
 
-use crate::node::Node;
-use crate::stats::histogram::Counts;
+use crate::gauges::stats::histogram::Counts;
+use crate::state::node::Node;
 use forkwood_trees::BlockNumber;
 use parking_lot::Mutex;
 use serde::Serialize;

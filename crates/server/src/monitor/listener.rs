@@ -2,10 +2,12 @@
 
 use crate::{
     ServerConfig,
-    credentials::Access,
-    gate::Gate,
-    sockets::{accept, bind},
-    tasks::Tasks,
+    settings::credentials::Access,
+    state::tasks::Tasks,
+    transport::{
+        gate::Gate,
+        sockets::{accept, bind},
+    },
 };
 use bytes::Bytes;
 use forkwood_proto::wire::Socket;

@@ -3,8 +3,8 @@
 use super::{Monitor, listener::Page};
 use crate::ServerConfig;
 use crate::admission::Level;
-use crate::stats::histogram::{Counts, Histogram};
-use crate::stats::time_split::PARTS;
+use crate::gauges::stats::histogram::{Counts, Histogram};
+use crate::gauges::stats::time_split::PARTS;
 use forkwood_control::{Health, Map, ZoneHealth};
 use forkwood_proto::{TlsFiles, proto::ServerStatus};
 use prometheus_client::{

@@ -11,7 +11,7 @@ mod report;
 pub(crate) use holder::HolderMonitor;
 pub(crate) use listener::Listener;
 
-use crate::node::Node;
+use crate::state::node::Node;
 use history::History;
 use listener::{Page, Pages};
 use std::{sync::Arc, time::Duration};

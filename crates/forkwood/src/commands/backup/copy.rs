@@ -1,9 +1,10 @@
 //! A copy of the whole state, by one writer.
 
 use super::servers::{Donors, check_is_of_this_release};
-use crate::stopped::{check_has_history, history_of};
-use crate::{output, progress, signals};
+use crate::{output, signals};
 use anyhow::{Context, Result, ensure};
+use forkwood_access::progress;
+use forkwood_access::stopped::{check_has_history, history_of};
 use forkwood_client::Client;
 use forkwood_store::{Options, Store, Work, back_up_state, copy_archive, is_being_copied};
 use forkwood_trees::{BlockNumber, ServerId};

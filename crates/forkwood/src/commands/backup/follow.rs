@@ -2,8 +2,9 @@
 
 use super::board;
 use super::servers::{REPORT_PERIOD, ask_voter, check_is_of_this_release, tell_voters, voters};
-use crate::{output, shares::Manifest, signals, stopped::reading};
+use crate::{output, shares::Manifest, signals};
 use anyhow::{Context, Result, bail, ensure};
+use forkwood_access::stopped::reading;
 use forkwood_client::Client;
 use forkwood_disk::Disk;
 use forkwood_replica::backup::{BackupLog, BackupRequest, Batch};

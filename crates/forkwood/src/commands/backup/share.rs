@@ -7,8 +7,9 @@
 use super::board::{Board, Heard, say_is_complete};
 use super::servers::{Donors, check_is_of_this_release};
 use crate::shares::{Manifest, Place, Written};
-use crate::{output, progress, signals};
+use crate::{output, signals};
 use anyhow::{Context, Result, bail};
+use forkwood_access::progress;
 use forkwood_client::Client;
 use forkwood_replica::backup::{Notice, Stage};
 use forkwood_store::peers::Peers;

@@ -1,9 +1,9 @@
 //! The open sources, and the copies that are made of them.
 
 use super::source::Source;
-use crate::progress;
-use crate::stopped::check_has_history;
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use forkwood_access::progress;
+use forkwood_access::stopped::check_has_history;
 use forkwood_replica::{Renumbered, Survivors};
 use forkwood_store::{
     ChainSummary, Floor, Holder, Inspected, Options, RAFT, RAFT_LOG, Store, SurvivingLeaves,

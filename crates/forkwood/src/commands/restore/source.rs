@@ -1,10 +1,8 @@
 //! A directory that is restored from.
 
-use crate::{
-    shares,
-    stopped::{reading, upgraded},
-};
+use crate::shares;
 use anyhow::{Context, Result};
+use forkwood_access::stopped::{reading, upgraded};
 use forkwood_store::{Claim, Contents, EXTENTS, Holder, Options, Store};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

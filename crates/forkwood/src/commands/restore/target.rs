@@ -1,8 +1,8 @@
 //! The directory that is restored, and what it is to have.
 
 use super::donors::Donors;
-use crate::{progress, setup};
 use anyhow::Result;
+use forkwood_access::{progress, setup};
 use forkwood_control::FirstHolders;
 use forkwood_server::{Role, ServerConfig};
 use forkwood_store::{EXTENTS, Holder, Options};

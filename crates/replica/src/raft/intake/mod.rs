@@ -8,8 +8,8 @@
 mod tests;
 
 use crate::{
-    consensus::{Leadership, Voters},
-    room::Room,
+    schema::consensus::{Leadership, Voters},
+    state::room::Room,
 };
 use forkwood_trees::{Parent, ServerId};
 use itertools::Itertools;

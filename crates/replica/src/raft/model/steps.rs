@@ -5,11 +5,11 @@ use super::{
     state::{Config, Entry, MOST_SERVERS, Phase, Report, Role, Server, Set, Stage, State, Vote},
 };
 use crate::{
-    consensus::{self, Leadership, LogId, Voters},
     raft::{
         Witnesses,
         survey::{self, Floor, Heard, Standing},
     },
+    schema::consensus::{self, Leadership, LogId, Voters},
 };
 use forkwood_trees::ServerId;
 use openraft::Membership;

@@ -1,0 +1,33 @@
+//! Whether a data directory is this server's to use, and so to replace when it must.
+
+use crate::{ReplicaConfig, schema::position::Position};
+use forkwood_store::{Contents, Inspected, Store};
+use forkwood_trees::{Code, Result};
+
+/// Refuses a directory that holds anything of a store, unless that is of this cluster. It comes
+/// before any change to the directory, which the caller has claimed. It blocks.
+pub fn check_is_own(config: &ReplicaConfig) -> Result<()> {
+    let found = Inspected::of(&config.data_dir)?;
+    found.check_is_finished()?;
+    found.check_is_mounted()?;
+    if config.store.archive {
+        found.check_history_is_mounted()?;
+    }
+    if found.contents != Contents::Store {
+        return found.check_is_replaceable(&config.cluster);
+    }
+    match Store::stamp_in(&config.data_dir, &config.store) {
+        Err(error) if error.code == Code::Corrupt => found.check_is_replaceable(&config.cluster)?,
+        stamp => {
+            Position::of_stamp(&stamp?, config)?;
+            Store::check_volumes(&config.data_dir, &config.store)?;
+        }
+    }
+    mark_as_own(config)
+}
+
+/// Lets a later start know the files for this server's, whatever is left of them. It blocks.
+pub fn mark_as_own(config: &ReplicaConfig) -> Result<()> {
+    let found = Inspected::of(&config.data_dir)?;
+    found.mark_as_server_of(&config.store.disk, &config.cluster, config.id)
+}

@@ -1,0 +1,12 @@
+//! What outlives the process: the log, applying it to the store, and reading both back from a
+//! backup or a lost cluster.
+
+pub mod applier;
+pub mod backup;
+pub mod directory;
+pub mod log;
+pub mod pace;
+pub mod recent;
+pub mod succession;
+pub mod survivors;
+pub mod watched;

@@ -1,0 +1,103 @@
+//! What sets a cluster apart from the one whose data it is founded on.
+//!
+//! The old cluster may still run, and so may others that were restored from it, none of which can
+//! be asked. So each gives its blocks numbers of its own [series](BlockNumber::series), which every
+//! founder draws alike from the new name.
+
+use crate::{
+    ReplicaConfig,
+    schema::{codec, position::Position},
+};
+use forkwood_store::{Command, Store};
+use forkwood_trees::{BlockNumber, Code, Result};
+
+/// Numbers and versions stay below 2^53, which JSON and JavaScript hold exactly.
+const LAST_SERIES: u32 = (1 << (f64::MANTISSA_DIGITS - u32::BITS)) - 2;
+/// A leap takes at most this share of the series that are left, so later restores have room too.
+const SHARE: u32 = 8;
+
+/// A founder's first position, and the command that it is saved with.
+pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Command)> {
+    let mut position = Position::founding(config, store)?;
+    if store.stamp().is_empty() {
+        return Ok((position, Command::Nothing));
+    }
+    let (before, next) = (Position::from_stamp(&store.stamp())?, store.chain().next_number);
+    if before.cluster == config.cluster {
+        // A founding was cut short after this step, and a leap is not taken twice.
+        return Ok((if next.series() > 0 { before } else { position }, Command::Nothing));
+    }
+    if !config.has_new_authority {
+        check_retires_all(config, &before)?;
+        position.registry.revoked = before.registry.revoked.clone();
+    }
+    position.registry.limits = before.registry.limits.clone();
+    if keeps_holders(&before) {
+        position.map = before.map;
+    }
+    // Two states with the same blocks may differ in their verdicts, and in their windows.
+    let origin = codec::encode(&(
+        &position.founding,
+        &position.registry.revoked,
+        &before.cluster,
+        before.last,
+        (store.chain().oldest.number, &position.map),
+    ));
+    position.founding = blake3::hash(&origin).as_bytes()[..position.founding.len()].to_vec();
+    Ok((position, Command::SkipNumbers { count: leap(next, config.cluster.as_bytes())? }))
+}
+
+/// `init --keep-authority` revokes the servers from 1 to the last that its directory knows. A later
+/// one would still be admitted, and may share its name with a new one.
+fn check_retires_all(config: &ReplicaConfig, before: &Position) -> Result<()> {
+    let revokes =
+        |id: u64| config.revocations.borrow().revoked.check(&format!("node-{id}")).is_err();
+    let members = before.members().map(|member| member.id).chain(before.removed_voters());
+    match members.chain(before.map.holders.keys().copied()).max() {
+        Some(last) if revokes(1) && !revokes(last.0) => Err(Code::InvalidArgument.because(format!(
+            "the cluster `{}` has had server {last}, which this config does not revoke. Run `init` \
+             again, with --keep-authority of that cluster's newest directory. If that is lost, first \
+             write {last}, or any higher id that was issued, to authority/last-id in an older one",
+            before.cluster
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// A restore says so by leaving the new cluster's first map in the stamp.
+fn keeps_holders(restored: &Position) -> bool {
+    *restored.map == restored.map.refounded()
+}
+
+/// The stamp for which [`keeps_holders`] is `keeps`, unless this one will do.
+pub fn marked(stamp: &[u8], keeps: bool) -> Result<Option<Vec<u8>>> {
+    let position = (!stamp.is_empty()).then(|| Position::from_stamp(stamp)).transpose()?;
+    Ok(position.filter(|it| keeps_holders(it) != keeps).map(|mut position| {
+        position.map = if keeps { position.map.refounded().into() } else { <_>::default() };
+        position.stamp()
+    }))
+}
+
+/// How many numbers to skip from `next` on, to get into the later series that `seed` draws.
+pub fn leap(next: BlockNumber, seed: &[u8]) -> Result<u64> {
+    let hash = blake3::hash(seed);
+    let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+    let choices = LAST_SERIES.saturating_sub(next.series()).div_ceil(SHARE);
+    let drawn = hash.checked_rem(choices.into()).ok_or_else(|| {
+        let why =
+            "this chain has been restored too often to leap again; export and import its state";
+        Code::InvalidArgument.because(why)
+    })?;
+    Ok((drawn + 1) << u32::BITS)
+}
+
+#[test]
+fn a_hundred_restores_in_a_row_keep_the_serial_and_stay_exact_in_json() {
+    let mut next = BlockNumber(77);
+    for restore in 0..100_u8 {
+        let later = BlockNumber(next.0 + leap(next, &[restore]).unwrap());
+        assert!(later.series() > next.series() && later.serial() == 77 && later.0 < 1 << 53);
+        next = later;
+    }
+    assert!(leap(BlockNumber(u64::from(LAST_SERIES) << 32), b"").is_err());
+}

@@ -1,0 +1,304 @@
+//! What the stopped servers of a lost cluster still know, for a new cluster to begin with.
+//!
+//! A commit is acknowledged once it is in a majority's logs, so a survivor's log may have blocks
+//! that no survivor's store has. The end of that log may also never have been committed, and the
+//! old cluster may live on and give those numbers to other blocks. So all of the log is applied,
+//! and the blocks that are in doubt get numbers that the old cluster never will.
+
+use crate::{
+    durable::{
+        backup::{Decided, LoggedBlocks, is_followed},
+        log::Unapplied,
+        succession,
+    },
+    schema::{
+        codec,
+        consensus::{self, Entry},
+        position::Position,
+        registry::Renumbered,
+    },
+};
+use forkwood_control::Map;
+use forkwood_store::{ChainSummary, Command, NoPeers, RAFT, RAFT_LOG, Setting, Store, Verdict};
+use forkwood_trees::{BlockNumber, Code, Result};
+use itertools::Itertools;
+use std::path::Path;
+
+/// A store gives up on its leaves as soon as a server would, and these may be on a slow mount.
+const LEAF_READS: usize = 8;
+
+/// The furthest state among some stopped servers and backups, and the logs that go on from it.
+pub struct Survivors {
+    /// Which of them has that state. A backup is as far as its own log reaches.
+    pub furthest: usize,
+    /// The state and the log of each.
+    all: Vec<(Position, Option<LoggedBlocks>)>,
+    /// From a voter's log, after all of those.
+    committed: Vec<Entry>,
+    in_doubt: Vec<Entry>,
+    /// If the chain is to end early: what is known of the cluster after the last entry of all.
+    newest: Option<Position>,
+}
+
+impl Survivors {
+    /// Takes the directory and the stamp of each, and reads their logs. It blocks.
+    pub fn read(stores: &[(&Path, Vec<u8>)]) -> Result<Self> {
+        let read = |(dir, stamp): &(&Path, Vec<u8>)| {
+            if stamp.is_empty() {
+                return Ok((Position::default(), None));
+            }
+            let log = is_followed(dir).then(|| LoggedBlocks::of(dir, stamp));
+            Ok((Position::from_stamp(stamp)?, log.transpose()?))
+        };
+        let all = stores.iter().map(read).collect::<Result<Vec<_>>>()?;
+        let furthest = (0..all.len()).rev().max_by_key(|&at| (end(&all[at]).last, all[at].0.last));
+        let furthest = furthest.ok_or_else(|| Code::InvalidArgument.because("nothing survives"))?;
+        let position = end(&all[furthest]);
+        let mut logs = Vec::new();
+        for ((dir, _), (other, _)) in stores.iter().zip(&all) {
+            let is_alike =
+                (&other.cluster, &other.founding) == (&position.cluster, &position.founding);
+            if !is_alike || (other.last.is_none() && *dir != stores[furthest].0) {
+                let (one, other) = (stores[furthest].0.display(), dir.display());
+                let why = format!("{one} and {other} are not of one cluster");
+                return Err(Code::InvalidArgument.because(why));
+            }
+            let log = dir.join(RAFT).join(RAFT_LOG);
+            if let (Some(applied), true) = (position.last, log.try_exists()?) {
+                logs.push(Unapplied::read(&log, applied).map_err(|error| {
+                    Code::Corrupt.because(format!(
+                        "{} may have acknowledged blocks, and cannot be read: {error}. To go on \
+                         without it, move it out of its directory",
+                        log.display()
+                    ))
+                })?);
+            }
+        }
+        let known = logs.iter().filter_map(|log| log.committed).max();
+        // As in an election: no other log has a committed entry that this one lacks.
+        let newest = logs.into_iter().max_by_key(|log| log.entries.last().map(|last| last.log_id));
+        let mut committed = newest.map_or_else(Vec::new, |log| log.entries);
+        if position.registry.renumbered.is_some() && !committed.is_empty() {
+            return Err(Code::InvalidArgument.because(format!(
+                "an earlier restore has renumbered blocks in {}, so the log that goes on from them \
+                 does not fit; name the directories that it was restored from in its place",
+                stores[furthest].0.display()
+            )));
+        }
+        let count = committed.iter().position(|entry| Some(entry.log_id) == known);
+        let in_doubt = committed.split_off(count.map_or(0, |last| last + 1));
+        Ok(Self { furthest, all, committed, in_doubt, newest: None })
+    }
+
+    /// Goes on from a followed backup instead, if the log of a voter in `dirs` leads from its end to
+    /// the furthest state. It blocks.
+    pub fn start_from_a_backup(&mut self, dirs: &[&Path]) {
+        let backups = (0..self.all.len()).filter(|&at| self.all[at].1.is_some());
+        let Some(backup) = backups.max_by_key(|&at| end(&self.all[at]).last) else { return };
+        let (from, to) = (end(&self.all[backup]).last, end(&self.all[self.furthest]).last);
+        // A log that is damaged has been refused already, so this one has only been purged.
+        let stretch_in = |dir: &&Path| {
+            let mut entries = Unapplied::read(&dir.join(RAFT).join(RAFT_LOG), from?).ok()?.entries;
+            entries.truncate(entries.iter().position(|entry| Some(entry.log_id) == to)? + 1);
+            Some(entries)
+        };
+        let stretch = (from == to).then(Vec::new).or_else(|| dirs.iter().find_map(stretch_in));
+        if let Some(stretch) = stretch {
+            self.committed.splice(..0, stretch);
+            self.furthest = backup;
+        }
+    }
+
+    /// Has the chain end with the commit of `block`, and chooses the state that is nearest to that.
+    /// `chains` are those of the stores.
+    pub fn stop_at(&mut self, block: BlockNumber, chains: &[ChainSummary]) -> Result<()> {
+        let count_for = |at: usize| match &self.all[at] {
+            (position, _) if chains[at].tip.number == block => Some(position.applied()),
+            (_, log) => log.as_ref().filter(|_| block >= chains[at].next_number)?.count_for(block),
+        };
+        let able = (0..self.all.len()).rev().filter_map(|at| Some((at, count_for(at)?)));
+        let Some((nearest, count)) = able.max_by_key(|&(at, _)| self.all[at].0.last) else {
+            let covered = |((_, log), chain): (&(_, Option<LoggedBlocks>), &ChainSummary)| {
+                log.as_ref().map_or(format!("block {}", chain.tip.number), |it| it.covered(chain))
+            };
+            let covered = self.all.iter().zip(chains).map(covered).unique().join(", and ");
+            return Err(Code::BlockNotFound.because(format!(
+                "block {block} is not covered: it can be restored at {covered}. For an earlier \
+                 block that is not final, restore the first of those, and use `forkwood rewind`"
+            )));
+        };
+        let later = std::mem::take(&mut self.committed).into_iter().chain(self.in_doubt.drain(..));
+        let newest = end(&self.all[self.furthest]).clone();
+        self.newest = Some(later.fold(newest, |position, entry| position.after(&entry, false).0));
+        self.furthest = nearest;
+        self.all[nearest].1.iter_mut().for_each(|log| log.truncate(count));
+        Ok(())
+    }
+
+    fn position(&self) -> &Position {
+        &self.all[self.furthest].0
+    }
+
+    fn logged(&self) -> Option<&LoggedBlocks> {
+        self.all[self.furthest].1.as_ref()
+    }
+
+    /// What an earlier restore has renumbered in the furthest state.
+    pub fn renumbered(&self) -> Option<Renumbered> {
+        self.position().registry.renumbered
+    }
+
+    /// The lost cluster's name.
+    pub fn cluster(&self) -> &str {
+        &self.position().cluster
+    }
+
+    /// The lost cluster's map, as of the furthest state.
+    pub fn map(&self) -> &Map {
+        &self.position().map
+    }
+
+    /// Records in a copy whether the cluster that is founded on it takes the old holders over.
+    pub async fn mark(copy: &Store, keeps_holders: bool) -> Result<()> {
+        if let Some(stamp) = succession::marked(&copy.stamp(), keeps_holders)? {
+            copy.apply(stamp, &Command::Nothing, &NoPeers).await??;
+        }
+        copy.sync().await
+    }
+
+    /// The bytes of each block that the logs offer. It takes the base's leaves to work those out.
+    pub fn blocks_to_apply(&self) -> Vec<u64> {
+        let of_voter = self.committed.iter().chain(&self.in_doubt).filter(|it| offers_a_block(it));
+        let of_backup = self.logged().into_iter().flat_map(LoggedBlocks::block_bytes);
+        of_backup.chain(of_voter.map(consensus::weight_bytes)).collect()
+    }
+
+    /// Whether the furthest state is that of a backup with a log.
+    pub fn is_followed(&self) -> bool {
+        self.logged().is_some()
+    }
+
+    /// How many entries go on from the furthest state.
+    pub fn entries_to_apply(&self) -> u64 {
+        let of_voter = self.committed.len() + self.in_doubt.len();
+        of_voter as u64 + self.logged().map_or(0, LoggedBlocks::entries)
+    }
+
+    /// Whether a copy of the furthest state needs [`Survivors::apply_to`].
+    pub fn knows_more(&self) -> bool {
+        self.entries_to_apply() > 0 || self.newest.is_some()
+    }
+
+    /// Applies the logs to a copy of the furthest state, and calls `progress` for each entry.
+    pub async fn apply_to(
+        self,
+        store: &Store,
+        progress: &(dyn Fn() + Sync),
+    ) -> Result<Option<Renumbered>> {
+        let mut replay = Replay { store, position: self.position().clone(), progress };
+        for segment in self.logged().into_iter().flat_map(LoggedBlocks::read) {
+            for Decided { entry, block, .. } in segment? {
+                let made = replay.apply(&entry).await?.ok().map(|header| header.number);
+                if offers_a_block(&entry) && made != block {
+                    return Err(Code::Corrupt.because(format!(
+                        "entry {} of the backup's log does not fit its copy of the state",
+                        entry.log_id.index
+                    )));
+                }
+            }
+        }
+        replay.apply_all(&self.committed).await?;
+        if self.in_doubt.iter().any(offers_a_block) {
+            let (first, position) = (store.chain().next_number, &mut replay.position);
+            let last = self.in_doubt.last().map(|last| last.log_id);
+            let leap =
+                succession::leap(first, &codec::encode(&(&position.cluster, position.last, last)))?;
+            position.registry.renumbered = Some(Renumbered { first, leap });
+            store
+                .apply(position.stamp(), &Command::SkipNumbers { count: leap }, &NoPeers)
+                .await??;
+        }
+        replay.apply_all(&self.in_doubt).await?;
+        let Position { last, map, registry, .. } = replay.position;
+        if let Some(mut newest) = self.newest.filter(|newest| newest.last != last) {
+            // Whoever was revoked later, or was made a server later, must be refused all the same.
+            (newest.last, newest.map, newest.registry.renumbered) =
+                (last, map, registry.renumbered);
+            store.apply(newest.stamp(), &Command::Nothing, &NoPeers).await??;
+        }
+        store.sync().await.map(|()| registry.renumbered)
+    }
+}
+
+/// Where a state gets with its own log.
+fn end((position, log): &(Position, Option<LoggedBlocks>)) -> &Position {
+    log.as_ref().map_or(position, |log| &log.end)
+}
+
+fn offers_a_block(entry: &Entry) -> bool {
+    consensus::submission(entry).is_some_and(|submission| submission.action.candidate().is_some())
+}
+
+struct Replay<'a> {
+    store: &'a Store,
+    position: Position,
+    progress: &'a (dyn Fn() + Sync),
+}
+
+impl Replay<'_> {
+    async fn apply(&mut self, entry: &Entry) -> Result<Verdict> {
+        let is_repeat = consensus::is_repeat(entry, self.store).await?;
+        let (next, mut command) = self.position.after(entry, is_repeat);
+        next.registry.renumbered.inspect(|renumbered| renumbered.change(command.to_mut()));
+        let mut tries = 0..LEAF_READS;
+        let verdict = loop {
+            match self.store.apply(next.stamp(), &command, &NoPeers).await {
+                Err(error) if error.code == Code::Unavailable && tries.next().is_some() => {}
+                applied => break applied?,
+            }
+        };
+        self.position = next;
+        (self.progress)();
+        Ok(verdict)
+    }
+
+    async fn apply_all(&mut self, entries: &[Entry]) -> Result<()> {
+        for entry in entries {
+            let _any_verdict = self.apply(entry).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Renumbered {
+    /// Gives a command the verdict that it would have had without the leap.
+    fn change(self, command: &mut Command) {
+        if let Command::CommitIf(.., version) | Command::RewindIf { version, .. } = command {
+            version.0 = version.0.saturating_add(self.leap);
+        }
+        let blocks = match command {
+            Command::Commit(candidate)
+            | Command::CommitLinked(candidate, _)
+            | Command::CommitIf(candidate, ..) => vec![&mut candidate.base],
+            Command::Rewind { from, to, .. } | Command::RewindIf { from, to, .. } => vec![from, to],
+            Command::Finalize { block }
+            | Command::Administer {
+                setting: Setting::Finalize(block) | Setting::Oldest(block),
+                ..
+            } => vec![block],
+            Command::Administer { .. }
+            | Command::Fence { .. }
+            | Command::SetHistory { .. }
+            | Command::SkipNumbers { .. }
+            | Command::Nothing
+            | Command::Recommit { .. }
+            | Command::GiveUp { .. } => Vec::new(),
+        };
+        for block in blocks.into_iter().filter(|block| **block >= self.first) {
+            block.0 = block.0.saturating_add(self.leap);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

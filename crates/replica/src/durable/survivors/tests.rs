@@ -1,0 +1,132 @@
+use super::*;
+use crate::durable::log::Log;
+use crate::schema::consensus::{Action, Leadership, LogId, Submission};
+use forkwood_disk::Disk;
+use forkwood_store::{Candidate, Options};
+use forkwood_trees::{AttemptId, ChainVersion, Field, Op, ServerId, TreeId, Write};
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use tempfile::{TempDir, tempdir};
+
+fn id(term: u64, index: u64) -> LogId {
+    LogId::new(Leadership { term, node_id: ServerId(term) }, index)
+}
+
+fn stamp(cluster: &str) -> Vec<u8> {
+    let mut position = Position::default();
+    (position.last, position.cluster) = (Some(id(0, 0)), cluster.into());
+    position.stamp()
+}
+
+fn new_store() -> (Store, TempDir) {
+    let dir = tempdir().unwrap();
+    Store::create(dir.path(), &Default::default(), 16, &Options::default(), &|_| ()).unwrap();
+    (Store::open(dir.path(), Options::default()).unwrap(), dir)
+}
+
+/// Each follows the one before.
+async fn candidates(notes: std::ops::Range<u64>) -> Vec<Candidate> {
+    let ((store, _dir), mut candidates) = (new_store(), Vec::new());
+    for note in notes {
+        let mut fork = store.fork(None).unwrap();
+        let write = Write::default().with(TreeId::NOTES, [Field::from(note)]);
+        fork.run_one(Op::Write(write.into())).await.unwrap();
+        candidates.push(fork.propose(AttemptId(note.into()), Vec::new()).await.unwrap());
+        store.commit(&mut fork, Vec::new()).await.unwrap();
+    }
+    candidates
+}
+
+/// A directory whose log has these commands, each in its term, and knows the first to be committed.
+async fn voter(commands: Vec<(u64, Command)>) -> TempDir {
+    voter_with(commands.into_iter().map(|(term, it)| (term, Action::Chain(it))).collect()).await
+}
+
+async fn voter_with(actions: Vec<(u64, Action)>) -> TempDir {
+    let dir = tempdir().unwrap();
+    let mut log = Log::open(&Disk::default(), &dir.path().join(RAFT).join(RAFT_LOG), 1).unwrap();
+    log.skip_to(id(0, 0)).await.unwrap();
+    for ((term, action), index) in actions.into_iter().zip(1..) {
+        let submission = Submission { origin: ServerId(1), nonce: 0, action };
+        let payload = openraft::EntryPayload::Normal(submission);
+        log.append([Entry { log_id: id(term, index), payload }], IOFlushed::noop()).await.unwrap();
+        log.save_committed(Some(id(1, 1))).await.unwrap();
+        log.flush().await.unwrap();
+    }
+    log.close().await;
+    dir
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_newest_log_is_applied_and_what_it_leaves_in_doubt_gets_other_numbers() {
+    let (blocks, rivals) = (candidates(1..5).await, candidates(11..17).await);
+    let commit = |candidate: &Candidate| Command::Commit(candidate.clone());
+    let rewind =
+        Command::Rewind { attempt: AttemptId(99), from: BlockNumber(4), to: BlockNumber(3) };
+    let newest = voter(vec![
+        (1, commit(&blocks[0])),
+        (2, commit(&blocks[1])),
+        (2, commit(&blocks[2]).if_version(Some(ChainVersion(3)))),
+        (2, commit(&blocks[3])),
+        (2, rewind),
+        (2, Command::Finalize { block: BlockNumber(2) }),
+    ])
+    .await;
+    let longest =
+        voter(blocks[..1].iter().chain(&rivals).map(|it| (1, commit(it))).collect()).await;
+
+    let survivors = Survivors::read(&[(newest.path(), stamp("c")), (longest.path(), stamp("c"))]);
+    let (store, _dir) = new_store();
+    let Renumbered { first, leap } =
+        survivors.unwrap().apply_to(&store, &|| ()).await.unwrap().unwrap();
+    assert_eq!(first, BlockNumber(2));
+    assert_eq!(store.header(BlockNumber(1)).unwrap().trees, blocks[0].trees);
+    assert_eq!(store.header(first).unwrap_err().code, Code::BlockPruned);
+    let chain = store.chain();
+    assert_eq!((chain.tip.number.0, &chain.tip.trees), (leap + 3, &blocks[2].trees));
+    assert_eq!((chain.finalized.number.0, chain.next_number.0), (leap + 2, leap + 5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_clusters_server_and_a_damaged_log_are_refused() {
+    let dir = voter(vec![(1, Command::Nothing); 4]).await;
+    let refusal = |other| {
+        let stores = [(dir.path(), stamp("c")), (Path::new("follower"), stamp(other))];
+        Survivors::read(&stores).err().map(|error| error.code)
+    };
+    assert_eq!((refusal("c"), refusal("d")), (None, Some(Code::InvalidArgument)));
+    std::fs::write(dir.path().join(RAFT).join(RAFT_LOG).join(format!("{:012}", 2)), [7; 99])
+        .unwrap();
+    assert_eq!(refusal("c"), Some(Code::Corrupt));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_log_is_applied_to_a_state_whose_blocks_have_other_numbers_by_now() {
+    let commits = candidates(1..4).await.into_iter().map(|it| (1, Command::Commit(it)));
+    let commits = Vec::from_iter(commits);
+    let (early, late) = (voter(commits[..2].into()).await, voter(commits).await);
+    let (gathered, dir) = new_store();
+    let survivors = Survivors::read(&[(early.path(), stamp("c"))]).unwrap();
+    let renumbered = survivors.apply_to(&gathered, &|| ()).await.unwrap();
+    let again = Survivors::read(&[(dir.path(), gathered.stamp())]).unwrap();
+    assert_eq!(again.renumbered().map(|it| it.first), Some(BlockNumber(2)));
+    assert_eq!(again.renumbered(), renumbered);
+    let refusal = |voter: &TempDir| {
+        let stores = [(dir.path(), gathered.stamp()), (voter.path(), stamp("c"))];
+        Survivors::read(&stores).err().map(|error| error.code)
+    };
+    assert_eq!((refusal(&early), refusal(&late)), (None, Some(Code::InvalidArgument)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_setting_does_not_undo_a_later_one() {
+    let set = |(attempt, bytes)| {
+        let setting = forkwood_control::Setting::parse("log_keep_bytes", bytes).unwrap();
+        let entry = forkwood_control::Entry::Set(vec![setting]);
+        (1, Action::Control { attempt: Some(AttemptId(attempt)), entry })
+    };
+    let dir = voter_with([(1, "100000000"), (2, "200000000"), (1, "100000000")].map(set).into());
+    let (dir, (store, _dir)) = (dir.await, new_store());
+    let survivors = Survivors::read(&[(dir.path(), stamp("c"))]).unwrap();
+    survivors.apply_to(&store, &|| ()).await.unwrap();
+    assert_eq!(Position::from_stamp(&store.stamp()).unwrap().log_keep_bytes(0), 200_000_000);
+}

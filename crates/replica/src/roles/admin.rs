@@ -1,0 +1,67 @@
+//! Takes an operator's command on any server, and gets it to where it is carried out.
+
+use crate::{
+    AdminCommand, Losses,
+    peer::{Lane, Request},
+    raft::{Host, lost},
+    roles::voter,
+    schema::status::Order,
+};
+use forkwood_trees::{AttemptId, Code, Result, ServerId};
+use std::time::{Duration, Instant};
+
+/// A new voter may have the whole state to copy.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the reply waits for this server to apply the change too. A removed one never does.
+const APPLY_TIMEOUT: Duration = Duration::from_millis(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+pub async fn run(
+    node: &Host,
+    attempt: AttemptId,
+    command: AdminCommand,
+    accepted: Losses,
+    by: Option<&str>,
+) -> Result<()> {
+    if let AdminCommand::Lost { voters, runs } = &command {
+        return lost::declare(node, &*node.run()?, voters, runs).await;
+    }
+    let leader_before = node.within(LEADER_TIMEOUT, current_leader(node)).await?;
+    // This server has caught up just now.
+    by.map_or(Ok(()), |by| node.config.revocations.borrow().revoked.check(by))?;
+    let order = Order { attempt, command, accepted, leader_before };
+    let mut give_up = None;
+    let count = loop {
+        let error = match send(node, order.clone()).await {
+            Ok(count) => break count,
+            Err(error) if matches!(error.code, Code::Unavailable | Code::OutcomeUnknown) => error,
+            Err(error) => return Err(error),
+        };
+        if *give_up.get_or_insert_with(|| Instant::now() + LEADER_TIMEOUT) < Instant::now() {
+            return Err(Code::OutcomeUnknown.because(error.message));
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    };
+    let _late = tokio::time::timeout(APPLY_TIMEOUT, node.applier.reach(count)).await;
+    Ok(())
+}
+
+async fn send(node: &Host, order: Order) -> Result<u64> {
+    let leader = node.within(LEADER_TIMEOUT, async { Ok(node.leader_other_than(None).await) });
+    let leader = leader.await?;
+    if leader.node_id == node.me.id {
+        return node.within(CHANGE_TIMEOUT, Box::pin(voter::administer(node, order))).await;
+    }
+    let request = Request::Admin(order);
+    tokio::select! {
+        biased;
+        done = node.links.call(leader.node_id, Lane::Control, &request, CHANGE_TIMEOUT) => done,
+        _ = node.leader_other_than(Some(leader)) => Err(Code::OutcomeUnknown.because("a new leader")),
+    }
+}
+
+async fn current_leader(node: &Host) -> Result<ServerId> {
+    node.applier.reach(node.read_index.count().await).await;
+    Ok(node.leader_other_than(None).await.node_id)
+}

@@ -1,0 +1,102 @@
+//! A voter's answers to backups.
+
+use crate::{
+    Role,
+    durable::backup::{BackupRequest, Batch, Decided},
+    raft::Host,
+    roles::feed,
+    schema::{codec, consensus},
+    state::node::blocking,
+};
+use bytes::Bytes;
+use forkwood_trees::{BlockNumber, Code, Error, Result, TreeState};
+use std::time::{Duration, Instant};
+
+/// How long a batch waits for this server's own verdicts.
+const APPLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this a voter gives what it has, which is the most that there is if the majority is lost.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub async fn answer(node: &Host, request: &[u8]) -> Result<Bytes> {
+    if node.me.role != Role::Voter {
+        return Err(Code::Unavailable.because("only a voter has the log"));
+    }
+    let malformed = |_| Code::InvalidArgument.because("that request is no part of a backup");
+    let reply = match codec::decode("a backup's request", request).map_err(malformed)? {
+        BackupRequest::Entries { founding, from, newest } => {
+            codec::encode(&batch(node, founding, from, newest).await?)
+        }
+        BackupRequest::HoldLog => {
+            node.oversight.lock().copied_at = Some(Instant::now());
+            codec::encode(&())
+        }
+        BackupRequest::Lag { name, lag } => codec::encode(&node.backups.note_lag(name, lag)?),
+        BackupRequest::Post { name, note } => codec::encode(&node.backups.post(name, note)?),
+    };
+    Ok(reply.into())
+}
+
+async fn batch(
+    node: &Host,
+    founding: Vec<u8>,
+    from: u64,
+    newest: (BlockNumber, Vec<TreeState>),
+) -> Result<Batch> {
+    node.applier.store()?;
+    if founding != node.applier.position().founding {
+        return Err(Code::InvalidArgument.because("the backup is of another cluster"));
+    }
+    // To hear the leader is not enough: such a voter may be dozens of blocks behind.
+    let confirmed = async {
+        let count = node.read_index.count().await;
+        node.applier.reach(count).await;
+        count
+    };
+    let confirmed = tokio::time::timeout(CATCH_UP_TIMEOUT, confirmed).await.ok();
+    let feed = feed::answer(node, from).await?;
+    if confirmed.is_some_and(|count| count < from) {
+        return Err(another_chain("its log is longer than the cluster's"));
+    }
+    if confirmed.is_some() || feed.entries.as_ref().is_some_and(|it| !it.is_empty()) {
+        node.within(APPLY_TIMEOUT, check_has_block(node, from, newest)).await?;
+    }
+    let purged = || Code::BlockPruned.because(format!("its log no longer has entry {from}"));
+    let mut entries = Vec::new();
+    for mut entry in feed.entries.ok_or_else(purged)? {
+        let candidate = consensus::submission(&entry).and_then(|it| it.action.candidate());
+        let mut block = None;
+        if let Some(attempt) = candidate.map(|candidate| candidate.attempt) {
+            let decided = node.applier.verdict_after(attempt, entry.log_id.index + 1);
+            let verdict = node.within(APPLY_TIMEOUT, decided).await?;
+            match verdict.ok_or_else(|| Code::Unavailable.because("a commit has no verdict"))? {
+                Ok(header) => block = Some(header.number),
+                Err(_refusal) => consensus::drop_steps(&mut entry),
+            }
+        }
+        entries.push(Decided { founding: founding.clone(), entry, block });
+    }
+    let is_current = confirmed.is_some_and(|count| from + entries.len() as u64 >= count);
+    Ok(Batch { entries, keeps_up: confirmed.is_some(), is_current })
+}
+
+/// Refuses a backup unless the first `count` entries have made its newest block here too.
+async fn check_has_block(
+    node: &Host,
+    count: u64,
+    (block, trees): (BlockNumber, Vec<TreeState>),
+) -> Result<()> {
+    node.applier.reach(count).await;
+    let store = node.applier.store_with(count)?;
+    match blocking(move || store.header(block)).await? {
+        Ok(header) if header.trees == trees => Ok(()),
+        Err(error) if error.code != Code::BlockNotFound => Err(error),
+        _ => Err(another_chain(&format!("its block {block} is not the cluster's"))),
+    }
+}
+
+fn another_chain(why: &str) -> Error {
+    Code::InvalidArgument.because(format!(
+        "the backup is of another chain, since {why}: the cluster has been founded again, or has \
+         gone back in time"
+    ))
+}

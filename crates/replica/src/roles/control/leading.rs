@@ -1,0 +1,200 @@
+//! The leader's side: it hears the heartbeats, logs the planner's entries and gives the orders.
+
+use super::{calling_back, chain::consider, overview};
+use crate::{
+    durable::watched,
+    peer::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, Request, ToLeader},
+    raft::Host,
+    schema::{
+        codec::encode,
+        consensus::{Action, Leadership, Submission},
+    },
+    state::{
+        node::{Node, blocking},
+        roster::Roster,
+    },
+};
+use bytes::Bytes;
+use forkwood_control::{Heartbeat, Situation};
+use forkwood_store::{Command, Setting};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Result, ServerId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+/// Plans whenever this server leads.
+pub async fn run(node: Arc<Host>) {
+    loop {
+        let is_mine = |it: &Option<Leadership>| it.is_some_and(|it| it.node_id == node.me.id);
+        let leader = watched::until(&node.leader, is_mine).await.expect("it has waited for one");
+        node.oversight.lock().heartbeats.take_over();
+        tokio::select! {
+            _ = watched::until(&node.leader, |now| *now != Some(leader)) => {}
+            () = lead(&node, leader) => {}
+            () = calling_back::run(&node) => {}
+        }
+    }
+}
+
+async fn lead(node: &Host, leader: Leadership) {
+    let mut ticks = interval(HEARTBEAT_PERIOD);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        if !node.in_touch() {
+            // It may be cut off, and must hear from everyone afresh before it judges them.
+            node.oversight.lock().heartbeats.take_over();
+            continue;
+        }
+        node.oversight.lock().heartbeats.tick(HEARTBEAT_PERIOD.as_millis() as u64);
+        if let Err(error) = plan(node, leader).await.and(brief(node).await) {
+            tracing::debug!(%error, "no plan for the holders could be made");
+        }
+    }
+}
+
+/// The entry is logged under this leadership or not at all, since its facts are only as fresh.
+async fn plan(node: &Host, leader: Leadership) -> Result<()> {
+    let folded = std::mem::take(&mut node.oversight.lock().folded_early);
+    let action = if folded > node.applier.store()?.chain().oldest.number {
+        let (attempt, setting) = (AttemptId(rand::random()), Setting::Oldest(folded));
+        Action::Chain(Command::Administer { attempt, setting })
+    } else {
+        let Some(entry) = consider(node, |now| now.plan()).await? else { return Ok(()) };
+        Action::Control { attempt: None, entry }
+    };
+    let submission = Submission { origin: node.me.id, nonce: rand::random(), action };
+    let applied = node.applier.expect_verdict(submission.nonce);
+    if node.run()?.propose(node, leader, submission, None, node.applier.applied()).await? {
+        let _or_the_next_plan_is_void = timeout(HEARTBEAT_PERIOD, applied).await;
+    }
+    Ok(())
+}
+
+/// Prepares the replies to the next heartbeats, so that each costs only a look-up.
+async fn brief(node: &Node) -> Result<()> {
+    let roster_digest = Roster::of(&node.applier.position(), &node.config).digest();
+    let prepare = move |now: Situation| (briefings(now, roster_digest), silent(now));
+    let (briefings, silent) = consider(node, prepare).await?;
+    let mut oversight = node.oversight.lock();
+    (oversight.briefings, oversight.silent) = (briefings, silent);
+    Ok(())
+}
+
+fn briefings(now: Situation, roster_digest: [u8; 32]) -> BTreeMap<ServerId, Briefing> {
+    let briefing = |orders| Briefing { orders: Some(orders), roster_digest, ..Briefing::default() };
+    let mut all = BTreeMap::from_iter(now.orders().into_iter().map(|(id, it)| (id, briefing(it))));
+    for (extent, holding) in now.map.all_holdings() {
+        let twins = &mut all.entry(holding.holder).or_default().twins;
+        for twin in now.map.holdings(extent).iter().filter(|it| it.holder != holding.holder) {
+            let address = || now.map.holders[&twin.holder].site.address.clone();
+            twins.entry(twin.holder).or_insert_with(address);
+        }
+    }
+    all
+}
+
+fn silent(now: Situation) -> BTreeSet<ServerId> {
+    let is_silent = |&id: &_| now.heartbeats.is_complete() && now.heartbeats.fresh(id).is_none();
+    now.map.holders.keys().copied().filter(is_silent).collect()
+}
+
+/// Answers as the leader, or passes the question on to it unless `leader_only` is set.
+pub async fn answer(node: &Node, question: ToLeader, leader_only: bool) -> Result<Bytes> {
+    let no_leader =
+        || Code::Unavailable.because(format!("server {} reaches no leader", node.me.id));
+    match node.leader_id() {
+        Some(leader) if leader != node.me.id && !leader_only => {
+            let request = Request::ToLeader { question, leader_only: true };
+            let reply = timeout(2 * HEARTBEAT_PERIOD, node.links.ask(leader, &request)).await;
+            reply.map_err(|_| no_leader())?
+        }
+        Some(leader) if leader == node.me.id && node.in_touch() => {
+            answer_as_leader(node, question).await.map(Into::into)
+        }
+        _ => Err(no_leader()),
+    }
+}
+
+async fn answer_as_leader(node: &Node, question: ToLeader) -> Result<Vec<u8>> {
+    Ok(match question {
+        ToLeader::Heartbeat(from, heartbeat, figures) => {
+            encode(&hear(node, from, heartbeat, figures)?)
+        }
+        ToLeader::Heartbeats => encode(&node.oversight.lock().heartbeats),
+        ToLeader::Silence(id) => encode(&node.oversight.lock().heartbeats.surely_silent_ms(id)),
+        ToLeader::Folded(block) => encode(&note_folded(node, block).await?),
+        ToLeader::Charter => {
+            let (position, genesis) =
+                (node.applier.position(), node.applier.store()?.genesis_toml().await);
+            encode(&Charter {
+                genesis,
+                level: position.map.level,
+                founding: position.founding.clone(),
+            })
+        }
+        ToLeader::Health => encode(&consider(node, |now| now.health()).await?),
+        ToLeader::Overview => encode(&overview::shared(node).await?),
+    })
+}
+
+/// Only the holders of a restored cluster are ever ahead of its window. The block was final in the
+/// old one, and nothing older can be read through them.
+async fn note_folded(node: &Node, block: BlockNumber) -> Result<()> {
+    let store = node.applier.store()?;
+    let canonical = blocking(move || store.canonical_at(store.header(block).ok()?.height).ok()?);
+    if canonical.await?.is_some_and(|header| header.number == block) {
+        let mut oversight = node.oversight.lock();
+        oversight.folded_early = oversight.folded_early.max(block);
+    }
+    Ok(())
+}
+
+fn hear(
+    node: &Node,
+    from: ServerId,
+    mut heartbeat: Heartbeat,
+    figures: Option<HolderFigures>,
+) -> Result<Briefing> {
+    if let Heartbeat { fork_server: None, holder: Some(report) } = &heartbeat {
+        check_may_hold(node, from, &report.site.address)?;
+    }
+    let is_new = !node.applier.position().map.holders.contains_key(&from);
+    let mut oversight = node.oversight.lock();
+    let unreached =
+        heartbeat.holder.take_if(|it| !oversight.callers.hear(from, &it.site.address, is_new));
+    if let (Some(report), None) = (unreached, heartbeat.fork_server) {
+        let address = report.site.address;
+        return Err(
+            Code::InvalidArgument.because(format!("no voter has reached it at {address} yet"))
+        );
+    }
+    oversight.figures.extend(figures.map(|it| (from, it)));
+    let mut briefing = oversight.briefings.get(&from).cloned().unwrap_or_default();
+    briefing.leader = node.me.id;
+    if heartbeat.fork_server.is_some() {
+        briefing.silent = oversight.silent.clone();
+    }
+    if heartbeat.holder.is_some() {
+        briefing.unwell = node.load_reports.unwell();
+    }
+    // One that reports on no role only asks for its orders, and must not pass for alive.
+    if heartbeat != Heartbeat::default() {
+        oversight.heartbeats.hear(from, heartbeat);
+    }
+    Ok(briefing)
+}
+
+/// Two servers with one id would each undo what the other reports.
+fn check_may_hold(node: &Node, id: ServerId, address: &String) -> Result<()> {
+    let member = node.applier.position().members().find(|it| it.id == id);
+    let oversight = node.oversight.lock();
+    let holder = oversight.heartbeats.fresh(id).and_then(|it| it.holder.as_ref());
+    let known = holder.map(|it| &it.site.address).or(member.as_ref().map(|it| &it.address));
+    let Some(other) = known.filter(|it| *it != address) else { return Ok(()) };
+    let why =
+        format!("the server at {other} has id {id} too; `forkwood issue server` gives another");
+    Err(Code::InvalidArgument.because(why))
+}

@@ -1,0 +1,156 @@
+//! Every fork server's side: it sends heartbeats, and holds its store to the map.
+
+use super::{leading, reach, routes};
+use crate::{
+    Role,
+    peer::{Briefing, HEARTBEAT_PERIOD, Request, ToLeader},
+    roles::holder::{HolderNode, beating},
+    schema::codec,
+    state::node::Node,
+    upkeep::relay,
+};
+use forkwood_control::{ForkServerReport, Heartbeat};
+use forkwood_store::{Floor, FloorNeeds};
+use forkwood_trees::{Result, ServerId};
+use futures::FutureExt;
+use serde::de::DeserializeOwned;
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+/// A voter copies the leader's table once in this many heartbeats.
+const BEATS_PER_COPY: u64 = 10;
+
+/// `holder` is the server's other role, if it has both.
+pub async fn run(node: Arc<Node>, holder: Option<Arc<HolderNode>>) {
+    let silent = watch::Sender::default();
+    let obey = async {
+        // An archive keeps a whole base, and folds by itself.
+        if !node.config.store.archive {
+            let reaching = reach::watch(&node, silent.subscribe());
+            tokio::join!(reaching, follow_map(&node, silent.subscribe()), shed_base(&node));
+        }
+    };
+    tokio::join!(beat(&node, holder.as_ref(), &silent), obey);
+}
+
+/// Asks the leader, by way of another voter if it cannot be reached from here.
+pub async fn ask_leader<T: DeserializeOwned>(node: &Node, question: ToLeader) -> Result<T> {
+    let mut reply = leading::answer(node, question.clone(), false).await;
+    let other = relay::upstream(node).into_iter().find(|&id| Some(id) != node.leader_id());
+    if let (Err(_), Some(other)) = (&reply, other) {
+        let request = Request::ToLeader { question, leader_only: false };
+        reply = timeout(HEARTBEAT_PERIOD, node.links.ask(other, &request)).await.unwrap_or(reply);
+    }
+    codec::decode("the leader's reply", &reply?)
+}
+
+async fn beat(
+    node: &Node,
+    holder: Option<&Arc<HolderNode>>,
+    silent: &watch::Sender<BTreeSet<ServerId>>,
+) {
+    // It must not pass for silent once it serves, or its first proposals could be given up.
+    let mut about_to_serve = pin!(node.applier.reach(1).then(|_| node.read_index.count()).fuse());
+    for count in 0_u64.. {
+        let _or_it_is_time = timeout(HEARTBEAT_PERIOD, &mut about_to_serve).await;
+        let mut heartbeat = Heartbeat { fork_server: report(node).ok(), holder: None };
+        let mut figures = None;
+        if let Some(holder) = holder
+            && let Ok((report, own)) = beating::take_stock(holder).await
+        {
+            (heartbeat.holder, figures) = (report.unwrap_or(None), Some(own));
+        }
+        let question = ToLeader::Heartbeat(node.me.id, heartbeat, figures);
+        let Ok(mut briefing) = ask_leader::<Briefing>(node, question).await else { continue };
+        let (leader, now) = (briefing.leader, std::mem::take(&mut briefing.silent));
+        if let Some(holder) = holder
+            && let Err(error) = beating::obey(holder, leader, briefing).await
+        {
+            tracing::info!(%error, "the leader's orders could not be taken");
+        }
+        silent.send_if_modified(|before| std::mem::replace(before, now) != *before);
+        if node.me.role == Role::Voter
+            && leader != node.me.id
+            && count.is_multiple_of(BEATS_PER_COPY)
+            && let Ok(heartbeats) = ask_leader(node, ToLeader::Heartbeats).await
+        {
+            let mut oversight = node.oversight.lock();
+            oversight.heartbeats = heartbeats;
+            // It may have been elected while the copy was on its way.
+            oversight.heartbeats.take_over();
+        }
+    }
+}
+
+fn report(node: &Node) -> Result<ForkServerReport> {
+    let store = node.applier.store()?;
+    let oldest = store.chain().oldest.number;
+    node.oversight.lock().note_window(oldest, node.config.store.budgets().pin_deadline);
+    let FloorNeeds { pinned, synced, has_base } = store.floor_needs();
+    Ok(ForkServerReport { pinned, synced, has_base, migration: node.config.migration })
+}
+
+async fn follow_map(node: &Node, mut silent: watch::Receiver<BTreeSet<ServerId>>) {
+    let (mut positions, mut stores) =
+        (node.applier.position.subscribe(), node.applier.store.subscribe());
+    loop {
+        let position = node.applier.position();
+        let map = &position.map;
+        if let Ok(store) = node.applier.store() {
+            let floor = Floor { fold_to: map.floor.fold_to, drop_to: map.floor.drop_to };
+            let routes = routes::of(node.me.id, &position, &silent.borrow_and_update());
+            if map.is_spread() {
+                store.set_routes(map.level, routes);
+            }
+            // A top alone that has joined a migration reads the old parts, which are folded no further.
+            let obeys = if store.is_top_only() { map.is_spread() } else { map.has_floor() };
+            store.set_floor(obeys.then_some(floor));
+        }
+        tokio::select! {
+            _ = async { positions.wait_for(|now| now.map.version != map.version).await.map(drop) } => {}
+            () = read_from_bases(node), if !map.is_spread() => {}
+            _ = stores.changed() => {}
+            _ = silent.changed() => {}
+        }
+    }
+}
+
+/// Until holders have the leaves, a server that lacks some reads them from the others' bases. It is
+/// one of a cluster that migrates.
+async fn read_from_bases(node: &Node) {
+    loop {
+        let members = node.roster.members(&node.applier.position(), &node.config);
+        let mut servers = Vec::from_iter(members.iter().map(|member| member.id));
+        // Each begins with itself, which shares the reads out.
+        servers.sort_by_key(|id| id.0.wrapping_sub(node.me.id.0));
+        if let Ok(store) = node.applier.store() {
+            store.read_from_bases_of(&servers).await;
+        }
+        sleep(HEARTBEAT_PERIOD).await;
+    }
+}
+
+/// Deletes its own base once the holders have taken it over, and no older pin reads it.
+async fn shed_base(node: &Node) {
+    let mut stores = node.applier.store.subscribe();
+    loop {
+        node.applier.until(|position| position.map.is_spread()).await;
+        // After a power cut it must not come back with neither a base nor the map.
+        node.applier.make_durable(node.applier.applied()).await;
+        let fold_to = node.applier.position().map.floor.fold_to;
+        let store = stores.borrow_and_update().clone();
+        let is_shed = match store.filter(|store| store.floor_needs().pinned >= fold_to) {
+            Some(store) => {
+                store.drop_base().await.inspect_err(|why| tracing::debug!("{why}")).is_ok()
+            }
+            None => false,
+        };
+        if is_shed {
+            stores.changed().await.expect("the sender is part of this node");
+        }
+        sleep(HEARTBEAT_PERIOD).await;
+    }
+}

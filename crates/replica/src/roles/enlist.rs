@@ -1,0 +1,95 @@
+//! Gets a follower into the list of members, where no two running servers may share an id.
+
+use crate::{raft::Host, roles::submit::submit, schema::consensus::Action};
+use forkwood_trees::{Code, Error};
+use std::{sync::Arc, time::Duration};
+
+const NAMESAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const DECLARE_EVERY: Duration = Duration::from_secs(1);
+
+/// A follower joins by being started. Once removed, it stays out until it is started again.
+pub async fn enlist(node: &Arc<Host>) {
+    while !try_once(node).await {
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+    node.spawn(stop_when_displaced(node.clone()));
+}
+
+async fn try_once(node: &Host) -> bool {
+    let (id, address) = (node.me.id, node.me.address.clone());
+    let position = node.applier.position();
+    if position.voters.get_node(&id).is_some() {
+        let why = format!("it is set up as a follower, but the cluster has a voter with id {id}");
+        node.halt(Code::InvalidArgument.because(why));
+        return false;
+    }
+    if let Some(listed) = position.followers.get(&id) {
+        if *listed == address {
+            return true;
+        }
+        // If this server has only moved, nobody answers there, or it does itself.
+        if node.links.namesake_at(listed, NAMESAKE_TIMEOUT).await.is_ok_and(|it| it != address) {
+            node.halt(id_is_taken(node, listed));
+            return false;
+        }
+    }
+    submit(node, Action::AddFollower { id, address }).await.is_ok()
+}
+
+/// A namesake that could not reach this server has taken its place. No client would come any more.
+async fn stop_when_displaced(node: Arc<Host>) {
+    let mut taken_by = None;
+    let mut least_applied = node.applier.applied();
+    let displaced = node.applier.until(|position| {
+        // A copied state may be older, and list this server where it was before.
+        least_applied = least_applied.max(position.applied());
+        let listed = position.followers.get(&node.me.id).filter(|at| **at != node.me.address);
+        taken_by = listed.filter(|_| position.applied() == least_applied).cloned();
+        taken_by.is_some()
+    });
+    displaced.await;
+    node.halt(id_is_taken(&node, &taken_by.expect("the wait ends only with an address")));
+}
+
+fn id_is_taken(node: &Host, address: &str) -> Error {
+    Code::InvalidArgument.because(format!(
+        "the server at {address} has id {} too; stop it, or give one of the two an id of its own \
+         with `forkwood issue server`",
+        node.me.id
+    ))
+}
+
+/// Returns once the log says rightly whether this member keeps an archive, and from which block, or
+/// its store is closed. So no server forgets an archive that is down, or that runs without its volume.
+pub async fn declare_archive(node: &Host) {
+    while let Some(news) = news_of_archive(node) {
+        if submit(node, news).await.is_err() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// An archive gets older blocks from others while it runs.
+pub async fn keep_archive_declared(node: Arc<Host>) {
+    loop {
+        tokio::time::sleep(DECLARE_EVERY).await;
+        if node.progress.lock().current {
+            declare_archive(&node).await;
+        }
+    }
+}
+
+fn news_of_archive(node: &Host) -> Option<Action> {
+    let (id, store, position) = (node.me.id, node.applier.store().ok()?, node.applier.position());
+    if !position.followers.contains_key(&id) && position.voters.get_node(&id).is_none() {
+        return None;
+    }
+    let is_archive = store.is_archive();
+    if position.archives.contains(&id) != is_archive {
+        return Some(Action::SetArchive { id, is_archive });
+    }
+    let first = *store.archive()?.blocks.first()?.start();
+    let is_news = position.registry.archived_from.get(&id).is_none_or(|known| first < *known);
+    is_news.then_some(Action::ArchivedFrom { id, first })
+}

@@ -1,0 +1,174 @@
+//! A holder's heartbeat: what it reports, and what it learns from the reply.
+
+use super::{
+    duties::have,
+    node::HolderNode,
+    status::{self, Contents},
+};
+use crate::{
+    peer::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, Request, ToLeader},
+    schema::{codec, revoked::KnownRevocations},
+    state::{node::blocking, roster::Roster},
+};
+use forkwood_control::{Capacity, Heartbeat, HolderReport, Orders, Version};
+use forkwood_store::{Condition, Holder};
+use forkwood_trees::{Code, Genesis, Result, ServerId};
+use serde::de::DeserializeOwned;
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
+};
+use tokio::time::{sleep, timeout};
+
+/// A key index takes 12.5 bytes a leaf, and its filters 1.2.
+const INDEX_BYTES_PER_TEN_LEAVES: u64 = 137;
+
+/// For a server that only holds.
+pub async fn run(node: Arc<HolderNode>) {
+    let mut last_failure = None;
+    for turn in 0_usize.. {
+        let servers = node.fork_servers();
+        let next = servers.get(turn % servers.len().max(1)).copied();
+        let Some(via) = node.leader.lock().take().or(next) else {
+            return node.halt(Code::InvalidArgument.because("the members include no voter"));
+        };
+        let failure = beat(&node, via).await.err();
+        if let Some(error) = failure.as_ref().filter(|it| last_failure != Some(it.code)) {
+            tracing::warn!(%error, "the leader does not take this holder's heartbeat");
+        }
+        last_failure = failure.map(|it| it.code);
+        sleep(if last_failure.is_some() { HEARTBEAT_PERIOD / 4 } else { HEARTBEAT_PERIOD }).await;
+    }
+}
+
+async fn beat(node: &Arc<HolderNode>, via: ServerId) -> Result<()> {
+    let (report, figures) = take_stock(node).await?;
+    let heartbeat = Heartbeat { fork_server: None, holder: report? };
+    let question = to_leader(ToLeader::Heartbeat(node.config.id, heartbeat, Some(figures)));
+    obey(node, via, ask(node, via, question).await?).await
+}
+
+/// Takes in the reply to a heartbeat. Whatever else it needs, it asks of the server `via`.
+pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> Result<()> {
+    let Briefing { leader, orders, twins, roster_digest, unwell, .. } = briefing;
+    *node.unwell.lock() = unwell;
+    *node.leader.lock() = Some(leader);
+    node.is_unlisted.store(orders.is_none() && node.orders.borrow().is_none(), Relaxed);
+    // The size of the extents is fixed only once a holder is in the map.
+    let Some(orders) = orders else { return Ok(()) };
+    if node.stamp.lock().founding.is_empty() {
+        create(node, ask(node, via, to_leader(ToLeader::Charter)).await?).await?;
+    }
+    if node.roster.digest() != Some(roster_digest) {
+        let roster: Roster = ask(node, via, Request::Roster).await?;
+        KnownRevocations::learn(&node.config.revocations, &roster.revoked);
+        node.roster.note(roster, &node.links);
+        if let (Some(take), Some(limits)) = (&node.config.take_limits, node.roster.limits()) {
+            take(&limits);
+        }
+    }
+    twins.iter().for_each(|(id, address)| node.links.learn_address(*id, address));
+    node.store()?.set_twins(twins.into_keys().collect());
+    for block in node.store()?.blocks_in_doubt().into_iter().filter(|it| *it > orders.floor.fold_to)
+    {
+        ask::<()>(node, via, to_leader(ToLeader::Folded(block))).await?;
+    }
+    take(node, orders);
+    *node.briefed.lock() = Some(Instant::now());
+    let revoked = node.config.revocations.borrow().revoked.clone();
+    node.save(|stamp| stamp.revoked = revoked).await
+}
+
+/// A deposed leader's orders may come after its successor's.
+fn take(node: &HolderNode, orders: Orders) {
+    let age = |it: &Orders| (it.version, it.floor.fold_to, it.floor.drop_to);
+    let saved = node.stamp.lock().version;
+    node.orders.send_if_modified(|known| {
+        let is_news = orders.version >= saved
+            && known.as_ref().is_none_or(|known| age(known) <= age(&orders) && *known != orders);
+        if is_news {
+            *known = Some(orders);
+        }
+        is_news
+    });
+}
+
+/// A directory that cannot be made a holder's needs an operator, so that stops the server.
+async fn create(node: &Arc<HolderNode>, charter: Charter) -> Result<()> {
+    let (Charter { genesis, level, founding }, config) = (charter, node.config.clone());
+    if node.store().is_err() {
+        let made = blocking(move || {
+            let genesis = Genesis::from_toml(&String::from_utf8_lossy(&genesis))?;
+            Holder::renew(&config.extents_dir(), &genesis, level, &config.store)?;
+            Holder::open(&config.extents_dir(), config.store.clone())
+        });
+        node.install(made.await?.inspect_err(|error| node.halt(error.clone()))?)?;
+    }
+    // They would pass for copies of the cluster's extents of the same names.
+    if node.store()?.level() != level {
+        let misfit = Code::InvalidArgument.because(format!(
+            "{} has extents of another size than this cluster's; move it aside, and start the \
+             server again without founding it",
+            node.config.extents_dir().display()
+        ));
+        node.halt(misfit.clone());
+        return Err(misfit);
+    }
+    node.save(|stamp| stamp.founding = founding).await
+}
+
+/// What a heartbeat carries, from one listing of the extents' files.
+pub async fn take_stock(
+    node: &Arc<HolderNode>,
+) -> Result<(Result<Option<HolderReport>>, HolderFigures)> {
+    let node = node.clone();
+    blocking(move || {
+        // The version comes first, so that no extent which it releases is listed under it.
+        let (version, store) = (node.stamp.lock().version, node.store().ok());
+        let contents = Contents::of(store.as_ref());
+        (report(&node, version, store, &contents), status::figures(&node, &contents))
+    })
+    .await
+}
+
+/// There is nothing to report until a fork server has said whose chain the extents are of.
+fn report(
+    node: &HolderNode,
+    version: Version,
+    store: Option<Holder>,
+    Contents { extents: all, stats }: &Contents,
+) -> Result<Option<HolderReport>> {
+    let site = node.own.site.clone();
+    // The word of version 0 counts for no holding, so this only gets it into the map.
+    let joining = |site| {
+        let (version, capacity, stalled_ms, extents) = Default::default();
+        HolderReport { site, version, capacity, stalled_ms, extents }
+    };
+    let Some(store) = store else { return Ok(Some(joining(site))) };
+    if all.iter().any(|it| it.condition == Condition::Unconfirmed) {
+        return Ok(node.is_unlisted.load(Relaxed).then(|| joining(site)));
+    }
+    let own = || all.iter().filter(|it| it.condition != Condition::Foreign);
+    let extent_bytes: u64 = own().map(|it| it.bytes).sum();
+    let free_bytes = node.config.store.disk.free_bytes(&node.config.data_dir)?;
+    let disk_bytes = free_bytes.saturating_add(extent_bytes + stats.index_bytes);
+    let index_bytes = store.level().leaves() * INDEX_BYTES_PER_TEN_LEAVES / 10;
+    let capacity = Capacity {
+        disk_bytes: disk_bytes.min(node.own.disk_bytes.unwrap_or(u64::MAX)),
+        extents: (node.own.index_memory_bytes / index_bytes).try_into().unwrap_or(u32::MAX),
+    };
+    let folding_ms = node.folding.lock().ms_at(&[own().map(|it| it.block.0).sum()]);
+    let stalled_ms = folding_ms.max(node.fetching.lock().ms_at(&[stats.piece_bytes, extent_bytes]));
+    let extents = all.iter().map(|it| (it.extent, have(it))).collect();
+    Ok(Some(HolderReport { site, version, capacity, stalled_ms, extents }))
+}
+
+fn to_leader(question: ToLeader) -> Request {
+    Request::ToLeader { question, leader_only: false }
+}
+
+async fn ask<T: DeserializeOwned>(node: &HolderNode, to: ServerId, request: Request) -> Result<T> {
+    let late = |_| Code::Unavailable.because(format!("server {to} does not answer"));
+    let reply = timeout(2 * HEARTBEAT_PERIOD, node.links.ask(to, &request)).await.map_err(late)?;
+    codec::decode("a peer's reply", &reply?)
+}

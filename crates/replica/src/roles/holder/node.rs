@@ -1,0 +1,202 @@
+//! What a holder's tasks share.
+
+use super::{stall::Stall, stamp::Stamp};
+use crate::{
+    HolderConfig, ReplicaConfig, Role,
+    peer::{Links, Request},
+    schema::{codec, position::Position, revoked::KnownRevocations},
+    state::roster::HeardRoster,
+};
+use bytes::Bytes;
+use forkwood_control::Orders;
+use forkwood_proto::proto::ServerStatus;
+use forkwood_store::{
+    Holder,
+    peers::{Lane, Peers},
+};
+use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::{Arc, OnceLock, Weak, atomic::AtomicBool},
+    time::{Duration, Instant},
+};
+use tokio::{
+    runtime::Handle,
+    sync::watch,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+const PING_PERIOD: Duration = Duration::from_millis(500);
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Whether the operator is about to stop the holder.
+#[derive(Default)]
+pub struct Drains {
+    pub is_draining: bool,
+    /// The commands that have said so or taken it back. A late copy of one does nothing.
+    pub attempts: HashSet<AttemptId>,
+}
+
+pub struct HolderNode {
+    pub config: Arc<ReplicaConfig>,
+    pub own: HolderConfig,
+    pub links: Links,
+    pub roster: HeardRoster,
+    /// A hint: the last leader that answered or hailed it.
+    pub leader: Mutex<Option<ServerId>>,
+    /// The fork servers that the leader has said to ask last.
+    pub unwell: Mutex<BTreeSet<ServerId>>,
+    /// `None` until a new holder has learned the trees.
+    pub store: watch::Sender<Option<Holder>>,
+    /// As it is on the disk.
+    pub stamp: Mutex<Stamp>,
+    /// The newest.
+    pub orders: watch::Sender<Option<Orders>>,
+    /// When a leader last gave it orders.
+    pub briefed: Mutex<Option<Instant>>,
+    pub drains: Mutex<Drains>,
+    /// That of its last heartbeat.
+    pub last_status: Mutex<ServerStatus>,
+    /// Whether the leader answers, and has never had orders for it.
+    pub is_unlisted: AtomicBool,
+    pub folding: Mutex<Stall>,
+    pub fetching: Mutex<Stall>,
+    /// Empty but for the founding, which the links put on each message.
+    position: watch::Sender<Arc<Position>>,
+    saving: tokio::sync::Mutex<()>,
+    pub stop: CancellationToken,
+    stopped_by: OnceLock<Error>,
+}
+
+impl HolderNode {
+    pub fn new(config: ReplicaConfig, own: HolderConfig) -> Self {
+        let (config, position) = (Arc::new(config), watch::Sender::default());
+        let stamp = Stamp::new(&config);
+        Self {
+            links: Links::new(config.clone(), position.subscribe(), Handle::current()),
+            config,
+            own,
+            roster: HeardRoster::default(),
+            leader: Mutex::default(),
+            unwell: Mutex::default(),
+            store: watch::Sender::default(),
+            stamp: Mutex::new(stamp),
+            orders: watch::Sender::default(),
+            briefed: Mutex::default(),
+            last_status: Mutex::default(),
+            drains: Mutex::default(),
+            is_unlisted: AtomicBool::default(),
+            folding: Mutex::default(),
+            fetching: Mutex::default(),
+            position,
+            saving: tokio::sync::Mutex::default(),
+            stop: CancellationToken::new(),
+            stopped_by: OnceLock::new(),
+        }
+    }
+
+    pub fn store(&self) -> Result<Holder> {
+        let none = || Code::Unavailable.because("this holder has yet to join");
+        self.store.borrow().clone().ok_or_else(none)
+    }
+
+    /// Takes a store that has just been opened, unless it is another server's.
+    pub fn install(self: &Arc<Self>, store: Holder) -> Result<()> {
+        if let Some(stamp) = Stamp::of(&store)? {
+            stamp.check_is_own(&self.config)?;
+            self.note_saved(stamp);
+        }
+        store.connect(Arc::new(ForkServers(Arc::downgrade(self))));
+        self.store.send_replace(Some(store));
+        Ok(())
+    }
+
+    /// Changes the stamp on the disk, and only then the one that others see.
+    pub async fn save(&self, change: impl FnOnce(&mut Stamp)) -> Result<()> {
+        let _alone = self.saving.lock().await;
+        let mut stamp = self.stamp.lock().clone();
+        change(&mut stamp);
+        if stamp != *self.stamp.lock() {
+            self.store()?.save_stamp(codec::encode(&stamp)).await?;
+            self.note_saved(stamp);
+        }
+        Ok(())
+    }
+
+    fn note_saved(&self, stamp: Stamp) {
+        KnownRevocations::learn(&self.config.revocations, &stamp.revoked);
+        self.position.send_modify(|it| Arc::make_mut(it).founding = stamp.founding.clone());
+        *self.stamp.lock() = stamp;
+    }
+
+    /// Each holder starts at its own process or else at another, which shares out the cutting of
+    /// slices.
+    pub fn fork_servers(&self) -> Vec<ServerId> {
+        let (position, me) = (self.position.borrow().clone(), self.config.id);
+        let archives = self.roster.archives(&position);
+        let mut members = self.roster.members(&position, &self.config);
+        members.retain(|it| it.role != Role::Holder && !archives.contains(&it.id));
+        let own = members.iter().position(|it| it.id == me);
+        let first = own.or((me.0 as usize).checked_rem(members.len())).unwrap_or(0);
+        members.rotate_left(first);
+        members.into_iter().map(|it| it.id).collect()
+    }
+
+    /// Returns once a peer answers no ping. A large reply may rightly take long, so its deadline
+    /// cannot tell a peer that is paused.
+    async fn falls_silent(&self, peer: ServerId) -> Error {
+        loop {
+            sleep(PING_PERIOD).await;
+            let ping = timeout(PING_TIMEOUT, self.links.ask(peer, &Request::Ping));
+            if peer != self.config.id && !matches!(ping.await, Ok(Ok(_))) {
+                return Code::Unavailable.because(format!("server {peer} has fallen silent"));
+            }
+        }
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    pub fn halt(&self, reason: Error) {
+        self.stopped_by.get_or_init(|| reason);
+        self.stop.cancel();
+    }
+
+    pub async fn stopped(&self) -> Error {
+        self.stop.cancelled().await;
+        self.stopped_by.get().cloned().expect("it stops only by `halt`, which gives a reason")
+    }
+}
+
+/// The pointer is weak, because the node owns the store that owns this.
+struct ForkServers(Weak<HolderNode>);
+
+impl Peers for ForkServers {
+    fn ids(&self) -> Vec<ServerId> {
+        self.0.upgrade().map_or(Vec::new(), |node| node.fork_servers())
+    }
+
+    fn is_unwell(&self, peer: ServerId) -> bool {
+        let says_so =
+            |it: Arc<HolderNode>| peer != it.config.id && it.unwell.lock().contains(&peer);
+        self.0.upgrade().is_some_and(says_so)
+    }
+
+    fn ask(&self, to: ServerId, lane: Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        let node = self.0.upgrade();
+        Box::pin(async move {
+            let stopped = || Code::Unavailable.because("this server has stopped");
+            let node = node.ok_or_else(stopped)?;
+            tokio::select! {
+                biased;
+                () = node.stop.cancelled() => Err(stopped()),
+                answer = node.links.ask_store(to, lane, body) => answer,
+                silent = node.falls_silent(to), if lane == Lane::Bulk => Err(silent),
+            }
+        })
+    }
+}

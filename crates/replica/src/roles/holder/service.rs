@@ -1,0 +1,46 @@
+//! How a holder answers its peers.
+
+use super::{node::HolderNode, status::status};
+use crate::{
+    peer::{Answerer, Links, Request},
+    state::node::blocking,
+};
+use bytes::Bytes;
+use forkwood_trees::{Code, Result, ServerId};
+use prost::Message;
+use std::sync::Arc;
+use tokio_util::sync::CancellationToken;
+
+#[tonic::async_trait]
+impl Answerer for HolderNode {
+    fn links(&self) -> &Links {
+        &self.links
+    }
+
+    fn stop(&self) -> &CancellationToken {
+        &self.stop
+    }
+
+    async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
+        match request {
+            Request::Store(request) => self.store()?.answer(request).await,
+            Request::Ping => Ok(Bytes::new()),
+            Request::Hail { address } => {
+                self.links.learn_address(from, &address);
+                *self.leader.lock() = Some(from);
+                Ok(Bytes::new())
+            }
+            Request::Status => blocking(move || status(&self).encode_to_vec().into()).await,
+            Request::Drain { attempt, is_draining } => {
+                let mut drains = self.drains.lock();
+                if drains.attempts.insert(attempt) {
+                    drains.is_draining = is_draining;
+                }
+                Ok(Bytes::new())
+            }
+            _ => {
+                Err(Code::InvalidArgument.because(format!("server {} only holds", self.config.id)))
+            }
+        }
+    }
+}

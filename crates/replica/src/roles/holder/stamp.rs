@@ -1,0 +1,87 @@
+//! Whose a holder's extents are. Only a restore passes them to another server.
+
+use crate::{
+    ReplicaConfig,
+    schema::{codec, revoked::Revocations},
+};
+use forkwood_control::Version;
+use forkwood_store::Holder;
+use forkwood_trees::{Code, Result, ServerId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// What is saved with the extents.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    cluster: String,
+    id: ServerId,
+    /// As in a position.
+    pub founding: Vec<u8>,
+    /// Of the newest orders whose releases are done.
+    pub version: Version,
+    /// A revoked voter may still be in the config, and must not be obeyed after a restart.
+    pub revoked: Revocations,
+    /// The clusters that have had the extents before. A better survivor of one may yet turn up.
+    former: BTreeSet<String>,
+}
+
+impl Stamp {
+    pub fn new(config: &ReplicaConfig) -> Self {
+        Self { cluster: config.cluster.clone(), id: config.id, ..Self::default() }
+    }
+
+    /// `None` for extents that are only seeded or restored.
+    pub fn of(holder: &Holder) -> Result<Option<Self>> {
+        let stamp = Some(holder.stamp()).filter(|stamp| !stamp.is_empty());
+        stamp.map(|stamp| codec::decode("the holder's stamp", &stamp)).transpose()
+    }
+
+    pub fn check_is_own(&self, config: &ReplicaConfig) -> Result<()> {
+        let ReplicaConfig { cluster, id, data_dir, .. } = config;
+        if (&self.cluster, &self.id) == (cluster, id) {
+            return Ok(());
+        }
+        Err(Code::InvalidArgument.because(format!(
+            "{} belongs to server {} of the cluster `{}`, not to server {id} of `{cluster}`",
+            data_dir.display(),
+            self.id,
+            self.cluster
+        )))
+    }
+}
+
+/// The extents of a lost cluster's holder, on their way to a server of its successor.
+pub struct KeptExtents {
+    holder: Holder,
+    next: Stamp,
+}
+
+impl KeptExtents {
+    /// Refuses extents that the `lost` cluster has never had. It changes nothing.
+    pub fn new(holder: &Holder, lost: &str, (cluster, id): (&str, ServerId)) -> Result<Self> {
+        let Stamp { cluster: present, founding, mut former, .. } =
+            Stamp::of(holder)?.unwrap_or_default();
+        // It may have been down for all of the lost cluster's life.
+        if !founding.is_empty() || present == lost {
+            former.insert(present.clone());
+        }
+        let why = if former.contains(cluster) {
+            format!(
+                "its extents have served the cluster `{cluster}`, and a restored cluster needs a \
+                 new name, as `forkwood init` gives it"
+            )
+        } else if !former.contains(lost) {
+            format!("its extents are of the cluster `{present}`, and --from is of `{lost}`")
+        } else {
+            let next = Stamp { cluster: cluster.into(), id, former, ..Stamp::default() };
+            return Ok(Self { holder: holder.clone(), next });
+        };
+        Err(Code::InvalidArgument.because(why))
+    }
+
+    /// From now on only the new server starts on them.
+    pub async fn pass_on(self) -> Result<()> {
+        self.holder.abandon_fetches()?;
+        self.holder.save_stamp(codec::encode(&self.next)).await
+    }
+}

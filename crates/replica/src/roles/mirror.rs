@@ -1,0 +1,176 @@
+//! Mirrors: followers that are no members, and that neither trust the cluster nor are trusted by it.
+//!
+//! A mirror runs a follower's feed, read index and state copy. All its requests come in here, and
+//! whatever is not listed is refused, so nothing opens to it by oversight.
+
+use crate::{
+    peer::{Answerer, Feed, Lane, Links, PeerService, Request, proto::Envelope},
+    raft::Host,
+    roles::{confirm, feed},
+    schema::{
+        codec,
+        consensus::{self, Entry},
+    },
+    state::{node::blocking, roster::Roster},
+    upkeep::relay,
+};
+use bytes::Bytes;
+use forkwood_store::Store;
+use forkwood_trees::{Code, Result, ServerId};
+use prost::Message;
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+const PUBLICATIONS_POLL: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// They must fit in one small request. A server has two publications of each builder at most.
+const REMEMBERED_PUBLICATIONS: usize = 256;
+
+/// A member, as one mirror sees it.
+struct Door {
+    node: Arc<Host>,
+    identity: String,
+}
+
+/// Answers the body of a `Pull` from the mirror with this identity.
+pub async fn answer(node: &Arc<Host>, identity: &str, body: &[u8]) -> Result<Bytes> {
+    let envelope =
+        Envelope::decode(body).map_err(|it| Code::InvalidArgument.because(it.to_string()));
+    let door = PeerService::new(Arc::new(Door { node: node.clone(), identity: identity.into() }));
+    node.unless_stopped(door.serve(envelope?)).await
+}
+
+#[tonic::async_trait]
+impl Answerer for Door {
+    fn links(&self) -> &Links {
+        &self.node.links
+    }
+
+    fn stop(&self) -> &CancellationToken {
+        &self.node.stop
+    }
+
+    async fn answer(self: Arc<Self>, _: ServerId, request: Request) -> Result<Bytes> {
+        use codec::encode;
+        let node = &self.node;
+        let reply = match request {
+            Request::Ping => encode(&node.health()),
+            Request::Roster => encode(&Roster::of(&node.applier.position(), &node.config)),
+            Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
+            Request::ReadIndex { .. } => encode(&confirm::answer(node, false).await?),
+            // What a voter keeps for this is bounded, and the same for any number of askers.
+            Request::HoldLog => {
+                node.oversight.lock().mirror_copied_at = Some(std::time::Instant::now());
+                encode(&())
+            }
+            Request::Entries { from } => encode(&decided_entries(node, from).await?),
+            Request::Publications { known } => {
+                let store = node.applier.store()?;
+                let news = timeout(PUBLICATIONS_POLL, store.publications_for_mirror(&known));
+                encode(&news.await.unwrap_or_default())
+            }
+            Request::ChainRecords { from } if from < 1 << 62 => {
+                let (store, _turn) = (node.applier.store()?, node.mirrors_turns.acquire().await);
+                encode(&blocking(move || store.chain_records(from)).await??)
+            }
+            Request::Store(request) => {
+                let store = node.applier.store()?;
+                return store.answer_mirror(&self.identity, request, &node.mirrors_turns).await;
+            }
+            _ => return Err(Code::PermissionDenied.because("a mirror may not ask that")),
+        };
+        Ok(reply.into())
+    }
+}
+
+/// The entries that have their verdicts here, without the content of any that made no block.
+async fn decided_entries(node: &Host, from: u64) -> Result<Feed> {
+    node.applier.store()?;
+    if node.in_touch() {
+        let _usually_late = timeout(feed::POLL, node.applier.reach(from.saturating_add(1))).await;
+    }
+    let is_on_disk = node.applier.recent.borrow().message(from).is_none();
+    let _turn = if is_on_disk { Some(node.mirrors_turns.acquire().await) } else { None };
+    let mut feed = feed::answer_at_once(node, from).await?;
+    feed.committed = node.applier.applied();
+    let store = node.applier.store_with(feed.committed)?;
+    if let Some(entries) = &mut feed.entries {
+        entries.retain(|entry| entry.log_id.index < feed.committed);
+        for entry in entries {
+            hide_unless_it_won(&store, entry).await?;
+        }
+    }
+    Ok(feed)
+}
+
+/// A verdict follows from the attempt, the base and the links alone, so the mirror reaches the same.
+async fn hide_unless_it_won(store: &Store, entry: &mut Entry) -> Result<()> {
+    let Some(candidate) = consensus::candidate_mut(entry) else { return Ok(()) };
+    let undecided = || Code::Unavailable.because("this server's state was just replaced");
+    let verdict = store.verdict(candidate.attempt).await?.ok_or_else(undecided)?;
+    // Another entry may have won under the same attempt, or for the same proposal.
+    let offered = (&candidate.trees, &candidate.metadata);
+    if !verdict.is_ok_and(|block| (&block.trees, &block.metadata) == offered) {
+        (candidate.trees, candidate.metadata, candidate.steps) = Default::default();
+    }
+    Ok(())
+}
+
+/// On a mirror: runs each published block before its validators do.
+pub async fn follow_publications(node: Arc<Host>) {
+    let mut known = VecDeque::new();
+    loop {
+        let Ok((relay, news)) = ask_for_publications(&node, &known).await else {
+            sleep(RETRY_PAUSE).await;
+            continue;
+        };
+        for (id, announcement) in news {
+            known.push_front(id);
+            let Ok(store) = node.applier.store() else { continue };
+            node.spawn(async move { drop(store.hear_as_mirror(relay, announcement).await) });
+        }
+        // With more than that, the reply would never wait.
+        if known.len() > REMEMBERED_PUBLICATIONS {
+            known.truncate(REMEMBERED_PUBLICATIONS / 2);
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+async fn ask_for_publications(
+    node: &Host,
+    known: &VecDeque<u128>,
+) -> Result<(ServerId, Vec<(u128, Bytes)>)> {
+    node.applier.reach(1).await;
+    let (relay, request) =
+        (relay::choose(node)?, Request::Publications { known: known.clone().into() });
+    Ok((relay, node.links.call(relay, Lane::Control, &request, 2 * PUBLICATIONS_POLL).await?))
+}
+
+#[tokio::test]
+async fn a_mirror_can_neither_join_nor_write_nor_hold_back_the_floor() {
+    use crate::schema::consensus::{Action, Leadership, Submission};
+    use crate::{Member, ReplicaConfig, Role, peer::ToLeader, state::node::Node};
+    let id = ServerId(1);
+    let members = vec![Member { id, address: "a:1".into(), role: Role::Voter }];
+    let config = ReplicaConfig::new("test".into(), id, "unused".into(), members);
+    let node = Arc::new(Host::new(Node::new(config, tokio::runtime::Handle::current()).unwrap()));
+    let ask =
+        |request| Arc::new(Door { node: node.clone(), identity: "m".into() }).answer(id, request);
+    ask(Request::HoldLog).await.unwrap();
+    assert!(node.oversight.lock().must_keep_log());
+    assert!(!node.oversight.lock().is_being_copied(), "the floor would wait for it");
+
+    let action = Action::AddFollower { id: ServerId(9), address: "b:1".into() };
+    let (leader, submission) =
+        (Leadership { term: 1, node_id: id }, Submission { origin: id, nonce: 0, action });
+    for request in [
+        Request::Submit { leader, submission, built_on: None, layer_bytes: None, by: None },
+        Request::Hail { address: "b:1".into() },
+        Request::ToLeader { question: ToLeader::Health, leader_only: false },
+        Request::LogTail { from: 0, last: consensus::LogId::new(leader, 1) },
+    ] {
+        assert_eq!(ask(request).await.unwrap_err().code, Code::PermissionDenied);
+    }
+}

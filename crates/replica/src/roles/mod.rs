@@ -1,0 +1,14 @@
+//! What a voter, a follower, a holder and a mirror each do, and the ways from any of them to the
+//! leader.
+
+pub mod admin;
+pub mod backup_service;
+pub mod confirm;
+pub mod control;
+pub mod enlist;
+pub mod feed;
+pub mod holder;
+pub mod mirror;
+pub mod revoke;
+pub mod submit;
+pub mod voter;

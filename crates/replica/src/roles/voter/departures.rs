@@ -1,0 +1,103 @@
+//! The leader's checks before data loses a copy, or a server is stopped.
+
+use crate::{
+    Losses,
+    peer::{HEARTBEAT_PERIOD, Lane, Request},
+    roles::control::{consider, overview::statuses},
+    state::node::Node,
+};
+use forkwood_control::{Entry, Setting};
+use forkwood_trees::{AttemptId, BadSetting, Code, Result, ServerId};
+use itertools::Itertools;
+use std::collections::BTreeSet;
+
+/// Fails if the entry sheds copies unasked, names no holder, or starts a retirement that cannot end.
+pub async fn check_entry(node: &Node, entry: Entry, accepted: Losses) -> Result<()> {
+    consider(node, move |now| match entry {
+        Entry::Set(settings) if !accepted.copies => {
+            let has = now.map.settings.copies;
+            // The first holders to start take the place of the voters' whole bases.
+            let voters = now.chain.voter_sets().into_iter().flatten().unique().count();
+            let sheds = |to| to < has && (now.map.is_in_use() || usize::from(to) < voters);
+            let lowers = settings.iter().any(|it| matches!(*it, Setting::Copies(to) if sheds(to)));
+            let why = format!("is {has}, and a lower value deletes copies; that must be confirmed");
+            Ok(BadSetting::unless(!lowers, "copies", why)?)
+        }
+        Entry::Retire(id) | Entry::Reinstate(id) if !now.map.holders.contains_key(&id) => {
+            Err(Code::InvalidArgument.because(format!("server {id} is not a holder")))
+        }
+        Entry::Retire(id) => now.check_may_retire(id),
+        _ => Ok(()),
+    })
+    .await?
+}
+
+/// Fails if the leaver has extents, unless their loss is accepted and the chain can go on.
+pub async fn check_is_emptied(node: &Node, leaver: ServerId, accepted: Losses) -> Result<()> {
+    if !node.applier.position().map.counts_on(leaver) {
+        return Ok(());
+    }
+    if !accepted.copies {
+        return Err(Code::InvalidArgument.because(format!(
+            "server {leaver} is still a holder; retire it first, as `forkwood admin` does. To \
+             leave its extents with one copy fewer, give --drop-copies"
+        )));
+    }
+    // Any other that is retiring may have been let go in the same way.
+    let map = node.applier.position().map.clone();
+    let retiring = map.holders.iter().filter(|(_, it)| it.is_retiring).map(|(&id, _)| id).collect();
+    check_holder_may_stop(node, leaver, retiring).await
+}
+
+/// Fails if the chain would halt without this server. Others that are draining count as stopped.
+pub async fn check_may_stop(node: &Node, id: ServerId) -> Result<()> {
+    let position = node.applier.position();
+    for voters in position.voters.get_joint_config().iter().filter(|set| set.contains(&id)) {
+        let mut absent = unready(node, voters.iter().copied().collect()).await;
+        absent.insert(id);
+        // A majority is also as many as the voter must hear from when it starts again.
+        let (left, needed) = (voters.len() - absent.len(), voters.len() / 2 + 1);
+        if left < needed {
+            return Err(Code::InvalidArgument.because(format!(
+                "without servers {:?}, {left} of the {needed} voters that the chain needs are \
+                 ready; start, undrain or replace the others, or add a voter",
+                Vec::from_iter(absent)
+            )));
+        }
+    }
+    check_holder_may_stop(node, id, BTreeSet::new()).await
+}
+
+/// It asks the other holders of those extents, since a heartbeat counts for seconds after a crash.
+async fn check_holder_may_stop(
+    node: &Node,
+    id: ServerId,
+    mut stopping: BTreeSet<ServerId>,
+) -> Result<()> {
+    let map = node.applier.position().map.clone();
+    let twins = map.extents_of(id).flat_map(|it| map.holdings(it)).map(|it| it.holder);
+    let twins = twins.unique().filter(|twin| *twin != id).collect();
+    stopping.extend(unready(node, twins).await);
+    stopping.extend(map.holders.iter().filter(|(_, it)| it.is_given_up).map(|(&id, _)| id));
+    consider(node, move |now| now.check_may_stop(id, &stopping)).await?
+}
+
+async fn unready(node: &Node, ids: Vec<ServerId>) -> BTreeSet<ServerId> {
+    let mut all = statuses(node, ids).await;
+    all.retain(|_, status| !status.as_ref().is_ok_and(|it| it.ready));
+    all.into_keys().collect()
+}
+
+/// The mark is kept by the holder's process, so it outlasts a leader and ends with the stop.
+pub async fn mark(node: &Node, id: ServerId, attempt: AttemptId, is_draining: bool) -> Result<()> {
+    let position = node.applier.position();
+    if position.members().any(|member| member.id == id) {
+        return Ok(());
+    }
+    if !position.map.holders.contains_key(&id) {
+        return Err(Code::InvalidArgument.because(format!("server {id} is not a member")));
+    }
+    let request = Request::Drain { attempt, is_draining };
+    let marked = node.links.call(id, Lane::Control, &request, 2 * HEARTBEAT_PERIOD).await;
+    marked.or_else(|error| node.oversight.lock().silent.contains(&id).then_some(()).ok_or(error))
+}

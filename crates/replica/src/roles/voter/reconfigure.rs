@@ -1,0 +1,180 @@
+//! The leader moves Raft's voters towards the goal, one committed step at a time.
+
+use super::handover::hand_over_to;
+use crate::{
+    durable::pace::HANG,
+    raft::{
+        CLOSE_BEHIND_ENTRIES, Host, Incarnation, Raft, Witnesses,
+        probe::{self, probe},
+    },
+    roles::submit::submit,
+    schema::{
+        consensus::{Action, LogId, MemberChange},
+        position::Position,
+    },
+};
+use forkwood_trees::{AttemptId, Code, Result, ServerId};
+use futures::future::join_all;
+use openraft::{EntryPayload, LogIdOptionExt, Precondition, async_runtime::WatchReceiver};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
+
+const NEWCOMER_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Never returns.
+pub async fn run(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
+    loop {
+        node.applier.until(|position| position.goal().next_step(&position.voters).is_some()).await;
+        if !raft.is_leader() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        } else if let Err(error) = step(node, run, raft).await {
+            tracing::debug!(%error, "the change of voters must wait");
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+async fn step(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
+    // An earlier leader's last commands may not be applied yet.
+    node.applier.reach(run.confirmed_count().await?).await;
+    let position = node.applier.position();
+    let Some(next) = position.goal().next_step(&position.voters) else { return Ok(()) };
+    let new = next.get_joint_config().last().expect("a membership has voters");
+    if next.get_joint_config().len() > 1 {
+        check_majority_keeps_up(node, run, new).await?;
+    } else if !new.contains(&node.me.id) {
+        // A survey of the new voters would not hear a leader that is not among them.
+        return hand_over_to(node, |id| new.contains(&id)).await.map(drop);
+    }
+    let last_membership_log_id = *position.voters.log_id();
+    let unchanged = Precondition::LastMembershipLogId { last_membership_log_id };
+    let appended = raft.append_membership(next, EntryPayload::Blank, [unchanged]).await;
+    appended.map(drop).map_err(|error| Code::Unavailable.because(error.to_string()))
+}
+
+/// A change to voters that cannot form a majority would stop the cluster, and could not be undone.
+pub async fn check_majority_keeps_up(
+    node: &Host,
+    run: &Incarnation,
+    voters: &BTreeSet<ServerId>,
+) -> Result<()> {
+    // Only its log counts: under load a store may lag for long, and hold up no commit.
+    let (logged, acknowledged) = (run.log.index().last().next_index(), &acknowledged(run)?);
+    let ready = |id| async move {
+        if id == node.me.id {
+            return node.trouble().is_none() && !node.hangs();
+        }
+        let count = acknowledged.get(&id).map_or(0, LogIdOptionExt::next_index);
+        count + CLOSE_BEHIND_ENTRIES >= logged
+            && probe(node, run, id, probe::TIMEOUT).await.is_ok_and(|s| s.caught_up && s.can_write)
+            && syncs(run, id, logged).await
+    };
+    let count = join_all(voters.iter().copied().map(ready)).await.iter().filter(|ok| **ok).count();
+    if count > voters.len() / 2 {
+        return Ok(());
+    }
+    let why = format!("only {count} of the voters that would remain, {voters:?}, are caught up");
+    Err(Code::InvalidArgument.because(why))
+}
+
+/// Whether a member gets `count` entries onto its disk. One that has only just begun to hang is
+/// close behind, and does not know yet.
+async fn syncs(run: &Incarnation, id: ServerId, count: u64) -> bool {
+    let Ok(raft) = run.raft() else { return false };
+    let has_them = |synced: &BTreeMap<_, Option<LogId>>| {
+        synced.get(&id).is_some_and(|last| last.next_index() >= count)
+    };
+    let wait = raft.wait(Some(HANG));
+    wait.metrics(|now| now.replication.as_ref().is_some_and(has_them), "synced").await.is_ok()
+}
+
+/// A change that all the old voters could forget would let them lead a chain of their own.
+pub async fn check_witnesses(
+    node: &Host,
+    run: &Incarnation,
+    next: &BTreeSet<ServerId>,
+) -> Result<()> {
+    let present = node.applier.position().voters.clone();
+    let ask = |id| async move {
+        match id == node.me.id {
+            true => (id, Ok(run.standing(node, 0))),
+            false => (id, probe(node, run, id, probe::TIMEOUT).await),
+        }
+    };
+    let acknowledged = acknowledged(run)?;
+    let mut witnesses = Witnesses::default();
+    for (id, answer) in join_all(present.voter_ids().map(ask)).await {
+        if id == node.me.id || acknowledged.get(&id) >= Some(present.log_id()) {
+            witnesses.logged.insert(id);
+        }
+        if answer.is_ok_and(|standing| standing.recorded.log_id() >= present.log_id()) {
+            witnesses.recorded.insert(id);
+        }
+    }
+    witnesses.allow(&present, next).map_err(|why| Code::InvalidArgument.because(why))
+}
+
+/// The last entry that each member has synced, as far as this leader knows.
+fn acknowledged(run: &Incarnation) -> Result<BTreeMap<ServerId, Option<LogId>>> {
+    Ok(run.raft()?.metrics().borrow_watched().replication.clone().unwrap_or_default())
+}
+
+/// A survey of all voters waits for a server that is being added too, so one whose addition was
+/// given up must not stay a member for ever. Never returns.
+pub async fn dismiss_abandoned_newcomers(
+    node: &Host,
+    run: &Incarnation,
+    raft: &Raft,
+) -> Result<()> {
+    loop {
+        tokio::time::sleep(NEWCOMER_TIMEOUT / 60).await;
+        let position = node.applier.position();
+        let members = position.voters.nodes().map(|(id, _)| *id);
+        let newcomers = members.filter(|id| raft.is_leader() && is_newcomer(&position, *id));
+        let abandoned = {
+            let mut awaited = run.awaited.lock();
+            let since = |id| (id, awaited.get(&id).copied().unwrap_or_else(Instant::now));
+            *awaited = newcomers.map(since).collect();
+            awaited.iter().find(|(_, at)| at.elapsed() > NEWCOMER_TIMEOUT).map(|(id, _)| *id)
+        };
+        if let Some(id) = abandoned {
+            tracing::warn!(server = id.0, "giving up on a server that was to become a voter");
+            let _tried_again = dismiss(node, run, id).await;
+        }
+    }
+}
+
+/// Takes a server out of the members, if it is only a newcomer that no command is adding.
+pub async fn dismiss(node: &Host, run: &Incarnation, id: ServerId) -> Result<()> {
+    // A command that has just made it a voter must not be undone.
+    let turn = run.change_turn.lock().await;
+    let is_wanted = run.being_added.lock().get(&id).is_some_and(|it| it.strong_count() > 0);
+    if is_newcomer(&node.applier.position(), id) && !is_wanted {
+        let change = MemberChange { add: None, remove: Some(id) };
+        let attempt = AttemptId(rand::random());
+        submit(node, Action::ChangeMembers { attempt, change }).await?;
+        drop(turn);
+        let is_done = node.applier.until(|at| at.goal().is_met_for(id, &at.voters));
+        let _the_next_leader_finishes_it = tokio::time::timeout(HANG, is_done).await;
+    }
+    Ok(())
+}
+
+/// No server is [dismissed](dismiss) while this is held for it.
+pub fn want(run: &Incarnation, id: ServerId) -> Arc<()> {
+    let mut being_added = run.being_added.lock();
+    being_added.retain(|_, commands| commands.strong_count() > 0);
+    let wanted = being_added.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+    being_added.insert(id, Arc::downgrade(&wanted));
+    wanted
+}
+
+fn is_newcomer(position: &Position, id: ServerId) -> bool {
+    position.voters.get_node(&id).is_some()
+        && !position.is_voter(id)
+        && !position.goal().voter_ids().contains(&id)
+}

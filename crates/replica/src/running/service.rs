@@ -1,0 +1,192 @@
+//! Hands each request of a peer to the part of a fork server that owns it.
+
+use crate::{
+    Role,
+    peer::{Answerer, Links, Request},
+    raft::{Floor, Host, lost, tail, tenure, to_leader},
+    roles::{confirm, control, feed, holder::HolderNode, submit, voter},
+    schema::codec,
+    state::{node::blocking, roster::Roster},
+    upkeep::{abridge, gossip},
+};
+use bytes::Bytes;
+use forkwood_trees::{Code, Result, ServerId};
+use std::sync::Arc;
+use tokio_util::sync::CancellationToken;
+
+#[tonic::async_trait]
+impl Answerer for Host {
+    fn links(&self) -> &Links {
+        &self.links
+    }
+
+    fn stop(&self) -> &CancellationToken {
+        &self.stop
+    }
+
+    async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
+        if self.me.role == Role::Voter {
+            self.strangers.admit(&self.applier.position(), from, &request)?;
+        }
+        answer(&self, from, request).await
+    }
+}
+
+/// A fork server that is a holder too.
+pub struct Roles {
+    host: Arc<Host>,
+    holder: Arc<HolderNode>,
+}
+
+impl Roles {
+    /// While this lives, each role's store asks the other's with no connection.
+    pub fn join(host: &Arc<Host>, holder: &Arc<HolderNode>) -> Arc<Self> {
+        let both = Arc::new(Self { host: host.clone(), holder: holder.clone() });
+        for links in [&host.links, &holder.links] {
+            links.own.get_or_init(|| Arc::downgrade(&both) as _);
+        }
+        both
+    }
+}
+
+#[tonic::async_trait]
+impl Answerer for Roles {
+    fn links(&self) -> &Links {
+        &self.host.links
+    }
+
+    fn stop(&self) -> &CancellationToken {
+        &self.host.stop
+    }
+
+    async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
+        match (request, self.holder.store()) {
+            (Request::Store(request), Ok(holder)) => match self.host.applier.store() {
+                Ok(store) => holder.answer_beside(&store, request).await,
+                // What a holder cannot answer was meant for the store.
+                Err(no_store) => holder.answer(request).await.map_err(|error| match error.code {
+                    Code::InvalidArgument => no_store,
+                    _ => error,
+                }),
+            },
+            (request, _) => answer(&self.host, from, request).await,
+        }
+    }
+}
+
+async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<Bytes> {
+    use codec::encode;
+    let reply = match request {
+        Request::Append(append) => encode(&node.run()?.append(node, append).await?),
+        Request::PreVote(request) => encode(&node.run()?.pre_vote(request).await?),
+        Request::Vote { request, ticket } => encode(&node.run()?.vote(request, ticket).await?),
+        Request::HandOver(request) => encode(&node.run()?.take_over(request).await?),
+        Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
+        Request::Probe { address, surveyor, to_reserve, .. } => {
+            node.reserve_for(to_reserve);
+            encode(&node.run()?.probed(node, from, &address, surveyor).await)
+        }
+        Request::LoadReports { table, .. } => encode(&gossip::answer(node, table)),
+        Request::Roster => encode(&Roster::of(&node.applier.position(), &node.config)),
+        Request::Hail { address } => encode(&gossip::hailed(node, from, &address).await),
+        Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
+        Request::HasHad { state, block } => encode(&voter::has_had(node, state, block).await?),
+        Request::ChainRecords { from } => {
+            let store = node.applier.store()?;
+            encode(&blocking(move || store.chain_records(from)).await??)
+        }
+        Request::Verdict(attempt) => encode(&node.applier.store()?.verdict(attempt).await?),
+        Request::Fence { run, vote } => encode(&lost::fence(node, &*node.run()?, run, vote).await?),
+        Request::Resume { run, vote, last } => {
+            encode(&lost::resume(&*node.run()?, run, Floor { vote, last })?)
+        }
+        Request::VerdictAfter { attempt, count } => {
+            encode(&node.applier.verdict_after(attempt, count).await?)
+        }
+        Request::Address => encode(&node.me.address),
+        Request::Reaches { id, address } => {
+            encode(&control::calling_back::reaches(node, id, &address).await)
+        }
+        Request::ReachesHolders => encode(&node.progress.lock().reaches_holders),
+        Request::Holdings => encode(&voter::Holdings::of(node)?),
+        Request::ToLeader { question, leader_only } => {
+            return Box::pin(control::leading::answer(node, question, leader_only)).await;
+        }
+        Request::Status => return control::overview::own_status(node).await,
+        Request::Drain { .. } => {
+            return Err(Code::InvalidArgument.because("a fork server is drained by its client"));
+        }
+        Request::Publications { .. } => {
+            return Err(Code::InvalidArgument.because("publications are announced to a member"));
+        }
+        Request::Ping => encode(&node.health()),
+        Request::HoldLog => {
+            node.oversight.lock().copied_at = Some(std::time::Instant::now());
+            encode(&())
+        }
+        Request::Store(request) => return node.applier.store()?.answer(request).await,
+        Request::StoreAfter { block, wait, request } => {
+            let store = node.applier.store()?;
+            let applied = node.applier.until(|_| store.check_has_had(block).is_ok());
+            let _the_store_refuses_if_not = tokio::time::timeout(wait, applied).await;
+            return store.answer(request).await;
+        }
+        Request::Submit { leader, .. } if leader.node_id != node.me.id => {
+            encode(&to_leader::pass_on(node, leader.node_id, request).await?)
+        }
+        Request::Submit { leader, submission, built_on, layer_bytes, by } => {
+            let run = node.run()?;
+            tenure::check_origin(node, &submission)?;
+            let sent_at = built_on.map_or(0, |digest| digest.applied);
+            let is_ours = built_on.is_none_or(|digest| run.shares_history(node, digest));
+            let is_due = is_ours && submit::is_cleared(node, &run, by.as_deref())?;
+            encode(&(is_due && run.propose(node, leader, submission, layer_bytes, sent_at).await?))
+        }
+        Request::Abridged(abridged) => match abridge::restore(node, abridged) {
+            Some(whole) => encode(&Some(Box::pin(answer(node, from, whole)).await?)),
+            None => encode(&None::<Bytes>),
+        },
+        Request::HoldHead { identity, hold, leader_only } => {
+            encode(&node.hold_head(identity, hold, leader_only).await?)
+        }
+        Request::ReadIndex { leader_only } => encode(&confirm::answer(node, leader_only).await?),
+        Request::Admin(order) => encode(&voter::administer(node, order).await?),
+        Request::LogTail { from, last } => encode(&tail::answer(&*node.run()?, from, last).await?),
+        Request::Entries { from } => encode(&feed::answer(node, from).await?),
+    };
+    Ok(reply.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::peer::{PeerService, VERSION, proto::Envelope};
+    use crate::{Member, ReplicaConfig, state::node::Node};
+
+    #[tokio::test]
+    async fn another_version_or_addressee_is_refused_before_the_body_is_read() {
+        let members = vec![Member { id: ServerId(1), address: "a:1".into(), role: Role::Voter }];
+        let config = ReplicaConfig::new("test".into(), ServerId(1), "unused".into(), members);
+        let node = Node::new(config, tokio::runtime::Handle::current()).unwrap();
+        let service = PeerService::new(Arc::new(Host::new(node)));
+        let body = codec::encode(&Request::Ping).into();
+        let good = Envelope {
+            version: VERSION,
+            cluster: "test".into(),
+            to: 1,
+            body,
+            ..Default::default()
+        };
+        assert!(service.reply(good.clone()).await.is_ok());
+
+        let garbled = Envelope { body: Bytes::from_static(b"\xff\xff"), ..good };
+        let refusals = [
+            (Envelope { version: VERSION + 1, ..garbled.clone() }, "speaks peer protocol"),
+            (Envelope { to: 2, ..garbled.clone() }, "was dialled as server 2"),
+            (garbled, "cannot be decoded"),
+        ];
+        for (envelope, why) in refusals {
+            assert!(service.reply(envelope).await.unwrap_err().message().contains(why));
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Opens the store and lends it the links, for its copies, its repairs and a spread base.
+
+use crate::{
+    Role,
+    durable::applier::Applier,
+    peer::{Links, ToLeader},
+    roles::control::obeying::ask_leader,
+    schema::position::Position,
+    state::node::{Node, blocking},
+    upkeep::relay,
+};
+use bytes::Bytes;
+use forkwood_store::{
+    Floor, OpenError, Options, Store, lacks_archive,
+    peers::{self, Peers},
+};
+use forkwood_trees::{Code, Error, Result, ServerId};
+use futures::future::BoxFuture;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+use tokio::runtime::Handle;
+
+/// The longest that a heartbeat of a server which is well takes to reach the leader.
+const NEWS_DELAY: Duration = Duration::from_secs(10);
+/// Long enough to tell a server that has stopped from a link that refuses connections, and short
+/// enough for a client's call to last.
+const STOPPED_SILENCE: Duration = Duration::from_secs(3);
+
+pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
+    if lacks_history(node).await {
+        node.progress.lock().copying = Some("it is starting its archive".into());
+    }
+    let config = node.config.clone();
+    // A member must delete no layer before its map is read. No holder waits for a mirror's.
+    let floor = (!config.store.mirror).then(Floor::default);
+    let options = Options { floor, ..config.store.clone() };
+    let opened = blocking(move || Store::open_if_sound(&config.data_dir, options));
+    let store = opened.await.map_err(OpenError::Refused)??;
+    let position = Position::of(&store, &node.config).map_err(OpenError::Refused)?;
+    let carrier = node.links.reads_runtime.enter();
+    store.connect(node.me.id, StorePeers::new(node));
+    drop(carrier);
+    node.applier.install(store, position);
+    node.progress.lock().copying = None;
+    Ok(())
+}
+
+/// Whether opening the store would begin its archive, or leave a gap in it.
+pub async fn lacks_history(node: &Node) -> bool {
+    let config = node.config.clone();
+    // A store that cannot be read says so when it is opened.
+    let lacks = blocking(move || lacks_archive(&config.data_dir, &config.store)).await;
+    lacks.flatten().unwrap_or(false)
+}
+
+/// The store's way to its peers. The pointer is weak, because the node owns the store that owns
+/// this.
+pub struct StorePeers {
+    node: Weak<Node>,
+}
+
+impl StorePeers {
+    pub fn new(node: &Arc<Node>) -> Arc<Self> {
+        Arc::new(Self { node: Arc::downgrade(node) })
+    }
+
+    fn is_a_member(&self, peer: ServerId) -> bool {
+        let lists = |node: Arc<Node>| {
+            let members = node.roster.members_for_store(&node.applier.position(), &node.config);
+            members.iter().any(|member| member.id == peer)
+        };
+        self.node.upgrade().is_some_and(lists)
+    }
+}
+
+impl Peers for StorePeers {
+    /// The fork servers, the nearest first.
+    fn ids(&self) -> Vec<ServerId> {
+        let Some(node) = self.node.upgrade() else { return Vec::new() };
+        let mut ids = relay::upstream(&node);
+        let configured = node.config.members.iter();
+        let mut rest: BTreeSet<_> = node.applier.position().followers.keys().copied().collect();
+        rest.extend(
+            configured.filter(|it| matches!(it.role, Role::Voter | Role::Follower)).map(|it| it.id),
+        );
+        rest.extend(node.roster.ids_ahead_of(&node.applier.position()));
+        rest.retain(|id| *id != node.me.id && !ids.contains(id));
+        ids.extend(rest);
+        ids
+    }
+
+    fn is_unwell(&self, peer: ServerId) -> bool {
+        let says_so = |it: Arc<Node>| it.links.is_suspect(peer) || it.load_reports.is_unwell(peer);
+        self.node.upgrade().is_some_and(says_so)
+    }
+
+    fn ask(
+        &self,
+        to: ServerId,
+        lane: peers::Lane,
+        body: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes>> {
+        let node = self.node.upgrade();
+        Box::pin(async move {
+            let node = node.ok_or_else(|| Code::Unavailable.because("this server has stopped"))?;
+            node.unless_stopped(node.links.ask_store(to, lane, body)).await
+        })
+    }
+
+    fn post(&self, to: ServerId, body: Bytes, runtime: &Handle, then: peers::OnReply) {
+        match self.node.upgrade().filter(|node| to != node.me.id && !node.stop.is_cancelled()) {
+            Some(node) => node.links.post_to_store(to, body, then),
+            None => peers::post_in_a_task(self, to, body, runtime, then),
+        }
+    }
+
+    /// A firewall can refuse connections too, so for a member that proves nothing.
+    fn runs_no_store(&self, peer: ServerId, failure: &Error) -> bool {
+        *failure == Applier::no_store()
+            || (*failure == Links::refused_by(peer) && !self.is_a_member(peer))
+    }
+
+    /// The leader is asked each time, so this server's own deafness never passes for the peer's
+    /// silence. Nor does one broken link, since a heartbeat then goes by way of another server.
+    fn is_away(
+        &self,
+        peer: ServerId,
+        failure: &Error,
+        lease: Duration,
+    ) -> BoxFuture<'static, bool> {
+        let has_stopped = *failure == Links::refused_by(peer);
+        let limit = if has_stopped { STOPPED_SILENCE } else { lease.saturating_add(NEWS_DELAY) };
+        let (node, has_left) = (self.node.upgrade(), !self.is_a_member(peer));
+        Box::pin(async move {
+            let Some(node) = node.filter(|node| node.in_touch()) else { return false };
+            let silent_ms = node.unless_stopped(ask_leader(&node, ToLeader::Silence(peer)));
+            has_left || silent_ms.await.is_ok_and(|ms| Duration::from_millis(ms) > limit)
+        })
+    }
+}

@@ -1,0 +1,191 @@
+//! The types that Raft is built over, and what a log entry holds.
+
+use crate::schema::revoked::Revocations;
+use bytes::Bytes;
+use forkwood_store::{Candidate, Command, Store};
+use forkwood_trees::{AttemptId, BlockNumber, ServerId};
+use openraft::{BasicNode, EntryPayload, alias};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+openraft::declare_raft_types!(
+    pub Types: D = Submission, R = (), NodeId = ServerId, Node = BasicNode
+);
+
+pub type Entry = alias::EntryOf<Types>;
+/// A term and a server. These are totally ordered, and each leads at most once.
+pub type Leadership = alias::LeaderIdOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+/// The voters (two sets of them during a change), and the entry that named them.
+pub type Voters = alias::StoredMembershipOf<Types>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Submission {
+    /// The server that waits for the verdict, and holds the fork if this is a commit.
+    pub origin: ServerId,
+    /// Random, so that the origin knows its entry again.
+    pub nonce: u128,
+    pub action: Action,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Action {
+    Chain(Command),
+    AddFollower {
+        id: ServerId,
+        address: String,
+    },
+    /// Only in logs that version 0.1.0 wrote.
+    RemoveFollower {
+        id: ServerId,
+    },
+    ChangeMembers {
+        attempt: AttemptId,
+        change: MemberChange,
+    },
+    /// A member says whether it keeps an archive.
+    SetArchive {
+        id: ServerId,
+        is_archive: bool,
+    },
+    /// It has no effect if the admin who asked is revoked by then, so two cannot revoke each other.
+    Revoke {
+        names: Revocations,
+        by: Option<String>,
+    },
+    /// Changes the map of the holders. An operator's entry has an attempt, and a plan has none.
+    Control {
+        attempt: Option<AttemptId>,
+        entry: forkwood_control::Entry,
+    },
+    /// An archive says how far back it reaches.
+    ArchivedFrom {
+        id: ServerId,
+        first: BlockNumber,
+    },
+}
+
+/// Adds a voter, removes a server of any kind, or both at once.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MemberChange {
+    /// With its address.
+    pub add: Option<(ServerId, String)>,
+    pub remove: Option<ServerId>,
+}
+
+impl MemberChange {
+    pub fn servers(&self) -> impl Iterator<Item = ServerId> {
+        self.add.iter().map(|(id, _)| *id).chain(self.remove)
+    }
+}
+
+impl Action {
+    pub fn attempt(&self) -> Option<AttemptId> {
+        match self {
+            Self::Chain(command) => command.attempt(),
+            Self::ChangeMembers { attempt, .. } => Some(*attempt),
+            Self::Control { attempt, .. } => *attempt,
+            Self::AddFollower { .. }
+            | Self::RemoveFollower { .. }
+            | Self::SetArchive { .. }
+            | Self::ArchivedFrom { .. }
+            | Self::Revoke { .. } => None,
+        }
+    }
+
+    pub fn candidate(&self) -> Option<&Candidate> {
+        match self {
+            Self::Chain(command) => command.candidate(),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Submission {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:x} from server {}", self.nonce, self.origin)
+    }
+}
+
+/// Leaves out the steps, which run to megabytes.
+impl fmt::Debug for Submission {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// `None` for the entries that Raft writes for itself.
+pub fn submission(entry: &Entry) -> Option<&Submission> {
+    match &entry.payload {
+        EntryPayload::Normal(submission) => Some(submission),
+        _ => None,
+    }
+}
+
+/// Whether it is an operator's change under an attempt that has a verdict in `store` already.
+pub async fn is_repeat(entry: &Entry, store: &Store) -> forkwood_trees::Result<bool> {
+    match submission(entry).map(|submission| &submission.action) {
+        Some(
+            Action::ChangeMembers { attempt, .. } | Action::Control { attempt: Some(attempt), .. },
+        ) => Ok(store.verdict(*attempt).await?.is_some()),
+        _ => Ok(false),
+    }
+}
+
+/// Empties the steps of a commit. One that is refused has the same effect without them.
+pub fn drop_steps(entry: &mut Entry) {
+    if let Some(candidate) = candidate_mut(entry) {
+        candidate.steps = Bytes::new();
+    }
+}
+
+pub fn candidate_mut(entry: &mut Entry) -> Option<&mut Candidate> {
+    match &mut entry.payload {
+        EntryPayload::Normal(Submission { action: Action::Chain(it), .. }) => it.candidate_mut(),
+        _ => None,
+    }
+}
+
+pub fn voters(entry: &Entry) -> Option<Voters> {
+    match &entry.payload {
+        EntryPayload::Membership(named) => Some(Voters::new(Some(entry.log_id), named.clone())),
+        _ => None,
+    }
+}
+
+/// Whether those that `count` are a majority of each set of the voters.
+pub fn are_majority(voters: &Voters, counts: impl Fn(&ServerId) -> bool) -> bool {
+    let sets = voters.get_joint_config();
+    sets.iter().all(|set| set.iter().filter(|id| counts(id)).count() > set.len() / 2)
+}
+
+/// Moves Raft's own account of what is applied past `entry`.
+pub fn advance(applied: &mut alias::SnapshotMetaOf<Types>, entry: &Entry) {
+    applied.last_log_id = Some(entry.log_id);
+    if let Some(voters) = voters(entry) {
+        applied.last_membership = voters;
+    }
+}
+
+/// Roughly what an entry takes. Small ones count for more, which bounds their number too.
+pub fn weight_bytes(entry: &Entry) -> u64 {
+    weight_with(submission(entry).and_then(|submission| submission.action.candidate()))
+}
+
+/// [`weight_bytes`] of an entry that has this block, or none.
+pub fn weight_with(candidate: Option<&Candidate>) -> u64 {
+    2048 + candidate.map_or(0, |candidate| candidate.steps.len() + candidate.metadata.len()) as u64
+}
+
+/// Collects entries until they fill one message. Takes at least one, however large.
+pub fn one_message<T>(items: impl Iterator<Item = T>, weigh: impl Fn(&T) -> u64) -> Vec<T> {
+    const MESSAGE_BYTES: u64 = 4 << 20;
+    let mut bytes = 0;
+    let fits = |item: &T| {
+        let first = bytes == 0;
+        bytes += weigh(item);
+        first || bytes <= MESSAGE_BYTES
+    };
+    items.take_while(fits).collect()
+}

@@ -1,0 +1,12 @@
+//! What a replica is configured with, logs, stamps and reports, as plain data and pure rules.
+
+pub mod codec;
+pub mod config;
+pub mod consensus;
+pub mod goal;
+pub mod load_reports;
+pub mod position;
+pub mod registry;
+pub mod revoked;
+pub mod status;
+pub mod voter_sets;

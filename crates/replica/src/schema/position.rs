@@ -1,0 +1,316 @@
+//! How far a store has got in the log, and who is in the cluster at that point.
+
+use crate::{
+    Member, ReplicaConfig, Role,
+    schema::{
+        codec,
+        consensus::{self, Action, Entry, Leadership, LogId, Voters},
+        goal::Goal,
+        registry::Registry,
+        voter_sets::VoterSets,
+    },
+};
+use forkwood_control::{Limit, Map};
+use forkwood_store::{Command, Setting, Store};
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
+use openraft::{BasicNode, LogIdOptionExt};
+use serde::{Deserialize, Serialize};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// How far the log has been applied. It is saved as the store's stamp, so it is never ahead of the
+/// data or behind it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Position {
+    /// `None` while the server has no state.
+    pub last: Option<LogId>,
+    pub cluster: String,
+    /// A digest of the state that the cluster was founded on. Empty without a state.
+    pub founding: Vec<u8>,
+    /// Only keeps its place in a stamp. Versions up to 0.3.0 listed where the numbers leapt.
+    leaps: Vec<LogId>,
+    pub voters: Voters,
+    pub followers: BTreeMap<ServerId, String>,
+    /// Follows the rest in a stamp, and is left out while empty, as it is in those of format 1.
+    #[serde(skip)]
+    changes: Changes,
+    /// The members that keep an archive. Follows `changes` in a stamp, and is left out while empty.
+    #[serde(skip)]
+    pub archives: BTreeSet<ServerId>,
+    /// Follows `archives` in a stamp, and is left out while empty.
+    #[serde(skip)]
+    pub registry: Registry,
+    /// Ends a stamp, once an entry has changed it. Its floor comes first, so that a rise does not
+    /// save the holdings again.
+    #[serde(skip)]
+    pub map: Arc<Map>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Changes {
+    /// `None` once `voters` meet it.
+    goal: Option<Goal>,
+    /// Where removed voters were. Configs go on naming these addresses.
+    former: BTreeSet<(ServerId, String)>,
+}
+
+impl Position {
+    /// Where every founder starts: past one entry that names the voters.
+    pub fn founding(config: &ReplicaConfig, store: &Store) -> Result<Self> {
+        let voters: BTreeMap<_, _> = config
+            .members
+            .iter()
+            .filter(|member| member.role == Role::Voter)
+            .map(|member| (member.id, BasicNode::new(&member.address)))
+            .collect();
+        let chain = store.chain();
+        let state = (store.genesis().to_toml(), chain.tip, chain.finalized, chain.next_number);
+        let agreed = (state, chain.history_blocks, voters.keys().collect::<Vec<_>>());
+        let mut agreed = codec::encode(&agreed);
+        let sizes = Vec::from_iter(chain.oldest.trees.iter().map(|tree| tree.size));
+        let map = config.first_holders.map(store.genesis(), chain.oldest.number, &sizes)?;
+        if map != Map::default() {
+            agreed.extend(codec::encode(&map));
+        }
+        let last = Some(LogId::new(Leadership { term: 0, node_id: ServerId(0) }, 0));
+        Ok(Self {
+            last,
+            cluster: config.cluster.clone(),
+            founding: blake3::hash(&agreed).as_bytes()[..16].to_vec(),
+            leaps: Vec::new(),
+            voters: Voters::new(last, voters.into()),
+            followers: BTreeMap::new(),
+            changes: Changes::default(),
+            archives: BTreeSet::new(),
+            registry: Registry::default(),
+            map: map.into(),
+        })
+    }
+
+    /// Reads a store's stamp, and refuses a store that is not of this cluster.
+    pub fn of(store: &Store, config: &ReplicaConfig) -> Result<Self> {
+        Self::of_stamp(&store.stamp(), config)
+    }
+
+    /// [`Position::of`] the store with this stamp.
+    pub fn of_stamp(stamp: &[u8], config: &ReplicaConfig) -> Result<Self> {
+        let dir = config.data_dir.display();
+        if stamp.is_empty() {
+            let message = format!("{dir} holds a store that was never part of a cluster");
+            return Err(Code::InvalidArgument.because(message));
+        }
+        let position = Self::from_stamp(stamp)?;
+        if position.cluster != config.cluster {
+            let (found, wanted) = (&position.cluster, &config.cluster);
+            let message = format!("{dir} belongs to the cluster `{found}`, not to `{wanted}`");
+            return Err(Code::InvalidArgument.because(message));
+        }
+        Ok(position)
+    }
+
+    /// The number of entries applied, which is also the index of the next one.
+    pub fn applied(&self) -> u64 {
+        self.last.next_index()
+    }
+
+    pub fn stamp(&self) -> Vec<u8> {
+        let Self { changes, archives, registry, map, .. } = self;
+        if **map != Map::default() {
+            codec::encode(&(self, changes, archives, registry.to_json(), map))
+        } else if *registry != Registry::default() {
+            codec::encode(&(self, changes, archives, registry.to_json()))
+        } else if !archives.is_empty() {
+            codec::encode(&(self, changes, archives))
+        } else if *changes != Changes::default() {
+            codec::encode(&(self, changes))
+        } else {
+            codec::encode(self)
+        }
+    }
+
+    pub fn from_stamp(mut stamp: &[u8]) -> Result<Self> {
+        const WHAT: &str = "the store's stamp";
+        let mut position: Self = codec::take(WHAT, &mut stamp)?;
+        if !stamp.is_empty() {
+            position.changes = codec::take(WHAT, &mut stamp)?;
+        }
+        if !stamp.is_empty() {
+            position.archives = codec::take(WHAT, &mut stamp)?;
+        }
+        if !stamp.is_empty() {
+            position.registry = Registry::from_json(&codec::take::<String>(WHAT, &mut stamp)?)?;
+        }
+        if !stamp.is_empty() {
+            position.map = codec::take(WHAT, &mut stamp)?;
+        }
+        Ok(position)
+    }
+
+    /// How much applied log a voter keeps, if its config says `configured`.
+    pub fn log_keep_bytes(&self, configured: u64) -> u64 {
+        self.registry.limits.get(&Limit::LogKeepBytes).copied().unwrap_or(configured)
+    }
+
+    pub fn goal(&self) -> Goal {
+        self.changes.goal.clone().unwrap_or_else(|| Goal::of(&self.voters))
+    }
+
+    /// Every set of voters that the cluster has had, or has been asked to have.
+    pub fn voter_sets(&self) -> VoterSets {
+        let kept = &self.registry.voter_sets;
+        let earlier = match kept.is_empty() && self.membership() > 0 {
+            true => VoterSets::possible_before(&self.voters.voter_ids().collect()),
+            false => kept.clone(),
+        };
+        earlier.with(self.voters.get_joint_config().clone()).with([self.goal().voter_ids()])
+    }
+
+    /// The index of the entry that named the voters. It is 0 for the founders.
+    pub fn membership(&self) -> u64 {
+        self.voters.log_id().index().unwrap_or(0)
+    }
+
+    /// The position after `entry`, and what the entry asks of the store. `is_repeat` says that it
+    /// changes the members under an attempt that has a verdict already.
+    pub fn after<'a>(&self, entry: &'a Entry, is_repeat: bool) -> (Self, Cow<'a, Command>) {
+        let mut next = Self { last: Some(entry.log_id), ..self.clone() };
+        if let Some(voters) = consensus::voters(entry) {
+            next.set_voters(voters);
+        }
+        let command = match consensus::submission(entry).map(|submission| &submission.action) {
+            Some(Action::Chain(command)) => Cow::Borrowed(command),
+            Some(Action::AddFollower { id, address }) => {
+                next.followers.insert(*id, address.clone());
+                Cow::Owned(Command::Nothing)
+            }
+            Some(Action::RemoveFollower { id }) => {
+                next.followers.remove(id);
+                Cow::Owned(Command::Nothing)
+            }
+            Some(&Action::SetArchive { id, is_archive }) => {
+                next.archives.remove(&id);
+                next.archives.extend(is_archive.then_some(id));
+                Cow::Owned(Command::Nothing)
+            }
+            Some(&Action::ArchivedFrom { id, first }) => {
+                let oldest = next.registry.archived_from.entry(id).or_insert(first);
+                *oldest = first.min(*oldest);
+                Cow::Owned(Command::Nothing)
+            }
+            Some(Action::Revoke { names, by }) => {
+                if by.as_ref().is_none_or(|by| self.registry.revoked.check(by).is_ok()) {
+                    next.registry.revoked.add(names);
+                }
+                Cow::Owned(Command::Nothing)
+            }
+            // The applier changes the map, since that needs the window.
+            Some(&Action::Control { attempt, ref entry }) => {
+                if let (forkwood_control::Entry::Set(settings), false) = (entry, is_repeat) {
+                    forkwood_control::Setting::apply_to_limits(settings, &mut next.registry.limits);
+                }
+                Cow::Owned(match attempt {
+                    Some(attempt) => Command::Administer { attempt, setting: Setting::Members },
+                    None => Command::Nothing,
+                })
+            }
+            Some(&Action::ChangeMembers { attempt, ref change }) => {
+                Cow::Owned(match self.goal().after(change).filter(|_| !is_repeat) {
+                    Some(goal) => {
+                        next.changes.goal = Some(goal);
+                        next.followers.retain(|id, _| Some(*id) != change.remove);
+                        Command::Administer { attempt, setting: Setting::Members }
+                    }
+                    None => Command::Fence { attempt },
+                })
+            }
+            None => Cow::Owned(match self.numbers_skipped_by(entry.log_id) {
+                0 => Command::Nothing,
+                count => Command::SkipNumbers { count },
+            }),
+        };
+        next.changes.goal.take_if(|goal| goal.next_step(&next.voters).is_none());
+        if next.voters != self.voters || next.changes.goal != self.changes.goal {
+            next.registry.voter_sets = self.voter_sets();
+        }
+        // A follower that is being made a voter is listed once.
+        next.followers.retain(|id, _| next.voters.get_node(id).is_none());
+        next.archives
+            .retain(|id| next.followers.contains_key(id) || next.voters.get_node(id).is_some());
+        next.registry.archived_from.retain(|id, _| next.archives.contains(id));
+        (next, command)
+    }
+
+    /// A log of version 0.3.0 or earlier may leap by billions of terms, where an operator let the
+    /// voters drop blocks. The block numbers leap with it, and no election gets that far.
+    pub fn numbers_skipped_by(&self, next: LogId) -> u64 {
+        let billions = |entry: LogId| entry.leader_id.term / 1_000_000_000;
+        billions(next).saturating_sub(self.last.map_or(0, billions)) * BlockNumber::LEAP
+    }
+
+    fn set_voters(&mut self, voters: Voters) {
+        let former = &mut self.changes.former;
+        former.extend(self.voters.nodes().map(|(id, node)| (*id, node.addr.clone())));
+        former.retain(|(id, at)| voters.get_node(id).is_none_or(|node| node.addr != *at));
+        self.voters = voters;
+    }
+
+    /// Those that have not come back, whether as voters, to catch up or as followers.
+    pub fn removed_voters(&self) -> impl Iterator<Item = ServerId> {
+        let former = self.changes.former.iter().map(|(id, _)| *id);
+        former.filter(|id| self.voters.get_node(id).is_none() && !self.followers.contains_key(id))
+    }
+
+    /// A config overrides the log, unless it only names the place of a voter since removed.
+    pub fn address_of(&self, id: ServerId, config: &ReplicaConfig) -> Option<String> {
+        let is_former = |at: &&String| self.changes.former.contains(&(id, (*at).clone()));
+        (config.address_of(id).filter(|at| !is_former(at)))
+            .or_else(|| self.voters.get_node(&id).map(|node| &node.addr))
+            .or_else(|| self.followers.get(&id))
+            .or_else(|| self.map.holders.get(&id).map(|holder| &holder.site.address))
+            .cloned()
+    }
+
+    /// The voters, then the followers, each by id.
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        let member = |id: &ServerId, address: &String, role| Member {
+            id: *id,
+            address: address.clone(),
+            role,
+        };
+        let voters = self.voters.nodes().filter(|(id, _)| self.is_voter(**id));
+        voters
+            .map(move |(id, node)| member(id, &node.addr, Role::Voter))
+            .chain(self.followers.iter().map(move |(id, at)| member(id, at, Role::Follower)))
+    }
+
+    /// The members that obey the map's floor.
+    pub fn fork_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.members().map(|member| member.id).filter(|id| !self.archives.contains(id))
+    }
+
+    /// Whether `id` is a holder, and no fork server.
+    pub fn only_holds(&self, id: ServerId) -> bool {
+        self.map.holders.contains_key(&id)
+            && self.voters.get_node(&id).is_none()
+            && !self.followers.contains_key(&id)
+    }
+
+    /// Whether `id` is a member, and no command has asked for its removal.
+    pub fn keeps(&self, id: ServerId) -> bool {
+        self.followers.contains_key(&id)
+            || (self.is_voter(id) && self.goal().voter_ids().contains(&id))
+    }
+
+    /// Whether `id` has become a member, or a voter that is to catch up, since `before`.
+    pub fn admits(&self, id: ServerId, before: &Self) -> bool {
+        let place = |at: &Self| (at.keeps(id), at.voters.get_node(&id).is_some());
+        !before.keeps(id) && place(self) > place(before)
+    }
+
+    pub fn is_voter(&self, id: ServerId) -> bool {
+        self.voters.voter_ids().any(|voter| voter == id)
+    }
+}

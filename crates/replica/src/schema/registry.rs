@@ -1,0 +1,46 @@
+//! What the log has decided about the cluster, beyond who its members are.
+
+use crate::schema::{revoked::Revocations, voter_sets::VoterSets};
+use forkwood_control::LimitValues;
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// It ends a stamp as JSON, so a new field needs no migration: older stamps give it its default.
+/// A stamp is saved again from its start to its last changed byte, so fields should change seldom.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Registry {
+    /// Up to the last change of members. `Position::voter_sets` adds the present ones.
+    pub voter_sets: VoterSets,
+    pub revoked: Revocations,
+    /// The oldest block that each archive has ever had.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub archived_from: BTreeMap<ServerId, BlockNumber>,
+    /// The blocks that a restore has given other numbers than the log knows them by.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub renumbered: Option<Renumbered>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub limits: LimitValues,
+}
+
+/// Blocks that the old cluster may or may not have acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renumbered {
+    /// The number that the first has there, if it has one.
+    pub first: BlockNumber,
+    /// What is added to the number of each.
+    pub leap: u64,
+}
+
+impl Registry {
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("it is plain data")
+    }
+
+    pub fn from_json(text: &str) -> Result<Self> {
+        serde_json::from_str(text).map_err(|error| {
+            Code::Corrupt.because(format!("the store's stamp cannot be decoded: {error}"))
+        })
+    }
+}

@@ -1,0 +1,10 @@
+//! What the tasks of one replica share in memory. [`node::Node`] holds all the rest.
+
+pub mod node;
+pub mod oversight;
+pub mod read_index;
+pub mod room;
+pub mod roster;
+pub mod round_trips;
+pub mod strangers;
+pub mod unsettled;

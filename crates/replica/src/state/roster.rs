@@ -1,0 +1,147 @@
+//! The members as a peer knows them, for a server whose own log has stopped.
+//!
+//! The leader sends a removed voter no more entries, so that voter's position lists it for ever.
+
+use crate::{
+    Member, ReplicaConfig, Role,
+    peer::Links,
+    schema::{codec, position::Position, revoked::Revocations},
+};
+use forkwood_control::LimitValues;
+use forkwood_trees::ServerId;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, sync::Arc};
+
+/// The voters, then the followers, after `applied` entries.
+#[derive(Serialize, Deserialize)]
+pub struct Roster {
+    applied: u64,
+    membership: u64,
+    members: Vec<Member>,
+    archives: BTreeSet<ServerId>,
+    pub revoked: Revocations,
+    limits: LimitValues,
+    /// Whether holders have taken the base over.
+    is_spread: bool,
+}
+
+impl Roster {
+    pub fn of(position: &Position, config: &ReplicaConfig) -> Self {
+        let readdress = |member: Member| match position.address_of(member.id, config) {
+            Some(address) => Member { address, ..member },
+            None => member,
+        };
+        Self {
+            applied: position.applied(),
+            membership: position.membership(),
+            members: position.members().map(readdress).collect(),
+            archives: position.archives.clone(),
+            revoked: position.registry.revoked.clone(),
+            limits: position.registry.limits.clone(),
+            is_spread: position.map.is_spread(),
+        }
+    }
+
+    /// Whether its voters are earlier than those of `position`, and lack `id`.
+    pub fn is_from_before_voter(&self, id: ServerId, position: &Position) -> bool {
+        self.membership < position.membership()
+            && !self.members.iter().any(|it| it.id == id && it.role == Role::Voter)
+    }
+
+    /// Of what a holder uses, which most entries leave as it is.
+    pub fn digest(&self) -> [u8; 32] {
+        blake3::hash(&codec::encode(&(&self.members, &self.archives, &self.revoked, &self.limits)))
+            .into()
+    }
+}
+
+/// The newest roster that a peer has sent.
+#[derive(Default)]
+pub struct HeardRoster(Mutex<Option<Arc<Roster>>>);
+
+impl HeardRoster {
+    /// `links` learns the addresses, since a server without a state knows no follower's.
+    pub fn note(&self, roster: Roster, links: &Links) {
+        let mut known = self.0.lock();
+        if known.as_ref().is_none_or(|known| known.applied <= roster.applied) {
+            roster.members.iter().for_each(|it| links.learn_address(it.id, &it.address));
+            *known = Some(Arc::new(roster));
+        }
+    }
+
+    pub fn limits(&self) -> Option<LimitValues> {
+        self.0.lock().as_ref().map(|roster| roster.limits.clone())
+    }
+
+    pub fn digest(&self) -> Option<[u8; 32]> {
+        self.0.lock().as_ref().map(|roster| roster.digest())
+    }
+
+    /// By this roster or by `position`, whichever is newer. With neither, by the config.
+    pub fn members(&self, position: &Position, config: &ReplicaConfig) -> Vec<Member> {
+        match self.newer_than(position) {
+            Some(roster) => roster.members.clone(),
+            None if position.last.is_none() => config.members.clone(),
+            None => Roster::of(position, config).members,
+        }
+    }
+
+    /// [`Self::members`], and those of a store that has just been discarded. That store runs until
+    /// it is synced, and must not take its peers to have left.
+    pub fn members_for_store(&self, position: &Position, config: &ReplicaConfig) -> Vec<Member> {
+        let discarded = position.members().filter(|_| position.last.is_none());
+        self.members(position, config).into_iter().chain(discarded).unique_by(|it| it.id).collect()
+    }
+
+    /// That of [`Self::members`].
+    pub fn membership(&self, position: &Position) -> u64 {
+        self.newer_than(position).map_or(position.membership(), |roster| roster.membership)
+    }
+
+    /// As of [`Self::members`].
+    pub fn is_spread(&self, position: &Position) -> bool {
+        self.newer_than(position).map_or(position.map.is_spread(), |roster| roster.is_spread)
+    }
+
+    /// Those of [`Self::members`] that keep an archive.
+    pub fn archives(&self, position: &Position) -> BTreeSet<ServerId> {
+        self.newer_than(position).as_ref().map_or(&position.archives, |it| &it.archives).clone()
+    }
+
+    /// Whether [`Self::members`] leaves out `id`. A config always lists its own server.
+    pub fn leaves_out(&self, id: ServerId, position: &Position) -> bool {
+        match self.newer_than(position) {
+            Some(roster) => roster.members.iter().all(|member| member.id != id),
+            None if position.last.is_none() => false,
+            None => !position.is_voter(id) && !position.followers.contains_key(&id),
+        }
+    }
+
+    /// The members by a peer's roster, if that is newer than `position`.
+    pub fn ids_ahead_of(&self, position: &Position) -> Vec<ServerId> {
+        let roster = self.newer_than(position);
+        roster.iter().flat_map(|roster| &roster.members).map(|member| member.id).collect()
+    }
+
+    /// The voters among [`Self::ids_ahead_of`].
+    pub fn voters_ahead_of(&self, position: &Position) -> Vec<ServerId> {
+        let roster = self.newer_than(position);
+        let members = roster.iter().flat_map(|roster| &roster.members);
+        members.filter(|member| member.role == Role::Voter).map(|member| member.id).collect()
+    }
+
+    fn newer_than(&self, position: &Position) -> Option<Arc<Roster>> {
+        self.0.lock().clone().filter(|roster| roster.applied > position.applied())
+    }
+}
+
+#[test]
+fn a_store_that_is_closing_still_has_the_followers_for_members() {
+    let config = ReplicaConfig::new("test".into(), ServerId(1), "unused".into(), Vec::new());
+    let mut discarded = Position::default();
+    discarded.followers.insert(ServerId(7), "holder:7400".into());
+    let members = HeardRoster::default().members_for_store(&discarded, &config);
+    assert_eq!(Vec::from_iter(members.iter().map(|member| member.id)), [ServerId(7)]);
+}

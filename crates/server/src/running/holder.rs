@@ -1,0 +1,144 @@
+//! A server that only holds extents. It speaks to its peers, and to no client.
+
+use crate::{
+    ServerConfig,
+    gauges::memory::Memory,
+    monitor::{self, HolderMonitor},
+    running::listener::{Entrance, Failure, Listener, PEER_STREAM_WINDOW_BYTES, until_void},
+    settings::credentials::Access,
+    state::{limiting::Limiter, status, tasks::Tasks},
+    transport::{
+        gate::{Gate, Pass},
+        lobby::HANDSHAKE_TIMEOUT,
+    },
+};
+use forkwood_proto::{
+    proto::ServerStatus,
+    wire::{self, Counted, Socket, Traffic},
+};
+use forkwood_replica::{HolderServer, PeerService, RPC_MARK, ReplicaConfig, StatusSource};
+use forkwood_trees::Result;
+use hyper::server::conn::http2;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    net::TcpStream,
+    runtime::Handle,
+    time::timeout,
+};
+
+/// A peer that has lost power never closes its connections.
+const PING_PERIOD: Duration = Duration::from_secs(60);
+
+struct PeersOnly {
+    service: PeerService,
+    tasks: Tasks,
+    traffic: Arc<Traffic>,
+}
+
+pub(crate) async fn serve(
+    config: &ServerConfig,
+    mut replica_config: ReplicaConfig,
+    limiter: Arc<Limiter>,
+    gate: Option<Arc<Gate>>,
+    monitor: monitor::Listener,
+) -> Result<()> {
+    // It pulls its slices and extents, so most of what it receives comes by what it dials.
+    let traffic = replica_config.dialled_traffic.clone();
+    if let Some(own) = &mut replica_config.holder {
+        own.process =
+            status_source(config.clone(), limiter, traffic.clone(), gate.clone(), monitor.address);
+    }
+    let (tasks, _owner) = Tasks::new();
+    let holder = tokio::select! {
+        biased;
+        started = HolderServer::start(replica_config) => Arc::new(started?),
+        never = monitor.run_while_starting(&tasks) => match never {},
+    };
+    // Until now it refused connections, so that readers turned to another copy at once.
+    let listener = Listener::bind(config, gate).await?;
+    let pages = HolderMonitor { config: config.clone(), holder: holder.clone() };
+    let monitoring = monitor.run(Arc::new(pages), tasks.clone());
+    let entrance = PeersOnly { service: holder.peer_service(), tasks, traffic };
+    tracing::info!(id = config.id.0, address = config.member()?.address, "holding");
+    tokio::select! {
+        failure = holder.stopped() => Err(failure),
+        () = listener.run(Arc::new(entrance)) => Ok(()),
+        () = monitoring => Ok(()),
+    }
+}
+
+fn status_source(
+    config: ServerConfig,
+    limiter: Arc<Limiter>,
+    traffic: Arc<Traffic>,
+    gate: Option<Arc<Gate>>,
+    monitor: SocketAddr,
+) -> StatusSource {
+    let memory = Memory::new(config.memory_bytes(), config.release_memory);
+    let (started, cores) = (Instant::now(), Handle::current().metrics().num_workers() as u32);
+    StatusSource(Arc::new(move || {
+        memory.measure();
+        ServerStatus {
+            cores,
+            revoked: gate.iter().flat_map(|gate| gate.revoked()).collect(),
+            ..status::of_process(&config, &limiter, &memory, &traffic, started, monitor)
+        }
+    }))
+}
+
+impl Entrance for PeersOnly {
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn_on(&Handle::current(), task);
+    }
+
+    async fn admit(self: Arc<Self>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> Result<(), Failure> {
+        let tcp = Counted::new(tcp, self.traffic.clone())?;
+        let (pass, socket): (Option<Pass>, Box<dyn Socket>) = match tls {
+            Some(tls) => {
+                let (identity, pass, socket) = tls.admit(tcp).await?;
+                identity.require(Access::Peer)?;
+                (Some(pass), Box::new(socket))
+            }
+            None => (None, Box::new(tcp)),
+        };
+        let serving = serve_peer(self.service.clone(), socket);
+        self.spawn(async move {
+            let ended = tokio::select! {
+                biased;
+                void = until_void(pass) => Err(void),
+                ended = serving => ended,
+            };
+            if let Err(error) = ended {
+                tracing::debug!("connection ended: {error}");
+            }
+        });
+        Ok(())
+    }
+}
+
+async fn serve_peer(service: PeerService, socket: Box<dyn Socket>) -> Result<(), Failure> {
+    let mut socket = BufReader::with_capacity(1, socket);
+    if timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await?? == [RPC_MARK] {
+        return Ok(service.serve_rpc(socket).await?);
+    }
+    let routes = TowerToHyperService::new(service.routes().prepare());
+    let connection = http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(PING_PERIOD)
+        .keep_alive_timeout(PING_PERIOD)
+        .initial_stream_window_size(PEER_STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(wire::CONNECTION_WINDOW_BYTES)
+        .max_concurrent_streams(wire::MAX_STREAMS)
+        .max_pending_accept_reset_streams(wire::MAX_STREAMS as usize)
+        .serve_connection(TokioIo::new(socket), routes);
+    Ok(connection.await?)
+}

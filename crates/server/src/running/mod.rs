@@ -1,0 +1,8 @@
+//! A server's life: starting, listening, its chores, and stopping.
+
+pub mod holder;
+pub mod listener;
+pub mod load_reports;
+pub mod reclaiming;
+pub mod serve;
+pub mod upkeep;

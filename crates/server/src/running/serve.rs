@@ -1,0 +1,154 @@
+//! A server's life: founding its data, starting, and stopping without cutting a slot short.
+
+use crate::{
+    ServerConfig,
+    api::calls::Router,
+    monitor,
+    running::{holder, listener::Listener, upkeep},
+    settings::authority,
+    state::{
+        forks::LiveFork,
+        limiting::Limiter,
+        node::Node,
+        tasks::{ControlThreads, Tasks},
+    },
+    transport::gate::Gate,
+};
+use forkwood_control::FirstHolders;
+use forkwood_proto::TlsFiles;
+use forkwood_replica::{Replica, ReplicaConfig, Role};
+use forkwood_store::{Options, Store};
+use forkwood_trees::{Code, Genesis, HashKernel, Result};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// Creates the data of one of a new cluster's servers. Without this, a server only ever joins.
+pub fn found(
+    config: &ServerConfig,
+    genesis: &Genesis,
+    history_blocks: u64,
+    progress: &(dyn Fn(u64) + Sync),
+) -> Result<()> {
+    forkwood_replica::found(&of_founder(config)?, genesis, history_blocks, progress)
+}
+
+/// [`found`] with a store of the caller's making, as in [`forkwood_replica::found_with`].
+pub fn found_with(
+    config: &ServerConfig,
+    first_holders: FirstHolders,
+    create: impl FnOnce(&Options) -> Result<()>,
+    check: impl FnOnce(&Store) -> Result<()>,
+) -> Result<()> {
+    let config = ReplicaConfig { first_holders, ..of_founder(config)? };
+    forkwood_replica::found_with(&config, create, check)
+}
+
+fn of_founder(config: &ServerConfig) -> Result<ReplicaConfig> {
+    let is_own = |tls: &TlsFiles| authority::was_made_for(&config.cluster, &tls.ca);
+    Ok(ReplicaConfig {
+        has_new_authority: config.tls.as_ref().is_some_and(is_own),
+        ..checked(config)?
+    })
+}
+
+fn checked(config: &ServerConfig) -> Result<ReplicaConfig> {
+    config.validate()?;
+    config.check_may_record()?;
+    check_hash_kernel()?;
+    config.replica_config()
+}
+
+/// Runs a server until `shutdown` is ready, or until its replica can go on no longer.
+pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
+    let mut replica_config = checked(&config)?;
+    let revocations = replica_config.revocations.clone();
+    let gate_for = |protocol| Gate::new(&config, protocol, revocations.subscribe());
+    let gate = gate_for("h2")?;
+    let limiter = Limiter::of(&config, &mut replica_config)?;
+    if config.mirror.is_some() {
+        // The cluster's revocations and limits are not for the clients of this server's owner.
+        (replica_config.revocations, replica_config.take_limits) = Default::default();
+    } else {
+        replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
+    }
+    let bind_monitor = async || monitor::Listener::bind(&config, gate_for("http/1.1")?).await;
+    if config.member()?.role == Role::Holder {
+        let monitor = bind_monitor().await?;
+        return tokio::select! {
+            ended = holder::serve(&config, replica_config, limiter, gate, monitor) => ended,
+            () = shutdown => Ok(()),
+        };
+    }
+    let listener = Listener::bind(&config, gate.clone()).await?;
+    let monitor = bind_monitor().await?;
+    replica_config.store.admit_copy = Some(limiter.admission.clone().admit_copy());
+    let mut shutdown = std::pin::pin!(shutdown);
+    let (tasks, owner) = Tasks::new();
+    // Opening may upgrade the store or build its indexes, and can be cut short at any point.
+    let replica = tokio::select! {
+        biased;
+        started = Replica::start(replica_config) => started?,
+        () = &mut shutdown => return Ok(()),
+        never = monitor.run_while_starting(&tasks) => match never {},
+    };
+    let control = ControlThreads::start()?;
+    let probe = crate::gauges::probe::Probe::start(&config.data_dir)?;
+    let node = Node::new(
+        config,
+        replica,
+        limiter,
+        gate,
+        tasks.clone(),
+        control.handle().clone(),
+        monitor.address,
+    );
+    crate::running::load_reports::report_load(&node);
+    node.share_status();
+    let (router, health) = Router::new(node.clone());
+    health.set_service_status("", tonic_health::ServingStatus::NotServing).await;
+    node.spawn(upkeep::run(node.clone(), health));
+    node.spawn(crate::running::reclaiming::run(node.clone()));
+    node.spawn(crate::running::load_reports::run(node.clone(), probe));
+    node.spawn(crate::state::catching_up::run(node.clone()));
+    node.spawn(listener.run(router));
+    node.spawn_on(&node.control, monitor.run(monitor::Monitor::start(node.clone()), tasks));
+    let (id, address) = (node.config.id, &node.config.member()?.address);
+    tracing::info!(id = id.0, address, monitor = %node.monitor_address, "listening");
+
+    let result = tokio::select! {
+        failure = node.replica.stopped() => Err(failure),
+        () = shutdown => {
+            let_busy_forks_finish(&node).await;
+            Ok(())
+        }
+    };
+    // Peers must still be heard while the leadership is handed over.
+    node.replica.shutdown().await;
+    owner.end().await;
+    result
+}
+
+/// A server that hashed wrongly would take its own sound files for damaged, and replace them.
+fn check_hash_kernel() -> Result<()> {
+    if HashKernel::Auto.passes_self_test() {
+        return Ok(());
+    }
+    Err(Code::Unavailable.because(format!(
+        "the {:?} hash kernel gives wrong hashes on this processor; \
+         FORKWOOD_PORTABLE_HASH=1 selects the portable one",
+        HashKernel::in_use()
+    )))
+}
+
+async fn let_busy_forks_finish(node: &Node) {
+    node.draining.store(true, Relaxed);
+    let started = Instant::now();
+    let in_mid_slot = |fork: &Arc<LiveFork>| fork.watcher.idle() < node.config.busy_span();
+    while started.elapsed() < SHUTDOWN_TIMEOUT && node.forks.all().iter().any(in_mid_slot) {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}

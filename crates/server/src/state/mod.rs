@@ -1,0 +1,9 @@
+//! What a running server holds, and what it says of itself. [`node::Node`] holds all the rest.
+
+pub mod catching_up;
+pub mod forks;
+pub mod limiting;
+pub mod node;
+pub mod status;
+pub mod tasks;
+pub mod witness_cache;

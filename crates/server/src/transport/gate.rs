@@ -1,0 +1,149 @@
+//! The server's end of TLS: who gets in, and until when.
+
+use crate::ServerConfig;
+use crate::settings::credentials::{Access, Identity};
+use forkwood_proto::{Reloading, wire::Socket};
+use forkwood_replica::{AdmitPeer, KnownRevocations};
+use forkwood_trees::Result;
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+use tokio::{sync::watch, time::sleep};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+
+const CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// How long a new connection of a revoked identity lasts.
+const REFUSAL_TIME: Duration = Duration::from_secs(1);
+/// For this long after a certificate's end, calls can finish and new ones are told why they fail.
+const EXPIRY_GRACE: Duration = Duration::from_secs(5);
+/// A server that has been renewed replaces its links to peers over this time before the old end.
+/// A cluster's certificates all end together, and its links must not all fail then.
+const RELINKING_TIME: Duration = Duration::from_secs(60);
+
+/// Decides who gets in. It follows the server's TLS files, and the revocations that it is given.
+pub(crate) struct Gate {
+    tls: Reloading<Tls>,
+    revocations: watch::Receiver<KnownRevocations>,
+}
+
+struct Tls {
+    acceptor: TlsAcceptor,
+    own: Identity,
+}
+
+impl Gate {
+    /// `None` for a server without TLS. `protocol` is the name that the handshake agrees on.
+    pub fn new(
+        config: &ServerConfig,
+        protocol: &'static str,
+        revocations: watch::Receiver<KnownRevocations>,
+    ) -> Result<Option<Arc<Self>>> {
+        let Some(files) = config.tls.clone() else { return Ok(None) };
+        let tls = Reloading::new(files.paths(), move || {
+            let mut tls = files.for_server()?;
+            tls.alpn_protocols = vec![protocol.into()];
+            Ok(Tls { acceptor: Arc::new(tls).into(), own: Identity::from_file(&files.cert)? })
+        })?;
+        let warn = |error| tracing::warn!("the earlier credentials stay in use: {error}");
+        Ok(Some(Arc::new(Self { tls: tls.reporting(warn), revocations })))
+    }
+
+    /// A revoked identity is let in with no role, so that its calls can be told why they fail.
+    pub async fn admit<S: Socket>(
+        self: &Arc<Self>,
+        socket: S,
+    ) -> io::Result<(Identity, Pass, TlsStream<S>)> {
+        let tls = self.tls.current();
+        let socket = tls.acceptor.accept(socket).await?;
+        let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let mut identity =
+            Identity::from_certificate(certificate.ok_or(io::ErrorKind::InvalidData)?);
+        if self.is_revoked(&identity.name) {
+            (identity.roles, identity.is_revoked) = (Vec::new(), true);
+        }
+        let pass = self.pass(&tls, &identity);
+        Ok((identity, pass, socket))
+    }
+
+    /// The same test for the peers that this server dials, since the leader dials its voters.
+    pub fn for_dialling(self: Arc<Self>) -> AdmitPeer {
+        Arc::new(move |certificate| {
+            let identity = Identity::from_certificate(certificate);
+            if self.is_revoked(&identity.name) {
+                return Err(io::Error::other(format!("{:?} is revoked", identity.name)));
+            }
+            Ok(Box::pin(self.pass(&self.tls.current(), &identity).until_void()))
+        })
+    }
+
+    fn pass(self: &Arc<Self>, tls: &Tls, other: &Identity) -> Pass {
+        let expires = tls.own.expires.into_iter().chain(other.expires).min();
+        let own_end = tls.own.expires.filter(|_| other.roles.contains(&Access::Peer));
+        let (name, was_revoked) = (other.name.clone(), other.is_revoked);
+        Pass { gate: self.clone(), name, was_revoked, expires, own_end }
+    }
+
+    pub fn revoked(&self) -> Vec<String> {
+        self.revocations.borrow().revoked.clone().into_iter().map(String::from).collect()
+    }
+
+    fn is_revoked(&self, name: &str) -> bool {
+        self.revocations.borrow().revoked.check(name).is_err()
+    }
+}
+
+/// What keeps a connection open.
+pub(crate) struct Pass {
+    gate: Arc<Gate>,
+    name: String,
+    /// It was let in only to be told so.
+    was_revoked: bool,
+    /// When the first of the connection's two certificates runs out.
+    expires: Option<SystemTime>,
+    /// On a link to a peer, when the certificate runs out that this server showed.
+    own_end: Option<SystemTime>,
+}
+
+impl Pass {
+    /// Says why the connection must end. A call that never ends would otherwise outlast that.
+    pub async fn until_void(self) -> &'static str {
+        tokio::select! {
+            biased;
+            () = self.until_revoked() => "its identity is revoked",
+            why = self.until_outdated() => why,
+        }
+    }
+
+    async fn until_revoked(&self) {
+        if self.was_revoked {
+            return sleep(REFUSAL_TIME).await;
+        }
+        let mut revocations = self.gate.revocations.clone();
+        let revoked = revocations.wait_for(|known| known.revoked.check(&self.name).is_err());
+        let _or_the_server_has_stopped = revoked.await;
+    }
+
+    async fn until_outdated(&self) -> &'static str {
+        // Timers follow neither a clock that is set nor a machine that is suspended.
+        while self.expires.is_none_or(|expiry| SystemTime::now() <= expiry) {
+            sleep(CHECK_PERIOD).await;
+            if self.is_time_to_relink() {
+                return "this server has a new certificate";
+            }
+        }
+        sleep(EXPIRY_GRACE).await;
+        "a certificate has expired"
+    }
+
+    /// Each check is as likely as any other to say so, up to one that is well before the end.
+    fn is_time_to_relink(&self) -> bool {
+        let left = self.own_end.and_then(|end| end.duration_since(SystemTime::now()).ok());
+        left.map(|left| left.saturating_sub(EXPIRY_GRACE)).is_some_and(|left| {
+            left < RELINKING_TIME
+                && self.gate.tls.current().own.expires > self.own_end
+                && rand::random_range(0..=left.div_duration_f32(CHECK_PERIOD) as u32) == 0
+        })
+    }
+}
