@@ -1,7 +1,36 @@
 # The journal
 
-Why Forkwood is built as it is: one file for each decision, with the options, their numbers and the wrong guesses. A figure here is of the code
-at that time. [docs/](../README.md#documentation) describes the product as it is today.
+The journal says why Forkwood is built as it is. There is one file for each decision, with the
+options, their numbers and the wrong guesses. Its figures and its words are those of the code at
+that time: for example, older entries call the folded state "the base". [The
+manual](../README.md#documentation) describes the product as it is today.
+
+## The ten decisions that matter most
+
+1. **[Forks share one execution.](trails.md)** Executing each validator's block separately would
+   cost 520 s of CPU a slot. Forks that make the same writes share the work instead, however they
+   cut their requests.
+2. **[The hash has a kernel of its own.](hash-kernel.md)** With the existing libraries, one block's
+   440,000 hashes took five seconds.
+3. **[A block is one file, the same on every server.](layers-and-links.md)** Any peer can then
+   supply it, and a read still follows one path through 256 of them. Old ones are [folded in
+   place](base-layout.md).
+4. **[The log carries writes, and not hashes.](delivering-blocks.md)** Three ways of getting a
+   block's hashes to every server were built and timed.
+5. **[Dependent reads are cached in the client.](executor-view.md)** No server can answer 30,000
+   reads in a row within a slot, so a dry run fetches them in two round trips.
+6. **[A voter catches up at every start.](catching-up.md)** An old disk looks like a good one. A
+   model checker lost blocks under each simpler rule.
+7. **[Every commit is proved.](proving-commits.md)** One lost write on one follower once made all
+   the voters accept a double spend.
+8. **[Clients' memory is one account.](one-account.md)** Nine separate budgets were each bounded,
+   and together still let one client stall another.
+9. **[The log says who holds what.](planner.md)** In [the first spread design](spread-base.md) each
+   server judged for itself, which caused 50 bugs. One pure function on the leader replaced that.
+10. **[The promises are checked from outside.](chaos.md)** A checker that knows only what clients
+    saw holds each run under faults against them.
+
+## Every entry
 
 | Area | File | Question |
 |---|---|---|

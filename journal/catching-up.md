@@ -4,7 +4,7 @@
 
 A voter that returns with an old or empty disk has forgotten votes and entries that others still count on. openraft's documentation says
 to rejoin under a new id, but an old disk cannot be told from a good one, so no operator would know to. The rule is in
-[docs/replication.md](../docs/replication.md).
+[docs/reference/internals.md](../docs/reference/internals.md#the-survey).
 
 ## Options
 

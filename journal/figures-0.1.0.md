@@ -3,7 +3,7 @@
 What the manual said of release 0.1.0. Some of these runs have not been repeated since, and its options `--all-keys` and `--whole-keys` are gone.
 
 At peak load every slot commits within its 6 s and no answer is wrong, but the slot **misses its targets of 2 s and 45 s of CPU**,
-on separate machines and on one. With a spread base it does not fit in 6 s. [workload.md](../docs/workload.md) explains the commands.
+on separate machines and on one. With a spread base it does not fit in 6 s. [workload.md](../docs/reference/workloads.md) explains the commands.
 
 | Machine | |
 |---|---|
@@ -289,7 +289,7 @@ forkwood chaos --check history.jsonl
 | 4,000 validators | Flat | 2, both of the warm-up | 9.5 and 10.2 | | Both, by a 6 s deadline | | No slot missed: **missed** |
 
 These runs are short, so the slowest slot stands in for p99. On a 6 s clock an overrun would delay the next slot too, and more would be missed.
-The first two gave no wrong answer, and their histories passed the checker, which here [covers the chain but not the leaves](../docs/workload.md#forkwood-bench). The third was stopped before its audit.
+The first two gave no wrong answer, and their histories passed the checker, which here [covers the chain but not the leaves](../docs/reference/workloads.md). The third was stopped before its audit.
 
 **The peak** was 225,000 reads and 17,700 writes a second on up to 994 forks; the brief's 20,000 writes need a 6 s slot. At p50 a build took 2.8 s, validation 4.0 s, a commit 228 ms, a validator's
 read 7.5 ms and a history reader's 5.7 ms. Validation includes the time in which the holders fetch the block's layer, after its commit. The servers used a sixth of their cores.

@@ -13,7 +13,7 @@ It named five suspects: a layer that is offered only after the proof, keys that 
 | More parts in each request's timing | On paper. Most of the missing time is in no request |
 | **The coordinator cuts the slot into steps, and each server counts when it ended its own** | Kept. The steps add up by construction. A server counts from the announcement, by its own clock, and the counters ride in its status |
 
-A test checks that [the report's steps](../docs/workload.md#where-the-time-goes) add up to each slot. The generator's own messages are a step, since a proposal carries 0.8 MB of keys to every process.
+A test checks that [the report's steps](../docs/reference/workloads.md#where-the-time-goes) add up to each slot. The generator's own messages are a step, since a proposal carries 0.8 MB of keys to every process.
 
 ## Method
 

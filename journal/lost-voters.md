@@ -18,7 +18,7 @@ comparison on every message between peers, and a second sync before every acknow
 | Fence only the voters that wait | The model loses the same block. The third voter never restarted |
 | Fence all, and use the answers from before | The append arrives between a voter's answer and its fence |
 | Fence all, and take each one's reply to the fence as its answer | Our first design. See below |
-| **Fence all, and only then hear the same runs again** | Kept. The rule is in [docs/replication.md](../docs/replication.md#going-on-without-lost-voters) |
+| **Fence all, and only then hear the same runs again** | Kept. The rule is in [docs/reference/internals.md](../docs/reference/internals.md#going-on-without-lost-voters) |
 | Remember the command, so that the next restart does not wait | Not built. The named voter may have come back and led since. The model fails once a command may outlive a run |
 
 ## What we got wrong

@@ -68,7 +68,7 @@ A slot still waits until the slow server can fork its block, and slices of a pub
 Every server now sends the leader a heartbeat, and the reply could carry all the reports. That would save the versions of the gossip, and a second or two of delay. It was not built:
 
 - The swaps are not between all pairs. Holders take no part, a follower swaps with two servers, and the voters already survey each other five times a second.
-- The message would stay. It tells [voters that have gone back in time](../docs/replication.md) of later ones, when there may be no true leader, and its round trips to two peers are the network's probe.
+- The message would stay. It tells [voters that have gone back in time](../docs/reference/internals.md#the-survey) of later ones, when there may be no true leader, and its round trips to two peers are the network's probe.
 - Voters keep their log for a lagging follower while they have heard it within 4 s. A frozen leader holds a heartbeat up for 3 s, and the follower might then have to copy the state.
 - A slow leader would delay the very reports by which it is found.
 

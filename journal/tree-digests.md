@@ -23,7 +23,7 @@ Even a hit made the server compare the block's 45,000 steps with the published o
 | The roots that the proposal claims | No: that would not tie the roots to what the validator has executed |
 | **The base, and then the steps** | Kept |
 
-Steps are what [trails](../docs/architecture.md) already share by. They cover the kind of insertion exactly as far as it changes a root, which is by its padding.
+Steps are what [trails](../docs/how-it-works.md) already share by. They cover the kind of insertion exactly as far as it changes a root, which is by its padding.
 Each step takes 64 bytes, also outside a map. That hashes half as much again as bare keys would, and leaves the specification with no case.
 
 ## The request

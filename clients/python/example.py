@@ -39,7 +39,7 @@ def checked(response: pb.ForkResponse) -> list[pb.Answer]:
 
 
 def digest(tree: int, base: pb.TreeState, steps: list[tuple[bytes, bytes]]) -> pb.TreeDigest:
-    """Names all the keys and values that a fork writes to a tree, as docs/protocol.md specifies."""
+    """Names all that a fork writes to a tree, as docs/reference/protocol.md specifies."""
     hasher = blake3(b"forkwood steps 1" + tree.to_bytes(8) + base.size.to_bytes(8) + base.root)
     hasher.update(b"".join(key + value for key, value in steps))
     return pb.TreeDigest(tree=tree, steps=len(steps), hash=hasher.digest())

@@ -6,7 +6,7 @@
 
 **Cause.** Its socket held 128 KiB that were unsent. They took 9 s to drain, with no write to show movement, and the ping waited behind them.
 
-**Fix.** The socket holds 48 KiB, which take 4 s at 12 kB/s. That is the slowest link that [the limits](../../docs/limits.md#large-messages-and-slow-clients) allow for requests too.
+**Fix.** The socket holds 48 KiB, which take 4 s at 12 kB/s. That is the slowest link that [the limits](../../docs/reference/limits.md#one-request) allow for requests too.
 
 **Test.** `a_slow_link_drains_what_is_unsent_in_time` in `crates/proto/src/wire/socket.rs`.
 

@@ -21,19 +21,22 @@ pub struct ClientConfig {
     pub cluster: Option<String>,
     /// `host:port` of one or more servers. The client learns the others from them.
     pub servers: Vec<String>,
-    /// The address of a server that takes everything while it answers, such as one on this host.
+    /// The address of a server that takes everything while it answers. Default: none.
     pub prefer: Option<String>,
-    /// A server that is silent for this long, pings included, is passed over.
+    /// A server that is silent for this long, pings included, is passed over. Distance and a slow
+    /// upload add to it. Default: 900.
     pub liveness_ms: u64,
-    /// For how long a call tries the servers again when none can take it.
+    /// For how long a call tries the servers again when none can take it. Default: 5,000.
     pub retry_ms: u64,
     /// For how long a fork waits for a server that is silent or out of reach, before it is lost.
+    /// Default: 6,000.
     // Left out of a file unless it is set, so that clients of release 0.1 can read the file.
     #[serde(skip_serializing_if = "is_default_resume")]
     pub resume_ms: u64,
-    /// Whether to send a digest in place of a write that the server is likely to know.
+    /// Whether to send a digest in place of a write that the server is likely to know. Default:
+    /// true.
     pub digests: bool,
-    /// Without it, only loopback servers can be reached.
+    /// The PEM files `ca`, `cert` and `key`. Without them, only loopback servers can be reached.
     pub tls: Option<TlsFiles>,
     /// The address to dial in place of a server's own, for proxies and tunnels.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]

@@ -8,11 +8,13 @@ use std::{fmt::Display, ops::RangeInclusive, str::FromStr};
 /// The settings that the planner works towards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// How many holders keep each extent.
+    /// How many holders keep each extent, from 1 to 64. More copies serve more reads. Default: 3.
     pub copies: u8,
     /// How many holders share one copy, if there are that many. It takes more when they are full.
+    /// Default: the founding holders over the copies, or 1.
     pub width: u16,
-    /// How long a holder may be silent or stalled before others are given its extents.
+    /// How long a holder may be silent or stalled before others are given its extents, from a
+    /// second to a week. Silence counts only from 5 s on. Default: 10 minutes.
     pub dead_after_ms: u64,
 }
 

@@ -1,4 +1,4 @@
-//! The digest of a tree's steps since its base, as docs/protocol.md specifies it.
+//! The digest of a tree's steps since its base, as docs/reference/protocol.md specifies it.
 //!
 //! A *step* is an item to put in a tree, or the empty item for one position of padding. A tree's
 //! state is a function of its base and its steps, so equal digests mean equal roots.

@@ -1,4 +1,4 @@
-//! A witness's bytes, as docs/witnesses.md specifies them.
+//! A witness's bytes, as docs/reference/formats.md specifies them.
 
 use crate::multiproof::Shape;
 use crate::steps::{Step, StepReader, cut_short, take_count, take_field, take_item};

@@ -1,7 +1,7 @@
 //! A block's witness, and the verifier that needs no server. No I/O, no threads and no clock.
 //!
 //! A *witness* is one multiproof of the leaves that a block read or changed, as they were in its
-//! parent, and usually the block's writes. docs/witnesses.md specifies the bytes.
+//! parent, and usually the block's writes. docs/reference/formats.md specifies the bytes.
 //!
 //! ```no_run
 //! use forkwood_trees::{Field, Genesis, Item, TreeId, TreeState};

@@ -1,4 +1,5 @@
-// Poseidon2 over the BN254 scalar field, as docs/trees.md defines it. It is not constant-time.
+// Poseidon2 over the BN254 scalar field, as docs/reference/trees.md defines it.
+// It is not constant-time.
 // It is only for where the addon cannot run, such as a browser.
 
 export const MODULUS = 0x30644e72e131a029b85045b68181585d2833e84879b9709143e1f593f0000001n;

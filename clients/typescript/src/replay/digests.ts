@@ -1,4 +1,4 @@
-// The digests of a fork's trees since its base, as docs/protocol.md specifies them.
+// The digests of a fork's trees since its base, as docs/reference/protocol.md specifies them.
 
 import { createBLAKE3, type IHasher } from 'hash-wasm';
 import { FIELD_BYTES, orZero } from '../field.js';
