@@ -20,6 +20,10 @@ test crate *filter:
 doc:
     RUSTDOCFLAGS="-D warnings" cargo doc --workspace --lib --no-deps
 
+# Generates the manual's lists of commands and settings again.
+reference:
+    UPDATE_MANUAL=1 .ci/test --bin forkwood reference::
+
 # Load and faults on a local cluster: `just chaos --seed 7 --seconds 60`.
 chaos *options:
     cargo run --release -p forkwood -- chaos {{ options }}

@@ -133,7 +133,7 @@ impl Confirmation {
 /// What a server that joins is to hold.
 #[derive(clap::Args)]
 pub struct HoldingArgs {
-    /// Make it a holder, which keeps extents of the base and takes no clients
+    /// Make it a holder, which keeps extents of the state and takes no clients
     #[arg(long, conflicts_with_all = ["voter", "archive"])]
     pub holder: bool,
     /// A holder's failure zone. Without --holder, the server is a holder besides its other role

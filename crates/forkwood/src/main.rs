@@ -6,6 +6,8 @@ mod commands;
 mod leaves;
 mod logging;
 mod output;
+#[cfg(test)]
+mod reference;
 mod script;
 mod share;
 mod shares;

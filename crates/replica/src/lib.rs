@@ -1,5 +1,5 @@
 //! Keeps a store in step with its cluster: Raft among the voters, a relayed feed for followers,
-//! and recovery for both. [`Replica`] is the way in; `docs/replication.md` gives the design.
+//! and recovery for both. [`Replica`] is the way in; `docs/cluster.md` gives the design.
 
 // The modules are listed lowest first. None imports from a later one.
 

@@ -1,4 +1,4 @@
-//! The workload file: what load to generate. `docs/workload.md` explains each setting.
+//! The workload file: what load to generate. `docs/reference/workloads.md` explains each setting.
 
 use anyhow::{Context, Result};
 use forkwood_trees::{BadSetting, MAX_PROPOSAL_DEPTH};

@@ -59,7 +59,7 @@ struct Local {
     /// With --trials, each trial damages the history of one of them
     #[arg(long)]
     archives: Option<u64>,
-    /// How many servers share one copy of the base
+    /// How many servers share one copy of the state
     #[arg(long)]
     parts: Option<u64>,
     /// Further servers that only hold extents

@@ -58,10 +58,10 @@ pub struct Up {
     /// Further followers, which keep every block [default: 0]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=9))]
     archives: Option<u64>,
-    /// Above 1, each voter holds a copy of the base together with N - 1 followers [default: 1]
+    /// Above 1, each voter holds a copy of the state together with N - 1 followers [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=256))]
     parts: Option<u64>,
-    /// Further servers that only hold. The base is spread over all of them [default: 0]
+    /// Further servers that only hold. The state is spread over all of them [default: 0]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=2000))]
     holders: Option<u64>,
     /// How many holders keep each extent, until `admin set` changes that [default: 3; with --parts, one a voter]

@@ -28,11 +28,11 @@ pub struct Args {
     /// Servers that take forks without voting
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
     followers: Vec<Address>,
-    /// Servers that share one copy of the base: a voter and N - 1 followers. The followers join
+    /// Servers that share one copy of the state: a voter and N - 1 followers. The followers join
     /// the voters' copies in turn, so list them zone by zone as the voters are: a, b, c, a, b, c
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=256))]
     parts: u64,
-    /// Servers that only hold. The base is spread over all of them. They go to the zones in turn, so
+    /// Servers that only hold. The state is spread over all of them. They go to the zones in turn, so
     /// list them as a, b, c, a, b, c
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
     holders: Vec<Address>,

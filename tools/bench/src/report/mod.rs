@@ -1,4 +1,4 @@
-//! The report of a run. Its JSON form is these structs; `docs/workload.md` explains the keys.
+//! The report of a run. These structs are its JSON, which `docs/reference/workloads.md` explains.
 
 pub mod cost;
 mod html;

@@ -9,43 +9,53 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Limits {
-    /// The memory that this server may count on, if not the whole machine's.
+    /// The memory that this server may count on, which is called M below. Default: that of the
+    /// machine or of the server's cgroup.
     pub memory_bytes: Option<u64>,
-    /// How long a fork lives after its last use.
+    /// How long a fork or a proposal lives after its last use. Default: 60 s.
     pub lease_ms: Option<u64>,
-    /// How long a fork may keep its base after the base has been pruned.
+    /// How long a fork may keep its base after the base has been pruned. Default: 10 minutes.
     pub pin_deadline_ms: Option<u64>,
-    /// How much disk such forks may keep from being freed, all together.
+    /// How much disk such forks may keep from being freed, all together. Default: 4 GiB.
     pub pin_budget_bytes: Option<u64>,
-    /// Memory for one fork's changes.
+    /// Memory for one fork's changes and checkpoints. Default: M/2, at most 2 GiB.
     pub fork_budget_bytes: Option<u64>,
-    /// A cap on all forks' changes, below what the memory allows.
+    /// A cap on all forks' changes, below what the memory allows. Default: none.
     pub forks_budget_bytes: Option<u64>,
-    /// Memory that is set aside for applying a block, which bounds one block.
+    /// Memory that is set aside for applying a block, which bounds one block. Default: M/8, at most
+    /// 2 GiB.
     pub commit_budget_bytes: Option<u64>,
-    /// Memory for the index of the window's keys. Past it only ordinary blocks are committed.
+    /// Memory for the index of the window's keys. Past it, very large blocks are refused. Default:
+    /// M/8.
     pub window_budget_bytes: Option<u64>,
-    /// Memory for the hashes below the lowest stored level.
+    /// Memory for the hashes below the lowest stored level. Default: M/16, at most 512 MiB.
     pub hash_cache_bytes: Option<u64>,
     /// Memory in which the key index and the upper levels are locked, so that leaves cannot evict
-    /// them.
+    /// them. Default: M/8, less if the other sizes leave little room, and 0 below 12 GiB.
     pub resident_bytes: Option<u64>,
-    /// The page cache to count on, if not all that the machine has left.
+    /// The page cache to count on. While that is full and has under two thirds of the folded state,
+    /// a busy server reads cold leaves past it. Default: what the machine has left.
     pub page_cache_bytes: Option<u64>,
-    /// Disk for pruned layers that wait to be folded together. 0 folds each at once.
+    /// Disk for pruned layers that wait to be folded together, so that each page is written once.
+    /// Default: 0, but for a whole state of 4 GiB or more an eighth of it, within M/8, a quarter of
+    /// the page cache and three quarters of `pin_budget_bytes`.
     pub fold_batch_bytes: Option<u64>,
-    /// How fast the background scrub reads the disk. 0 turns it off.
+    /// How fast the background scrub reads the disk. It also hashes one leaf for each 4 KiB of
+    /// this. 0 turns both off. Default: 8 MiB.
     pub scrub_bytes_per_s: Option<u64>,
-    /// A cap on live forks, with reads at blocks counting as forks while they last.
+    /// A cap on live forks, with reads at blocks counting as forks while they last. Readers get
+    /// seven eighths of this and of the next two. Default: none.
     pub forks: Option<u64>,
-    /// A cap on other calls in progress, subscriptions included.
+    /// A cap on other calls in progress, subscriptions included. Default: none.
     pub calls: Option<u64>,
+    /// A cap on clients' connections. Default: half the limit on open files.
     pub connections: Option<u64>,
-    /// Memory that is set aside for large messages, which bounds one message.
+    /// Memory that is set aside for large messages, which bounds one message. Default: M/16.
     pub message_budget_bytes: Option<u64>,
-    /// Memory for recent writes, which clients can then name by digest.
+    /// Memory for recent writes, which clients can then name by digest. Default: M/32, at most 256
+    /// MiB.
     pub write_cache_bytes: Option<u64>,
-    /// How much of the clients' memory, and of each cap, one identity gets.
+    /// How much of the clients' memory, and of each cap, one identity gets. Default: 75.
     pub client_share_percent: Option<u64>,
 }
 

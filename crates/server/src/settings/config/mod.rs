@@ -32,13 +32,16 @@ const MAX_DIRECT_READ_BYTES: u64 = 256 << 20;
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ServerConfig {
-    /// A name that no other cluster has.
+    /// A name that no other cluster has. Peers and data with another name are refused.
     pub cluster: String,
-    /// If a file leaves it out, this server's [`Post`] comes from its certificate.
+    /// This server's entry in `members`. If a file leaves it out, the id, address, role and zone
+    /// come from the server's certificate.
     #[serde(default)]
     pub id: ServerId,
+    /// The directory for all of its state.
     pub data_dir: PathBuf,
-    /// Where a voter records the voters, outside `data_dir`. Default: beside this file.
+    /// Where a voter records who the voters are. It must be writable, and must not go back in time
+    /// with `data_dir`. Default: `server-ID-HASH.voters` beside this file.
     pub voters_file: Option<PathBuf>,
     /// That default, from where the file is moved once it has a place of its own.
     #[serde(skip)]
@@ -47,38 +50,46 @@ pub struct ServerConfig {
     pub listen: Option<String>,
     /// The address for metrics, readiness and the status page. Default: any free loopback port.
     pub monitor: Option<String>,
+    /// A file for the process id, which stays locked while the server runs. Default: none.
     pub pid_file: Option<PathBuf>,
-    /// A silent leader is replaced after 1.5 to 2 times this.
+    /// A silent leader is replaced after 1.5 to 2 times this. Raise it between distant sites. It is
+    /// not in the log, since a bad value would leave no leader to change it. Default: 500.
     pub leader_lease_ms: Option<u64>,
-    /// How much applied log a voter keeps. A server that is further behind copies the state.
+    /// How much applied log a voter keeps. A server that is further behind copies the state. `admin
+    /// set` overrides it. Default: 512 MiB.
     pub log_keep_bytes: Option<u64>,
-    /// If false, clients come here only when no other server answers.
+    /// If false, clients come here only when no other server answers. Default: true.
     #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
     pub takes_clients: bool,
-    /// To clients on other machines, it is as if `takes_clients` were false.
+    /// To clients on other machines, it is as if `takes_clients` were false. This is for a
+    /// builder's own server, and is no access control. Default: false.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub local_clients_only: bool,
-    /// Keeps every canonical block from now on readable. For a follower with a whole base.
+    /// Makes a follower keep every canonical block from now on. Default: false.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub archive: bool,
-    /// This server and the voters, at the addresses where peers and clients reach them.
+    /// This server and the voters, each with its `id`, `address` and `role`. After the founding,
+    /// they only say whom to ask first, and at which address.
     pub members: Vec<Member>,
     /// Where this server dials a peer, by id, if not at its address.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub dial: BTreeMap<ServerId, String>,
-    /// Without it the server listens on loopback only, and every caller has every role.
+    /// The PEM files `ca`, `cert` and `key`. Without them the server listens on loopback only, and
+    /// every caller has every role.
     pub tls: Option<TlsFiles>,
     /// In a file, it stands for `tls`: a directory with `ca.pem`, one `node-ID.pem` and its key.
     pub tls_dir: Option<PathBuf>,
     /// Makes it a mirror, which calls the cluster with these files. `tls` is then its owner's.
     pub mirror: Option<TlsFiles>,
-    /// The server puts these in the log at its start. They come from an earlier release or cluster.
+    /// Names that the server revokes at its start, which an upgrade or a restore has left here. Use
+    /// `admin revoke` for new ones.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<Revoked>,
-    /// With it the server keeps extents of the base. It may be a voter or a follower too.
+    /// With it the server keeps extents. It may be a voter or a follower too.
     pub holder: Option<HolderSettings>,
     /// What `forkwood upgrade` has kept of the `[spread]` of an earlier release.
     pub migration: Option<Migration>,
+    /// The machine's memory, and limits for which the cluster has no value.
     #[serde(default)]
     pub limits: Limits,
     /// For tests that run a server on a simulated disk.
