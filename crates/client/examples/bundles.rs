@@ -1,11 +1,11 @@
-//! A builder that tries bundles side by side, each on its own fork of a half-built block.
+//! A builder that tries bundles side by side, each on its own branch of a half-built block.
 //!
 //!     cargo run --example bundles -- client.toml
 
 mod rollup;
 
 use forkwood_client::{Client, ClientConfig, ExecutorView};
-use forkwood_trees::{ProposalId, Result};
+use forkwood_trees::Result;
 use futures::future::try_join_all;
 use rollup::{Transfer, execute};
 use std::error::Error;
@@ -20,27 +20,21 @@ async fn main() -> Result<(), Box<dyn Error>> {
         [Transfer::new(0x2002, 0xb0c, 0xca2, first), Transfer::new(0x2003, 0xb0c, 0xda2, second)]
     });
 
-    // A fork of a proposal makes a block of its own. So the prefix is sealed on a second view, and
-    // `block` stays open. The server does the prefix's work once for both.
-    let block = ExecutorView::open(&client, None).await?;
-    let scratch = ExecutorView::open(&client, Some(block.base().number)).await?;
-    tokio::try_join!(run(&block, &prefix), run(&scratch, &prefix))?;
-    // It is never published, so no other identity can see it.
-    let half_built = scratch.seal().await?.id;
+    let half_built = ExecutorView::open(&client, None).await?;
+    run(&half_built, &prefix).await?;
 
-    let tries = bundles.iter().map(|bundle| try_bundle(&client, half_built, bundle));
-    let paid = try_join_all(tries).await?;
-    client.release_proposal(half_built).await?;
+    // The branches share what they fetch, and no server hears of their writes.
+    let tries = bundles.iter().map(async |bundle| {
+        let branch = half_built.branch()?;
+        run(&branch, bundle).await.map(|paid| (paid, branch))
+    });
+    let (paid, branches): (Vec<_>, Vec<_>) = try_join_all(tries).await?.into_iter().unzip();
 
-    let (best, _) = bundles.iter().zip(&paid).max_by_key(|(_, paid)| **paid).ok_or("no bundles")?;
-    run(&block, best).await?;
-    let committed = block.commit(Vec::new()).await?;
+    let (best, _) =
+        branches.iter().zip(&paid).max_by_key(|(_, paid)| **paid).ok_or("no bundles")?;
+    let committed = best.commit(Vec::new()).await?;
     println!("of bundles that pay {paid:?}, the best is in block {}", committed.number);
     Ok(())
-}
-
-async fn try_bundle(client: &Client, prefix: ProposalId, bundle: &[Transfer]) -> Result<u64> {
-    run(&ExecutorView::open_proposal(client, prefix).await?, bundle).await
 }
 
 /// Gives the sum of the transfers that took place.

@@ -42,11 +42,16 @@ impl Refusals {
     /// The refusal of a commit that was called when [`Self::first_unheard`] gave this, if
     /// it needs one. Ask once all ops before the commit are answered.
     pub fn refuse_commit<T>(&self, first_unheard: u64) -> Option<Report<Result<T>>> {
+        let result = Err(self.overtaken(first_unheard, "it was called")?);
+        Some(Report { result, tells_of: Some((self.clone(), 0..self.0.lock().count)) })
+    }
+
+    /// Says that `what` came before a refusal had been heard, if it did.
+    pub fn overtaken(&self, first_unheard: u64, what: &str) -> Option<Error> {
         let ledger = self.0.lock();
         let last = ledger.last.as_ref().filter(|_| ledger.count > first_unheard)?;
-        let why = format!("it was called before an earlier change was refused ({last})");
-        let result = Err(Code::InvalidArgument.because(why));
-        Some(Report { result, tells_of: Some((self.clone(), 0..ledger.count)) })
+        let why = format!("{what} before an earlier change was refused ({last})");
+        Some(Code::InvalidArgument.because(why))
     }
 
     /// As [`Self::refuse_commit`], and that is itself a refused change: behind it, the next seal

@@ -101,6 +101,11 @@ impl PartialState {
         self.checkpoints.len() as u32
     }
 
+    /// The number of open checkpoints.
+    pub fn depth(&self) -> u32 {
+        self.checkpoints.len() as u32
+    }
+
     /// Ends the newest checkpoint and undoes the writes since. Gives the number still open.
     pub fn revert(&mut self) -> Result<u32> {
         let marks = self.checkpoints.pop().ok_or_else(no_checkpoint)?;

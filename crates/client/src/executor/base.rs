@@ -4,23 +4,20 @@
 //! Misses name the base and not the fork, so they never wait behind the fork's writes. Only those
 //! that the base fails to answer go to the fork.
 
-use super::{cache::Cache, index::Key, items::Items};
+use super::lists::{TreeKeys, in_order_of, lists_of, read_of, values_in};
+use super::{cache::Cache, flights::Flights, index::Key, items::Items};
 use crate::Client;
 use forkwood_trees::{
-    Answer, Code, Error, Field, Genesis, Header, Op, Parent, Read, Result, TreeId, TreeKind, Values,
+    Answer, Code, Error, Field, Genesis, Header, Op, Parent, Result, TreeId, TreeKind, Values,
 };
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SetOnce, oneshot};
 
-/// The keys of one read, which are well within what a request may hold.
-pub(super) const KEYS_PER_READ: usize = 1 << 16;
 /// Later misses gather in one batch until one of these is answered.
 const BATCHES_IN_FLIGHT: usize = 4;
-
-/// Some keys of one tree.
-pub(super) type TreeKeys = (TreeId, Arc<[Field]>);
 
 /// What an executor's view has asked of the servers in order to read its base.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,6 +39,7 @@ pub(super) struct BaseReader {
     room_in_flight: Semaphore,
 }
 
+#[derive(Clone)]
 pub(super) enum Source {
     Servers(Client),
     /// A verifying view reads only its witness, which is of these trees.
@@ -52,6 +50,8 @@ struct State {
     /// What the cache holds values of. Each seal replaces it.
     parent: Arc<ParentCell>,
     cache: Cache,
+    /// Set while branches share the cache.
+    flights: Option<Flights>,
     /// The misses that have yet to be sent.
     gathering: Option<Arc<Batch>>,
     fetches: Fetches,
@@ -94,6 +94,11 @@ impl Unanswered {
         lists_of(&self.keys).iter().map(|list| read_of(list).into()).collect()
     }
 
+    /// Whether no server will answer for the base, however often it is asked.
+    pub fn is_for_a_fork_only(&self) -> bool {
+        is_out_of_reach(&self.why)
+    }
+
     /// Takes the fork's answers to those.
     pub fn answer(self, answers: Vec<Result<Answer>>) {
         let values = in_order_of(&self.keys, &lists_of(&self.keys), answers);
@@ -118,9 +123,22 @@ impl BaseReader {
         let cache = Cache::new(cached_keys);
         let parent = Arc::new(SetOnce::new_with(Some(Some(parent))));
         let state =
-            Mutex::new(State { parent, cache, gathering: None, fetches: Fetches::default() });
+            State { parent, cache, flights: None, gathering: None, fetches: <_>::default() };
+        Self::with(source, header, cached_keys, state)
+    }
+
+    /// A reader of the same state, which shares this one's cache and requests until either seals.
+    pub fn branch(&self) -> Arc<Self> {
+        let mut own = self.state.lock();
+        let (parent, cache) = (own.parent.clone(), own.cache.share());
+        let flights = Some(own.flights.get_or_insert_default().clone());
+        let state = State { parent, cache, flights, gathering: None, fetches: <_>::default() };
+        Self::with(self.source.clone(), self.header.clone(), self.cached_keys, state)
+    }
+
+    fn with(source: Source, header: Header, cached_keys: usize, state: State) -> Arc<Self> {
         let room_in_flight = Semaphore::new(BATCHES_IN_FLIGHT);
-        Arc::new(Self { header, cached_keys, source, state, room_in_flight })
+        Arc::new(Self { header, cached_keys, source, state: Mutex::new(state), room_in_flight })
     }
 
     pub fn client(&self) -> &Client {
@@ -154,6 +172,8 @@ impl BaseReader {
     /// Goes on with the state that also has these items of each tree.
     pub fn move_onto(&self, written: Vec<Items>) -> PendingParent {
         let mut state = self.state.lock();
+        state.cache.make_own();
+        state.flights = None;
         for (tree, items) in (0..).map(TreeId).zip(written) {
             match items.newest() {
                 Some(items) => {
@@ -185,7 +205,7 @@ impl BaseReader {
     }
 
     pub fn keys_read(&self) -> Vec<TreeKeys> {
-        by_tree(self.state.lock().cache.keys_read())
+        self.state.lock().cache.keys_read()
     }
 
     /// A cached value. The outer `None` is a miss.
@@ -257,11 +277,35 @@ impl BaseReader {
     }
 
     /// Reads the keys in one round trip, and caches them.
-    pub async fn fetch(&self, keys: &[Key]) -> Result<Vec<Option<Field>>> {
+    pub async fn fetch(self: &Arc<Self>, keys: &[Key]) -> Result<Vec<Option<Field>>> {
         self.fetch_at(self.parent().await?, keys).await
     }
 
-    async fn fetch_at(&self, parent: Parent, keys: &[Key]) -> Result<Vec<Option<Field>>> {
+    async fn fetch_at(
+        self: &Arc<Self>,
+        parent: Parent,
+        keys: &[Key],
+    ) -> Result<Vec<Option<Field>>> {
+        match self.fetch_with_branches(parent, keys) {
+            Some(values) => values.await,
+            None => self.request(parent, keys).await,
+        }
+    }
+
+    /// Asks only for the keys that no branch has asked for. `None` if none shares these reads.
+    fn fetch_with_branches(
+        self: &Arc<Self>,
+        parent: Parent,
+        keys: &[Key],
+    ) -> Option<BoxFuture<'static, Result<Vec<Option<Field>>>>> {
+        let State { parent: cached, cache, flights, .. } = &mut *self.state.lock();
+        let flights = flights.as_ref().filter(|_| cached.get() == Some(&Some(parent)))?;
+        let reader = self.clone();
+        let request = async move |keys: Vec<Key>| reader.request(parent, &keys).await;
+        Some(flights.fetch(keys, |key| cache.peek(key), request))
+    }
+
+    async fn request(&self, parent: Parent, keys: &[Key]) -> Result<Vec<Option<Field>>> {
         let lists = lists_of(keys);
         self.count_round_trip(keys.len());
         let answers = self.client().read_at(parent, lists.iter().map(read_of).collect()).await;
@@ -302,49 +346,7 @@ async fn parent_in(cell: &ParentCell) -> Result<Parent> {
     cell.wait().await.ok_or_else(|| Code::ForkNotFound.because("the view's last seal failed"))
 }
 
-fn lists_of(keys: &[Key]) -> Vec<TreeKeys> {
-    by_tree(keys.iter().map(|key| (key.tree, key.field)))
-}
-
-fn read_of((tree, keys): &TreeKeys) -> Read {
-    Read::Values { tree: *tree, keys: keys.to_vec() }
-}
-
-fn values_in(answer: Answer, keys: &[Field]) -> Result<Values> {
-    match answer {
-        Answer::Values(values) if values.len() == keys.len() => Ok(values),
-        _ => Err(Code::Unavailable.because("the server's answer does not fit the keys")),
-    }
-}
-
-/// Each key's value, from the answers to the `lists` of those keys.
-fn in_order_of(
-    keys: &[Key],
-    lists: &[TreeKeys],
-    answers: Vec<Result<Answer>>,
-) -> Result<Vec<Option<Field>>> {
-    let trees = lists.iter().map(|(tree, _)| tree.at() + 1).max().unwrap_or(0);
-    let mut by_tree = vec![Vec::new(); trees];
-    for ((tree, keys), answer) in lists.iter().zip(answers) {
-        by_tree[tree.at()].extend_from_slice(&values_in(answer?, keys)?);
-    }
-    let mut by_tree: Vec<_> = by_tree.into_iter().map(Vec::into_iter).collect();
-    Ok(keys.iter().flat_map(|key| by_tree[key.tree.at()].next()).collect())
-}
-
 /// Whether only a fork that is already on the base can still read it.
 fn is_out_of_reach(error: &Error) -> bool {
     matches!(error.code, Code::BlockPruned | Code::ForkNotFound)
-}
-
-/// Each tree's keys in their order, in lists that one read can hold.
-fn by_tree(keys: impl Iterator<Item = (TreeId, Field)>) -> Vec<TreeKeys> {
-    let mut lists: Vec<(TreeId, Vec<Field>)> = Vec::new();
-    for (tree, key) in keys {
-        match lists.iter_mut().find(|(id, keys)| *id == tree && keys.len() < KEYS_PER_READ) {
-            Some((_, keys)) => keys.push(key),
-            None => lists.push((tree, vec![key])),
-        }
-    }
-    lists.into_iter().map(|(tree, keys)| (tree, keys.into())).collect()
 }

@@ -4,7 +4,8 @@
 //! have its answer. While the fork is still opening, it is asked for on such a server.
 
 use super::ExecutorView;
-use super::base::{BaseReader, KEYS_PER_READ, TreeKeys};
+use super::base::BaseReader;
+use super::lists::{KEYS_PER_READ, TreeKeys};
 use super::writer::Writer;
 use crate::{requests::cut_into_requests, servers::Purpose, turns::Turn, wire};
 use forkwood_trees::{Field, KeysDigest, Op, Parent, Read, SharedKeys, TreeId};

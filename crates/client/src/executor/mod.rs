@@ -5,12 +5,16 @@
 //! write.
 
 mod base;
+mod branch;
 mod cache;
 mod dry_run;
+mod flights;
+mod generation;
 mod index;
 mod items;
 mod key_list;
 mod known;
+mod lists;
 mod overlay;
 mod proposals;
 mod submit;
@@ -33,7 +37,7 @@ use index::{Key, KeySet};
 use items::Written;
 use overlay::Overlay;
 use parking_lot::Mutex;
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{future::ready, ops::Range, sync::Arc, time::Duration};
 use submit::misfit;
 use verifying::Verifying;
 use writer::Writer;
@@ -251,6 +255,21 @@ impl ExecutorView {
         self.change(Overlay::revert, PartialState::revert)
     }
 
+    /// Reverts checkpoints until `depth` are open. To undo the one for which
+    /// [`checkpoint`](Self::checkpoint) gave `n`, and all later ones, pass `n - 1`. If fewer than
+    /// `depth` are open, it is refused as `no_checkpoint`.
+    pub fn revert_to(&self, depth: u32) -> Result<()> {
+        self.change(
+            |overlay| above(depth, overlay.depth())?.try_for_each(|_| overlay.revert().map(drop)),
+            |state| above(depth, state.depth())?.try_for_each(|_| state.revert().map(drop)),
+        )
+    }
+
+    /// The number of open checkpoints.
+    pub fn depth(&self) -> u32 {
+        self.as_verifying().map_or_else(|| self.0.local.lock().overlay.depth(), Verifying::depth)
+    }
+
     /// Ends the newest checkpoint and keeps the writes since. Gives the number still open.
     pub fn keep(&self) -> Result<u32> {
         self.change(Overlay::keep, PartialState::keep)
@@ -409,6 +428,15 @@ impl ExecutorView {
             _ => Ok(()),
         }
     }
+}
+
+/// Those of the `open` checkpoints that lie above `depth`.
+fn above(depth: u32, open: u32) -> Result<Range<u32>> {
+    if depth > open {
+        let why = format!("the view cannot revert to depth {depth}, since its depth is {open}");
+        return Err(Code::NoCheckpoint.because(why));
+    }
+    Ok(depth..open)
 }
 
 fn roots_in(answer: Answer) -> Result<Vec<TreeState>> {

@@ -43,8 +43,7 @@ impl ExecutorView {
     pub fn verifying(state: PartialState, base: Header) -> Self {
         let (parent, overlay) = (base.number.into(), Overlay::new(&base.trees));
         let base = BaseReader::of(Source::Witness(state.genesis()), base, parent, 1);
-        let verifying = Verifying { state: Mutex::new(state), failure: <_>::default() };
-        Self::new(base, overlay, Mode::Verifying(verifying))
+        Self::new(base, overlay, Mode::Verifying(Verifying::new(state)))
     }
 
     #[inline]
@@ -54,6 +53,18 @@ impl ExecutorView {
 }
 
 impl Verifying {
+    fn new(state: PartialState) -> Self {
+        Self { state: Mutex::new(state), failure: <_>::default() }
+    }
+
+    pub fn branch(&self) -> Result<Self> {
+        self.call(|state| Ok(Self::new(state.clone())))
+    }
+
+    pub fn depth(&self) -> u32 {
+        self.state.lock().depth()
+    }
+
     #[inline]
     pub fn check_sound(&self) -> Result<()> {
         self.failure.get().map_or(Ok(()), |failure| Err(failure.clone()))

@@ -2,8 +2,11 @@
 
 mod matching;
 mod moving;
+mod recipe;
 mod record;
 mod seal;
+
+pub(crate) use recipe::Recipe;
 
 use crate::{Client, Fork, pipeline::became};
 use forkwood_proto::wire::CommitTerms;
@@ -23,7 +26,8 @@ use std::{
 const MAX_REBUILDS: usize = 3;
 
 /// When its server falls silent during a call, it is rebuilt on another, and goes on with whichever
-/// answers first. It also leaves a server that has become sluggish. Calls do not overlap, so batch the ops that may share a round trip.
+/// answers first. It also leaves a server that has become sluggish. Calls do not overlap, so batch
+/// the ops that may share a round trip.
 ///
 /// A fork that is known to be lost gives `fork_not_found` until its caller asks for a
 /// [`rebuild`](Self::rebuild), unless it is [`rebuilding_when_lost`](Self::rebuilding_when_lost).

@@ -1,0 +1,157 @@
+//! Some of the base's values, and a view's way through them.
+//!
+//! A generation keeps each list of keys and the server's answer to it as they are, behind an
+//! [`Index`]. An execution mostly reads a list in its order, so the key after the last one read is
+//! tried first, which spares the index's cache miss.
+
+use super::index::{Index, Key};
+use forkwood_trees::{Field, TreeId, Values};
+use std::{ops::Range, sync::Arc};
+
+/// The newest lists, whose next keys are tried. A dry run makes one for each tree and pass.
+const FOLLOWED_LISTS: usize = 8;
+/// A read further ahead in a list than this is out of order, and says nothing about the next.
+const MAX_SKIPPED_KEYS: u32 = 64;
+
+/// Numbers its keys by their arrival. Reading does not change it, so branches read side by side.
+#[derive(Clone, Default)]
+pub(super) struct Generation {
+    /// One more than that of the generation before it.
+    pub serial: usize,
+    index: Index,
+    lists: Vec<List>,
+    /// By position: the one at which that key first came.
+    first_positions: Vec<u32>,
+    /// The lists before this one are not followed, since a later list may have newer values.
+    first_followed: usize,
+}
+
+/// A list of keys. Those at the places `own` have the positions from `first` on.
+#[derive(Clone)]
+struct List {
+    first: u32,
+    own: Range<usize>,
+    tree: TreeId,
+    keys: Arc<[Field]>,
+    values: Values,
+}
+
+/// What one view has read of one generation.
+#[derive(Clone, Default)]
+pub(super) struct Trail {
+    serial: usize,
+    /// By position, for as many as there were at the last read.
+    was_read: Vec<bool>,
+    /// The positions that were read, in the order of their first reads.
+    read: Vec<u32>,
+    /// The position that is likely to be read next in each followed list, by the list's number.
+    /// One that is left over from an earlier list stands for the start.
+    next: [u32; FOLLOWED_LISTS],
+}
+
+impl Generation {
+    pub fn new(serial: usize) -> Self {
+        Self { serial, ..Self::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.first_positions.len()
+    }
+
+    #[inline]
+    pub fn peek(&self, key: &Key, trail: &mut Trail) -> Option<Option<Field>> {
+        self.find(key, trail).map(|(_, value)| value)
+    }
+
+    #[inline]
+    pub fn read(&self, key: &Key, trail: &mut Trail) -> Option<Option<Field>> {
+        let (position, value) = self.find(key, trail)?;
+        if trail.was_read.len() <= position as usize {
+            trail.was_read.resize(self.len(), false);
+        }
+        if !std::mem::replace(&mut trail.was_read[position as usize], true) {
+            trail.read.push(position);
+        }
+        Some(value)
+    }
+
+    #[inline]
+    fn find(&self, key: &Key, trail: &mut Trail) -> Option<(u32, Option<Field>)> {
+        if trail.serial != self.serial {
+            *trail = Trail { serial: self.serial, ..Trail::default() };
+        }
+        let followed = self.first_followed.max(self.lists.len().saturating_sub(FOLLOWED_LISTS));
+        for (list, number) in self.lists[followed..].iter().zip(followed..) {
+            if list.tree != key.tree {
+                continue;
+            }
+            let next = &mut trail.next[number % FOLLOWED_LISTS];
+            let position = list.first.max(*next);
+            let at = list.own.start + (position - list.first) as usize;
+            if at < list.own.end && list.keys[at] == key.field {
+                *next = position + 1;
+                return Some((position, list.values[at]));
+            }
+        }
+        let position = self.index.find(key.hash, |position| holds(&self.lists, position, key))?;
+        let (number, at) = locate(&self.lists, position);
+        let (list, next) = (&self.lists[number], &mut trail.next[number % FOLLOWED_LISTS]);
+        if number >= followed && position.wrapping_sub(list.first.max(*next)) < MAX_SKIPPED_KEYS {
+            *next = position + 1;
+        }
+        Some((position, list.values[at]))
+    }
+
+    /// Adds the keys at the places `own`.
+    pub fn add(&mut self, tree: TreeId, keys: &Arc<[Field]>, values: &Values, own: Range<usize>) {
+        let first = self.len() as u32;
+        self.index.reserve(own.len());
+        self.first_positions.extend(first..first + own.len() as u32);
+        let fields = &keys[own.clone()];
+        self.lists.push(List { first, own, tree, keys: keys.clone(), values: values.clone() });
+        for (field, position) in fields.iter().zip(first..) {
+            let key = Key::new(tree, *field);
+            let is_at = |position| holds(&self.lists, position, &key);
+            if let Some(earlier) = self.index.set(key.hash, is_at, position) {
+                self.first_positions[position as usize] = self.first_positions[earlier as usize];
+            }
+        }
+    }
+
+    /// For when a list has replaced values of an earlier one.
+    pub fn stop_following(&mut self) {
+        self.first_followed = self.lists.len();
+    }
+
+    /// Each key once, in the order of the first reads.
+    pub fn keys_read(&self, trail: &Trail) -> impl Iterator<Item = (TreeId, Field)> {
+        let read = if trail.serial == self.serial { &trail.read[..] } else { &[] };
+        let mut is_given = vec![false; self.len()];
+        let is_new = move |position: &&u32| {
+            let first = self.first_positions[**position as usize];
+            !std::mem::replace(&mut is_given[first as usize], true)
+        };
+        let places = read.iter().filter(is_new).map(|position| locate(&self.lists, *position));
+        places.map(|(list, at)| (self.lists[list].tree, self.lists[list].keys[at]))
+    }
+}
+
+impl Trail {
+    /// The next reads start again at the start of each list.
+    pub fn rewind(&mut self) {
+        self.next.fill(0);
+    }
+}
+
+/// The list that has a position, and its place there.
+#[inline]
+fn locate(lists: &[List], position: u32) -> (usize, usize) {
+    let list = lists.partition_point(|list| list.first <= position) - 1;
+    (list, lists[list].own.start + (position - lists[list].first) as usize)
+}
+
+#[inline]
+fn holds(lists: &[List], position: u32, key: &Key) -> bool {
+    let (list, at) = locate(lists, position);
+    lists[list].tree == key.tree && lists[list].keys[at] == key.field
+}

@@ -1,0 +1,76 @@
+//! What a view gives its writer's task to do, and what it learns back.
+
+use crate::executor::base::{PendingParent, Unanswered};
+use crate::interest::Interest;
+use crate::refusals::{Refusals, Report};
+use crate::replay::Recipe;
+use forkwood_proto::wire::CommitTerms;
+use forkwood_trees::{Answer, AttemptId, Error, Header, Op, Proposal, Result};
+use parking_lot::Mutex;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use tokio::sync::{Notify, mpsc, oneshot};
+
+pub(super) type Queue = mpsc::UnboundedReceiver<Job>;
+
+#[derive(Default)]
+pub(super) struct Progress {
+    pub is_open: AtomicBool,
+    /// Why the fork lacks a change that the view has.
+    pub failure: OnceLock<Error>,
+    /// The refusals of the changes that a caller waits for.
+    pub refusals: Refusals,
+    pub rebuilds: AtomicU64,
+    /// Counts the view's commits from 1.
+    pub last_refused_commit: AtomicU64,
+    pub attempt_in_doubt: Mutex<Option<AttemptId>>,
+    pub proposal: Mutex<Option<Proposal>>,
+    /// Whether the view has been used since its lease was last renewed.
+    pub is_used: AtomicBool,
+    pub first_use: Notify,
+}
+
+pub(super) enum Job {
+    Ops(Ops),
+    ExpectPublished,
+    Renew,
+    /// Holds the later jobs back until some misses are answered, by the base or else by the fork.
+    StandBy(oneshot::Receiver<Unanswered>),
+    /// A change that the view has refused by itself, in its place among the others.
+    Refused(Error, oneshot::Sender<Report<()>>),
+    /// Kept until the jobs before it have run, so that they do even if nobody waits for them.
+    Finish(Interest),
+    Branch {
+        first_unheard: u64,
+        reply: oneshot::Sender<Result<Recipe>>,
+    },
+    Seal {
+        parent: PendingParent,
+        first_unheard: u64,
+        reply: oneshot::Sender<Report<Result<Proposal>>>,
+    },
+    Commit {
+        terms: CommitTerms,
+        serial: u64,
+        /// As [`Refusals::first_unheard`] gave it at the call.
+        first_unheard: u64,
+        reply: oneshot::Sender<Report<Result<Header>>>,
+    },
+}
+
+pub(super) struct Ops {
+    pub ops: Vec<Op>,
+    /// The places of the ops whose answers go to `reply`, ascending. The view has reported the
+    /// others as done.
+    pub awaited: Vec<usize>,
+    pub reply: Option<oneshot::Sender<Report<Vec<Result<Answer>>>>>,
+}
+
+impl Progress {
+    /// Fails if a branch would lack a change that its caller believes in. Ask once the jobs before
+    /// it are answered.
+    pub fn check_branch(&self, first_unheard: u64) -> Result<()> {
+        let refusal = || self.refusals.overtaken(first_unheard, "the view was branched");
+        self.failure.get().cloned().or_else(refusal).map_or(Ok(()), Err)
+    }
+}

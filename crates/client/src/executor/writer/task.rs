@@ -1,0 +1,289 @@
+//! The task that runs a view's jobs on its open fork.
+
+use super::job::{Job, Ops, Progress, Queue};
+use crate::ReplayableFork;
+use crate::executor::base::{PendingParent, Unanswered};
+use crate::refusals::{Refusals, Report};
+use crate::replay::SentAhead;
+use forkwood_proto::wire::CommitTerms;
+use forkwood_trees::{Answer, Error, Header, Op, Proposal, Result};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use tokio::sync::oneshot::error::TryRecvError;
+
+/// With the default size of a write, this many make a request of about 2.5 MB.
+const MAX_JOBS_PER_REQUEST: usize = 32;
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+pub(super) struct Task {
+    fork: ReplayableFork,
+    retry_timeout: Duration,
+    progress: Arc<Progress>,
+    /// Changes that nobody waits for, which have been sent and whose answers have not been taken.
+    in_flight: Option<(Vec<Ops>, SentAhead)>,
+}
+
+impl Task {
+    pub fn new(fork: ReplayableFork, retry_timeout: Duration, progress: Arc<Progress>) -> Self {
+        Self { fork: fork.rebuilding_when_lost(), retry_timeout, progress, in_flight: None }
+    }
+
+    /// Runs `jobs`, and then those of the queue.
+    pub async fn run(mut self, mut jobs: Vec<Job>, mut queue: Queue, is_builder: bool) {
+        // Unless it is expected to be known or new, the first write goes alone. If the server knows
+        // it, the others follow as digests.
+        let mut limit = if is_builder { MAX_JOBS_PER_REQUEST } else { 1 };
+        while !jobs.is_empty() || self.gather(&mut queue, &mut jobs, limit).await {
+            let goes_alone = limit == 1;
+            let (mut together, mut must_renew) = (Vec::new(), false);
+            for job in jobs.drain(..) {
+                match job {
+                    Job::Ops(job) => {
+                        if job.ops.iter().any(Op::is_change) {
+                            limit = MAX_JOBS_PER_REQUEST;
+                        }
+                        together.push(job);
+                    }
+                    Job::ExpectPublished => {
+                        self.fork.expect_published();
+                        limit = MAX_JOBS_PER_REQUEST;
+                    }
+                    Job::Renew => must_renew = true,
+                    Job::StandBy(mut misses) => {
+                        let unanswered = match misses.try_recv() {
+                            Err(TryRecvError::Closed) => continue,
+                            unanswered => unanswered.ok(),
+                        };
+                        self.submit(std::mem::take(&mut together)).await;
+                        match unanswered {
+                            Some(unanswered) => self.answer(unanswered).await,
+                            None => {
+                                if let Ok(unanswered) = misses.await {
+                                    self.answer(unanswered).await;
+                                }
+                            }
+                        }
+                    }
+                    Job::Refused(refusal, reply) => {
+                        self.submit(std::mem::take(&mut together)).await;
+                        _ = reply.send(self.progress.refusals.report(refusal, ()));
+                    }
+                    Job::Finish(_interest) => self.submit(std::mem::take(&mut together)).await,
+                    Job::Branch { first_unheard, reply } => {
+                        self.submit(std::mem::take(&mut together)).await;
+                        let is_whole = self.progress.check_branch(first_unheard);
+                        _ = reply.send(is_whole.map(|()| self.fork.recipe()));
+                    }
+                    Job::Seal { parent, first_unheard, reply } => {
+                        self.submit(std::mem::take(&mut together)).await;
+                        _ = reply.send(self.seal(parent, first_unheard).await);
+                    }
+                    Job::Commit { terms, serial, first_unheard, reply } => {
+                        self.submit(std::mem::take(&mut together)).await;
+                        let verdict = self.commit(terms, first_unheard).await;
+                        *self.progress.attempt_in_doubt.lock() = self.fork.attempt_in_doubt();
+                        if !self.fork.may_have_won() {
+                            self.progress.last_refused_commit.store(serial, Relaxed);
+                        }
+                        _ = reply.send(verdict);
+                    }
+                }
+            }
+            if goes_alone || must_renew || together.iter().any(|job| job.reply.is_some()) {
+                self.submit(together).await;
+            } else {
+                self.leave_in_flight(together).await;
+            }
+            if must_renew {
+                self.fork.renew_lease().await;
+                self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
+            }
+        }
+    }
+
+    /// Changes gather until those in flight are answered, or until any other job comes, which takes
+    /// them along at once. False once there are no more jobs.
+    async fn gather(&mut self, queue: &mut Queue, jobs: &mut Vec<Job>, limit: usize) -> bool {
+        let Some((_, sent)) = &mut self.in_flight else {
+            return queue.recv_many(jobs, limit).await > 0;
+        };
+        while let room @ 1.. = limit - jobs.len()
+            && jobs.iter().all(|job| matches!(job, Job::Ops(Ops { reply: None, .. })))
+        {
+            tokio::select! {
+                biased;
+                1.. = queue.recv_many(jobs, room) => {}
+                () = self.fork.until_due(sent) => break,
+            }
+        }
+        true
+    }
+
+    async fn leave_in_flight(&mut self, changes: Vec<Ops>) {
+        match self.send_behind_in_flight(&changes).await {
+            Some(sent) => self.in_flight = Some((changes, sent)),
+            None => self.settle(changes, None).await,
+        }
+    }
+
+    /// Returns once these jobs and all earlier ones are answered.
+    async fn submit(&mut self, jobs: Vec<Ops>) {
+        let sent = match self.in_flight {
+            Some(_) => self.send_behind_in_flight(&jobs).await,
+            None => None,
+        };
+        self.settle(jobs, sent).await;
+    }
+
+    /// Sends `jobs`, and then takes the answers to the changes in flight. Gives `None` if the
+    /// present fork does not have `jobs`.
+    ///
+    /// Only changes may be overtaken like this: a read that fails is repeated on the same fork.
+    async fn send_behind_in_flight(&mut self, jobs: &[Ops]) -> Option<SentAhead> {
+        let rebuilds = self.fork.rebuilds();
+        let sent = self.ops_to_send(jobs).and_then(|ops| self.fork.send_ahead(ops));
+        if let Some((changes, sent)) = self.in_flight.take() {
+            self.settle(changes, Some(sent)).await;
+        }
+        sent.filter(|_| self.fork.rebuilds() == rebuilds)
+    }
+
+    fn ops_to_send(&self, jobs: &[Ops]) -> Option<Vec<Op>> {
+        let ops: Vec<Op> = jobs.iter().flat_map(|job| &job.ops).cloned().collect();
+        (!ops.is_empty() && self.progress.failure.get().is_none()).then_some(ops)
+    }
+
+    async fn commit(&mut self, terms: CommitTerms, first_unheard: u64) -> Report<Result<Header>> {
+        // To refuse a commit that is in doubt would pass for its verdict.
+        if !self.fork.may_have_won()
+            && let Some(refusal) = self.refuse_block(|it| it.refuse_commit(first_unheard))
+        {
+            return refusal;
+        }
+        self.fork.commit_on(terms).await.into()
+    }
+
+    async fn answer(&mut self, misses: Unanswered) {
+        let reads = misses.reads();
+        misses.answer(match self.progress.failure.get() {
+            Some(failure) => vec![Err(failure.clone()); reads.len()],
+            None => self.submit_with_retries(reads, None).await,
+        });
+    }
+
+    async fn seal(
+        &mut self,
+        parent: PendingParent,
+        first_unheard: u64,
+    ) -> Report<Result<Proposal>> {
+        if let Some(refusal) = self.refuse_block(|it| it.refuse_seal(first_unheard)) {
+            return refusal;
+        }
+        let sealed = self.fork.seal().await;
+        self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
+        match &sealed {
+            Ok(proposal) => {
+                *self.progress.proposal.lock() = Some(proposal.clone());
+                parent.set(proposal.id.into());
+                sealed.into()
+            }
+            Err(refusal) => self.progress.refusals.report(refusal.clone(), sealed),
+        }
+    }
+
+    /// Why the fork must not be sealed or committed: it lacks a change that the caller believes in.
+    fn refuse_block<T>(
+        &self,
+        refuse: impl FnOnce(&Refusals) -> Option<Report<Result<T>>>,
+    ) -> Option<Report<Result<T>>> {
+        match self.progress.failure.get() {
+            Some(failure) => Some(Err(failure.clone()).into()),
+            None => refuse(&self.progress.refusals),
+        }
+    }
+
+    async fn settle(&mut self, jobs: Vec<Ops>, sent: Option<SentAhead>) {
+        let answers = match self.ops_to_send(&jobs) {
+            Some(ops) => self.submit_with_retries(ops, sent).await,
+            None => Vec::new(),
+        };
+        self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
+        let mut answers = answers.into_iter();
+        for Ops { ops, awaited, reply } in jobs {
+            let mut given = Vec::with_capacity(awaited.len());
+            let mut refusal = None;
+            for (place, (op, answer)) in ops.iter().zip(answers.by_ref()).enumerate() {
+                let is_awaited = awaited.get(given.len()) == Some(&place);
+                match &answer {
+                    Err(error) if op.is_change() && is_awaited && error.code.is_about_content() => {
+                        refusal = Some(error.clone());
+                    }
+                    Err(Error { code, message }) if op.is_change() => {
+                        let failure = code.because(format!("a write failed: {message}"));
+                        _ = self.progress.failure.set(failure);
+                    }
+                    _ => {}
+                }
+                if is_awaited {
+                    given.push(answer);
+                }
+            }
+            if let Some(failure) = self.progress.failure.get() {
+                given = vec![Err(failure.clone()); awaited.len()];
+            }
+            if let Some(reply) = reply {
+                _ = reply.send(match refusal {
+                    Some(refusal) => self.progress.refusals.report(refusal, given),
+                    None => given.into(),
+                });
+            }
+        }
+    }
+
+    async fn submit_with_retries(
+        &mut self,
+        ops: Vec<Op>,
+        sent: Option<SentAhead>,
+    ) -> Vec<Result<Answer>> {
+        // A loss that is left over from an earlier call has been reported.
+        if self.retry_timeout.is_zero() || self.fork.is_lost() {
+            return self.fork.submit_unless_sent(ops, sent).await;
+        }
+        let started = Instant::now();
+        let mut answers = self.fork.submit_unless_sent(ops.clone(), sent).await;
+        while let Some(first) = first_to_repeat(&ops, &answers)
+            && started.elapsed() < self.retry_timeout
+        {
+            tokio::time::sleep(RETRY_PAUSE).await;
+            // If this fails, so does the next try.
+            _ = self.fork.rebuild().await;
+            answers.truncate(first);
+            answers.extend(self.fork.submit(ops[first..].to_vec()).await);
+        }
+        answers
+    }
+}
+
+/// Answers for a fork that did not open.
+pub(super) async fn refuse_all(mut jobs: Vec<Job>, mut queue: Queue, why: &Error) {
+    while !jobs.is_empty() || queue.recv_many(&mut jobs, 1).await > 0 {
+        for job in jobs.drain(..) {
+            match job {
+                Job::Ops(Ops { awaited, reply: Some(reply), .. }) => {
+                    _ = reply.send(vec![Err(why.clone()); awaited.len()].into());
+                }
+                Job::Seal { reply, .. } => _ = reply.send(Err(why.clone()).into()),
+                Job::Commit { reply, .. } => _ = reply.send(Err(why.clone()).into()),
+                Job::Branch { reply, .. } => _ = reply.send(Err(why.clone())),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// The first op whose failure may pass, and that no change behind it has overtaken.
+fn first_to_repeat(ops: &[Op], answers: &[Result<Answer>]) -> Option<usize> {
+    let last_change = ops.iter().zip(answers).rposition(|(op, it)| op.is_change() && it.is_ok());
+    let may_pass = |at: &usize| answers[*at].as_ref().is_err_and(|e| !e.code.is_about_content());
+    (last_change.map_or(0, |at| at + 1)..answers.len()).find(may_pass)
+}
