@@ -122,6 +122,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [local-clusters](local-clusters.md) | How tests start and stop real servers |
 | | [quick-ci](quick-ci.md) | How the checks share the cores |
 | Code | [one-way-imports](one-way-imports.md) | How the modules were untangled and renamed |
+| | [six-crates](six-crates.md) | Where the store was cut into crates, and which words were kept |
 | Measuring | [load-generator](load-generator.md) | How to load a cluster and check its answers |
 | | [live-servers](live-servers.md) | Whether a slot waits for a server that is still copying |
 | | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md) | What the first version did, and the first release |

@@ -20,7 +20,7 @@ use tokio::{
 use tokio_util::{io::poll_write_buf, sync::CancellationToken};
 
 /// The caller hangs up after this long without a response, by when every request has been given up.
-/// TCP doubles its wait after each loss, so a new connection uses a mended link far sooner.
+/// TCP doubles its wait after each loss, so a new connection uses a repaired link far sooner.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A caller sends an empty request this often, which is refused. It would otherwise hang up on a
 /// peer that is well, but has been asked nothing, or only what takes it long.

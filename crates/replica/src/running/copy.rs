@@ -8,7 +8,7 @@ use crate::{
     upkeep::{learning::learn_members, relay},
 };
 use forkwood_store::{
-    NeedsCopy, OpenError, Options, Store, abandon_copy, copy_state, is_being_copied, mend_store,
+    NeedsCopy, OpenError, Options, Store, abandon_copy, copy_state, is_being_copied, repair_store,
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::join_all;
@@ -44,7 +44,7 @@ pub enum Shut {
 
 /// Why a try did not end with an open store.
 enum CopyError {
-    /// Only an operator can mend the settings or the directory.
+    /// Only an operator can repair the settings or the directory.
     Misfit(Error),
     Failed(Error),
 }
@@ -172,8 +172,9 @@ impl Copier {
         let (node, config) = (self.node.clone(), self.node.config.clone());
         let is_shut = node.applier.store().is_err() && Store::exists(&config.data_dir);
         if is_shut && self.shut != Shut::Sound {
-            let mended = mend_store(&config.data_dir, &config.store, StorePeers::new(&node)).await;
-            if mended.is_ok() || self.shut == Shut::Untried {
+            let repaired =
+                repair_store(&config.data_dir, &config.store, StorePeers::new(&node)).await;
+            if repaired.is_ok() || self.shut == Shut::Untried {
                 let opened = self.open().await;
                 if self.shut != Shut::Damaged {
                     return opened;

@@ -41,7 +41,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     if Store::exists(&node.config.data_dir) && !lacks_history(&node).await {
         match open_store(&node.shared).await {
             Err(OpenError::Damaged(error)) if node.config.members.len() > 1 => {
-                tracing::error!(%error, "the store is damaged; mending or copying it from a peer");
+                tracing::error!(%error, "the store is damaged; repairing or copying it from a peer");
                 shut = copy::Shut::Damaged;
             }
             opened => opened.map_err(OpenError::into_error)?,

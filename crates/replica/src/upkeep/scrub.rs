@@ -1,4 +1,4 @@
-//! Slowly rereads the log and the `chain` file, and mends them while the peers' copies are sound.
+//! Slowly rereads the log and the `chain` file, and repairs them while the peers' copies are sound.
 //!
 //! Neither is read in normal service. Damage would otherwise build up on every voter unseen, and
 //! show only at a restart of all.

@@ -16,7 +16,7 @@ pub fn replace(from: &Path, to: &Path) {
     }
 }
 
-/// Each harm is reported by `verify`, and mended by a start.
+/// Each harm is reported by `verify`, and repaired by a start.
 async fn harm_in_turn(history: &History, dir: &Path, harms: &[&dyn Fn()]) {
     for harm in harms {
         harm();

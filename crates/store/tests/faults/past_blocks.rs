@@ -218,11 +218,11 @@ async fn the_scrub_finds_damage_and_a_second_archive_supplies_what_cannot_be_wor
     net.join(ServerId(1), &store);
     eventually("it reports the damage", async || store.archive().unwrap().fault.is_some()).await;
     net.join(ServerId(2), &archived(&history, other_dir.path()).await);
-    let is_mended = async || {
+    let is_repaired = async || {
         tapes.each_ref().map(|path| std::fs::read(path).unwrap()) == sound
             && store.archive().unwrap().fault.is_none()
     };
-    eventually("the tapes are as they were", is_mended).await;
+    eventually("the tapes are as they were", is_repaired).await;
     check(&history, &store, 3).await;
     net.dissolve().await;
 }

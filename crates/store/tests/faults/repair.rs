@@ -4,7 +4,7 @@ use crate::history::{
     History, applied, falsify_first_note, files, flip, quick_options, replace_base,
 };
 use crate::net::{Net, eventually};
-use forkwood_store::{OpenError, Options, Store, mend_store};
+use forkwood_store::{OpenError, Options, Store, repair_store};
 use forkwood_trees::{Code, Field, LeafIndex, Read, ServerId, TreeId};
 use tempfile::{TempDir, tempdir};
 
@@ -160,7 +160,7 @@ async fn missing_files_of_the_base_and_missing_layers_are_fetched_again() {
     let options = Options { scrub_bytes_per_s: 1 << 30, ..quick_options(dir) };
     assert!(matches!(Store::open_if_sound(dir, options.clone()), Err(OpenError::Damaged(_))));
 
-    mend_store(dir, &options, net.peers_of(ServerId(1))).await.unwrap();
+    repair_store(dir, &options, net.peers_of(ServerId(1))).await.unwrap();
     let store = Store::open(dir, options).unwrap();
     net.join(ServerId(1), &store);
     eventually("a scrub has found nothing", async || {

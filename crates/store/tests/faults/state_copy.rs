@@ -185,7 +185,7 @@ async fn a_damaged_donor_is_told_and_its_damage_does_not_reach_the_copy() {
     flip(&layer, 20);
     donors.copy(dir.path(), &quick_options(dir.path()), 1).await.unwrap();
     Store::verify(dir.path(), &|_, _| ()).unwrap();
-    eventually("the donor has mended both", async || donors.stores[0].stats().repairs == 2).await;
+    eventually("the donor has repaired both", async || donors.stores[0].stats().repairs == 2).await;
     donors.history.check(&donors.stores[0], 1).await;
     donors.net.dissolve().await;
 }

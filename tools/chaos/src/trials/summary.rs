@@ -26,7 +26,7 @@ pub struct Record {
 /// What made the victim's disk sound again, from the cheapest to the dearest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
 pub enum Cure {
-    /// The damage did no harm, or was mended in the ordinary course, as a damaged log is.
+    /// The damage did no harm, or was repaired in the ordinary course, as a damaged log is.
     #[strum(to_string = "no counted repair")]
     None,
     #[strum(to_string = "repaired")]

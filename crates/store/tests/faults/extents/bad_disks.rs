@@ -22,7 +22,7 @@ impl Site {
         followed.and(holder.follow(floor).await)
     }
 
-    /// Waits until holder 11 has checked all its files, and has nothing left to mend.
+    /// Waits until holder 11 has checked all its files, and has nothing left to repair.
     async fn heal(&self) {
         let holder = self.fleet.holder(11);
         let mut seen = holder.stats();

@@ -63,8 +63,8 @@ async fn a_fork_outlives_a_break_of_five_seconds_between_its_server_and_a_holder
     let site = pair(42).await;
     let (history, net, store) = (&site.history, &site.fleet.net, &site.stores[&BARE]);
     // A lost request for a new connection is sent again after a second.
-    let mended = Instant::now() + Duration::from_secs(6);
-    *net.hook.lock() = Some(Arc::new(move |_, _| Box::pin(sleep_until(mended).map(Ok))));
+    let repaired = Instant::now() + Duration::from_secs(6);
+    *net.hook.lock() = Some(Arc::new(move |_, _| Box::pin(sleep_until(repaired).map(Ok))));
     let keys = |first: u64| (first..first + 50).map(|n| Field::from_noise(u64::MAX - n));
     let (tree, witness) = (TreeId::NULLIFIERS, WitnessKind::Sequential);
     let write = Write::default().with(tree, keys(0)).into();

@@ -276,7 +276,7 @@ async fn an_extent_that_does_not_open_stays_until_a_checked_one_has_replaced_it(
     assert!(matches!(site.state(11, broken), Some((it, _)) if it != Condition::Serving));
     assert!(std::fs::read(&own).unwrap() == leaves);
 
-    // Its holder may have mended it by now, and a second flip would damage it again.
+    // Its holder may have repaired it by now, and a second flip would damage it again.
     Disk::default().open(&others[1]).unwrap().write_at(&leaves[5..6], 5).unwrap();
     site.fleet.take(11, broken, &[12, 13]).await;
     eventually("the donor is whole", async || site.fleet.holder(12).stats().repairs > 0).await;

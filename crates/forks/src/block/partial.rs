@@ -1,0 +1,216 @@
+//! Partial trees: the parts of a block that a multiproof has shown to hash to the block's root.
+//!
+//! A checksum shows that a record was once written, and not that it is the newest. What is in a
+//! partial tree is true whatever any disk says.
+
+use super::Block;
+use super::multiproof::{Groups, MultiProof};
+use forkwood_sched::{self as sched, TimeSlice};
+use forkwood_state::record::NodeAt;
+use forkwood_trees::{Field, Leaf, TreeHasher, TreeId};
+use forkwood_witness::multiproof::{Row, Shape};
+use std::convert::Infallible;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+const HASHES_PER_STEP: usize = 64;
+const MAX_HASHES_PER_JOB: usize = 1024;
+/// A row is cut into at least this many jobs, since the next row waits for the last of them.
+const JOBS_PER_ROW: usize = 32;
+/// What a job starts from. With fewer, its upper levels would leave many vector lanes empty.
+const NODES_PER_JOB: RangeInclusive<usize> = 256..=1024;
+
+pub struct PartialTree {
+    pub(crate) groups: Arc<Groups>,
+    size: u64,
+    /// By level, from the leaves up. Each is in ascending pieces.
+    rows: Vec<Vec<Row>>,
+}
+
+impl MultiProof {
+    /// `None` unless this hashes to the block's root. Leaves are hashed from their contents, and
+    /// must have the hashes that came with them.
+    pub(crate) async fn verify(self, block: &Arc<Block>, tree: TreeId) -> Option<PartialTree> {
+        let (hasher, shape) = (block.hasher(tree), block.multiproof_shape(tree));
+        let Shape { lowest, top, size } = shape;
+        let Self { mut groups, siblings } = self;
+        let Groups { positions, leaves, .. } = &*groups;
+        let is_well_formed = positions.is_sorted_by(|a, b| a < b)
+            && positions.last().is_some_and(|&last| last <= size >> lowest)
+            && positions.last().is_some_and(|&last| last >> (top - lowest) == 0)
+            && leaves.len() == positions.len() << lowest;
+        if !is_well_formed {
+            return None;
+        }
+        let indices = positions.iter().flat_map(|group| group << lowest..(group + 1) << lowest);
+        let mut below: Vec<u64> = indices.collect();
+        let siblings = sched::run_by_cost(4 * positions.len(), {
+            let groups = groups.clone();
+            move || by_level(shape, &groups.positions, &siblings)
+        });
+        let hashes = block.hash_row_of(tree, groups.clone(), |it| &it.leaves, TreeHasher::leaves);
+        let (siblings, mut hashes) = futures::join!(siblings, hashes);
+        if groups.hashes.is_empty() {
+            Arc::make_mut(&mut groups).hashes.clone_from(&hashes);
+        } else if groups.hashes != hashes {
+            return None;
+        }
+        let siblings = Arc::new(siblings?);
+        let mut rows = Vec::<Vec<Row>>::with_capacity(top.into());
+        while let level = rows.len() as u8
+            && level < top
+        {
+            let (height, runs) = cut_into_subtrees(&below, top - level);
+            let job = |run: Range<usize>| {
+                let nodes = (below[run.clone()].to_vec(), hashes[run].to_vec());
+                let (block, siblings) = (block.clone(), siblings.clone());
+                async move {
+                    let levels = level..level + height;
+                    Ok::<_, Infallible>(climb(block.hasher(tree), nodes, levels, &siblings).await)
+                }
+            };
+            let Ok(climbed) = sched::in_parallel(runs.into_iter().map(job).collect()).await;
+            (below, hashes) = Default::default();
+            rows.resize_with(usize::from(level + height), Vec::new);
+            for (pieces, (positions, tops)) in climbed {
+                rows[level.into()..].iter_mut().zip(pieces).for_each(|(row, it)| row.push(it));
+                below.extend(positions);
+                hashes.extend(tops);
+            }
+        }
+        assert_eq!(below, [0], "the paths of a multiproof meet at its top");
+        let root = hasher.lift(hashes[0], top, hasher.height());
+        (root == block.header.trees[tree.at()].root).then_some(PartialTree { groups, size, rows })
+    }
+}
+
+/// Ascending positions in one level, and the hashes there.
+type Nodes = (Vec<u64>, Vec<Field>);
+
+/// The siblings of each level, or `None` unless there are as many as `groups` need.
+fn by_level(shape: Shape, groups: &[u64], siblings: &[Field]) -> Option<Vec<Nodes>> {
+    let mut positions = vec![Vec::new(); shape.top.into()];
+    shape.siblings(groups, 0..groups.len(), |level, at| positions[usize::from(level)].push(at));
+    Some(positions.into_iter().zip(shape.by_level(groups, siblings)?).collect())
+}
+
+/// The height of the highest subtrees that are small enough for a job, and runs of `positions` that
+/// are whole such subtrees. So the cores wait for each other a few times, and not at every level.
+fn cut_into_subtrees(positions: &[u64], most_height: u8) -> (u8, Vec<Range<usize>>) {
+    let most = (positions.len() / JOBS_PER_ROW).clamp(*NODES_PER_JOB.start(), *NODES_PER_JOB.end());
+    let apart = positions.windows(most + 1).map(|too_many| (too_many[0] ^ too_many[most]).ilog2());
+    let height = apart.fold(most_height, |least, height| least.min(height as u8));
+    let mut runs: Vec<Range<usize>> = Vec::new();
+    for subtree in positions.chunk_by(|a, b| a >> height == b >> height) {
+        let end = runs.last().map_or(0, |run| run.end);
+        match runs.last_mut().filter(|run| run.len() + subtree.len() <= most) {
+            Some(run) => run.end += subtree.len(),
+            None => runs.push(end..end + subtree.len()),
+        }
+    }
+    (height, runs)
+}
+
+/// Hashes whole subtrees through `levels`. Gives a piece of each row, and the nodes above the last.
+async fn climb(
+    hasher: &TreeHasher,
+    (mut positions, mut hashes): Nodes,
+    levels: Range<u8>,
+    siblings: &[Nodes],
+) -> (Vec<Row>, Nodes) {
+    let (mut rows, mut time_slice) = (Vec::with_capacity(levels.len()), TimeSlice::new());
+    for level in levels {
+        let (beside, siblings) = &siblings[usize::from(level)];
+        let first = beside.partition_point(|position| *position < positions[0] & !1);
+        let siblings = siblings[first..].iter().take(positions.len()).copied().collect();
+        let row = Row::pair_up(&positions, &hashes, siblings, hasher.zero(level));
+        hashes.clear();
+        for pairs in row.pairs.chunks(HASHES_PER_STEP) {
+            time_slice.yield_if_due().await;
+            hashes.extend(hasher.nodes(pairs));
+        }
+        positions.clone_from(&row.parents);
+        rows.push(row);
+    }
+    (rows, (positions, hashes))
+}
+
+impl PartialTree {
+    /// A node on or beside the groups' paths, or past the tree's size.
+    #[inline]
+    pub(crate) fn node(&self, hasher: &TreeHasher, at: NodeAt) -> Option<Field> {
+        if at.first_leaf() >= self.size {
+            return Some(hasher.zero(at.level));
+        }
+        let pieces = self.rows.get(usize::from(at.level))?;
+        let begun = pieces.partition_point(|piece| piece.parents[0] <= at.position >> 1);
+        pieces[..begun].last()?.node(at.position)
+    }
+
+    /// Each key's low leaf and its index, or `None` unless all of them are here.
+    pub(crate) async fn low_leaves(self: &Arc<Self>, keys: Vec<Field>) -> Option<Vec<(u64, Leaf)>> {
+        let groups = self.groups.clone();
+        sched::run_by_cost(groups.leaves.len(), move || {
+            let Groups { positions, leaves, .. } = &*groups;
+            let filled = leaves.iter().enumerate().filter(|(_, leaf)| !leaf.is_empty());
+            let mut by_key: Vec<_> = filled.map(|(place, leaf)| (leaf.key, place)).collect();
+            by_key.sort_unstable_by_key(|&(key, _)| key);
+            let width = leaves.len() / positions.len();
+            let low_leaf = |key: &Field| {
+                let &(_, place) = by_key[..by_key.partition_point(|(it, _)| it <= key)].last()?;
+                let index = positions[place / width] * width as u64 + (place % width) as u64;
+                leaves[place].is_low_leaf_of(key).then_some((index, leaves[place]))
+            };
+            keys.iter().map(low_leaf).collect()
+        })
+        .await
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        let pairs: usize = self.rows.iter().flatten().map(|row| row.pairs.capacity()).sum();
+        let pair_bytes = size_of::<u64>() + size_of::<[Field; 2]>();
+        (pairs * pair_bytes + self.groups.leaves.len() * size_of::<(Leaf, Field)>()) as u64
+    }
+}
+
+impl Block {
+    /// Hashes a row of leaves or of pairs on every core that can be had, and gives the row back.
+    pub(crate) async fn hash_row<T: Copy + Send + Sync + 'static>(
+        self: &Arc<Self>,
+        tree: TreeId,
+        row: Vec<T>,
+        hash: fn(&TreeHasher, &[T]) -> Vec<Field>,
+    ) -> (Vec<T>, Vec<Field>) {
+        let row = Arc::new(row);
+        let hashes = self.hash_row_of(tree, row.clone(), Vec::as_slice, hash).await;
+        (Arc::unwrap_or_clone(row), hashes)
+    }
+
+    /// [`Block::hash_row`] for a row that `owner` keeps.
+    async fn hash_row_of<Owner: Send + Sync + 'static, T: Sync + 'static>(
+        self: &Arc<Self>,
+        tree: TreeId,
+        owner: Arc<Owner>,
+        row: fn(&Owner) -> &[T],
+        hash: fn(&TreeHasher, &[T]) -> Vec<Field>,
+    ) -> Vec<Field> {
+        let count = row(&owner).len();
+        let steps_per_job = count.div_ceil(JOBS_PER_ROW * HASHES_PER_STEP).max(2);
+        let per_job = MAX_HASHES_PER_JOB.min(steps_per_job * HASHES_PER_STEP);
+        let job = |start: usize| {
+            let (block, owner) = (self.clone(), owner.clone());
+            async move {
+                let inputs = &row(&owner)[start..count.min(start + per_job)];
+                let (mut hashes, mut time_slice) =
+                    (Vec::with_capacity(inputs.len()), TimeSlice::new());
+                for inputs in inputs.chunks(HASHES_PER_STEP) {
+                    time_slice.yield_if_due().await;
+                    hashes.extend(hash(block.hasher(tree), inputs));
+                }
+                Ok::<_, Infallible>(hashes)
+            }
+        };
+        let Ok(hashes) = sched::in_parallel((0..count).step_by(per_job).map(job).collect()).await;
+        hashes.concat()
+    }
+}

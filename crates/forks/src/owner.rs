@@ -1,0 +1,46 @@
+//! Whose fork it is, which decides who may share its work.
+
+use crate::trail::Audience;
+use serde::{Deserialize, Serialize};
+
+/// Whose a fork is, which decides which other forks may share its work.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Owner {
+    /// The program that embeds the store. It keeps no secrets from itself or from readers.
+    #[default]
+    Local,
+    /// An identity that only reads. Readers share their work with each other, so there is
+    /// nothing for them to publish.
+    Reader(String),
+    /// A proposer or a committer. No other shares its work until it publishes or commits that.
+    Builder(String),
+}
+
+impl Owner {
+    /// Someone who made none of the proposals, and so sees only those that are published.
+    #[doc(hidden)]
+    pub fn anyone() -> Self {
+        Self::Reader(String::new())
+    }
+
+    pub(crate) fn may_see_work_of(&self, maker: &Self) -> bool {
+        *self == Self::Local || self == maker
+    }
+
+    pub(crate) fn audience(&self) -> Audience {
+        match self {
+            Self::Local | Self::Reader(_) => Audience::default(),
+            Self::Builder(identity) => Audience::of(identity),
+        }
+    }
+
+    /// The name under which all servers account for its publications, if it can make any.
+    #[doc(hidden)]
+    pub fn publisher(&self) -> Option<&str> {
+        match self {
+            Self::Local => Some(""),
+            Self::Reader(_) => None,
+            Self::Builder(identity) => Some(identity),
+        }
+    }
+}

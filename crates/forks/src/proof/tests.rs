@@ -1,0 +1,114 @@
+//! A record may be stale when a fork reads it and sound again when the proof does. Sibling blocks
+//! stand for the two moments.
+
+use crate::testing::TestChain;
+use crate::view::View;
+use forkwood_state::options::Options;
+use forkwood_state::record::NodeAt;
+use forkwood_trees::{Field, Item, TreeId, Write};
+use std::sync::Arc;
+
+const TREE: TreeId = TreeId::PUBLIC_DATA;
+
+fn set(slots: impl IntoIterator<Item = (u64, u64)>) -> Write {
+    let item = |(slot, value): (u64, u64)| Item { key: (1000 + slot).into(), value: value.into() };
+    Write::default().with(TREE, slots.into_iter().map(item))
+}
+
+struct Siblings(TestChain);
+
+impl Siblings {
+    fn new() -> Self {
+        Self(TestChain::empty(Options::default()))
+    }
+
+    /// A child of genesis with every tenth slot up to 400, changed by `differ`.
+    async fn block(&self, differ: impl Fn((u64, u64)) -> (u64, u64)) -> View {
+        let mut view = self.0.start.clone();
+        view.write(&set((0..40).map(|n| differ((10 * n, 7)))).into()).await.unwrap();
+        self.0.commit(&self.0.start, view).await
+    }
+}
+
+/// Whether a trail that was made on `used` passes with a multiproof of `real`.
+async fn passes(mut used: View, real: &View, slot: u64) -> bool {
+    for write in [set([(slot, 1)]), set([(395, 2)])] {
+        used.write(&write.into()).await.unwrap();
+        used.roots().await.unwrap();
+    }
+    let (cursor, block) = (&used.cursors[TREE.at()], &real.block);
+    let proof = block.read_multiproof(TREE, cursor.touched_groups(block).await).await.unwrap();
+    cursor.follows_from(block, &proof.verify(block, TREE).await.unwrap().into()).await
+}
+
+#[tokio::test]
+async fn a_trail_passes_only_if_every_leaf_and_sibling_that_it_used_is_the_block_s() {
+    let blocks = Siblings::new();
+    let real = blocks.block(|slot| slot).await;
+    let with = |old, new| blocks.block(move |slot| if slot == (old, 7) { new } else { slot });
+    assert!(passes(with(100, (100, 7)).await, &real, 105).await);
+    assert!(!passes(with(100, (100, 8)).await, &real, 105).await, "the low leaf's value");
+    assert!(!passes(with(110, (110, 8)).await, &real, 105).await, "a neighbour");
+    assert!(!passes(with(250, (250, 8)).await, &real, 105).await, "a distant sibling");
+    assert!(passes(with(100, (100, 8)).await, &real, 100).await, "a value that is overwritten");
+}
+
+#[tokio::test]
+async fn a_multiproof_with_any_field_changed_added_or_missing_is_refused() {
+    let blocks = Siblings::new();
+    let block = blocks.block(|slot| slot).await.block;
+    let read = async || block.read_multiproof(TREE, vec![3, 33, 34, 42]).await.unwrap();
+    let (sound, wrong) = (read().await, Field::from(12_345));
+    let leaves = sound.groups.leaves.len();
+    let siblings = sound.siblings.len();
+    assert!(sound.verify(&block, TREE).await.is_some());
+    for change in 0..2 * leaves + siblings + 3 {
+        let mut proof = read().await;
+        let groups = Arc::make_mut(&mut proof.groups);
+        let beside = Arc::make_mut(&mut proof.siblings);
+        // As from a peer, so that the leaves are judged by the root alone.
+        groups.hashes.clear();
+        match change.checked_sub(2 * leaves) {
+            None if change % 2 == 0 => groups.leaves[change / 2].value = wrong,
+            None => groups.leaves[change / 2].next_key = wrong,
+            Some(0) => beside.push(wrong),
+            Some(1) => beside.truncate(siblings - 1),
+            Some(2) => groups.positions[0] = 2,
+            Some(sibling) => beside[sibling - 3] = wrong,
+        }
+        assert!(proof.verify(&block, TREE).await.is_none(), "change {change}");
+    }
+}
+
+#[tokio::test]
+async fn a_large_multiproof_has_the_block_s_nodes_and_a_change_anywhere_is_refused() {
+    let chain = TestChain::seeded(100_000, Options::default());
+    let block = chain.start.block.clone();
+    let (hasher, last) = (block.hasher(TREE), block.size(TREE) / 4);
+    let scattered = Vec::from_iter((0..last).filter(|group| group * group % 23 == 2).chain([last]));
+    let crowded = (0..2000).step_by(9).chain(2000..2500).chain((2500..last).step_by(301)).collect();
+
+    for positions in [scattered, crowded] {
+        let sound = block.read_multiproof(TREE, positions.clone()).await.unwrap();
+        let proved = sound.clone().verify(&block, TREE).await.unwrap();
+        let path = |group: &u64| {
+            let index = 4 * group;
+            (0..15).map(move |level| NodeAt { level, position: index >> level ^ 1 })
+        };
+        let wants: Vec<NodeAt> = positions.iter().flat_map(path).collect();
+        let found = wants.iter().map(|&at| proved.node(hasher, at).unwrap());
+        assert_eq!(Vec::from_iter(found), block.nodes(TREE, &wants).await.unwrap());
+        let untouched = (0..last).find(|group| !positions.contains(group)).unwrap();
+        assert_eq!(proved.node(hasher, NodeAt { level: 0, position: 4 * untouched }), None);
+
+        for tenth in 0..10 {
+            let (mut with_leaf, mut with_sibling) = (sound.clone(), sound.clone());
+            let groups = Arc::make_mut(&mut with_leaf.groups);
+            groups.hashes.clear();
+            groups.leaves[4 * positions.len() * tenth / 10].value = 12_345.into();
+            Arc::make_mut(&mut with_sibling.siblings)[sound.siblings.len() * tenth / 10] = 1.into();
+            assert!(with_leaf.verify(&block, TREE).await.is_none());
+            assert!(with_sibling.verify(&block, TREE).await.is_none());
+        }
+    }
+}

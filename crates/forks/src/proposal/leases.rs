@@ -1,0 +1,165 @@
+//! A store's proposals by id, and the leases that keep them alive.
+//!
+//! Each identity that uses a proposal has a lease of its own. So it can be charged for what it
+//! keeps, and none can end what another relies on.
+
+use super::Sealed;
+use crate::owner::Owner;
+use crate::trail::{Holding, Trail};
+use forkwood_trees::{BlockNumber, Header, ProposalId, ServerId};
+use parking_lot::Mutex;
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+/// An identity's next lease ends the one that it has left unused for longest.
+const MAX_LEASES_PER_OWNER: usize = 1024;
+
+/// A store's proposals and their leases. No lock is taken under another.
+#[derive(Default)]
+pub struct Proposals {
+    /// The id of this server, with which the ids of its proposals start.
+    pub server: OnceLock<ServerId>,
+    known: Mutex<HashMap<ProposalId, Weak<Sealed>>>,
+    /// Those that [`Self::end_all`] has ended, and of which no copy has come since.
+    ended: Mutex<HashSet<ProposalId>>,
+    leases: Mutex<HashMap<Owner, HashMap<ProposalId, Lease>>>,
+}
+
+#[derive(Clone)]
+struct Lease {
+    sealed: Arc<Sealed>,
+    first_use: Instant,
+    last_use: Instant,
+}
+
+/// One identity's hold on one proposal.
+#[derive(Clone, Debug)]
+pub struct ProposalLease {
+    /// Who used the proposal.
+    pub owner: Owner,
+    /// The proposal.
+    pub id: ProposalId,
+    /// The committed block that the proposal pins.
+    pub base: Arc<Header>,
+    /// The time since that identity took the lease.
+    pub age: Duration,
+    /// The time since that identity last used it.
+    pub idle: Duration,
+    /// Whether the chain has gone on without the proposal, which only a rewind could let win.
+    pub is_outrun: bool,
+    /// The memory that the lease keeps alive, alone or with others.
+    pub holdings: Vec<Holding>,
+}
+
+impl Sealed {
+    /// The block under this proposal and its uncommitted ancestors. `None` if one is just committed.
+    fn committed_base(self: &Arc<Self>) -> Option<BlockNumber> {
+        match self.uncommitted().last()?.writes()? {
+            (_, Some(parent)) => parent.describe().block,
+            (view, None) => Some(view.block.header.number),
+        }
+    }
+}
+
+impl Proposals {
+    pub(crate) fn new_id(&self) -> ProposalId {
+        ProposalId::new(self.server.get().copied().unwrap_or_default(), rand::random())
+    }
+
+    /// Registers a proposal. If an earlier copy with its id is alive, that stays and is returned
+    /// instead.
+    pub fn add(&self, sealed: Arc<Sealed>) -> Arc<Sealed> {
+        self.ended.lock().remove(&sealed.id());
+        let mut known = self.known.lock();
+        let slot = known.entry(sealed.id()).or_default();
+        let earlier = slot.upgrade().filter(|earlier| earlier.check_alive().is_ok());
+        let sealed = earlier.unwrap_or(sealed);
+        *slot = Arc::downgrade(&sealed);
+        sealed
+    }
+
+    pub fn get(&self, id: ProposalId) -> Option<Arc<Sealed>> {
+        self.known.lock().get(&id)?.upgrade()
+    }
+
+    /// Starts or renews a lease. A committed proposal needs none, since the chain names its block.
+    pub fn renew(&self, sealed: &Arc<Sealed>, owner: &Owner) {
+        if sealed.is_committed() {
+            return;
+        }
+        let last_use = Instant::now();
+        let mut ended = None;
+        let mut leases = self.leases.lock();
+        let own = leases.entry(owner.clone()).or_default();
+        let first_use = own.get(&sealed.id()).map_or(last_use, |lease| lease.first_use);
+        own.insert(sealed.id(), Lease { sealed: sealed.clone(), first_use, last_use });
+        if own.len() > MAX_LEASES_PER_OWNER {
+            let oldest = own.iter().min_by_key(|(_, lease)| lease.last_use).map(|(id, _)| *id);
+            ended = oldest.and_then(|id| own.remove(&id));
+        }
+        drop(leases);
+        drop(ended);
+    }
+
+    pub fn release(&self, id: ProposalId, owner: &Owner) {
+        let _freed_unlocked = self.leases.lock().get_mut(owner).and_then(|own| own.remove(&id));
+    }
+
+    /// `tip` must have been read before, or a proposal whose parent is just winning could seem outrun.
+    pub fn leases(&self, tip: BlockNumber) -> Vec<ProposalLease> {
+        let leases = self.leases.lock().clone();
+        let of_owner = |(owner, own): (Owner, HashMap<ProposalId, Lease>)| {
+            own.into_iter().map(move |(id, Lease { sealed, first_use, last_use })| ProposalLease {
+                owner: owner.clone(),
+                id,
+                base: sealed.block.ground().header.clone(),
+                age: first_use.elapsed(),
+                idle: last_use.elapsed(),
+                is_outrun: sealed.committed_base().is_some_and(|base| base < tip),
+                holdings: sealed.holdings(),
+            })
+        };
+        leases.into_iter().flat_map(of_owner).collect()
+    }
+
+    /// Counts the proposals that are alive and not committed.
+    pub fn count(&self) -> usize {
+        self.all().iter().filter(|sealed| !sealed.is_committed()).count()
+    }
+
+    /// Makes all that are not committed lost.
+    pub fn end_all(&self, reason: &str) {
+        for sealed in self.all().iter().filter(|sealed| !sealed.is_committed()) {
+            sealed.block.revoke(reason.into());
+            self.ended.lock().insert(sealed.id());
+        }
+    }
+
+    pub fn was_ended(&self, id: ProposalId) -> bool {
+        self.ended.lock().contains(&id)
+    }
+
+    /// Ends the leases that have run out, and those on proposals that are committed or lost.
+    pub fn sweep(&self, lease_time: Duration) {
+        let all = self.all();
+        for sealed in all.iter().filter(|sealed| sealed.check_alive().is_ok()) {
+            sealed.block.trails.iter().for_each(Trail::sweep);
+            sealed.stage_if_next();
+        }
+        // `all` outlives this, so nothing is freed under the lock.
+        self.leases.lock().retain(|_, own| {
+            own.retain(|_, Lease { sealed, last_use, .. }| {
+                last_use.elapsed() <= lease_time
+                    && !sealed.is_committed()
+                    && sealed.block.revoked().is_none()
+            });
+            !own.is_empty()
+        });
+        self.known.lock().retain(|_, sealed| sealed.strong_count() > 0);
+    }
+
+    fn all(&self) -> Vec<Arc<Sealed>> {
+        self.known.lock().values().filter_map(Weak::upgrade).collect()
+    }
+}

@@ -1,0 +1,270 @@
+//! Publishing: a builder makes its block known before the commit, so that all servers are ready.
+//!
+//! The builder's server opens a copy of the fork's trails to every fork, starts their proof, and
+//! announces them. Each other server fetches the steps and runs them: on its own base if that is
+//! whole, and otherwise from a multiproof of all that they need, which it checks against the base's
+//! roots. Its validators then only follow, and it has the block's layer when the commit comes. On a
+//! spread base most servers have no validators, and those fetch the origin's layer instead.
+//!
+//! All of this runs at the publisher's expense, and a publication that is lost changes no answer.
+
+mod abridge;
+mod find;
+mod follow;
+mod mirrors;
+mod origin;
+mod payload;
+mod receive;
+mod run;
+mod sketch;
+mod timing;
+mod transfer;
+
+pub use abridge::PublicationId;
+
+use crate::drafts::{Draft, Drafting};
+use crate::forest::Forest;
+use crate::forest::charge::Charge;
+use crate::trail::{Cursor, Holding};
+use crate::view::View;
+use bytes::Bytes;
+use forkwood_sched::{self as sched, Background, Share};
+use forkwood_state::options::Options;
+use forkwood_transfer::peers::Link;
+use forkwood_transfer::peers::publication::{Announcement, Content, Offer, SliceId};
+use forkwood_trees::{BlockNumber, Code, Error, Parent, Result, ServerId, TreeState};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+use timing::{Part, Step, Timing, Totals};
+use tokio::sync::watch;
+use transfer::{Offered, Transfer};
+
+/// A publication is kept for two slots. A segment that forks are on lives for as long as they do.
+const LIFETIME: Duration = Duration::from_secs(12);
+/// A publisher's next publication replaces its oldest, which bounds what one identity makes every
+/// server hold.
+const PUBLICATIONS_PER_PUBLISHER: usize = 2;
+
+#[derive(Default)]
+pub struct Publications {
+    link: OnceLock<(ServerId, Link)>,
+    /// The publications of this server and of others, oldest first.
+    live: Mutex<Vec<Arc<Publication>>>,
+    /// Told after each addition to those.
+    admitted: tokio::sync::Notify,
+    /// The last tip on which a publication was given priority.
+    hurried: Mutex<Option<BlockNumber>>,
+    /// How many more publications a server of a spread base runs before any fork here needs them.
+    runs_in_demand: AtomicU32,
+    /// How many publications of other servers have been run here.
+    pub runs: Arc<AtomicU64>,
+    times: Totals,
+}
+
+struct Publication {
+    announcement: Announcement,
+    timing: Arc<Timing>,
+    share: Share,
+    source: Source,
+    /// The steps of every tree, as a log entry has them. `None` if the block is too large to send.
+    steps: Option<Background<Result<Bytes>>>,
+    /// The ends of its published segments, which keep them alive.
+    ends: watch::Sender<Vec<Cursor>>,
+    /// Set once this server has started to prove or run the block, and to make its layer.
+    running: Mutex<Weak<Drafting>>,
+    /// Set once this server has started to fetch the origin's layer.
+    fetching_layer: OnceLock<Weak<Drafting>>,
+    charge: Charge,
+}
+
+enum Source {
+    /// What other servers can fetch, which is nothing if the block is too large to send.
+    Here(HashMap<Content, Offered>),
+    Elsewhere(Arc<Transfer>),
+}
+
+impl Publication {
+    fn new(
+        forest: &Forest,
+        announcement: Announcement,
+        share: Share,
+        source: Source,
+        steps: Option<Background<Result<Bytes>>>,
+        timing: Arc<Timing>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            charge: forest.charge(announcement.bytes),
+            announcement,
+            timing,
+            share,
+            source,
+            steps,
+            ends: watch::Sender::default(),
+            running: Mutex::default(),
+            fetching_layer: OnceLock::new(),
+        })
+    }
+}
+
+impl Publications {
+    pub fn connect(&self, me: ServerId, link: &Link) {
+        self.link.get_or_init(|| (me, link.clone()));
+    }
+
+    /// Starts the proving and running of a publication whose base `view` is at.
+    ///
+    /// Validators and the commit will need the first one on each tip, so it does not wait for idle
+    /// cores. Any others do, or a publisher could take every server's cores from their clients.
+    fn start(
+        &self,
+        view: &View,
+        share: Share,
+        job: impl Future<Output = Result<Arc<Draft>>> + Send + 'static,
+    ) -> Background<Result<Arc<Draft>>> {
+        let job = Background::start(Some(share), job);
+        if view.ground_if_tip().is_some_and(|tip| self.hurried.lock().replace(tip) != Some(tip)) {
+            job.hurry();
+        }
+        job
+    }
+
+    /// Answers a server that wants some content of a block that was published here.
+    pub async fn offer(&self, id: u128, content: Content) -> Result<Offer> {
+        let publication = self.find(id)?;
+        let Source::Here(contents) = &publication.source else { return Err(gone()) };
+        let pieces = contents.get(&content).ok_or_else(gone)?.clone().await?;
+        Ok(transfer::offer(&pieces, publication.announcement.relays.len()))
+    }
+
+    /// Answers as the slice's origin, or as its relay.
+    pub async fn slice(&self, slice: SliceId) -> Result<Bytes> {
+        match &self.find(slice.publication)?.source {
+            Source::Here(contents) => {
+                let content = contents.get(&slice.content).ok_or_else(gone)?.clone();
+                Ok(transfer::cut_slice(slice, &content.await?))
+            }
+            Source::Elsewhere(transfer) => transfer.relay(slice).await,
+        }
+    }
+
+    fn find(&self, id: u128) -> Result<Arc<Publication>> {
+        self.live.lock().iter().find(|it| it.announcement.id == id).cloned().ok_or_else(gone)
+    }
+
+    /// Each publication's id and publisher, and the memory that it keeps alive. The oldest is first.
+    pub fn holdings(&self) -> Vec<(u128, String, Vec<Holding>)> {
+        let describe = |it: &Arc<Publication>| {
+            let mut holdings = Vec::from_iter(it.ends.borrow().iter().flat_map(Cursor::holdings));
+            holdings.push(Holding { id: Arc::as_ptr(it).addr(), bytes: it.charge.bytes() });
+            (it.announcement.id, it.announcement.publisher.clone(), holdings)
+        };
+        self.live.lock().iter().map(describe).collect()
+    }
+
+    /// Ends a publication before its time, and returns its drafts.
+    pub fn remove(&self, id: u128) -> Vec<Arc<Drafting>> {
+        let removed = self.live.lock().extract_if(.., |it| it.announcement.id == id).next();
+        removed.map(discard).unwrap_or_default()
+    }
+
+    /// Call it once a block with these `trees` is visible. `base` is its parent, as it was forked.
+    pub fn note_commit(&self, base: Parent, trees: &[TreeState]) {
+        let live = self.live.lock();
+        let same =
+            |it: &&Arc<Publication>| it.announcement.base == base && it.announcement.trees == trees;
+        let Some(publication) = live.iter().find(same).cloned() else { return };
+        drop(live);
+        let part = match publication.source {
+            Source::Here(_) => Part::Origin,
+            Source::Elsewhere(_) if publication.fetching_layer.get().is_some() => Part::Fetcher,
+            Source::Elsewhere(_) => Part::Runner,
+        };
+        publication.timing.ended(Step::Committed);
+        self.times.add(part, &publication.timing);
+    }
+
+    /// `Store::publication_times`.
+    pub fn times(&self) -> Vec<(String, u64)> {
+        self.times.counters()
+    }
+
+    pub fn sweep(&self) {
+        let mut live = self.live.lock();
+        let old = live.partition_point(|publication| publication.timing.age() >= LIFETIME);
+        if old > 0 {
+            sched::discard(live.drain(..old).collect::<Vec<_>>());
+        }
+    }
+}
+
+/// A publication must leave room for the forks. But validators that lack one each keep a block of
+/// their own, so a server that took none while it was short of memory would stay short.
+fn has_room(live: &[Arc<Publication>], forest: &Forest, bytes: u64) -> bool {
+    let Options { forks_spare_bytes, forks_budget_bytes, .. } = forest.options;
+    let not_run = live.iter().filter(|publication| publication.ends.borrow().is_empty());
+    let to_come: u64 = not_run.map(|it| it.announcement.segments_bytes).sum();
+    let fork_bytes = forest.fork_bytes.load(Relaxed);
+    if forest.has_memory_to_spare() && fork_bytes + to_come <= forks_spare_bytes {
+        return bytes <= forks_spare_bytes;
+    }
+    let held: u64 = live.iter().map(|publication| publication.announcement.bytes).sum();
+    held + bytes <= forks_spare_bytes / 4 && fork_bytes + bytes <= forks_budget_bytes
+}
+
+/// Adds a publication to the `live` ones, and returns the drafts of one that had to make room.
+fn admit(live: &mut Vec<Arc<Publication>>, publication: Arc<Publication>) -> Vec<Arc<Drafting>> {
+    let publisher = &publication.announcement.publisher;
+    let own = (0..live.len()).rev().filter(|&at| live[at].announcement.publisher == *publisher);
+    let replaced = own.into_iter().nth(PUBLICATIONS_PER_PUBLISHER - 1).map(|at| live.remove(at));
+    live.push(publication);
+    replaced.map(discard).unwrap_or_default()
+}
+
+/// Lets go of a publication, and returns its drafts.
+fn discard(publication: Arc<Publication>) -> Vec<Arc<Drafting>> {
+    let fetching_layer = publication.fetching_layer.get().and_then(Weak::upgrade);
+    let drafts = publication.running.lock().upgrade().into_iter().chain(fetching_layer).collect();
+    sched::discard(publication);
+    drafts
+}
+
+fn gone() -> Error {
+    Code::Unavailable.because("that publication is not here")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestChain;
+
+    #[tokio::test]
+    async fn publications_that_come_at_once_leave_room_for_their_segments() {
+        let chain = TestChain::empty(Options::for_memory(1 << 30));
+        let view = chain.start.clone();
+        let (forest, bytes, mut live) = (&view.block.forest, 50 << 20, Vec::new());
+        while has_room(&live, forest, bytes) {
+            let announcement = Announcement {
+                id: live.len() as u128,
+                origin: ServerId(1),
+                publisher: live.len().to_string(),
+                base: view.block.name(),
+                trees: Vec::new(),
+                bytes,
+                segments_bytes: 2 * bytes,
+                sketch: sketch::of(&view).await,
+                digests: Vec::new(),
+                relays: Vec::new(),
+            };
+            let (source, timing) = (Source::Here(HashMap::new()), Timing::start().into());
+            admit(
+                &mut live,
+                Publication::new(forest, announcement, Share::default(), source, None, timing),
+            );
+        }
+        // Each takes 150 MiB once it is run, and the first leaves a little of the 170 that are spare.
+        assert_eq!(live.len(), 2);
+    }
+}

@@ -1,0 +1,199 @@
+//! Publishing a fork of this server.
+
+use super::payload::encode_proof;
+use super::sketch;
+use super::timing::{Step, Timing};
+use super::transfer::{Offered, choose_relays};
+use super::{Announcement, Content, Publication, Publications, Source, admit, gone, has_room};
+use crate::block::MultiProof;
+use crate::drafts::{Draft, Drafting};
+use crate::trail::Cursor;
+use crate::view::{View, encode_steps};
+use bytes::Bytes;
+use forkwood_sched::{self as sched, Background, Share};
+use forkwood_state::layer::write;
+use forkwood_transfer::peers::{Link, Request};
+use forkwood_trees::{BlockNumber, Result, ServerId, TreeDigest, TreeState};
+use futures::FutureExt;
+use futures::future::{join_all, maybe_done, try_join_all};
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use tokio::sync::oneshot;
+
+/// A larger block is bulk work for other servers, and waits for its commit. Padding counts a
+/// quarter, since it takes memory until it is run.
+const MAX_SENT_CHANGES: u64 = 1 << 18;
+
+impl Publications {
+    /// Publishes a view that is hashed and has these `trees`. On return every fork of this server
+    /// can follow it. Gives the making of its layer, and the ends of the published segments, or
+    /// `None` if there is no memory for that.
+    pub(crate) async fn publish(
+        &self,
+        view: &View,
+        trees: Vec<TreeState>,
+        publisher: &str,
+        share: Share,
+    ) -> Option<(Arc<Drafting>, Vec<Cursor>)> {
+        let (block, forest) = (&view.block, &view.block.forest);
+        let (base, counts) = (block.name(), view.change_counts());
+        if !has_room(&self.live.lock(), forest, counts.proof_bytes) {
+            tracing::warn!(publisher, %base, "a block was not published, for want of memory");
+            return None;
+        }
+        let link = self.link.get();
+        let link = link.filter(|_| counts.changes + counts.padding / 4 <= MAX_SENT_CHANGES);
+        let steps = link.map(|_| start_encoding_steps(view, &share));
+        let proofs = start_reading_proofs(view, &share);
+        let peers = link.map(|(_, link)| link.peers.ids()).unwrap_or_default();
+        let announcement = Announcement {
+            id: rand::random(),
+            origin: link.map_or(ServerId(0), |(me, _)| *me),
+            publisher: publisher.into(),
+            base,
+            trees: trees.clone(),
+            bytes: counts.proof_bytes,
+            segments_bytes: view.bytes(),
+            sketch: sketch::of(view).await,
+            digests: if peers.is_empty() { Vec::new() } else { digests(view).await },
+            relays: choose_relays(&peers, |it| link.is_some_and(|(_, to)| to.peers.is_unwell(it))),
+        };
+        let (has_made, layer) = oneshot::channel();
+        let contents = steps.clone().map(|steps| contents(view, steps, &proofs, layer));
+        let source = Source::Here(contents.unwrap_or_default());
+        let timing = Arc::new(Timing::start());
+        let publication = Publication::new(
+            forest,
+            announcement.clone(),
+            share.clone(),
+            source,
+            steps.clone(),
+            timing.clone(),
+        );
+        let replaced = admit(&mut self.live.lock(), publication.clone());
+        self.admitted.notify_waiters();
+        forest.drafts.forget(&replaced);
+        if let Some((_, link)) = link {
+            announce(link, peers, announcement);
+        }
+
+        let ends = open_copy(view).await;
+        publication.ends.send_replace(ends.clone());
+        timing.ended(Step::Opened);
+        let mut copy = view.clone();
+        copy.cursors.clone_from(&ends);
+        let job =
+            self.start(view, share, prove(copy, trees.clone(), proofs, steps, has_made, timing));
+        let drafting = forest.drafts.add(Drafting { base, trees, job });
+        *publication.running.lock() = Arc::downgrade(&drafting);
+        Some((drafting, ends))
+    }
+}
+
+async fn digests(view: &View) -> Vec<TreeDigest> {
+    let of_tree = |cursor: &Cursor| {
+        let (block, cursor) = (view.block.clone(), cursor.clone());
+        async move { Ok::<_, Infallible>(cursor.digest(&block).await) }
+    };
+    let Ok(digests) = sched::in_parallel(view.cursors.iter().map(of_tree).collect()).await;
+    digests
+}
+
+fn start_encoding_steps(view: &View, share: &Share) -> Background<Result<Bytes>> {
+    let view = view.clone();
+    let encode = async move { Ok(encode_steps(&view.block, &view.cursors, Vec::new()).await) };
+    Background::start(Some(share.clone()), encode)
+}
+
+/// One multiproof for each tree.
+fn start_reading_proofs(view: &View, share: &Share) -> Vec<Background<Result<MultiProof>>> {
+    let start = |cursor: &Cursor| {
+        let (block, cursor) = (view.block.clone(), cursor.clone());
+        let read = async move { cursor.read_multiproof(&block).await };
+        Background::start(Some(share.clone()), read)
+    };
+    view.cursors.iter().map(start).collect()
+}
+
+/// Tells `peers` of a publication, and does not wait for them.
+fn announce(link: &Link, peers: Vec<ServerId>, announcement: Announcement) {
+    let (request, asker) = (Request::Announce(announcement), link.clone());
+    link.runtime.spawn(async move {
+        join_all(peers.into_iter().map(|peer| asker.ask::<()>(peer, &request))).await
+    });
+}
+
+/// Copies the view's trails into segments that any fork can follow, and gives their ends.
+async fn open_copy(view: &View) -> Vec<Cursor> {
+    let copy_tree = |cursor: &Cursor| {
+        let (block, cursor) = (view.block.clone(), cursor.clone());
+        async move { Ok::<_, Infallible>(cursor.copy_to_publish(&block).await) }
+    };
+    let Ok(ends) = sched::in_parallel(view.cursors.iter().map(copy_tree).collect()).await;
+    for end in ends.iter().filter(|end| end.count > 0) {
+        end.open_to_all(&view.block);
+    }
+    ends
+}
+
+/// Proves the published `copy`, and sends its layer's pieces to `layer` as soon as they are made. A
+/// server uses those only if the log has their digest, which takes the proof.
+async fn prove(
+    copy: View,
+    trees: Vec<TreeState>,
+    proofs: Vec<Background<Result<MultiProof>>>,
+    steps: Option<Background<Result<Bytes>>>,
+    layer: oneshot::Sender<Vec<Bytes>>,
+    timing: Arc<Timing>,
+) -> Result<Arc<Draft>> {
+    let proofs = try_join_all(proofs.iter().map(Background::wait)).await?;
+    timing.ended(Step::ProofRead);
+    let mut making = pin!(maybe_done(async {
+        let draft = copy.draft_from(&trees, &proofs).await;
+        // Each server gives the layer a head of its own, so these numbers mean nothing.
+        let body = write::body_of(BlockNumber(0), BlockNumber(0), &draft.bodies);
+        let digest = Bytes::from(draft.digest.preamble());
+        let _none_may_want_it = layer.send([digest].into_iter().chain(body).collect());
+        timing.ended(Step::LayerMade);
+        draft
+    }));
+    // On a spread base the layer has a long way to go, so it does not queue behind the hashing.
+    if !copy.block.forest.base.searches_alone() {
+        making.as_mut().await;
+    }
+    let staging = async {
+        making.as_mut().await;
+        let mut draft = making.take_output().expect("it has ended");
+        copy.stage(&draft, &trees).await;
+        timing.ended(Step::LayerStaged);
+        if let Some(steps) = steps {
+            let steps = steps.wait().await?;
+            draft.logged_steps = Some([&draft.digest.preamble()[..], &steps].concat().into());
+        }
+        Ok(draft)
+    };
+    let checking = copy.check_against(&proofs).inspect(|_| timing.ended(Step::ProofChecked));
+    let (draft, ()) = futures::try_join!(staging, checking)?;
+    Ok(Arc::new(Draft { is_proved: true, ..draft }))
+}
+
+/// What other servers can fetch. `layer` gives that in pieces. Each is encoded when it is first
+/// asked for, and with a whole base only the steps usually are.
+fn contents(
+    view: &View,
+    steps: Background<Result<Bytes>>,
+    proofs: &[Background<Result<MultiProof>>],
+    layer: oneshot::Receiver<Vec<Bytes>>,
+) -> HashMap<Content, Offered> {
+    let steps = async move { Ok([steps.wait().await?].into()) };
+    let layer = async { Ok(layer.await.map_err(|_| gone())?.into()) };
+    let mut contents = vec![(Content::Steps, steps.boxed()), (Content::Layer, layer.boxed())];
+    for (tree, proof) in view.block.forest.trees().zip(proofs.iter().cloned()) {
+        let kind = view.block.hasher(tree).kind();
+        let proof = async move { Ok([encode_proof(kind, proof.wait().await?).await].into()) };
+        contents.push((Content::Proof(tree), proof.boxed()));
+    }
+    contents.into_iter().map(|(content, bytes)| (content, bytes.shared())).collect()
+}

@@ -1,0 +1,276 @@
+//! Who shares work with whom, and the published segments that every fork may follow.
+//!
+//! Shared work is quicker, so a fork that shares could tell what another wrote. Each *audience*
+//! therefore has branches of its own. A published segment holds one fork's changes from the base up
+//! to where it was published, and never grows. A fork of any audience moves onto it as soon as its
+//! own changes and its next step are the start of that segment's.
+
+use super::log::CHANGE_BYTES;
+use super::segment::Segment;
+use super::{CHANGES_PER_STEP, Cursor, StepList, Trail, TrailedBlock};
+use crate::block::PartialTree;
+use forkwood_sched::{self as sched, TimeSlice};
+use forkwood_trees::{Item, Result, TreeId};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock, Weak};
+
+/// The forks that may find each other's branches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Audience(Option<u64>);
+
+impl Audience {
+    /// The forks of one identity alone. The default audience is all forks without a secret.
+    pub(crate) fn of(identity: &str) -> Self {
+        static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        Self(Some(KEY.hash_one(identity)))
+    }
+}
+
+/// A trail's publications are numbered from 1.
+pub(super) struct Published {
+    serial: u32,
+    segment: Weak<Segment>,
+}
+
+impl Trail {
+    /// The newest serial, and the live segments that were published after `serial`, oldest first.
+    pub(super) fn published_after(&self, serial: u32) -> (u32, Vec<Arc<Segment>>) {
+        let trie = self.trie.lock();
+        let later = trie.published.iter().filter(|it| it.serial > serial);
+        (self.publications.load(Relaxed), later.filter_map(|it| it.segment.upgrade()).collect())
+    }
+}
+
+impl Cursor {
+    /// Copies this cursor's point onto a segment of its own, which has nothing that this fork
+    /// reverted or will write later. The cursor must be hashed.
+    pub(crate) async fn copy_to_publish(&self, block: &TrailedBlock) -> Self {
+        let segment = Arc::new(Self::start(block, self.tree).segment.published_child());
+        // Indexing the changes again takes several times as long as copying their indexes.
+        let (cursor, changes) = (self.clone(), self.change_count() as usize);
+        if let Some(log) = sched::run_by_cost(changes, move || cursor.logs().copy_of_first()).await
+        {
+            segment.charge(log.changes.len() as u64 * CHANGE_BYTES);
+            *segment.log.write() = log;
+        }
+        let copied = segment.log.read().end();
+        segment.copy_in(&self.changes(copied).await, self.count).await;
+        let copy = Self { segment, ..self.clone() };
+        copy.keep_point();
+        copy
+    }
+
+    fn start_to_publish(block: &TrailedBlock, tree: TreeId) -> Self {
+        let mut cursor = Self::start(block, tree);
+        cursor.is_budgeted = true;
+        cursor.segment = Arc::new(cursor.segment.published_child());
+        cursor
+    }
+
+    /// Takes `steps` from the start of the trail as a fork would, on a segment of their own.
+    pub(crate) async fn run_on_block(
+        block: &Arc<TrailedBlock>,
+        tree: TreeId,
+        steps: &StepList,
+    ) -> Result<Self> {
+        let mut cursor = Self::start_to_publish(block, tree);
+        for piece in steps.pieces() {
+            let taken = cursor.resolve(block, &piece).await?;
+            assert_eq!(taken, piece.len(), "nobody else knows the segment yet");
+        }
+        Ok(cursor)
+    }
+
+    /// [`Cursor::run_on_block`], but it reads nothing but `proved`. `None` if
+    /// that lacks a leaf that they need.
+    pub(crate) async fn run_on_proof(
+        block: &Arc<TrailedBlock>,
+        tree: TreeId,
+        steps: &StepList,
+        proved: &Arc<PartialTree>,
+    ) -> Result<Option<Self>> {
+        let mut cursor = Self::start_to_publish(block, tree);
+        cursor.attach(proved);
+        let keys = steps.filled().map(|step| step.key);
+        let lows = match block.hasher(tree).kind().is_indexed() {
+            true => proved.low_leaves(keys.collect()).await,
+            false => Some(Vec::new()),
+        };
+        let Some(mut lows) = lows.map(Vec::into_iter) else { return Ok(None) };
+        for piece in steps.pieces() {
+            let taken = cursor.append(block, &piece, &mut lows).await?;
+            assert_eq!(taken, piece.len(), "nobody else knows the segment yet");
+        }
+        Ok(Some(cursor))
+    }
+
+    /// Has the forks on a published segment take their siblings from `proved`, this cursor's proof,
+    /// if it is at the segment's end. Any other segment could outgrow the proof.
+    pub(crate) fn attach_if_published(&self, proved: &Arc<PartialTree>) {
+        if self.segment.is_published && self.segment.log.read().end() == self.count {
+            self.attach(proved);
+        }
+    }
+
+    fn attach(&self, proved: &Arc<PartialTree>) {
+        if self.segment.proved.set(proved.clone()).is_ok() {
+            self.segment.charge(proved.bytes());
+        }
+    }
+
+    /// Lets every fork follow this cursor's segment, for as long as something holds it.
+    pub(crate) fn open_to_all(&self, block: &TrailedBlock) {
+        assert!(self.segment.is_published);
+        let trail = &block.trails[self.tree.at()];
+        let mut trie = trail.trie.lock();
+        if !trail.has_discarded(self) {
+            let serial = trail.publications.fetch_add(1, Relaxed) + 1;
+            trie.published.retain(|published| published.segment.strong_count() > 0);
+            trie.published.push(Published { serial, segment: Arc::downgrade(&self.segment) });
+        }
+    }
+
+    /// Moves onto a published segment that has this cursor's changes and then `step`, if any has.
+    pub(super) async fn join_published(&mut self, block: &TrailedBlock, step: Item) -> bool {
+        let trail = &block.trails[self.tree.at()];
+        // A discarded cursor's hashes may rest on damaged records, and must not reach other forks.
+        if trail.publications.load(Relaxed) == self.ruled_out || trail.has_discarded(self) {
+            return false;
+        }
+        let (newest, segments) = trail.published_after(self.ruled_out);
+        for segment in segments.into_iter().rev() {
+            let mut there = Self { segment, ..self.clone() };
+            if there.follow(&[step]) == 1 && self.move_onto(block, there.segment).await {
+                return true;
+            }
+        }
+        // A cursor only moves on, so it never comes back to a segment that it has left.
+        self.ruled_out = newest;
+        false
+    }
+
+    /// Moves to the same place on a published segment, if that starts with this cursor's changes.
+    pub(super) async fn move_onto(&mut self, block: &TrailedBlock, segment: Arc<Segment>) -> bool {
+        let there = Self { segment, ..self.clone() };
+        if self.shares_segment_with(&there) {
+            return true;
+        }
+        if !self.has_the_changes_of(&there).await {
+            return false;
+        }
+        if self.segment.is_followed() && block.forest.has_memory_to_spare() {
+            self.hand_points_to(&there.segment);
+        }
+        *self = there;
+        true
+    }
+
+    /// Whether a published segment has `step` next, as a cheap sign that this cursor will join it.
+    pub(super) fn may_join_published(&self, block: &TrailedBlock, step: Item) -> bool {
+        let (_, segments) = block.trails[self.tree.at()].published_after(self.ruled_out);
+        segments.into_iter().any(|segment| Self { segment, ..self.clone() }.follow(&[step]) == 1)
+    }
+
+    /// Whether `steps` start along a published segment, which has all that hashing them needs.
+    pub(crate) fn may_follow_published(&self, block: &TrailedBlock, steps: &[Item]) -> bool {
+        let Some(&first) = steps.first() else { return false };
+        (self.segment.is_published && self.clone().follow(&[first]) == 1)
+            || self.may_join_published(block, first)
+    }
+
+    pub(crate) fn is_on_published(&self) -> bool {
+        self.segment.is_published
+    }
+
+    /// Whether all its steps, if it has any, are those of a publication that was proved here.
+    pub(crate) fn is_on_proved_segment(&self) -> bool {
+        self.count == 0 || self.segment.proved.get().is_some()
+    }
+
+    async fn has_the_changes_of(&self, other: &Self) -> bool {
+        let mut time_slice = TimeSlice::new();
+        let (mut own, mut others) = (Vec::new(), Vec::new());
+        for start in (0..self.count).step_by(CHANGES_PER_STEP as usize) {
+            time_slice.yield_if_due().await;
+            let numbers = start..self.count.min(start + CHANGES_PER_STEP);
+            self.logs().copy(numbers.clone(), &mut own);
+            other.logs().copy(numbers, &mut others);
+            if !own.drain(..).eq(others.drain(..)) {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestChain;
+    use crate::view::View;
+    use forkwood_state::options::Options;
+    use forkwood_trees::{Field, Write};
+
+    const TREE: TreeId = TreeId::NULLIFIERS;
+    const STEPS_PER_WRITE: usize = 40;
+
+    fn steps() -> Vec<Item> {
+        (0..10 * STEPS_PER_WRITE as u64).map(|key| Field::from_noise(key).into()).collect()
+    }
+
+    fn step_list() -> StepList {
+        let mut list = StepList::default();
+        list.extend(steps());
+        list
+    }
+
+    /// Takes the `nth` write of [`steps`], and gives the root after it.
+    async fn write(view: &mut View, nth: usize) -> Field {
+        let items = steps().chunks(STEPS_PER_WRITE).nth(nth).unwrap().to_vec();
+        view.write(&Arc::new(Write { trees: vec![(TREE, items)] })).await.unwrap();
+        view.roots().await.unwrap()[TREE.at()].root
+    }
+
+    // A server hashes a publication as soon as it has opened it, so this does the two by hand.
+    #[tokio::test]
+    async fn forks_follow_a_segment_before_it_is_hashed_and_bring_their_points() {
+        let chain = TestChain::seeded(20_000, Options::default());
+        let start = chain.start.clone();
+        let (mut alone, mut roots) = (start.clone(), Vec::new());
+        alone.cursors[TREE.at()].audience = Audience::of("another");
+        for nth in 0..10 {
+            roots.push(write(&mut alone, nth).await);
+        }
+        let (mut ahead, mut behind) = (start.clone(), start.clone());
+        write(&mut ahead, 0).await;
+        write(&mut behind, 0).await;
+        write(&mut ahead, 1).await;
+        let point = Arc::downgrade(ahead.cursors[TREE.at()].hashed.as_ref().unwrap());
+
+        let mut end = Cursor::run_on_block(&start.block, TREE, &step_list()).await.unwrap();
+        end.open_to_all(&start.block);
+        assert_eq!(write(&mut ahead, 2).await, roots[2]);
+        assert_eq!(write(&mut behind, 1).await, roots[1]);
+        let cursor = &behind.cursors[TREE.at()];
+        assert!(cursor.shares_segment_with(&end));
+        assert_eq!(Arc::as_ptr(cursor.hashed.as_ref().unwrap()), point.as_ptr());
+
+        assert_eq!(end.state(&start.block).await.unwrap().root, roots[9]);
+        for (nth, root) in roots.into_iter().enumerate().skip(2) {
+            assert_eq!(write(&mut behind, nth).await, root);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_fork_from_before_a_failed_proof_joins_no_later_publication() {
+        let chain = TestChain::seeded(20_000, Options::default());
+        let mut view = chain.start.clone();
+        write(&mut view, 0).await;
+        view.block.trails[TREE.at()].discard();
+        let end = Cursor::run_on_block(&view.block, TREE, &step_list()).await.unwrap();
+        end.open_to_all(&view.block);
+        let next = steps()[STEPS_PER_WRITE];
+        assert!(!view.cursors[TREE.at()].join_published(&view.block, next).await);
+    }
+}

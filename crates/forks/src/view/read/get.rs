@@ -1,0 +1,114 @@
+//! Reading many keys of an indexed tree at once: their leaves, their proofs, or only their values.
+
+use crate::view::View;
+use forkwood_sched::{self as sched, TimeSlice};
+use forkwood_trees::{Entry, Field, Leaf, LeafIndex, Result, TreeId, Values};
+use futures::{StreamExt, TryStreamExt, stream};
+use std::sync::Arc;
+
+/// The fewest steps that are worth waking a core for.
+const STEPS_PER_PIECE: usize = 4;
+
+/// The cores that a long list is looked up on.
+#[derive(Clone, Copy)]
+pub(super) enum Cores {
+    Idle,
+    /// For a list that many will wait for. They lend it their priority when they come.
+    Any,
+}
+
+/// How a list of keys is cut up.
+#[derive(Clone, Copy)]
+struct Steps {
+    keys_each: usize,
+    /// This many steps wait for a disk or another server together.
+    at_once: usize,
+}
+
+impl Steps {
+    /// With a whole base a step takes about a slice. With a spread base it is a large round, which
+    /// queues apart from other forks' requests.
+    fn of(view: &View, with_paths: bool) -> Self {
+        match (view.block.forest.base.searches_alone(), with_paths) {
+            (true, false) => Self { keys_each: 128, at_once: 128 },
+            (true, true) => Self { keys_each: 32, at_once: 128 },
+            (false, false) => Self { keys_each: 512, at_once: 8 },
+            (false, true) => Self { keys_each: 256, at_once: 8 },
+        }
+    }
+}
+
+impl View {
+    pub(super) async fn get(
+        &mut self,
+        tree: TreeId,
+        keys: &[Field],
+        with_paths: bool,
+    ) -> Result<Vec<Entry>> {
+        if with_paths && !self.cursors[tree.at()].is_hashed() {
+            self.cursors[tree.at()].hash(&self.block).await?;
+        }
+        let entries = move |view: Arc<Self>, keys: Vec<Field>| async move {
+            let lows = view.tree(tree).low_leaves(&keys).await?;
+            let indices = lows.iter().filter(|_| with_paths).map(|(index, _)| *index);
+            let mut paths = view.tree(tree).paths(&indices.collect::<Vec<_>>()).await?.into_iter();
+            let entry = |((index, leaf), key): ((u64, Leaf), Field)| Entry {
+                index: LeafIndex(index),
+                present: leaf.key == key,
+                leaf,
+                path: paths.next().unwrap_or_default(),
+            };
+            Ok(lows.into_iter().zip(keys).map(entry).collect())
+        };
+        self.in_steps(keys, Steps::of(self, with_paths), Cores::Idle, entries).await
+    }
+
+    pub(super) async fn values(
+        &self,
+        tree: TreeId,
+        keys: &[Field],
+        cores: Cores,
+    ) -> Result<Values> {
+        let values = move |view: Arc<Self>, keys: Vec<Field>| async move {
+            let lows = view.tree(tree).low_leaves(&keys).await?.into_iter().zip(keys);
+            Ok(lows.map(|((_, leaf), key)| (leaf.key == key).then_some(leaf.value)).collect())
+        };
+        Ok(self.in_steps(keys, Steps::of(self, false), cores, values).await?.into())
+    }
+
+    /// Runs `step` on each step's keys, on several `cores`, and keeps the order.
+    async fn in_steps<T, F>(
+        &self,
+        keys: &[Field],
+        Steps { keys_each, at_once }: Steps,
+        cores: Cores,
+        step: impl Fn(Arc<Self>, Vec<Field>) -> F + Copy + Send + Sync + 'static,
+    ) -> Result<Vec<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<Vec<T>>> + Send + 'static,
+    {
+        let view = Arc::new(self.clone());
+        let piece = |keys: &[Field]| {
+            let (view, keys) = (view.clone(), keys.to_vec());
+            let steps = stream::iter((0..keys.len()).step_by(keys_each)).map(move |first| {
+                let keys = keys[first..keys.len().min(first + keys_each)].to_vec();
+                let step = step(view.clone(), keys);
+                async move {
+                    TimeSlice::new().yield_if_due().await;
+                    step.await
+                }
+            });
+            steps.buffered(at_once).try_concat()
+        };
+        let most @ 2.. = keys.len() / (STEPS_PER_PIECE * keys_each) else {
+            return piece(keys).await;
+        };
+        let cut = |pieces: usize| keys.chunks(keys.len().div_ceil(pieces)).map(piece).collect();
+        let done = match cores {
+            Cores::Idle => sched::on_idle_cores(cut(most.min(1 + sched::idle_cores()))),
+            Cores::Any => sched::in_parallel(cut(most)),
+        };
+        Ok(done.await?.into_iter().flatten().collect())
+    }
+}

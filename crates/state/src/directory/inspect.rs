@@ -1,0 +1,363 @@
+//! The one place that says what a directory is.
+
+use super::volumes::{TIED, Volumes};
+use super::{
+    BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, EXTENTS, HAS_HISTORY, HOW_TO_EMPTY, INCOMING,
+    PROGRESS, RAFT, RAFT_LOG, SERVER_MARKER, VOLUMES, entries,
+};
+use crate::archive::{ARCHIVE, Archive};
+use crate::base::{PartId, manifest};
+use crate::layer::files::LAYERS;
+use crate::names::{is_tie, share_named};
+use forkwood_disk::{Disk, is_attached};
+use forkwood_trees::{Code, Error, Result, ServerId};
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// Release 0.1.0 copied a state in place, and kept its progress in this file.
+const FORMAT_1_PROGRESS: &str = "copying";
+
+/// A command that fills a directory in several steps. Its marker is there from before the first
+/// until after the last, and nothing else takes the directory meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// `forkwood backup`.
+    Backup,
+    /// `forkwood restore`.
+    Restore,
+    /// `forkwood import`.
+    Import,
+    /// `forkwood found`.
+    Found,
+}
+
+impl Work {
+    const ALL: [Self; 4] = [Self::Backup, Self::Restore, Self::Import, Self::Found];
+
+    fn command(self) -> &'static str {
+        match self {
+            Self::Backup => "backup",
+            Self::Restore => "restore",
+            Self::Import => "import",
+            Self::Found => "found",
+        }
+    }
+
+    /// The name of a file that has the work's source.
+    pub(super) fn marker(self) -> String {
+        format!("unfinished-{}", self.command())
+    }
+}
+
+/// What a directory has of a store.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Contents {
+    /// It is missing, or has only empty volumes.
+    Empty,
+    /// It has only files that no store would touch.
+    OtherFiles,
+    /// The creation of a store was cut short.
+    CutCreation,
+    /// It has a chain file.
+    Store,
+    /// It has no chain file, but these others that a store has: a stranger's, or what is left of
+    /// one.
+    Remains(Vec<&'static str>),
+}
+
+/// A directory as it was found. That holds for as long as the finder has its lock.
+#[derive(Clone, Debug)]
+pub struct Inspected {
+    /// What it has of a store.
+    pub contents: Contents,
+    /// The command that has begun to fill it, and from which source.
+    pub unfinished: Option<(Work, String)>,
+    dir: PathBuf,
+    names: Vec<String>,
+    empty_volumes: Vec<&'static str>,
+}
+
+impl Inspected {
+    /// It fails if the directory or one of its volumes cannot be read.
+    pub fn of(dir: &Path) -> Result<Self> {
+        let mut names = entries(dir)?;
+        let (mut empty_volumes, mut remains) = (Vec::new(), Vec::new());
+        for volume in VOLUMES.into_iter().filter(|volume| names.iter().any(|it| it == volume)) {
+            let is_empty = entries(&dir.join(volume))?.iter().all(|name| is_tie(name));
+            if is_empty { &mut empty_volumes } else { &mut remains }.push(volume);
+        }
+        let is_half_written = |name: &String| {
+            Work::ALL.iter().any(|work| name.strip_suffix(".tmp") == Some(&work.marker()))
+        };
+        names.retain(|name| {
+            !empty_volumes.contains(&name.as_str()) && !is_half_written(name) && !is_tie(name)
+        });
+        let has = |name: &str| names.iter().any(|it| it == name);
+        remains.extend([CHAIN_INDEX, EXTENTS, INCOMING, RAFT].into_iter().filter(|name| has(name)));
+        let contents = match () {
+            () if has(CHAIN) => Contents::Store,
+            () if has(CHAIN_DRAFT) => Contents::CutCreation,
+            () if !remains.is_empty() => Contents::Remains(remains),
+            () if names.is_empty() => Contents::Empty,
+            () => Contents::OtherFiles,
+        };
+        let mut found = Self { contents, unfinished: None, dir: dir.into(), names, empty_volumes };
+        found.unfinished = found.read_marker()?;
+        Ok(found)
+    }
+
+    fn read_marker(&self) -> Result<Option<(Work, String)>> {
+        // Release 0.2.0 could found a voter on an unfinished backup, and had scratch directories of
+        // such names.
+        let counts = |work: &Work| *work != Work::Backup || !self.is_a_servers();
+        for work in Work::ALL.into_iter().filter(|work| self.has(&work.marker())).filter(counts) {
+            match Disk::read_only().read(&self.dir.join(work.marker())) {
+                Err(error) if error.kind() == ErrorKind::IsADirectory => {}
+                source => return Ok(Some((work, String::from_utf8_lossy(&source?).into()))),
+            }
+        }
+        Ok(None)
+    }
+
+    /// The places that a store in `dir` writes to, each of which may be a volume of its own.
+    pub fn volumes(dir: &Path, has_archive: bool) -> Vec<PathBuf> {
+        let names = VOLUMES.into_iter().filter(|name| has_archive || *name != ARCHIVE);
+        [dir.into()].into_iter().chain(names.map(|name| dir.join(name))).collect()
+    }
+
+    /// Whether a server was founded here, or has kept a state here.
+    pub fn is_a_servers(&self) -> bool {
+        self.is_a_voters() || self.server_marker().is_some()
+    }
+
+    /// Whether a voter was founded here, or has run here.
+    pub fn is_a_voters(&self) -> bool {
+        self.has(RAFT)
+    }
+
+    /// The user whom its store belongs to.
+    pub fn owner(&self) -> Result<u32> {
+        self.check_has_store()?;
+        Ok(self.dir.join(CHAIN).metadata()?.uid())
+    }
+
+    /// The user whom its store belongs to, or else the one whose server has begun to make one.
+    pub fn servers_user(&self) -> Option<u32> {
+        let name = if self.has(CHAIN) { CHAIN } else { self.server_marker()? };
+        Some(self.dir.join(name).metadata().ok()?.uid())
+    }
+
+    /// Whether a server was stopped here while it copied the state.
+    pub fn has_a_cut_copy(&self) -> bool {
+        let in_copy = |name| self.dir.join(INCOMING).join(name).is_file();
+        in_copy(PROGRESS)
+            || in_copy(CHECKED)
+            || self.has_a_cut_copy_of_format_1()
+            || self.has_only_a_copys_places()
+    }
+
+    fn has_a_cut_copy_of_format_1(&self) -> bool {
+        matches!(self.contents, Contents::Remains(_) | Contents::CutCreation)
+            && self.dir.join(FORMAT_1_PROGRESS).is_file()
+    }
+
+    /// A copy makes its directories before it saves any progress, also each time that it starts anew.
+    fn has_only_a_copys_places(&self) -> bool {
+        let has_only = |place: &str, own: &[&str]| {
+            let is_own =
+                |name: &String| is_tie(name) || own.contains(&name.trim_end_matches(".tmp"));
+            entries(&self.dir.join(place)).is_ok_and(|names| names.iter().all(is_own))
+        };
+        self.has(INCOMING)
+            && has_only(INCOMING, &[PROGRESS, CHAIN, CHAIN_INDEX])
+            && TIED.iter().all(|volume| has_only(volume, &[INCOMING]))
+    }
+
+    /// Refuses what a command has yet to finish.
+    pub fn check_is_finished(&self) -> Result<()> {
+        let Some((work, source)) = &self.unfinished else { return Ok(()) };
+        let from = if source.is_empty() { String::new() } else { format!(" from {source}") };
+        Err(self.refusal(&format!(
+            "holds what an unfinished `forkwood {}`{from} left; run that command again, or empty \
+             the directory",
+            work.command()
+        )))
+    }
+
+    /// Refuses a directory in which a new store would replace anything.
+    pub fn check_is_vacant(&self) -> Result<()> {
+        match &self.contents {
+            Contents::Store => Err(self.refusal("already holds a store")),
+            Contents::Remains(names) => Err(self.refusal_of_remains(names)),
+            _ if self.is_a_servers() => Err(self.refusal("belongs to a server")),
+            _ if self.names.iter().any(|name| share_named(name).is_some()) => {
+                Err(self.refusal("is a backup in shares, which only `restore` and `verify` read"))
+            }
+            Contents::Empty | Contents::OtherFiles | Contents::CutCreation => Ok(()),
+        }
+    }
+
+    /// Refuses a directory that has anything at all.
+    pub fn check_is_empty(&self) -> Result<()> {
+        match self.contents {
+            Contents::Empty => Ok(()),
+            _ => Err(self.refusal("exists and is not empty")),
+        }
+    }
+
+    /// Refuses a directory without a store, or without one of the store's volumes.
+    pub fn check_has_store(&self) -> Result<()> {
+        match &self.contents {
+            Contents::Store => self.check_is_mounted(),
+            Contents::Remains(names) => Err(self.refusal_of_remains(names)),
+            _ => Err(self.refusal("holds no store")),
+        }
+    }
+
+    /// An empty mount point must not pass for lost data, which would be replaced, nor a stranger's
+    /// volume for the store's.
+    pub fn check_is_mounted(&self) -> Result<()> {
+        // One that has only its tie is mounted, and has lost its files.
+        let is_bare =
+            self.empty_volumes.contains(&BASE) && entries(&self.dir.join(BASE))?.is_empty();
+        if self.contents == Contents::Store && is_bare {
+            return Err(self.refusal(&format!(
+                "has a store, but its {BASE}/ is empty. Mount that volume; if it is lost, \
+                 {HOW_TO_EMPTY}"
+            )));
+        }
+        if self.contents == Contents::Store || self.is_a_servers() {
+            Volumes::of(&self.dir)?.check_are_mounted()?;
+        }
+        if Archive::exists(&self.dir) {
+            Archive::check_has_no_strangers(&self.dir)?;
+        }
+        match self.empty_volumes.contains(&ARCHIVE) {
+            true => self.check_keeps_history(),
+            false => Ok(()),
+        }
+    }
+
+    /// Refuses a directory that has had a history, and has none.
+    pub fn check_keeps_history(&self) -> Result<()> {
+        if self.has(HAS_HISTORY) && !self.has(ARCHIVE) {
+            return Err(self.refusal(&format!(
+                "has had a history, but {ARCHIVE}/ has none. Mount that volume; to go on without \
+                 the history, delete the file `{HAS_HISTORY}`"
+            )));
+        }
+        Ok(())
+    }
+
+    /// For a server that finds no chain file that it can read: refuses a directory with anything
+    /// that a copy of the state would replace, unless that is known to be of this cluster.
+    pub fn check_is_replaceable(&self, cluster: &str) -> Result<()> {
+        self.check_is_a_servers_of(cluster)?;
+        // Such a copy was made in place. A base without a top is of no use to any store.
+        let top = self.dir.join(BASE).join(PartId::TOP.to_string()).join(manifest::FILE_NAME);
+        if self.has_a_cut_copy_of_format_1()
+            && !top.try_exists()?
+            && entries(&self.dir.join(LAYERS))?.is_empty()
+        {
+            return Ok(());
+        }
+        let why = Code::InvalidArgument.because(format!("there is no sound file `{CHAIN}`"));
+        Volumes::of(&self.dir)?.check_are_tied(&why)
+    }
+
+    fn check_is_a_servers_of(&self, cluster: &str) -> Result<()> {
+        if self.server_marker().is_some() {
+            return match self.names.iter().any(|it| it.starts_with(&server_marker(cluster))) {
+                true => Ok(()),
+                false => Err(self.refusal(&format!("belongs to another cluster than `{cluster}`"))),
+            };
+        }
+        // Servers of 0.2.0 and earlier left no marker, but nobody else leaves a log or a copy.
+        let has_log = self.dir.join(RAFT).join(RAFT_LOG).is_dir();
+        match &self.contents {
+            _ if has_log || self.has_a_cut_copy() => Ok(()),
+            Contents::Empty | Contents::OtherFiles => Ok(()),
+            Contents::Remains(names)
+                if names.iter().all(|it| [ARCHIVE, EXTENTS, RAFT].contains(it)) =>
+            {
+                Ok(())
+            }
+            _ => Err(self.refusal(&format!(
+                "has files that a copy of the state would replace, and nothing shows that they \
+                 are this server's. If they are, {HOW_TO_EMPTY}"
+            ))),
+        }
+    }
+
+    /// For an archive: refuses a new or emptied directory with an `archive/` that awaits its volume,
+    /// since that would hide all that was archived until then.
+    pub fn check_history_is_mounted(&self) -> Result<()> {
+        let history = self.dir.join(ARCHIVE);
+        let is_new = matches!(self.contents, Contents::Empty | Contents::OtherFiles);
+        let is_empty = Disk::read_only().list(&history).is_ok_and(|names| names.is_empty());
+        if is_new && !self.is_a_servers() && is_empty && !is_attached(&history) {
+            return Err(self.refusal(&format!(
+                "has an empty {ARCHIVE}/ on which nothing is mounted. Mount that volume; if there \
+                 is none, delete the empty directory"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Records that this server keeps its state here, and no other any more.
+    pub fn mark_as_server_of(&self, disk: &Disk, cluster: &str, id: ServerId) -> Result<()> {
+        let own = format!("{}-{id}", server_marker(cluster));
+        if !self.has(&own) {
+            Volumes::of(&self.dir)?.check_may_pass_to(&own)?;
+            disk.create(&self.dir.join(&own))?;
+            disk.sync_dir(&self.dir)?;
+        }
+        self.remove_server_markers(disk, Some(&own))
+    }
+
+    pub(super) fn remove_server_markers(&self, disk: &Disk, but: Option<&String>) -> Result<()> {
+        for other in
+            self.names.iter().filter(|it| it.starts_with(SERVER_MARKER) && Some(*it) != but)
+        {
+            disk.remove(&self.dir.join(other))?;
+            disk.sync_dir(&self.dir)?;
+        }
+        Ok(())
+    }
+
+    /// Records whether the store has a history, for [`Inspected::check_is_mounted`].
+    #[doc(hidden)]
+    pub fn mark_history(&self, disk: &Disk, has_history: bool) -> Result<()> {
+        let marker = self.dir.join(HAS_HISTORY);
+        if disk.is_read_only() || has_history == marker.try_exists()? {
+            return Ok(());
+        }
+        if has_history { disk.create(&marker).map(drop) } else { disk.remove(&marker) }?;
+        Ok(disk.sync_dir(&self.dir)?)
+    }
+
+    fn has(&self, name: &str) -> bool {
+        self.names.iter().any(|it| it == name)
+    }
+
+    fn server_marker(&self) -> Option<&String> {
+        self.names.iter().find(|name| name.starts_with(SERVER_MARKER))
+    }
+
+    fn refusal_of_remains(&self, names: &[&str]) -> Error {
+        self.refusal(&format!(
+            "holds no store, and is not empty: it has no file `{CHAIN}`, but files in {}/",
+            names.join("/, ")
+        ))
+    }
+
+    fn refusal(&self, why: &str) -> Error {
+        Code::InvalidArgument.because(format!("{} {why}", self.dir.display()))
+    }
+}
+
+/// The cluster is in the name, so that the file has no content that could be damaged.
+fn server_marker(cluster: &str) -> String {
+    format!("{SERVER_MARKER}{:016x}", xxhash_rust::xxh3::xxh3_64(cluster.as_bytes()))
+}

@@ -1,0 +1,70 @@
+//! A data directory: the names of what is in it, what they amount to, and the lock on it.
+//!
+//! Whoever uses a directory locks it, and then [inspects](Inspected) it. Neither a missing file nor
+//! an error is ever leave to create or to delete.
+
+mod claim;
+mod inspect;
+mod volumes;
+
+pub use crate::names::INCOMING;
+pub use claim::{Claim, DirectoryLock};
+pub use inspect::{Contents, Inspected, Work};
+pub use volumes::Volumes;
+
+use crate::layer::files::LAYERS;
+use forkwood_disk::{Disk, LOST_AND_FOUND};
+use forkwood_trees::{Code, Result};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+pub const BASE: &str = "base";
+pub const CHAIN: &str = "chain";
+/// The chain file's name until the store is complete. A creation makes it before all else.
+pub const CHAIN_DRAFT: &str = "chain.new";
+/// Follows from the chain file, under either name.
+pub const CHAIN_INDEX: &str = "chain-index";
+/// In [`INCOMING`]: how far the copy has got.
+pub const PROGRESS: &str = "progress";
+/// In [`INCOMING`]: the layers of the checked copy.
+pub const CHECKED: &str = "checked";
+/// A holder's own files.
+pub const EXTENTS: &str = "extents";
+/// A voter's own files.
+pub const RAFT: &str = "raft";
+/// In [`RAFT`]: the segments of the log.
+pub const RAFT_LOG: &str = "log";
+/// What an operator does so that a server copies the state. `layers/` has an archive's newest blocks.
+pub const HOW_TO_EMPTY: &str = "empty its data directory; on an archive, first run `mkdir -p \
+    archive/window && mv layers/[0-9]* archive/window/` there as the server's user, and delete all \
+    but any archive/";
+/// An empty file that says that `archive/` has a history, and so is not mounted if it is empty.
+const HAS_HISTORY: &str = "has-history";
+/// Begins the name of an empty file in a server's directory. The rest stands for its cluster and id.
+const SERVER_MARKER: &str = "server-of-";
+/// These may be links or mount points.
+const VOLUMES: [&str; 3] = [BASE, LAYERS, crate::archive::ARCHIVE];
+
+/// Where a store's three kinds of files are.
+pub struct Paths {
+    pub chain: PathBuf,
+    pub base: PathBuf,
+    pub layers: PathBuf,
+}
+
+impl Paths {
+    pub fn of(dir: &Path) -> Self {
+        Self { chain: dir.join(CHAIN), base: dir.join(BASE), layers: dir.join(LAYERS) }
+    }
+}
+
+/// A missing directory has none, and neither has the root of a new volume.
+pub(crate) fn entries(dir: &Path) -> Result<Vec<String>> {
+    match Disk::read_only().list(dir) {
+        Ok(names) => Ok(names.into_iter().filter(|name| name != LOST_AND_FOUND).collect()),
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        Err(_) if dir.is_symlink() => Err(Code::InvalidArgument
+            .because(format!("{} is a link that leads nowhere. Mount its volume", dir.display()))),
+        Err(_) => Ok(Vec::new()),
+    }
+}

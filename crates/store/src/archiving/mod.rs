@@ -1,0 +1,252 @@
+//! A store with an archive: reading it, and keeping it sound.
+
+mod backfill;
+mod feed;
+
+use crate::{Blocks, Inner, Store};
+use arc_swap::ArcSwapOption;
+use forkwood_forks::block::{Block, Past};
+use forkwood_forks::trail::TrailedBlock;
+use forkwood_sched as sched;
+use forkwood_state::archive::{Archive, ArchiveSummary, Held, Keys, Span};
+use forkwood_state::chain::Chain;
+use forkwood_state::layer::Layer;
+use forkwood_transfer::repair::pull_layer;
+use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, TreeId};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// This many past blocks are kept open, so that their forks share work.
+const OPEN_BLOCKS: usize = 64;
+/// A round of repairs ends after so many blocks that no peer has.
+const MAX_UNMENDED_BLOCKS: usize = 16;
+
+pub(crate) struct Archived {
+    pub archive: Arc<Archive>,
+    /// The oldest block that the store could read when it was opened.
+    opened_at: BlockNumber,
+    present: Arc<ArcSwapOption<Block>>,
+    /// The least recently opened comes first.
+    open: Mutex<VecDeque<Arc<TrailedBlock>>>,
+    /// Why a damaged block could not be written again.
+    pub(crate) unmended: Mutex<Option<Error>>,
+    /// Why the last round of backfill failed.
+    pub(crate) backfill_error: Mutex<Option<Error>>,
+    /// Locked to add, index or replace spans.
+    pub(crate) changing_spans: Mutex<()>,
+    /// New blocks wait for that lock, so backfill ends its round.
+    pub(crate) awaits_spans: AtomicBool,
+    /// Whether a round of gathering the blocks' orders has ended since the store was opened.
+    pub(crate) has_orders: AtomicBool,
+}
+
+impl Archived {
+    pub(crate) fn new(archive: Archive, opened_at: BlockNumber) -> Self {
+        let (present, open, unmended, backfill_error, changing_spans, awaits_spans) =
+            Default::default();
+        let (archive, has_orders) = (Arc::new(archive), false.into());
+        Self {
+            archive,
+            opened_at,
+            present,
+            open,
+            unmended,
+            backfill_error,
+            changing_spans,
+            awaits_spans,
+            has_orders,
+        }
+    }
+
+    /// The store may fold up to this block.
+    pub(crate) fn last(&self) -> BlockNumber {
+        self.archive.growing().map_or(self.opened_at, |span| span.last())
+    }
+
+    /// Whether the store must go on reading a pruned block by itself: the archive lacks the next.
+    pub(crate) fn needs(&self, chain: &Chain, block: BlockNumber) -> bool {
+        block >= self.last() && chain.is_canonical(block)
+    }
+
+    /// Makes past blocks read from the oldest of `blocks`. Call it whenever that may have changed,
+    /// before their lock is released.
+    pub(crate) fn follow(&self, blocks: &Blocks) {
+        self.present.store(blocks.readable.values().next().map(|block| block.bare.clone()));
+    }
+
+    pub(crate) fn open_blocks(&self) -> Vec<Arc<TrailedBlock>> {
+        self.open.lock().iter().cloned().collect()
+    }
+
+    pub(crate) fn close(&self) {
+        self.present.store(None);
+    }
+
+    fn opened(&self, number: BlockNumber) -> Option<Arc<TrailedBlock>> {
+        self.open.lock().iter().rfind(|block| block.header.number == number).cloned()
+    }
+}
+
+impl Store {
+    /// Whether the store keeps an archive: see [`forkwood_state::options::Options::archive`].
+    pub fn is_archive(&self) -> bool {
+        self.inner.archived.is_some()
+    }
+
+    /// What the store's archive has, if it keeps one.
+    pub fn archive(&self) -> Option<ArchiveSummary> {
+        let archived = self.inner.archived.as_ref()?;
+        let fault = (self.inner.failures.pruning.lock().clone())
+            .or_else(|| archived.unmended.lock().clone())
+            .or_else(|| archived.archive.lasting_damage())
+            .or_else(|| {
+                archived.backfill_error.lock().clone().filter(|it| it.code == Code::Storage)
+            });
+        Some(ArchiveSummary {
+            blocks: archived.archive.ranges(self.tip().number),
+            reaches_state: archived.archive.growing().is_some(),
+            disk_bytes: archived.archive.held().iter().map(Held::disk_bytes).sum(),
+            fault,
+            damage: archived.archive.damage(),
+            has_orders: archived.has_orders.load(Relaxed),
+        })
+    }
+
+    /// Opens a block that only the archive has. That reads the disk, which this does off the
+    /// runtime's threads, so that a [`Store::snapshot`] or a [`Store::fork`] soon after need not.
+    pub async fn load(&self, block: BlockNumber) {
+        let Some(archived) = &self.inner.archived else { return };
+        if !self.inner.blocks.read().readable.contains_key(&block)
+            && archived.opened(block).is_none()
+        {
+            let inner = self.inner.clone();
+            let _the_caller_meets_any_error =
+                sched::off_thread(move || inner.view(Some(block))).await;
+        }
+    }
+}
+
+impl Inner {
+    /// A block that has left the window. It may block.
+    pub(crate) fn past_block(&self, number: BlockNumber) -> Result<Arc<TrailedBlock>> {
+        let pruned =
+            |why: &str| Code::BlockPruned.because(format!("block {number} has been pruned{why}"));
+        let Some(archived) = &self.archived else { return Err(pruned("")) };
+        if let Some(block) = archived.opened(number) {
+            return Ok(block);
+        }
+        let header = self.look_up(|chain| chain.header(number)).read()?;
+        if self.canonical_at(header.height)?.is_none_or(|it| it.number != number) {
+            return Err(pruned(
+                ": a rewind dropped it, and an archive keeps only the canonical chain",
+            ));
+        }
+        if archived.archive.reader_of(number).is_none() {
+            let ranges = archived.archive.ranges(self.chain.read().tip().number);
+            let ranges: Vec<_> =
+                ranges.iter().map(|it| format!("{} to {}", it.start(), it.end())).collect();
+            return Err(pruned(&format!(
+                ", and this archive has only blocks {}",
+                ranges.join(", ")
+            )));
+        }
+        let past = Past { archive: archived.archive.clone(), present: archived.present.clone() };
+        let block = Arc::new(TrailedBlock::new(Block::past(self.forest.clone(), header, past)));
+        let mut open = archived.open.lock();
+        open.push_back(block.clone());
+        let _dropped_after_the_lock = (open.len() > OPEN_BLOCKS).then(|| open.pop_front());
+        drop(open);
+        Ok(block)
+    }
+
+    /// Writes again the archive's blocks that were found damaged. It blocks.
+    pub(crate) fn repair_spans(&self, go_on: impl Fn() -> bool) -> Result<()> {
+        let Some(archived) = &self.archived else { return Ok(()) };
+        let filled_by = |tree: TreeId, index| {
+            let filler = |chain: &Chain| {
+                chain.leaf_blocks(chain.tip().number, tree.at(), [index].into_iter())
+            };
+            self.look_up(filler).read().ok()?[0]
+        };
+        let mut outcome = Ok(());
+        for span in archived.archive.spans() {
+            let mut failed = Vec::new();
+            while let Some(serial) = span.next_to_repair(&failed, filled_by)
+                && failed.len() < MAX_UNMENDED_BLOCKS
+                && go_on()
+            {
+                let block = self.chain.read().number_of(serial);
+                let repaired = self.repair_block(&span, block);
+                // It may have met damage in an older block, which then comes first.
+                if repaired.is_err() && span.next_to_repair(&failed, filled_by) >= Some(serial) {
+                    outcome = outcome.and(repaired);
+                    failed.push(serial);
+                }
+            }
+        }
+        *archived.unmended.lock() = outcome.clone().err();
+        outcome
+    }
+
+    fn repair_block(&self, span: &Span, block: BlockNumber) -> Result<()> {
+        let header = self.look_up(|chain| chain.header(block)).read()?;
+        let fetch = || {
+            let own = self.forest.layer_set.load().layers.get(&block).map(|layer| layer.body());
+            let own = own.into_iter().flat_map(Layer::parse_checked);
+            let pulled = self.link.get().into_iter().flat_map(|link| {
+                link.peers.ids().into_iter().flat_map(|peer| pull_layer(link, peer, block))
+            });
+            own.chain(pulled).find(|layer| layer.check_belongs_to(&header).is_ok()).ok_or_else(
+                || {
+                    let why =
+                        format!("block {block} of the archive is damaged, and no peer has it");
+                    Code::Corrupt.because(why)
+                },
+            )
+        };
+        span.repair(&header, fetch)?;
+        tracing::warn!("repaired block {block} of the archive");
+        self.counters.repairs.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    /// One pass over the archive's checksums. `throttle` is told the bytes read, and its error ends
+    /// the pass. It blocks.
+    pub(crate) fn scrub_archive(&self, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
+        let Some(Archived { archive, .. }) = &self.archived else { return Ok(()) };
+        // A pass can take days, and a replaced span's files stay for as long as it is held.
+        let origins = Vec::from_iter(archive.spans().iter().map(|span| span.origin()));
+        let with_origin = |origin| archive.held().into_iter().find(|it| it.span.origin() == origin);
+        for held in origins.into_iter().filter_map(with_origin) {
+            let replaced = || Code::Unavailable.because("the span has been replaced");
+            let scrubbed = self.scrub_span(&held, &mut |bytes| match held.span.is_retired() {
+                true => Err(replaced()),
+                false => throttle(bytes),
+            });
+            scrubbed.or_else(|error| if held.span.is_retired() { Ok(()) } else { Err(error) })?;
+        }
+        Ok(())
+    }
+
+    fn scrub_span(&self, held: &Held, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
+        let span = &held.span;
+        let header = |block| self.look_up(|it| it.header(block)).read();
+        span.scrub_start(&self.forest.genesis)?;
+        let origin = header(span.origin())?.height.0;
+        let last = header(span.last())?.height.0;
+        // It starts anywhere, so that a server that restarts often still covers all.
+        let start = rand::random_range(origin..=last);
+        for height in (start + 1..=last).chain(origin + 1..=start) {
+            let Some(block) = self.canonical_at(Height(height))? else { continue };
+            throttle(span.scrub_block(block.number).map_or(0, |layer| layer.disk_bytes()))?;
+        }
+        span.scrub_first(&*header(span.first())?, throttle)?;
+        if let Keys::Own(keys) = &held.keys { keys.scrub(throttle) } else { Ok(()) }
+    }
+
+    pub(crate) fn canonical_at(&self, height: Height) -> Result<Option<Arc<Header>>> {
+        self.look_up(|chain| chain.canonical_at(height)).read()
+    }
+}

@@ -1,0 +1,10 @@
+//! Changing the chain: by the commands of a replicated log, or by direct calls.
+
+mod apply;
+mod embedded;
+mod finality;
+mod kept;
+
+pub(crate) use apply::Prepared;
+pub(crate) use embedded::DroppedRewinds;
+pub(crate) use finality::Finality;

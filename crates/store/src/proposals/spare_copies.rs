@@ -1,0 +1,76 @@
+//! Having other servers keep a published proposal, so that it outlives the one that sealed it.
+
+use crate::Inner;
+use forkwood_forks::proposal::Sealed;
+use forkwood_transfer::peers::{Link, Request};
+use forkwood_trees::{Code, Result, ServerId};
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+const SPARE_COPIES: usize = 2;
+/// When no peer has answered for this long, more are asked. If there are no more, one copy will do.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// How long a publish waits for its copies.
+const COPIES_TIMEOUT: Duration = Duration::from_secs(5);
+/// All links can break together, as when the servers' old certificates end. So while there is no
+/// copy, every peer is asked again after each of these pauses.
+const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(400)];
+
+impl Inner {
+    /// Returns once two peers keep the proposal, or the only one that can. Dropping the future does
+    /// not stop that.
+    pub(crate) async fn have_peers_keep(&self, sealed: &Sealed, publisher: String) -> Result<()> {
+        let Some((link, me)) = self.link.get().cloned().zip(self.proposals.server.get()) else {
+            return Ok(());
+        };
+        let mut peers = link.peers.ids();
+        if peers.is_empty() {
+            return Ok(());
+        }
+        peers.sort_unstable_by_key(|peer| peer.0.wrapping_sub(me.0));
+        let (id, drafting) = (sealed.id(), sealed.drafting());
+        let copying = link.runtime.clone().spawn(async move {
+            // By then the peers will have run its publication.
+            if let Some(drafting) = drafting {
+                let _ = drafting.job.until_done().await;
+            }
+            let mut copies = 0;
+            let request = Request::KeepProposal(id, publisher);
+            let ask = async {
+                let mut pauses = PAUSES.into_iter();
+                loop {
+                    ask_in_turn(&link, peers.clone(), &request, &mut copies).await;
+                    let Some(pause) = pauses.next().filter(|_| copies == 0) else { return };
+                    sleep(pause).await;
+                }
+            };
+            let _ = timeout(COPIES_TIMEOUT, ask).await;
+            copies
+        });
+        if copying.await.is_ok_and(|copies| copies > 0) {
+            return Ok(());
+        }
+        Err(Code::OutcomeUnknown.because(format!(
+            "proposal {id} is published, but no other server has taken a copy, so it may be lost \
+             with this one; publish it again"
+        )))
+    }
+}
+
+/// Goes through `peers` until enough of them have said yes, and counts those in `copies`.
+async fn ask_in_turn(link: &Link, peers: Vec<ServerId>, request: &Request, copies: &mut usize) {
+    // Each request is a task, so that a slow peer still gets its copy.
+    let mut unasked =
+        peers.into_iter().map(|peer| link.runtime.spawn(link.ask::<()>(peer, request)));
+    let mut asked: FuturesUnordered<_> = unasked.by_ref().take(SPARE_COPIES).collect();
+    while *copies < SPARE_COPIES {
+        match timeout(PATIENCE, asked.next()).await {
+            Ok(Some(Ok(Ok(())))) => *copies += 1,
+            Ok(Some(_failed)) => asked.extend(unasked.next()),
+            Ok(None) => return,
+            Err(_) if unasked.len() == 0 && *copies > 0 => return,
+            Err(_) => asked.extend(unasked.by_ref().take(SPARE_COPIES - *copies)),
+        }
+    }
+}

@@ -1,0 +1,499 @@
+//! Copying a whole store: its base, then the layers and the chain, and then checking it.
+
+use super::staging::{Staging, read_progress, save_progress};
+use super::window::Borrower;
+use super::{CHUNK_BYTES, PartCopy, PartProgress, Workers};
+use crate::donors::Donors;
+use crate::peers::copy::{CopyRequest, DonorKind, LentFile, Rest, SessionId, Start};
+use crate::peers::{Link, Peers, with_link};
+use crate::repair::check_repairing;
+use forkwood_state::archive::Archive;
+use forkwood_state::base::manifest::{self, Manifest};
+use forkwood_state::base::{Cut, Floor, PartId};
+use forkwood_state::chain::ChainSummary;
+use forkwood_state::chain_log::ChainLog;
+use forkwood_state::directory::Volumes;
+use forkwood_state::disk_state::DiskState;
+use forkwood_state::layer::files::LayerFiles;
+use forkwood_state::layer::set::LayerSet;
+use forkwood_state::offline::OfflineStore;
+use forkwood_state::options::Options;
+use forkwood_state::piece::Proved;
+use forkwood_trees::{BlockNumber, Code, Genesis, Result, ServerId, TreeId, TreeState};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The chain file is written in stretches of this size.
+const CHAIN_STRETCH_BYTES: usize = 16 * CHUNK_BYTES;
+/// How often, and how long, the donor is given time to reach the blocks that pieces were of.
+const CATCH_UP_TRIES: u32 = 25;
+const CATCH_UP_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Serialize, Deserialize)]
+struct Progress {
+    session: SessionId,
+    genesis: Genesis,
+    /// The top, and then the other parts that the copy is to have.
+    parts: Vec<PartProgress>,
+    /// Every canonical layer up to this block is on disk.
+    layers_through: BlockNumber,
+    /// The roots that pieces were proved against, as their donors gave them.
+    roots: BTreeMap<(BlockNumber, TreeId), TreeState>,
+    /// Whether a chain and its layers are on disk, so that the copy can end without its donor.
+    has_window: bool,
+    /// Whether a check has failed before.
+    has_failed: bool,
+    /// The layers after this block stay, since some leaves are no newer.
+    #[serde(skip)]
+    oldest_share: Option<BlockNumber>,
+}
+
+#[derive(Clone, Copy)]
+enum Purpose<'a> {
+    /// It gets no leaves if other servers have them, and keeps any parts of a strided base.
+    Join,
+    /// The copy ends with the chain that the donor has during this call, whatever an earlier one
+    /// left.
+    Backup,
+    /// The copy gets all that it is to hold, however the donor's base is cut.
+    Restore,
+    /// See [`back_up_chain`].
+    Chain(&'a dyn Fn(BlockNumber) -> Option<RangeInclusive<BlockNumber>>),
+}
+
+impl Purpose<'_> {
+    fn is_join(self) -> bool {
+        matches!(self, Self::Join)
+    }
+}
+
+/// Replaces any store in `dir` with a copy of the donor's, checked against its roots. Other files
+/// in `dir` stay, and so do the parts of a strided base. What the donor has damaged comes from the other
+/// peers.
+///
+/// The old store stays as it is until the copy is checked. Only if the disk cannot hold both does
+/// it go earlier, one stripe for each checked one. After an error, a crash or a dropped future,
+/// call it again, with any donor: it resumes if the layers since its start can still be had.
+/// `fetched` is told the bytes of each reply.
+pub async fn copy_state(
+    dir: &Path,
+    options: &Options,
+    peers: Arc<dyn Peers>,
+    donor: ServerId,
+    fetched: impl Fn(u64) + Send + Sync + 'static,
+) -> Result<ChainSummary> {
+    let (dir, options) = (dir.to_owned(), options.clone());
+    with_link(peers, move |link| copy(&dir, &options, link, donor, &fetched, Purpose::Join)).await
+}
+
+/// [`copy_state`] for a copy that must have all that the donor had when this call began.
+pub async fn back_up_state(
+    dir: &Path,
+    options: &Options,
+    peers: Arc<dyn Peers>,
+    donor: ServerId,
+    fetched: impl Fn(u64) + Send + Sync + 'static,
+) -> Result<ChainSummary> {
+    let (dir, options) = (dir.to_owned(), options.clone());
+    let back_up = move |link: &Link| copy(&dir, &options, link, donor, &fetched, Purpose::Backup);
+    with_link(peers, back_up).await
+}
+
+/// [`back_up_state`] of all but the leaves, which others copy meanwhile as shares.
+/// `shares` is asked, with the block after which this copy keeps every layer, until it gives the
+/// first and last of the blocks that they are of.
+pub async fn back_up_chain(
+    dir: &Path,
+    options: &Options,
+    (peers, donor): (Arc<dyn Peers>, ServerId),
+    shares: impl Fn(BlockNumber) -> Option<RangeInclusive<BlockNumber>> + Send + 'static,
+) -> Result<ChainSummary> {
+    let (dir, options) = (dir.to_owned(), Options { top_only: true, ..options.clone() });
+    let back_up =
+        move |link: &Link| copy(&dir, &options, link, donor, &|_| (), Purpose::Chain(&shares));
+    with_link(peers, back_up).await
+}
+
+/// `restore_state` from the only server of `from`, whose id is 0.
+pub async fn restore(
+    dir: &Path,
+    options: &Options,
+    from: Arc<dyn Peers>,
+    fetched: impl Fn(u64) + Send + Sync + 'static,
+) -> Result<ChainSummary> {
+    let (dir, options) = (dir.to_owned(), options.clone());
+    let fetched = Arc::new(fetched);
+    let (state_dir, state_options, counter) = (dir.clone(), options.clone(), fetched.clone());
+    let restored = with_link(from.clone(), move |link| {
+        let (dir, options) = (state_dir, state_options);
+        let copied = copy(&dir, &options, link, ServerId(0), &*counter, Purpose::Restore);
+        copied.inspect_err(|_| drop(Staging::new(&options.disk, &dir).discard()))
+    });
+    let summary = restored.await?;
+    if options.archive {
+        super::copy_archive(&dir, &options, from, move |bytes| fetched(bytes)).await?;
+    }
+    Ok(summary)
+}
+
+fn copy(
+    dir: &Path,
+    options: &Options,
+    link: &Link,
+    donor: ServerId,
+    fetched: &(dyn Fn(u64) + Sync),
+    purpose: Purpose,
+) -> Result<ChainSummary> {
+    options.disk.create_dir(dir)?;
+    let lock = options.lock(dir)?;
+    lock.inspect()?.check_is_mounted()?;
+    let staging = Staging::new(&options.disk, dir);
+    if staging.install_if_checked()? && purpose.is_join() {
+        return Ok(OfflineStore::open(&options.disk, dir)?.chain.read().summary());
+    }
+    let saved: Option<Progress> = read_progress(&options.disk, &staging.progress_path());
+    let saved = saved.filter(|_| !matches!(purpose, Purpose::Restore));
+    if saved.is_some() {
+        // A volume may have been lost since, and must not be made again without its tie.
+        Volumes::of(dir)?.tie(&options.disk)?;
+    }
+    let session = saved.as_ref().map_or_else(rand::random, |saved| saved.session);
+    let copy = StateCopy {
+        options,
+        may_lack_leaves: match purpose {
+            Purpose::Join => !options.archive && !options.mirror && !Archive::exists(dir),
+            Purpose::Backup | Purpose::Restore | Purpose::Chain(_) => options.top_only,
+        },
+        staging,
+        borrower: Borrower { link, donor, session, fetched },
+        donors: Donors::new(link, Some(donor), fetched),
+    };
+    copy.run(saved, purpose)
+}
+
+struct StateCopy<'a> {
+    options: &'a Options,
+    /// Whether only the top is copied, if the options or the donor say that holders have the leaves.
+    may_lack_leaves: bool,
+    staging: Staging<'a>,
+    borrower: Borrower<'a>,
+    donors: Donors<'a>,
+}
+
+impl StateCopy<'_> {
+    fn run(&self, saved: Option<Progress>, purpose: Purpose) -> Result<ChainSummary> {
+        let is_lent = saved.as_ref().map_or(Ok(false), |saved| self.can_resume(saved))?;
+        let fits = |saved: &Progress| {
+            let parts = saved.parts[0].manifest.cut.parts();
+            let lacks_leaves = saved.parts.len() <= parts.max(1).into();
+            self.takes_only_top(lacks_leaves) == lacks_leaves
+        };
+        let progress = match saved.filter(fits) {
+            Some(saved) if is_lent => self.fetch(saved, purpose)?,
+            Some(saved) if saved.has_window && purpose.is_join() && !self.is_overtaken() => saved,
+            // The next try draws another id, and a donor has room for only a few sessions.
+            _ => {
+                let begun = self.start(purpose).inspect_err(|_| self.borrower.end_session())?;
+                self.fetch(begun, purpose)?
+            }
+        };
+        let (layers, summary) = self.check_and_fold(progress)?;
+        self.borrower.end_session();
+        self.staging.install(&layers)?;
+        Ok(summary)
+    }
+
+    fn takes_only_top(&self, is_on_holders: bool) -> bool {
+        self.may_lack_leaves && (is_on_holders || self.options.top_only)
+    }
+
+    /// Whether the donor lends the layers since the copy's start, and gets to the blocks of its pieces.
+    fn can_resume(&self, saved: &Progress) -> Result<bool> {
+        if self.borrower.folded_layers(saved.layers_through)?.is_none() {
+            return Ok(false);
+        }
+        saved.roots.keys().last().map_or(Ok(true), |&(newest, _)| self.donor_passes(newest))
+    }
+
+    /// Gives the donor a little time to pass `block`, since other peers may be a little ahead of it.
+    fn donor_passes(&self, block: BlockNumber) -> Result<bool> {
+        for _ in 0..CATCH_UP_TRIES {
+            if self.borrower.has_passed(block)? {
+                return Ok(true);
+            }
+            std::thread::sleep(CATCH_UP_PAUSE);
+        }
+        Ok(false)
+    }
+
+    /// Whether the old store has run on since this copy was cut short, and has blocks that it lacks.
+    fn is_overtaken(&self) -> bool {
+        let next_number = |paths| {
+            let store = OfflineStore::open_at(&self.options.disk.reader(), paths).ok()?;
+            Some(store.chain.read().summary().next_number)
+        };
+        next_number(&self.staging.old).is_some_and(|old| Some(old) > next_number(&self.staging.new))
+    }
+
+    fn start(&self, purpose: Purpose) -> Result<Progress> {
+        let session = self.borrower.session;
+        let Start { genesis, folded, parts: donors_parts, donor } =
+            self.borrower.ask(CopyRequest::Start(session))?;
+        let is_a_share = matches!(donor, DonorKind::Share);
+        let dealt = Cut::dealt(donors_parts.max(1));
+        let (cut, held) = match (purpose, donor) {
+            _ if !self.takes_only_top(donors_parts == 0 || is_a_share) => {
+                (dealt, dealt.ids().collect())
+            }
+            (Purpose::Join, DonorKind::Share) if self.options.migrates => {
+                (dealt, self.parts_of_format_1(dealt))
+            }
+            (Purpose::Join, DonorKind::Archive) => {
+                let why = "the donor is an archive, which keeps no layers for the holders";
+                return Err(Code::Unavailable.because(why));
+            }
+            _ => (Cut::TopOnly, Vec::new()),
+        };
+        self.staging.start_afresh()?;
+        let ids = [PartId::TOP].into_iter().chain(held);
+        let progress = Progress {
+            session,
+            genesis,
+            parts: ids.map(|id| PartProgress::new(id, cut, &folded)).collect(),
+            layers_through: folded.number,
+            roots: BTreeMap::new(),
+            has_window: false,
+            has_failed: false,
+            oldest_share: None,
+        };
+        self.save(&progress)?;
+        Ok(progress)
+    }
+
+    /// The holder's parts that an upgrade has left as they were. Beside a new top no release could
+    /// read them, so the copy takes the old store's place only together with their replacements.
+    fn parts_of_format_1(&self, cut: Cut) -> Vec<PartId> {
+        let is_old = |id: &PartId| {
+            let dir = self.staging.old.base.join(id.to_string());
+            manifest::has_format_1(&self.options.disk, &dir, *id)
+        };
+        cut.ids().filter(is_old).collect()
+    }
+
+    fn fetch(&self, progress: Progress, purpose: Purpose) -> Result<Progress> {
+        let files = LayerFiles::at(&self.options.disk, &self.staging.new.layers);
+        let folded = progress.parts[0].manifest.folding.folded;
+        let layer_set = RefCell::new(LayerSet { folded, layers: files.open_all()? });
+        let progress = RefCell::new(progress);
+        // This is what keeps the donor's session small, and a later call able to resume.
+        let keep_up = || {
+            let after = progress.borrow().layers_through;
+            let gone = || Code::Unavailable.because(format!("the layer after {after} is gone"));
+            for lent in self.borrower.folded_layers(after)?.ok_or_else(gone)? {
+                self.borrower.add_layer(&files, &mut layer_set.borrow_mut(), lent)?;
+                progress.borrow_mut().layers_through = lent.0;
+            }
+            self.save(&progress.borrow())
+        };
+        let mut started = self.fetch_parts(&progress, purpose, &keep_up)?;
+        while let Purpose::Chain(shares) = purpose {
+            if let Some(blocks) = shares(folded) {
+                progress.borrow_mut().oldest_share = Some(*blocks.start());
+                started = started.max(*blocks.end());
+                break;
+            }
+            std::thread::sleep(CATCH_UP_PAUSE);
+            keep_up()?;
+        }
+        let rest = self.borrow_rest(started)?;
+        let is_here = |block| layer_set.borrow().layers.contains_key(block);
+        let lacking = rest.layers.iter().filter(|(block, _)| !is_here(block));
+        // A layer's links add up to half of its body.
+        self.make_room(rest.chain_bytes + lacking.map(|(_, bytes)| bytes * 3 / 2).sum::<u64>())?;
+        keep_up()?;
+        for (count, &lent) in rest.layers.iter().enumerate() {
+            self.borrower.add_layer(&files, &mut layer_set.borrow_mut(), lent)?;
+            if count % 16 == 15 {
+                keep_up()?;
+            }
+        }
+        progress.borrow_mut().has_window = false;
+        self.save(&progress.borrow())?;
+        self.fetch_chain(rest.chain_bytes)?;
+        progress.borrow_mut().has_window = true;
+        self.save(&progress.borrow())?;
+        Ok(progress.into_inner())
+    }
+
+    /// Returns the newest block that any piece is of.
+    fn fetch_parts(
+        &self,
+        progress: &RefCell<Progress>,
+        purpose: Purpose,
+        save: &dyn Fn() -> Result<()>,
+    ) -> Result<BlockNumber> {
+        let disk = &self.options.disk;
+        let genesis = progress.borrow().genesis.clone();
+        // There is no chain here yet, so the roots are compared with it at the end.
+        let roots = Mutex::new(progress.borrow().roots.clone());
+        let is_join = purpose.is_join();
+        let is_usable = |proved: &Proved| {
+            let key = (proved.block, proved.piece.tree);
+            // After an override another peer may have lost blocks, and the donor get no further
+            // until this server has joined.
+            let is_known = !is_join || roots.lock().contains_key(&key);
+            (is_known || self.borrower.has_passed(proved.block) == Ok(true))
+                && *roots.lock().entry(key).or_insert(proved.state) == proved.state
+        };
+        let copy = PartCopy {
+            disk,
+            genesis: &genesis,
+            donors: &self.donors,
+            workers: &Workers::at_full_speed()?,
+            is_usable: &is_usable,
+            give_up_old: &|| self.staging.give_up_old_store(),
+        };
+        let dirs = |part: &PartProgress| {
+            [&self.staging.new, &self.staging.old]
+                .map(|at| at.base.join(part.manifest.part.to_string()))
+        };
+        let mut parts = progress.borrow().parts.clone();
+        for (at, part) in parts.iter_mut().enumerate().filter(|(_, part)| !part.is_complete()) {
+            let [dir, old_dir] = dirs(part);
+            copy.run((&dir, &old_dir), part, &|part| {
+                progress.borrow_mut().parts[at] = part.clone();
+                progress.borrow_mut().roots = roots.lock().clone();
+                save()
+            })?;
+        }
+        let started =
+            parts.iter().map(|part| part.manifest.folding.started).max().unwrap_or_default();
+        for part in &mut parts {
+            let [dir, _] = dirs(part);
+            part.manifest.folding.started = started;
+            // An earlier call may have folded the part since it wrote the manifest.
+            if !dir.join(manifest::FILE_NAME).exists() {
+                PartCopy::finish(disk, &dir, &part.manifest)?;
+            }
+        }
+        Ok(started)
+    }
+
+    /// Borrows the chain and the layers once the donor has passed `started`.
+    fn borrow_rest(&self, started: BlockNumber) -> Result<Rest> {
+        if !self.donor_passes(started)? {
+            return Err(Code::Unavailable.because("the donor is behind an earlier one"));
+        }
+        self.borrower.ask(CopyRequest::Rest(self.borrower.session))
+    }
+
+    fn fetch_chain(&self, bytes: u64) -> Result<()> {
+        let (disk, path) = (&self.options.disk, &self.staging.new.chain);
+        self.staging.remove_chain(&self.staging.new)?;
+        let file = disk.create(path)?;
+        for start in (0..bytes).step_by(CHAIN_STRETCH_BYTES) {
+            let stretch = start..bytes.min(start + CHAIN_STRETCH_BYTES as u64);
+            file.write_at(&self.borrower.read(LentFile::Chain, stretch)?, start)?;
+        }
+        ChainLog::adopt(disk, path)
+    }
+
+    /// Frees `bytes` if the disk lacks them. Every part of the copy is checked by now, so an old
+    /// one in its place may go.
+    fn make_room(&self, bytes: u64) -> Result<()> {
+        let (disk, Staging { old, new, .. }) = (&self.options.disk, &self.staging);
+        if disk.free_bytes(&new.base)?.min(disk.free_bytes(&new.layers)?) < bytes {
+            self.staging.give_up_old_store()?;
+            disk.list(&new.base)?
+                .iter()
+                .try_for_each(|name| disk.remove_all(&old.base.join(name)))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the layers that the copy keeps, and its chain.
+    fn check_and_fold(&self, mut progress: Progress) -> Result<(Vec<BlockNumber>, ChainSummary)> {
+        let store = match self.check(&progress) {
+            Ok(store) => store,
+            Err(error) => {
+                self.borrower.link.check_open()?;
+                self.borrower.link.suspect_layers_of(self.borrower.donor);
+                // The next donor's chain may be sound. If that does not help, nothing here is kept.
+                if std::mem::replace(&mut progress.has_failed, true) {
+                    self.staging.start_afresh()?;
+                } else {
+                    progress.has_window = false;
+                    self.save(&progress)?;
+                }
+                return Err(error);
+            }
+        };
+        let oldest = store.chain.read().oldest().number;
+        let mut layers: Vec<_> = store.layer_set.layers.values().cloned().collect();
+        layers.sort_by_key(|layer| layer.number());
+        // No further than the donor: on a spread base, holders may still need the later layers.
+        let through = |last| {
+            let is_due = |block| block <= last && store.chain.read().is_canonical(block);
+            Vec::from_iter(layers.iter().filter(|layer| is_due(layer.number())).cloned())
+        };
+        let due = through(progress.layers_through.min(progress.oldest_share.unwrap_or(oldest)));
+        while due.last().is_some_and(|last| store.base.folded() < last.number()) {
+            self.borrower.link.check_open()?;
+            store.base.fold(&due)?;
+        }
+        if store.base.is_a_share() {
+            // The parts that it keeps may be folded further than the donor's. This writes no record.
+            store.base.set_floor(Some(Floor::default()));
+            store.base.fold(&through(oldest))?;
+        }
+        // An index takes about an eighth of the records' bytes, and as much again to sort.
+        self.make_room(store.base.disk_bytes() / 4)?;
+        for tree in store.base.unindexed_trees() {
+            self.borrower.link.check_open()?;
+            store.base.rebuild_keys(store.base.layout(tree)?, &store.layer_set.layers)?;
+        }
+        self.disown_nameless_parts(&store)?;
+        let kept = layers.iter().map(|layer| layer.number());
+        let summary = store.chain.read().summary();
+        Ok((kept.filter(|&block| block > store.base.folded()).collect(), summary))
+    }
+
+    /// A layer that fails costs one repair, not another copy.
+    fn check(&self, progress: &Progress) -> Result<OfflineStore> {
+        let link = self.borrower.link;
+        let store = OfflineStore::open_at(&self.options.disk, &self.staging.new)?;
+        store.verify_chain()?;
+        for (&(block, tree), &state) in &progress.roots {
+            let header = store.chain.read().if_canonical(block)?;
+            if !header.is_ok_and(|header| header.trees[tree.at()] == state) {
+                return Err(Code::Corrupt.because(format!("the donors differ on block {block}")));
+            }
+        }
+        let check = |state: DiskState| state.verify_window(&|| link.check_open());
+        check_repairing(&store, (link, &self.donors), check).map(|()| store)
+    }
+
+    /// A holder's parts stay where they are, and each is compared with the chain before it is read.
+    /// One that does not say whose it is loses its manifest, so that it is fetched again.
+    fn disown_nameless_parts(&self, store: &OfflineStore) -> Result<()> {
+        let disk = &self.options.disk;
+        for id in store.base.cut().ids().filter(|&id| store.base.part(id).is_err()) {
+            let path = self.staging.old.base.join(id.to_string()).join(manifest::FILE_NAME);
+            let old = Manifest::decode(&disk.read(&path).unwrap_or_default(), id);
+            if old.is_ok_and(|old| old.state.is_none()) {
+                disk.remove(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn save(&self, progress: &Progress) -> Result<()> {
+        save_progress(&self.options.disk, &self.staging.progress_path(), progress)
+    }
+}

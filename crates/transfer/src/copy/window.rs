@@ -1,0 +1,87 @@
+//! The borrower's side of a session: fetching the layers and the chain, and linking the layers
+//! here.
+
+use super::CHUNK_BYTES;
+use crate::peers::copy::{CopyRequest, LentFile, Listing, SessionId};
+use crate::peers::{Link, Request};
+use crate::repair::pull_layer;
+use bytes::Bytes;
+use forkwood_state::layer::Layer;
+use forkwood_state::layer::files::LayerFiles;
+use forkwood_state::layer::set::LayerSet;
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use serde::de::DeserializeOwned;
+use std::ops::Range;
+
+const CHUNKS_IN_FLIGHT: usize = 8;
+
+/// The copier's side of a session with a donor. Every call blocks.
+pub(super) struct Borrower<'a> {
+    pub link: &'a Link,
+    pub donor: ServerId,
+    pub session: SessionId,
+    /// Told the bytes of each reply.
+    pub fetched: &'a (dyn Fn(u64) + Sync),
+}
+
+impl Borrower<'_> {
+    pub fn ask<R: DeserializeOwned + Send + 'static>(&self, request: CopyRequest) -> Result<R> {
+        self.link.ask_blocking(self.donor, &Request::Copy(request))
+    }
+
+    /// The layers that the donor has folded after `after`, or `None` if one of them is gone.
+    pub fn folded_layers(&self, after: BlockNumber) -> Result<Option<Listing>> {
+        self.ask(CopyRequest::FoldedLayers { session: self.session, after })
+    }
+
+    /// Whether a piece as of `block` can lie under the donor's window.
+    pub fn has_passed(&self, block: BlockNumber) -> Result<bool> {
+        self.ask(CopyRequest::HasPassed(block))
+    }
+
+    /// Reads a range of a lent file.
+    pub fn read(&self, file: LentFile, bytes: Range<u64>) -> Result<Vec<u8>> {
+        let (link, donor, session) = (self.link.clone(), self.donor, self.session);
+        let ask = move |offset| {
+            link.ask::<Bytes>(donor, &Request::Copy(CopyRequest::File { session, file, offset }))
+        };
+        let chunks = stream::iter(bytes.clone().step_by(CHUNK_BYTES)).map(ask);
+        let chunks: Vec<Bytes> = self.link.wait(chunks.buffered(CHUNKS_IN_FLIGHT).try_collect())?;
+        let content = chunks.concat();
+        (self.fetched)(content.len() as u64);
+        if content.len() as u64 != bytes.end - bytes.start {
+            return Err(Code::Unavailable.because(format!("the lent {file:?} has another length")));
+        }
+        Ok(content)
+    }
+
+    /// Adds a lent layer to `files` and `layer_set`, unless it is there already or its parent is
+    /// not. That is so only for a dropped block that nobody can read.
+    pub fn add_layer(
+        &self,
+        files: &LayerFiles,
+        layer_set: &mut LayerSet,
+        (block, bytes): (BlockNumber, u64),
+    ) -> Result<()> {
+        if block <= layer_set.folded || layer_set.layers.contains_key(&block) {
+            return Ok(());
+        }
+        let body = self.read(LentFile::LayerBody(block), 0..bytes)?;
+        let body = Layer::parse_checked(body.into()).or_else(|error| {
+            self.link.suspect_layers_of(self.donor);
+            let mut others = self.link.peers.ids().into_iter().filter(|&peer| peer != self.donor);
+            others.find_map(|peer| pull_layer(self.link, peer, block).ok()).ok_or(error)
+        })?;
+        if body.parent() == layer_set.folded || layer_set.layers.contains_key(&body.parent()) {
+            let layer = files.write_durably(block, &body.linked_into(layer_set)?)?;
+            layer_set.layers.insert(block, layer);
+        }
+        Ok(())
+    }
+
+    pub fn end_session(&self) {
+        // Otherwise it ends when it has been idle.
+        let _ = self.ask::<()>(CopyRequest::Return(self.session));
+    }
+}

@@ -1,0 +1,18 @@
+//! Moving state between servers: to read it, to repair it, or to copy it.
+//!
+//! What arrives is proved against a block's root before it is written. The network belongs to
+//! whoever implements [`peers::Peers`]. Programs use this crate through `forkwood-store`.
+
+// The modules are in groups, lowest first. None imports from a later group.
+
+// The messages, and getting proved pieces of a base from whichever peers have them.
+pub mod donors;
+pub mod peers;
+
+// Replacing damaged records, bringing holders up to date, and reading from holders.
+pub mod repair;
+pub mod slice;
+pub mod spread;
+
+// Copying a whole state or an archive.
+pub mod copy;

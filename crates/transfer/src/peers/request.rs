@@ -1,0 +1,184 @@
+//! What one store asks of another. Each request names the type of its reply.
+
+use super::copy::{ArchiveRequest, CopyRequest};
+use super::publication::{Announcement, Content, SliceId};
+use super::{Lane, READS_TIMEOUT};
+use bytes::Bytes;
+use forkwood_state::base::damage::Suspect;
+use forkwood_state::base::piece::Piece;
+use forkwood_state::base::{
+    HeldParts,
+    query::{Query, Reply},
+};
+use forkwood_trees::{
+    BlockNumber, Code, Error, ExtentId, ExtentLevel, Field, Parent, ProposalId, Result, ServerId,
+};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::time::Duration;
+
+/// A batcher never puts this many in one request.
+const MAX_REQUEST_QUERIES: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// [`Request::Read`] of the receiver's base, and not of the extents that it may hold beside it.
+    ReadParts(Vec<Bytes>),
+    /// Lists of queries, each encoded as a `Vec<Query>`: one `Reply` for them all.
+    Read(Vec<Bytes>),
+    /// What the receiver has of the base: `Holdings`.
+    Holdings,
+    /// A piece as at `block`, or if that is past, at the oldest block that the receiver can read.
+    Piece {
+        piece: Piece,
+        block: BlockNumber,
+    },
+    /// The receiver sent this piece damaged, or with `None` a layer, and should check its own:
+    /// `()`.
+    Suspect(Option<Suspect>),
+    /// What a layer's body has of these bytes, as they are.
+    Layer {
+        block: BlockNumber,
+        bytes: Range<u64>,
+    },
+    Copy(CopyRequest),
+    Archive(ArchiveRequest),
+    /// A block that was published on the sender: `()`.
+    Announce(Announcement),
+    /// Some content of a block that was published on the receiver, once it is ready: `Offer`.
+    Offer(u128, Content),
+    /// A slice of such content, as it is, from its origin or from a relay.
+    Slice(SliceId),
+    /// What the receiver knows of a proposal: `Whereabouts`.
+    FindProposal(ProposalId),
+    /// The steps of a published proposal, as they are.
+    ProposalSteps(ProposalId),
+    /// The receiver should hold a published proposal for one lease of this publisher's: `()`.
+    KeepProposal(ProposalId, String),
+    /// The header of a block that every view of the window descends from or has left behind:
+    /// `Option<Header>`, which is `None` if the block is not canonical.
+    FinalHeader(BlockNumber),
+    /// What a run of such blocks has changed in some extents: `Slice`.
+    CutSlice(SliceRequest),
+    /// [`Request::Piece`] of a stripe, which the receiver gets from a holder that is not among
+    /// `asked`: `Relayed`.
+    RelayPiece {
+        piece: Piece,
+        block: BlockNumber,
+        asked: Vec<ServerId>,
+    },
+    /// [`Request::Suspect`] for the holder of a piece that the receiver has relayed: `()`.
+    RelaySuspect(ServerId, Suspect),
+    /// A proposer's keys, encoded as a `Vec<Read>`, which the receiver should look up: `()`.
+    Keys {
+        publisher: String,
+        base: Parent,
+        lists: Bytes,
+    },
+    /// Whether the receiver has the order of a block's writes: `bool`.
+    HasOrder(BlockNumber),
+    /// That order's file, as it is.
+    Order(BlockNumber),
+}
+
+/// The reply may end before `to`, but has at least one block if there is any.
+#[derive(Serialize, Deserialize)]
+pub struct SliceRequest {
+    pub level: ExtentLevel,
+    pub extents: Vec<ExtentId>,
+    pub after: BlockNumber,
+    pub to: BlockNumber,
+}
+
+impl Request {
+    pub(super) fn lane(&self) -> Lane {
+        match self {
+            Self::ReadParts(_)
+            | Self::Read(_)
+            | Self::Holdings
+            | Self::FinalHeader(_)
+            | Self::Archive(ArchiveRequest::Spans)
+            | Self::Suspect(_)
+            | Self::RelaySuspect(..)
+            | Self::FindProposal(_)
+            | Self::HasOrder(_)
+            | Self::KeepProposal(..)
+            | Self::Announce(_) => Lane::Reads,
+            Self::Piece { .. }
+            | Self::RelayPiece { .. }
+            | Self::Layer { .. }
+            | Self::Copy(_)
+            | Self::Archive(_)
+            | Self::Offer(..)
+            | Self::Slice(_)
+            | Self::CutSlice(_)
+            | Self::Keys { .. }
+            | Self::Order(_)
+            | Self::ProposalSteps(_) => Lane::Bulk,
+        }
+    }
+
+    pub(super) fn deadline(&self) -> Duration {
+        match self {
+            // The relay must be left the time to say which holder was silent.
+            Self::RelayPiece { .. } => Duration::from_secs(70),
+            _ if self.lane() == Lane::Reads => READS_TIMEOUT,
+            _ => Duration::from_secs(60),
+        }
+    }
+}
+
+/// The request for a block's whole layer, which a [`forkwood_state::command::LayerSource`] gives to a peer's
+/// `Store::answer`. The reply is the layer as it is.
+pub fn layer_request(block: BlockNumber) -> Bytes {
+    encode(&Request::Layer { block, bytes: 0..u64::MAX })
+}
+
+pub fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("a message is plain data").into()
+}
+
+/// [`encode`] into room for `bytes`, for a message that is sent too often to let its buffer grow.
+pub(crate) fn encode_into(bytes: usize, message: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(message, Vec::with_capacity(bytes)).expect("a message is plain data")
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(malformed)
+}
+
+fn malformed(error: postcard::Error) -> Error {
+    Code::InvalidArgument.because(format!("a malformed message: {error}"))
+}
+
+/// One of the lists of a [`Request::Read`].
+pub(crate) fn encode_queries(queries: &[Query]) -> Bytes {
+    encode_into(size_of_val(queries), &queries).into()
+}
+
+/// The reply of `here` to a [`Request::Read`].
+pub async fn answer_read(here: &HeldParts, lists: &[Bytes]) -> Result<Bytes> {
+    let mut queries =
+        Vec::with_capacity(lists.iter().map(|it| it.len() / size_of::<Field>()).sum());
+    for list in lists {
+        let (count, mut rest) = postcard::take_from_bytes::<usize>(list).map_err(malformed)?;
+        if count > MAX_REQUEST_QUERIES - queries.len() {
+            return Err(Code::InvalidArgument.because("a request for too many records"));
+        }
+        for _ in 0..count {
+            let query;
+            (query, rest) = postcard::take_from_bytes(rest).map_err(malformed)?;
+            queries.push(query);
+        }
+    }
+    let reply = here.answer(&queries).await?;
+    let room = size_of::<Reply>() + size_of_val(&*reply.hits) + reply.records.len();
+    let mut message = encode_into(room, &reply);
+    message.extend_from_slice(&reply.records);
+    Ok(message.into())
+}
+
+pub(crate) fn decode_reply(message: &Bytes) -> Result<Reply> {
+    let (reply, records) = postcard::take_from_bytes(message).map_err(malformed)?;
+    Ok(Reply { records: message.slice_ref(records), ..reply })
+}

@@ -1,0 +1,17 @@
+//! A spread base: several servers hold one copy of the base between them.
+//!
+//! A [`Reader`] gets queries answered by whoever holds the leaves. The store is told who that is,
+//! and the floor, which only keeps replies usable. Safety rests on the reader, which checks each
+//! reply's [`Folding`], and its state against the chain.
+//!
+//! [`Folding`]: forkwood_state::base::Folding
+
+mod batcher;
+mod beat;
+mod pace;
+mod read;
+mod reader;
+mod round;
+mod routes;
+
+pub use reader::{Reader, Route};
