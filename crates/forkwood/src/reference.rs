@@ -26,15 +26,18 @@ fn the_manual_lists_the_present_commands() {
 
 #[test]
 fn the_manual_lists_the_present_settings() {
-    let tables = SETTINGS.map(|(name, file)| {
-        let rows: String = fields(name, file).iter().filter_map(setting_row).collect();
-        (name, format!("| Key | Meaning |\n|---|---|\n{rows}"))
-    });
+    let tables = SETTINGS.map(|(name, file)| (name, settings_table(name, file)));
     for limit in Limit::ALL {
         let row = format!("| `{limit}` |");
         assert!(tables.iter().any(|(_, table)| table.contains(&row)), "no table has {limit}");
     }
     assert_page_has("docs/reference/settings.md", &tables);
+}
+
+#[test]
+fn the_manual_lists_the_present_keys_of_a_workload() {
+    let table = settings_table("Workload", "tools/bench/src/workload.rs");
+    assert_page_has("docs/reference/workloads.md", &[("Workload", table)]);
 }
 
 fn in_repository(file: &str) -> PathBuf {
@@ -77,6 +80,11 @@ fn command_rows(command: &mut clap::Command) -> String {
         .collect();
     let about = command.get_about().expect("every command has a doc comment");
     format!("| `{}` | {about} | {} |\n", usage.replace('|', "\\|"), options.join(" "))
+}
+
+fn settings_table(name: &str, file: &str) -> String {
+    let rows: String = fields(name, file).iter().filter_map(setting_row).collect();
+    format!("| Key | Meaning |\n|---|---|\n{rows}")
 }
 
 fn fields(name: &str, file: &str) -> Vec<Field> {

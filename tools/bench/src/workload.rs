@@ -1,4 +1,4 @@
-//! The workload file: what load to generate. `docs/reference/workloads.md` explains each setting.
+//! The workload file: what load to generate.
 
 use anyhow::{Context, Result};
 use forkwood_trees::{BadSetting, MAX_PROPOSAL_DEPTH};
@@ -15,60 +15,135 @@ const MAX_MS: u64 = 24 * 3600 * 1000;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Workload {
+    /// Fixes all data and choices, together with the base's block number. Default: 1.
     pub seed: u64,
+    /// How many slots are measured, after 3 of warm-up. Default: 100.
     pub slots: u32,
+    /// A slot's length, which is also its deadline. Default: 6000.
     pub slot_period_ms: u64,
+    /// With `"clock"`, slots start on time even if the last is late. With `"flat"`, each starts
+    /// when the last ends. Default: `"clock"`.
     pub pace: Pace,
+    /// The temporary cluster's state: 40% notes, 40% nullifiers, 20% public data, all stored and
+    /// incompressible. Default: 2000000000.
     pub initial_leaves: u64,
+    /// `"batches"` makes the writes and reads below, and `"transfers"` makes transactions that
+    /// depend on their reads. Default: `"batches"`.
     pub execution: Execution,
+    /// With transfers, builders make a dry run and proposals carry their keys. Default: `true`.
     pub prefetch: bool,
+    /// With transfers, validators open no fork. Each fetches the block's witness, checks it,
+    /// executes on it and works out the roots. The report counts them under `witnesses`. Default:
+    /// `false`.
     pub verify: bool,
+    /// With `verify`, the validators that do so. The others use forks, and so do divergent ones.
+    /// Default: 1.
     pub verify_share: f64,
+    /// Of those, the ones that only fetch the witness and take the proposer's word, which spares
+    /// the generator. Default: 0.
     pub unchecked_share: f64,
+    /// The transactions in a block, as a range. Default: 8000.
     pub txs_per_block: Span<u64>,
+    /// The mean number of notes in a transaction, which may be fractional. Each block also adds 16
+    /// messages and one leaf to `archive`. Default: 2.
     pub notes_per_tx: f64,
+    /// The same for nullifiers. Default: 2.
     pub nullifiers_per_tx: f64,
+    /// The same for writes to public data. Default: 1.
     pub public_writes_per_tx: f64,
+    /// Public writes that update one of the genesis's keys. Default: 0.5.
     pub update_share: f64,
+    /// The shape of new keys: `"random"`, `"ascending"`, `"descending"` or `"clustered"` (16 shared
+    /// 192-bit prefixes). Default: `"random"`.
     pub key_shape: KeyShape,
+    /// Zipf exponent for picking among the genesis's keys. At 0, reads are uniform over the whole
+    /// state. Default: 0.
     pub key_skew: f64,
+    /// How many validators there are. Each has its own connections, and a new fork every slot.
+    /// Default: 400.
     pub validators: u32,
+    /// Each validator starts at a random time up to this long after the proposal. Default: 0.
     pub start_spread_ms: u64,
+    /// With transfers, the validators that do not execute, but repeat the requests of one that did.
+    /// They cost a server as much, so a small generator can stand for thousands. Default: 0.
     pub echo_share: f64,
+    /// Validators that, from some transaction on, execute a block of their own. Default: 0.
     pub divergent_share: f64,
+    /// Where in the block they leave the proposal, as a range of shares. Default: `[0, 1]`.
     pub diverge_at: Span<f64>,
+    /// Batch sizes, dealt in turn to validators, builders and replayers. Default: `[27]`.
     pub txs_per_write: Vec<u64>,
+    /// Each write's size varies by up to this share, differently on every fork. Default: 0.
     pub batch_jitter: f64,
+    /// Reads after each write; each fork picks its own targets. Default: 10.
     pub reads_per_write: u32,
-    /// Weights of `low_leaf`, `leaf`, `find` and `path`.
+    /// Weights of `low_leaf`, `leaf`, `find` and `path`. Half of the key look-ups are for absent
+    /// keys. Default: `[40, 35, 15, 10]`.
     #[serde(deserialize_with = "forkwood_trees::without_surplus")]
     pub read_mix: [f64; 4],
+    /// Reads aimed at what this fork has written. Default: 0.3.
     pub read_own_share: f64,
+    /// Also ask for roots after every nth write. Default: 0.
     pub roots_every: u64,
+    /// Operations in flight on a fork, sent as one request. A write waits for the reads before it.
+    /// With 0 there is no limit and no waiting. Default: 11.
     pub pipeline: usize,
+    /// Builders at work in every slot. Default: 30.
     pub builders: u32,
+    /// Whether the proposer publishes. Default: `true`.
     pub publish: bool,
-    /// See [`Workload::revert_share`] for the default.
+    /// Above 0, builders checkpoint each write, and this share of writes are extra ones that they
+    /// revert. Default: 0, and 0.1 with transfers.
     pub revert_share: Option<f64>,
+    /// Validators checkpoint and revert as the proposer did. Their extra writes equal its own if
+    /// they have its batch size. Default: `false`.
     pub replay_reverts: bool,
+    /// Clients use the replayable fork, unless `pipeline` is 0. Otherwise they wait for their
+    /// server, and start again once the fork is lost. Default: `true`.
     pub failover: bool,
+    /// With `"sequential"` or `"batch"`, builders and replayers ask for leaf proofs, by `insert`.
+    /// Public data is always inserted sequentially, as in Aztec. Default: `"none"`.
     pub witness: WitnessMode,
+    /// Clients that each, once a slot, replay a random unfinalized block on its parent and check
+    /// its roots. Default: 0.
     pub replayers: u32,
+    /// Forks kept open after use; each is read once more before it is closed. Default: 0.35.
     pub hold_share: f64,
+    /// How long such a fork is kept, as a range. Default: 12000.
     pub hold_ms: Span<u64>,
+    /// Forks never used or closed again, though the client stays connected. Default: 0.
     pub abandon_share: f64,
+    /// Blocks between the tip and the finalized block. Default: 64.
     pub finalize_lag: u32,
+    /// Clients that read a block within `history_depth` for `hold_ms`, then pick another. Half read
+    /// by number; half pin it with a fork. Default: 0.
     pub history_readers: u32,
+    /// The reads of each such client. Default: 100.
     pub history_reads_per_s: f64,
+    /// Blocks behind the tip that they pick from. Default: 64.
     pub history_depth: u32,
+    /// Clients that keep opening a fork, making one large write and asking for its roots. Default:
+    /// 0.
     pub bulk_forks: u32,
+    /// The size of that write, as a range. Default: 40000.
     pub bulk_leaves: Span<u64>,
+    /// Mean slots between rewinds. A rewind lands at a random moment of a slot, which starts again
+    /// with a new deadline. Default: 0.
     pub reorg_every: f64,
+    /// How many blocks a rewind drops, as a range. It never passes the finalized block. Default: 1.
     pub reorg_depth: Span<u64>,
+    /// Forks that send the slot's commit at once: the proposer's, then finished validators'. As
+    /// many forks of the old tip race each rewind. Default: 1.
     pub racers: u32,
+    /// Blocks that are agreed on and wait as proposals, up to 63. Each slot builds on the newest,
+    /// and commits the oldest. Nothing else may commit during the run, and `racers`, `reorg_every`
+    /// and `publish` must keep their defaults. If the proposals are lost, the run fails. Default:
+    /// 0.
     pub ahead: u32,
+    /// Added to every round trip between a client of the workload and a server. Default: 0.
     pub round_trip_ms: u64,
-    /// 0 is no limit.
+    /// What each such client can send, and what it can receive, over all its connections. 0 is no
+    /// limit. Default: 0.
     pub link_mbit_s: u64,
 }
 
