@@ -1,4 +1,4 @@
-//! Where each record of the base lies. Pure arithmetic; `docs/format.md` draws it.
+//! Where each record of the base lies. Pure arithmetic; `docs/reference/formats.md` draws it.
 //!
 //! A tree is cut into *stripes* of 4,096 leaves, which a [`Cut`] gives to the parts. The nodes
 //! from a stripe's root upwards are the *top*, which is small. Within a file, records lie in the

@@ -20,7 +20,7 @@ pub enum Refusal {
     OutOfSerials,
 }
 
-// `docs/limits.md` counts on this.
+// Recent verdicts stay in memory, however many commits are refused, so each must be small.
 const _: () = assert!(size_of::<(AttemptId, Result<BlockNumber, Refusal>)>() <= 48);
 
 impl From<Refusal> for Error {
