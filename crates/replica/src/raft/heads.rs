@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// A node that has died or is cut off holds up a reorg for this long.
 const LEASE: Duration = Duration::from_secs(10);
 /// Holds come every 2 s. A leader that takes none for longer was paused or had no majority, and
 /// only this much of that counts against a lease, which leaves each client the time to renew.

@@ -19,6 +19,7 @@ use std::{
 
 /// A relay answers at least this often, with or without entries, and at least once in a lease.
 pub const POLL: Duration = Duration::from_millis(250);
+/// After this, a follower turns to a neighbour of its relay, and then up the tree.
 const TIMEOUT: Duration = Duration::from_millis(650);
 /// How long a follower waits for a silent voter whose log may reach back, before it copies the state.
 /// That ends its forks, and leaves a gap in an archive for good.

@@ -16,6 +16,8 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use std::{future::pending, time::Duration};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// This server may be slow to apply its own entry, as on a hung disk, while the voters have the
+/// verdict.
 const ASK_PEERS_EVERY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 

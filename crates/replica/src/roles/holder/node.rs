@@ -30,6 +30,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 const PING_PERIOD: Duration = Duration::from_millis(500);
+/// A holder gives up on a server that answers no ping for this long, and pulls from another.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Whether the operator is about to stop the holder.
