@@ -607,13 +607,12 @@ fn an_emptied_archive_has_all_blocks_after_a_late_mount_behind_a_link() {
 #[test]
 fn a_new_archive_stops_when_a_volume_is_mounted_on_its_history_and_takes_both_parts_together() {
     let shell = archive_with_a_late_volume();
-    let history = shell.path("c/node-2/data/archive");
-    let entries = fs::read_dir(shell.path("below")).unwrap().map(Result::unwrap);
-    for span in entries.filter(|entry| entry.file_name() != "orders") {
-        fs::rename(span.path(), history.join(span.file_name())).unwrap();
-    }
+    shell.sh("below", "mv [0-9]* ../mount-point && mv orders/* ../mount-point/orders");
     shell.ok("cluster up --dir c");
     let roots = Vec::from_iter((0..=12).map(|block| json!({"op": "roots", "block": block})));
     let answers = || shell.script(CLUSTER, &roots);
     eventually("every block is read", || answers().iter().all(|it| it.get("error").is_none()));
+    for block in 1..=12 {
+        shell.ok(&format!("witness get {CLUSTER} --block {block} --to w"));
+    }
 }
