@@ -221,7 +221,20 @@ impl Layout {
         adjust(&mut config)?;
         config.validate()?;
         self.write_server(&self.authority()?, config)?;
+        if holding.archive {
+            self.copy_first_holders(id)?;
+        }
         Ok(member)
+    }
+
+    /// An archive may be restored and founded with a new cluster, and must then agree with the other
+    /// founders on the holders.
+    fn copy_first_holders(&self, to: ServerId) -> Result<()> {
+        let path = |id| self.server_dir(id).join(HOLDERS_FILE);
+        match self.server_ids()?.into_iter().map(path).find(|file| file.exists()) {
+            Some(file) => write(&path(to), &fs::read_to_string(file)?),
+            None => Ok(()),
+        }
     }
 
     /// The newest config of the same kind that is no archive's. An ended archive's no longer says

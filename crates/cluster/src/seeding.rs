@@ -60,7 +60,7 @@ impl<'a> Seeding<'a> {
         }
         Store::create_with(dir, genesis, self.history_blocks, options, |base| {
             seed_extents()?;
-            match map.is_spread() {
+            match map.is_spread() && !options.archive {
                 true => load_top(&options.disk, base, genesis, source, progress),
                 false => load(&options.disk, base, genesis, source, progress),
             }

@@ -1,6 +1,6 @@
 //! An archive follower answers at blocks that the others have pruned, and clients find it unasked.
 
-use crate::support::{CLUSTER, Shell, eventually};
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use serde_json::{Value, json};
 
 /// Reads of every kind at each of the blocks, a fork of each, and its changes.
@@ -193,4 +193,34 @@ fn an_archive_that_is_down_is_remembered_by_restarted_and_new_servers_until_it_e
     for server in servers.iter_mut().chain([&mut ended]) {
         server.kill().and_then(|()| server.wait()).unwrap();
     }
+}
+
+/// Founds a voter, a holder and an archive, from the backup of `blocks` blocks if there are any.
+fn assert_a_founded_archive_has_all_blocks(shell: &Shell, blocks: u64) {
+    let [voter, holder, archive] = free_addresses();
+    shell.ok(&format!("init --dir new --voters {voter} --holders {holder} --copies 1"));
+    shell.ok(&format!("issue server {archive} --archive --dir new --offline"));
+    shell.sh("new", "cp node-1/genesis.toml node-3");
+    for id in (1..=3).filter(|_| blocks > 0) {
+        shell.ok(&format!("restore --from backup --config new/node-{id}/server.toml"));
+    }
+    let (mut servers, cluster) = (shell.found_and_serve("new"), "--cluster new/client.toml");
+    shell.ok(&format!("admin history 2 --yes {cluster}"));
+    shell.commit_blocks(cluster, blocks + 1..=20);
+    let expected = expected(shell, 0..=blocks.max(1));
+    eventually("they are read", || answers(shell, cluster, 0..=blocks.max(1)) == expected);
+    servers.iter_mut().for_each(|server| assert!(server.wait().unwrap().success()));
+}
+
+#[test]
+fn an_archive_is_founded_beside_holders() {
+    assert_a_founded_archive_has_all_blocks(&Shell::new(), 0);
+}
+
+#[test]
+fn an_archive_is_restored_with_a_cluster_that_has_holders() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    shell.ok(&format!("backup {CLUSTER} --to backup --server 2"));
+    assert_a_founded_archive_has_all_blocks(&shell, 8);
 }
