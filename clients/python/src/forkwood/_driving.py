@@ -1,0 +1,87 @@
+"""The coroutines that the native module hands out. They hold no rule of any call."""
+
+import asyncio
+import inspect
+import itertools
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from typing import Any, Protocol
+from weakref import WeakKeyDictionary
+
+
+class Doorbell(Protocol):
+    def fileno(self) -> int: ...
+    def take_tickets(self) -> list[int]: ...
+
+
+class Pending(Protocol):
+    def poll(self, doorbell: Doorbell, ticket: int) -> tuple[object] | None: ...
+    def cancel(self) -> None: ...
+    def new_doorbell(self) -> Doorbell: ...
+
+
+class Sleepers:
+    """The calls that wait on one event loop, by their tickets."""
+
+    def __init__(self, doorbell: Doorbell) -> None:
+        self.doorbell = doorbell
+        self.futures: dict[int, asyncio.Future[None]] = {}
+
+    def wake(self) -> None:
+        for ticket in self.doorbell.take_tickets():
+            future = self.futures.get(ticket)
+            if future is not None and not future.done():
+                future.set_result(None)
+
+
+_sleepers: WeakKeyDictionary[asyncio.AbstractEventLoop, Sleepers] = WeakKeyDictionary()
+_tickets = itertools.count()
+
+
+async def drive(call: Pending) -> object:
+    loop, ticket = asyncio.get_running_loop(), next(_tickets)
+    sleepers = _sleepers.get(loop)
+    if sleepers is None:
+        sleepers = _sleepers[loop] = Sleepers(call.new_doorbell())
+        loop.add_reader(sleepers.doorbell.fileno(), sleepers.wake)
+    try:
+        while (result := call.poll(sleepers.doorbell, ticket)) is None:
+            sleepers.futures[ticket] = loop.create_future()
+            await sleepers.futures[ticket]
+        return result[0]
+    finally:
+        sleepers.futures.pop(ticket, None)
+        # A traceback would keep it alive, and with it the lock of its stream.
+        call.cancel()
+
+
+def dry_run(
+    next_pass: Callable[[], Any],
+    transactions: Iterable[object],
+    execute: Callable[[Any, object], Any],
+    is_async: bool,
+) -> object:
+    """Executes the transactions on each scratch view that `next_pass` gives."""
+    if not is_async and inspect.iscoroutinefunction(execute):
+        raise TypeError("an `async def` needs a view from `connect_async`")
+    listed = list(transactions)
+
+    async def run() -> None:
+        while scratch := await next_pass() if is_async else next_pass():
+            with scratch:
+                for transaction in listed:
+                    try:
+                        result = execute(scratch, transaction)
+                        if is_async:
+                            await result
+                    except Exception:
+                        # It has read made-up values. The real run meets any true failure again.
+                        pass
+                    scratch._revert_all()
+
+    if is_async:
+        return run()
+    # It awaits nothing, so one step takes it to its end.
+    with suppress(StopIteration):
+        run().send(None)
+    return None

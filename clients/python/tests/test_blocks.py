@@ -1,0 +1,169 @@
+"""Building, validating, proving and following blocks."""
+
+import asyncio
+import json
+import pickle
+import subprocess
+import sys
+
+import forkwood
+import pytest
+from cluster import PATIENT, REPOSITORY, running
+
+MAP = "public_data"
+LARGE = 2**253
+KEYS = range(LARGE, LARGE + 300)
+
+
+def count(view, key):
+    view.put(MAP, key, (view.get(MAP, key) or LARGE) + 1)
+
+
+def execute(view):
+    for key in KEYS:
+        count(view, key)
+    return view
+
+
+def test_the_builder_and_the_validator_agree(cluster, client):
+    def run(name, given=None):
+        command = [sys.executable, REPOSITORY / "clients/python/examples" / name, cluster.config]
+        return subprocess.run(command, input=given, capture_output=True, text=True)
+
+    built = run("builder.py")
+    assert built.stderr == "transfer 2 has failed\n"
+    assert run("validator.py", built.stdout).stdout == "the proposal on block 0 is valid\n"
+    proposal = json.loads(built.stdout)
+    block = client.commit_proposal(proposal["id"], roots=proposal["trees"])
+    assert client.at(block.number).values(MAP, [0xA11, 0xB0B, 0xCA1]) == [40, 10, 250]
+
+    proposal["transfers"][0][-1] += 1
+    assert run("validator.py", json.dumps(proposal)).stderr == "the proposal's roots are wrong\n"
+
+
+def test_a_dry_run_takes_a_round_trip_for_each_level_and_changes_nothing(cluster, client):
+    fork = client.fork()
+    fork.write({MAP: {key: key + 1000 for key in KEYS}})
+    tip = fork.commit()
+
+    def follow(view, key):
+        view.checkpoint()
+        assert view.get(MAP, 5000) is None
+        view.put(MAP, 5000, 1)
+        view.get(MAP, view.get(MAP, key))
+
+    view = client.view(tip)
+    view.dry_run(iter(KEYS), follow)
+    assert view.fetches == (2, 601, 0)
+    assert view.roots() == tip.trees
+
+    async def follow_async(view, key):
+        await view.get(MAP, await view.get(MAP, key))
+
+    async def main():
+        view = await (await forkwood.connect_async(cluster.config, **PATIENT)).view()
+        await view.dry_run(KEYS, follow_async)
+        return view.fetches
+
+    assert asyncio.run(main()) == (2, 600, 0)
+
+
+def test_a_view_outlives_a_dry_run_that_is_interrupted(client):
+    def interrupt(view, key):
+        count(view, key)
+        raise KeyboardInterrupt
+
+    view = client.view()
+    with pytest.raises(KeyboardInterrupt):
+        view.dry_run(KEYS, interrupt)
+    assert view.commit().trees == view.base.trees
+
+
+def test_a_key_list_spares_a_validator_every_miss(client):
+    builder = execute(client.view())
+    sent = pickle.dumps((builder.base, builder.publish_keys(), builder.publish()))
+    base, listed, roots = pickle.loads(sent)
+    for keys in listed, {MAP: KEYS}:
+        validator = client.view(base)
+        validator.load(keys)
+        assert execute(validator).roots() == roots
+        assert validator.fetches.misses == 0
+
+
+def test_a_view_outlives_its_server():
+    with running() as cluster:
+        home = forkwood.connect(cluster.config, **PATIENT).servers[3]
+        client = forkwood.connect(cluster.config, prefer=home, **PATIENT)
+        client.on(3).tip()
+        view = execute(client.view())
+        roots = view.roots()
+        cluster.kill(3)
+        assert view.get_many(MAP, [LARGE, 1000]) == [LARGE + 1, None]
+        assert view.roots() == roots
+        assert view.rebuilds >= 1
+
+
+def test_proposals_build_on_each_other(client):
+    view = client.view()
+    first, second = execute(view).seal(), execute(view).seal()
+    assert (first.parent, second.parent, view.proposal) == (0, first.id, second)
+    assert client.view(second.id).get(MAP, LARGE) == LARGE + 2
+    with pytest.raises(forkwood.StaleBaseError):
+        client.commit_proposal(second.id)
+    with pytest.raises(forkwood.InvalidArgumentError, match="root"):
+        client.commit_proposal(first.id, roots=second.trees)
+    block = client.commit_proposal(first.id, b"one", roots=first.trees)
+    assert block == (1, 0, 1, first.trees, b"one") == client.header(1) == client.canonical_at(1)
+    assert client.proposal(first.id).block == 1
+
+
+def test_events_resume_from_a_cursor(client):
+    tips, fork = client.tips(), client.fork()
+    assert next(tips).number == 0
+    attempt = fork.attempt
+    assert fork.commit() == client.outcome(attempt) == next(tips)
+    client.rewind(1, 0)
+    client.finalize(execute(client.view()).commit().number)
+    first = next(client.events(after_block=0))
+    events = client.events(cursor=first.cursor, changes=True)
+    seen = [(it.kind, it.block.number, it.changes) for it in [next(events) for _ in range(3)]]
+    assert seen == [
+        ("rewound", 0, None),
+        ("committed", 2, client.changes(2)),
+        ("finalized", 2, None),
+    ]
+
+
+def test_a_witness_is_verified_with_no_server(cluster, client):
+    builder = execute(client.view())
+    parent, keys, roots = builder.base, builder.publish_keys(), builder.publish()
+    block = builder.commit()
+    assert execute(client.verifying_view(parent, roots, keys)).roots() == roots
+    witness, genesis = client.witness(block.number), forkwood.Genesis.profile("aztec")
+    assert len(client.witness(0, published=roots, writes=False)) < len(witness)
+    proved = client.fork(0).insert_sequential(MAP, [(key, LARGE + 1) for key in KEYS[:5]])
+    cluster.down()
+
+    view = execute(forkwood.verify(witness, genesis, parent))
+    assert view.roots() == roots
+    with pytest.raises(forkwood.UnavailableError):
+        view.get("nullifiers", 5000)
+    for false in (witness[:-1], genesis, parent), (witness, genesis, block):
+        with pytest.raises(forkwood.CorruptError):
+            asyncio.run(forkwood.verify_async(*false))
+
+    replay = forkwood.Replay(witness, genesis, parent.trees)
+    assert replay.insert(MAP, 5) == proved
+    assert replay.finish() == roots
+
+
+def test_a_proof_holds_only_for_its_key_and_root(client):
+    block, genesis = execute(client.view()).commit(), client.genesis
+    root = block.trees[MAP].root
+    has, lacks = (it.witness for it in client.at(1).entries(MAP, [LARGE, 1000], paths=True))
+    assert genesis.proves_membership(MAP, root, LARGE, has)
+    assert genesis.proves_non_membership(MAP, root, 1000, lacks)
+    assert not genesis.proves_membership(MAP, root, 1000, lacks)
+    assert not genesis.proves_non_membership(MAP, root, LARGE, has)
+    assert not genesis.proves_leaf(MAP, root, has._replace(leaf=has.leaf._replace(value=1)))
+    assert not genesis.proves_leaf(MAP, client.header(0).trees[MAP].root, has)

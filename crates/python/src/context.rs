@@ -1,0 +1,35 @@
+//! What every object needs in order to make a call: the trees' names, and the way to wait.
+
+use crate::{errors::raise, waiting::Waiter};
+use forkwood_trees::{Genesis, Result, TreeId};
+use pyo3::prelude::*;
+use std::sync::Arc;
+
+/// A value for Python. From a call that waits under asyncio, it is a coroutine.
+pub type Returned = PyResult<Py<PyAny>>;
+
+#[derive(Clone)]
+pub struct Context {
+    pub genesis: Arc<Genesis>,
+    pub waiter: Waiter,
+}
+
+/// What a call can give.
+pub trait IntoPython: Send + 'static {
+    fn into_python(self, py: Python, context: &Context) -> Returned;
+}
+
+impl Context {
+    pub fn wait<T: IntoPython>(
+        &self,
+        py: Python,
+        future: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Returned {
+        let context = self.clone();
+        self.waiter.wait(py, future, move |py, value| value.into_python(py, &context))
+    }
+
+    pub fn tree(&self, name: &str) -> PyResult<TreeId> {
+        self.genesis.tree_named(name).map_err(raise)
+    }
+}

@@ -1,0 +1,79 @@
+//! The trees of a state, and checking one leaf's proof against a root.
+
+use crate::arguments::Arg;
+use crate::errors::raise;
+use forkwood_trees::{Field, Genesis as RustGenesis, TreeHasher, TreeKind, Witness};
+use pyo3::{prelude::*, types::PyDict};
+use std::sync::{Arc, OnceLock};
+
+#[pyclass(frozen, module = "forkwood")]
+pub struct Genesis {
+    pub genesis: Arc<RustGenesis>,
+    hashers: OnceLock<Vec<TreeHasher>>,
+}
+
+impl Genesis {
+    pub fn new(genesis: impl Into<Arc<RustGenesis>>) -> Self {
+        Self { genesis: genesis.into(), hashers: OnceLock::new() }
+    }
+
+    fn hasher(&self, tree: &str) -> PyResult<&TreeHasher> {
+        let all = || self.genesis.trees.iter().map(TreeHasher::new).collect();
+        Ok(&self.hashers.get_or_init(all)[self.genesis.tree_named(tree).map_err(raise)?.at()])
+    }
+}
+
+#[pymethods]
+impl Genesis {
+    #[staticmethod]
+    fn profile(name: &str) -> PyResult<Self> {
+        RustGenesis::profile(name).map(Self::new).map_err(raise)
+    }
+
+    #[staticmethod]
+    fn from_toml(text: &str) -> PyResult<Self> {
+        RustGenesis::from_toml(text).map(Self::new).map_err(raise)
+    }
+
+    fn to_toml(&self) -> String {
+        self.genesis.to_toml()
+    }
+
+    #[getter]
+    fn trees<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
+        let (trees, class) = (PyDict::new(py), py.import("forkwood._values")?.getattr("Tree")?);
+        for tree in &self.genesis.trees {
+            let kind = match tree.kind {
+                TreeKind::AppendOnly => "append_only",
+                TreeKind::IndexedSet => "indexed_set",
+                TreeKind::IndexedMap => "indexed_map",
+            };
+            trees.set_item(&tree.name, class.call1((kind, tree.height))?)?;
+        }
+        Ok(trees)
+    }
+
+    fn proves_leaf(&self, tree: &str, root: Arg<Field>, witness: Arg<Witness>) -> PyResult<bool> {
+        Ok(witness.0.proves_leaf(self.hasher(tree)?, root.0))
+    }
+
+    fn proves_membership(
+        &self,
+        tree: &str,
+        root: Arg<Field>,
+        key: Arg<Field>,
+        witness: Arg<Witness>,
+    ) -> PyResult<bool> {
+        Ok(witness.0.proves_membership(self.hasher(tree)?, root.0, key.0))
+    }
+
+    fn proves_non_membership(
+        &self,
+        tree: &str,
+        root: Arg<Field>,
+        key: Arg<Field>,
+        witness: Arg<Witness>,
+    ) -> PyResult<bool> {
+        Ok(witness.0.proves_non_membership(self.hasher(tree)?, root.0, key.0))
+    }
+}

@@ -1,0 +1,232 @@
+//! The calls that snapshots, forks and views have in common.
+
+use crate::arguments::{self, Arg};
+use crate::context::{Context, IntoPython, Returned};
+use crate::errors::raise;
+use forkwood_client::{Client, ExecutorView, Fork};
+use forkwood_trees::{Answer, Code, Field, LeafIndex, Op, Parent, Read, Result, WitnessKind};
+use futures::future::{BoxFuture, FutureExt, OptionFuture, ready};
+use parking_lot::RwLock;
+use pyo3::prelude::*;
+use std::sync::Arc;
+
+/// A fork or a view, until it is closed. Python code never runs under its lock.
+pub struct Open<T>(RwLock<Option<T>>);
+
+impl<T> Open<T> {
+    pub fn new(inner: T) -> Arc<Self> {
+        Arc::new(Self(RwLock::new(Some(inner))))
+    }
+
+    pub fn with<U>(&self, call: impl FnOnce(&T) -> U) -> Result<U> {
+        self.0.read().as_ref().map(call).ok_or_else(|| Code::ForkNotFound.because("it was closed"))
+    }
+}
+
+#[derive(Clone)]
+pub enum Writable {
+    Fork(Arc<Open<Fork>>),
+    View(Arc<Open<ExecutorView>>),
+}
+
+/// Makes a call that a fork and a view both have.
+macro_rules! on_either {
+    ($writable:expr, $it:ident => $call:expr) => {
+        match $writable {
+            Writable::Fork(fork) => fork.with(|$it| $call),
+            Writable::View(view) => view.with(|$it| $call),
+        }
+    };
+}
+
+impl Writable {
+    fn run(&self, py: Python, context: &Context, op: Op) -> Returned {
+        let _runtime = context.waiter.enter()?;
+        // A verifying view hashes here.
+        let answers = py.detach(|| on_either!(self, it => it.submit(vec![op]).boxed()));
+        context.wait(py, only(answers.map_err(raise)?))
+    }
+}
+
+async fn only(answers: BoxFuture<'_, Vec<Result<Answer>>>) -> Result<Answer> {
+    answers.await.pop().expect("each op has a result")
+}
+
+pub enum Readable {
+    Snapshot(Client, Parent),
+    Writable(Writable),
+}
+
+#[pyclass(frozen, generic, subclass, module = "forkwood")]
+pub struct Reader {
+    pub context: Context,
+    pub state: Readable,
+}
+
+impl Reader {
+    fn read(&self, py: Python, read: Read) -> Returned {
+        let (client, at) = match &self.state {
+            Readable::Writable(state) => return state.run(py, &self.context, read.into()),
+            Readable::Snapshot(client, at) => (client.clone(), *at),
+        };
+        self.context.wait(py, async move {
+            match at {
+                Parent::Block(block) => only(client.read(block, vec![read]).boxed()).await,
+                Parent::Proposal(id) => only(client.read_proposal(id, vec![read]).boxed()).await,
+            }
+        })
+    }
+}
+
+#[pymethods]
+impl Reader {
+    fn roots(&self, py: Python) -> Returned {
+        self.read(py, Read::Roots)
+    }
+
+    fn sizes(&self, py: Python) -> Returned {
+        self.read(py, Read::Sizes)
+    }
+
+    fn leaf(&self, py: Python, tree: &str, index: Arg<LeafIndex>) -> Returned {
+        self.read(py, Read::Leaf { tree: self.context.tree(tree)?, index: index.0 })
+    }
+
+    fn path(&self, py: Python, tree: &str, index: Arg<LeafIndex>) -> Returned {
+        self.read(py, Read::Path { tree: self.context.tree(tree)?, index: index.0 })
+    }
+
+    fn low_leaf(&self, py: Python, tree: &str, key: Arg<Field>) -> Returned {
+        self.read(py, Read::LowLeaf { tree: self.context.tree(tree)?, key: key.0 })
+    }
+
+    #[pyo3(signature = (tree, values, start = Arg(LeafIndex(0))))]
+    fn find(
+        &self,
+        py: Python,
+        tree: &str,
+        values: Arg<Vec<Field>>,
+        start: Arg<LeafIndex>,
+    ) -> Returned {
+        let tree = self.context.tree(tree)?;
+        self.read(py, Read::Find { tree, values: values.0, from: start.0 })
+    }
+
+    #[pyo3(signature = (tree, keys, *, paths = false))]
+    fn entries(&self, py: Python, tree: &str, keys: Arg<Vec<Field>>, paths: bool) -> Returned {
+        self.read(py, Read::Get { tree: self.context.tree(tree)?, keys: keys.0, paths })
+    }
+
+    fn values(&self, py: Python, tree: &str, keys: Arg<Vec<Field>>) -> Returned {
+        self.read(py, Read::Values { tree: self.context.tree(tree)?, keys: keys.0 })
+    }
+
+    fn leaf_blocks(&self, py: Python, tree: &str, indices: Arg<Vec<LeafIndex>>) -> Returned {
+        self.read(py, Read::LeafBlock { tree: self.context.tree(tree)?, indices: indices.0 })
+    }
+}
+
+#[pyclass(frozen, subclass, extends = Reader, module = "forkwood")]
+pub struct Writer {
+    context: Context,
+    state: Writable,
+}
+
+impl Writer {
+    pub fn base_class(context: &Context, state: Writable) -> PyClassInitializer<Self> {
+        let reader = Reader { context: context.clone(), state: Readable::Writable(state.clone()) };
+        PyClassInitializer::from(reader).add_subclass(Self { context: context.clone(), state })
+    }
+
+    fn insert(
+        &self,
+        py: Python,
+        tree: &str,
+        items: &Bound<PyAny>,
+        witness: WitnessKind,
+    ) -> Returned {
+        let tree = self.context.tree(tree)?;
+        let items = arguments::items(items, &self.context.genesis, tree)?;
+        self.state.run(py, &self.context, Op::Insert { tree, items, witness })
+    }
+
+    /// Lets go of the fork at once. The future tells when its server has.
+    fn start_closing(&self) -> impl Future<Output = Result<()>> + use<> {
+        let closed = match &self.state {
+            Writable::Fork(fork) => fork.0.write().take().map(Fork::close),
+            Writable::View(view) => view.0.write().take().and(None),
+        };
+        OptionFuture::from(closed).map(|_| Ok(()))
+    }
+}
+
+#[pymethods]
+impl Writer {
+    #[getter]
+    fn base(&self, py: Python) -> Returned {
+        let base = on_either!(&self.state, it => it.base().clone());
+        base.map_err(raise)?.into_python(py, &self.context)
+    }
+
+    #[getter]
+    fn proposal(&self, py: Python) -> Returned {
+        on_either!(&self.state, it => it.proposal()).map_err(raise)?.into_python(py, &self.context)
+    }
+
+    fn write(&self, py: Python, items: &Bound<PyAny>) -> Returned {
+        self.state.run(py, &self.context, arguments::write(items, &self.context.genesis)?.into())
+    }
+
+    fn insert_sequential(&self, py: Python, tree: &str, items: &Bound<PyAny>) -> Returned {
+        self.insert(py, tree, items, WitnessKind::Sequential)
+    }
+
+    fn insert_batch(
+        &self,
+        py: Python,
+        tree: &str,
+        items: &Bound<PyAny>,
+        subtree_height: Arg<u8>,
+    ) -> Returned {
+        self.insert(py, tree, items, WitnessKind::Batch { subtree_height: subtree_height.0 })
+    }
+
+    fn seal(&self, py: Python) -> Returned {
+        let _runtime = self.context.waiter.enter()?;
+        self.context.wait(py, on_either!(&self.state, it => it.seal().boxed()).map_err(raise)?)
+    }
+
+    #[pyo3(signature = (metadata = &[][..], *, roots = None))]
+    fn commit(&self, py: Python, metadata: &[u8], roots: Option<&Bound<PyAny>>) -> Returned {
+        let roots = arguments::expected_roots(roots, &self.context.genesis)?;
+        let _runtime = self.context.waiter.enter()?;
+        let block =
+            on_either!(&self.state, it => it.commit_expecting(metadata.into(), roots).boxed());
+        self.context.wait(py, block.map_err(raise)?)
+    }
+
+    fn close(&self, py: Python) -> Returned {
+        self.context.wait(py, self.start_closing())
+    }
+
+    fn __enter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    /// It does not wait, so that a silent server cannot hold up an exception such as Ctrl-C's.
+    #[pyo3(signature = (*_exception))]
+    fn __exit__(&self, _exception: &Bound<PyAny>) {
+        drop(self.start_closing());
+    }
+
+    fn __aenter__(this: Py<Self>, py: Python) -> Returned {
+        let waiter = this.get().context.waiter;
+        waiter.wait(py, ready(Ok(this)), |_, this| Ok(this.into_any()))
+    }
+
+    #[pyo3(signature = (*exception))]
+    fn __aexit__(&self, py: Python, exception: &Bound<PyAny>) -> Returned {
+        self.__exit__(exception);
+        self.context.wait(py, ready(Ok(())))
+    }
+}

@@ -1,0 +1,131 @@
+//! What only an executor's view has.
+
+use crate::arguments::{self, Arg};
+use crate::context::{Context, IntoPython, Returned};
+use crate::errors::raise;
+use crate::results::ByTree;
+use crate::state::{Open, Writable, Writer};
+use forkwood_client::ExecutorView;
+use forkwood_trees::{Field, Result};
+use futures::future::{Either, FutureExt, TryFutureExt, ready, try_join_all};
+use pyo3::prelude::*;
+use std::sync::Arc;
+
+mod dry_run;
+
+#[pyclass(frozen, extends = Writer, module = "forkwood")]
+pub struct View {
+    context: Context,
+    view: Arc<Open<ExecutorView>>,
+}
+
+impl IntoPython for ExecutorView {
+    fn into_python(self, py: Python, context: &Context) -> Returned {
+        let view = Open::new(self);
+        let base = Writer::base_class(context, Writable::View(view.clone()));
+        Ok(Py::new(py, base.add_subclass(View { context: context.clone(), view }))?.into_any())
+    }
+}
+
+impl View {
+    fn with<T>(&self, call: impl FnOnce(&ExecutorView) -> T) -> PyResult<T> {
+        self.view.with(call).map_err(raise)
+    }
+
+    fn change<T>(&self, call: impl FnOnce(&ExecutorView) -> Result<T>) -> PyResult<T> {
+        self.with(call)?.map_err(raise)
+    }
+}
+
+/// Runs a future up to its first wait, so that its reads take their place among the view's calls now.
+fn started<T>(future: impl Future<Output = T>) -> impl Future<Output = T> {
+    let mut future = Box::pin(future);
+    (&mut future).now_or_never().map_or(Either::Right(future), |value| Either::Left(ready(value)))
+}
+
+#[pymethods]
+impl View {
+    fn get(&self, py: Python, tree: &str, key: Arg<Field>) -> Returned {
+        let (tree, view) = (self.context.tree(tree)?, self.with(Clone::clone)?);
+        self.context.wait(py, started(async move { view.get(tree, key.0).await }))
+    }
+
+    fn get_many(&self, py: Python, tree: &str, keys: Arg<Vec<Field>>) -> Returned {
+        let (tree, view) = (self.context.tree(tree)?, self.with(Clone::clone)?);
+        let all = async move { try_join_all(keys.0.iter().map(|key| view.get(tree, *key))).await };
+        self.context.wait(py, started(all))
+    }
+
+    fn put(&self, tree: &str, key: Arg<Field>, value: Arg<Field>) -> PyResult<()> {
+        let tree = self.context.tree(tree)?;
+        self.change(|view| view.put(tree, key.0, value.0))
+    }
+
+    fn insert(&self, tree: &str, key: Arg<Field>) -> PyResult<()> {
+        let tree = self.context.tree(tree)?;
+        self.change(|view| view.insert(tree, key.0))
+    }
+
+    fn append(&self, tree: &str, leaf: Arg<Field>) -> PyResult<()> {
+        let tree = self.context.tree(tree)?;
+        self.change(|view| view.append(tree, leaf.0))
+    }
+
+    fn checkpoint(&self) -> PyResult<u32> {
+        self.change(ExecutorView::checkpoint)
+    }
+
+    fn revert(&self) -> PyResult<u32> {
+        self.change(ExecutorView::revert)
+    }
+
+    fn keep(&self) -> PyResult<u32> {
+        self.change(ExecutorView::keep)
+    }
+
+    fn _revert_all(&self) -> PyResult<()> {
+        self.change(|view| (0..view.checkpoint()?).try_for_each(|_| view.revert().map(drop)))
+    }
+
+    fn keep_alive(&self) -> PyResult<()> {
+        self.change(ExecutorView::check_sound)
+    }
+
+    fn dry_run(&self, transactions: &Bound<PyAny>, execute: &Bound<PyAny>) -> Returned {
+        dry_run::run(&self.context, self.with(Clone::clone)?, transactions, execute)
+    }
+
+    fn load(&self, py: Python, keys: &Bound<PyAny>) -> Returned {
+        let keys = arguments::key_list(keys, &self.context.genesis)?;
+        let view = self.with(Clone::clone)?;
+        self.context.wait(py, async move { view.load(&keys).map(Ok).await })
+    }
+
+    fn keys_read(&self, py: Python) -> Returned {
+        self.with(ExecutorView::keys_read)?.into_python(py, &self.context)
+    }
+
+    fn publish_keys(&self, py: Python) -> Returned {
+        let _runtime = self.context.waiter.enter()?;
+        self.with(ExecutorView::publish_keys)?.into_python(py, &self.context)
+    }
+
+    fn publish(&self, py: Python) -> Returned {
+        self.context.wait(py, self.with(ExecutorView::publish)?.map_ok(ByTree))
+    }
+
+    #[getter]
+    fn fetches(&self, py: Python) -> Returned {
+        self.with(ExecutorView::fetches)?.into_python(py, &self.context)
+    }
+
+    #[getter]
+    fn rebuilds(&self) -> PyResult<u64> {
+        self.with(ExecutorView::rebuilds)
+    }
+
+    #[getter]
+    fn attempt_in_doubt(&self, py: Python) -> Returned {
+        self.with(ExecutorView::attempt_in_doubt)?.into_python(py, &self.context)
+    }
+}
