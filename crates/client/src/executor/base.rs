@@ -99,7 +99,12 @@ impl Unanswered {
         is_out_of_reach(&self.why)
     }
 
-    /// Takes the fork's answers to those.
+    /// Takes the reason why the fork answers nothing.
+    pub fn refuse(self, why: &Error) {
+        self.answer(vec![Err(why.clone())]);
+    }
+
+    /// Takes the fork's answers to its reads.
     pub fn answer(self, answers: Vec<Result<Answer>>) {
         let values = in_order_of(&self.keys, &lists_of(&self.keys), answers);
         let most_telling =

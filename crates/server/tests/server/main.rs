@@ -1,6 +1,7 @@
 //! Servers in this process, reached over loopback with TLS, as clients reach them.
 
 mod access;
+mod branches;
 mod chain;
 mod commit_outcome;
 mod digests;

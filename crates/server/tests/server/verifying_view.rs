@@ -83,6 +83,23 @@ async fn an_executor_that_ignores_a_lacking_key_or_a_refused_write_gets_no_roots
     assert_eq!(view.roots().await.unwrap_err().code, Code::DuplicateKey);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn its_branch_reverts_and_fails_by_itself() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.client("a", Access::Committer).await;
+    let (base, trees, keys, _builder) = propose(&client).await;
+    let view = ExecutorView::open_verifying(&client, base, trees.clone(), &keys).await.unwrap();
+    view.checkpoint().and(view.checkpoint()).unwrap();
+    execute(&view).await.unwrap();
+    let branch = view.branch().unwrap();
+    assert_eq!(branch.revert_to(3).unwrap_err().code, Code::NoCheckpoint);
+    branch.revert_to(0).unwrap();
+    assert_eq!(branch.roots().await.unwrap(), view.base().trees);
+    assert_eq!(branch.get(MAP, Field::from(3)).await.unwrap_err().code, Code::Unavailable);
+    assert_eq!(branch.branch().err().unwrap().code, Code::Unavailable);
+    assert_eq!((view.depth(), view.roots().await.unwrap()), (2, trees));
+}
+
 /// Answers every request for a witness with its own bytes.
 struct Planted {
     description: proto::Description,

@@ -164,11 +164,11 @@ impl Task {
     }
 
     async fn answer(&mut self, misses: Unanswered) {
-        let reads = misses.reads();
-        misses.answer(match self.progress.failure.get() {
-            Some(failure) => vec![Err(failure.clone()); reads.len()],
-            None => self.submit_with_retries(reads, None).await,
-        });
+        if let Some(failure) = self.progress.failure.get() {
+            return misses.refuse(failure);
+        }
+        let answers = self.submit_with_retries(misses.reads(), None).await;
+        misses.answer(answers);
     }
 
     async fn seal(
@@ -275,6 +275,7 @@ pub(super) async fn refuse_all(mut jobs: Vec<Job>, mut queue: Queue, why: &Error
                 Job::Seal { reply, .. } => _ = reply.send(Err(why.clone()).into()),
                 Job::Commit { reply, .. } => _ = reply.send(Err(why.clone()).into()),
                 Job::Branch { reply, .. } => _ = reply.send(Err(why.clone())),
+                Job::StandBy(misses) => misses.await.into_iter().for_each(|it| it.refuse(why)),
                 _ => {}
             }
         }
