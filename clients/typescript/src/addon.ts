@@ -23,6 +23,7 @@ export interface PartialState {
   revert(): number;
   keep(): number;
   roots(): TreeState[];
+  copy(): PartialState;
   close(): void;
 }
 

@@ -1,5 +1,6 @@
 // What stands between a fork's handle and its server.
 
+import assert from 'node:assert';
 import { Deferred } from './batcher.js';
 import type * as proto from './generated/forkwood.js';
 import type { PendingOp } from './request.js';
@@ -24,14 +25,30 @@ export interface Channel {
   expectPublished?(kinds: readonly Tree['kind'][]): void;
   /** Renews the lease if the stream is whole. It waits for nothing, so it cannot lose the fork. */
   nudge(): void;
+  /** How to make a fork with the changes called so far. Only one that keeps a record can tell. */
+  recipe?(): Promise<Recipe>;
   submit(op: PendingOp): void;
   seal(seal: Seal): void;
   commit(content: CommitContent, trustsIn: Change[]): Promise<proto.Header>;
   close(): Promise<void>;
 }
 
+export interface Recipe {
+  /** The proposal that the changes build on, if any. */
+  parent: proto.Proposal | undefined;
+  /** The encoded operations that were not refused. */
+  changes: Uint8Array[];
+}
+
+export function recipeOf(channel: Channel): Promise<Recipe> {
+  assert(channel.recipe, "a view's fork is replayable");
+  return channel.recipe();
+}
+
 /** A call that alters the fork. */
 export interface Change {
+  /** Whether a view has reported it as done, so that its refusal ends the view. */
+  readonly isTold?: boolean;
   readonly refusal: Error | undefined;
 }
 

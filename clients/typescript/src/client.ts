@@ -3,7 +3,7 @@
 import { randomBytes } from 'node:crypto';
 import { isDeepStrictEqual } from 'node:util';
 import { MadeThisTurn } from './batcher.js';
-import type { Channel } from './channel.js';
+import type { Channel, Recipe } from './channel.js';
 import { type ClientConfig, loadConfig, withDefaults } from './config.js';
 import { Doubts } from './doubts.js';
 import { hasCode } from './errors.js';
@@ -15,6 +15,7 @@ import { idBytes, invalid, options, whole, wholeOrUnset } from './input.js';
 import { Opening } from './opening.js';
 import { type Parent, Pipeline } from './pipeline.js';
 import { Proposals } from './proposals.js';
+import { Dormant } from './replay/dormant.js';
 import { Replayer, type Spares } from './replay/replayer.js';
 import { NamedView, type Route, Snapshot } from './snapshot.js';
 import { watchTip } from './tip-watch.js';
@@ -121,7 +122,24 @@ export class Client implements AsyncDisposable {
   }
 
   #forkOn(channel: Channel, keepAliveMs?: number): Fork {
-    const fork = new Fork(this.genesis, channel, (id) => this.#proposals.noteSealed(id));
+    return this.#keep(this.#handleTo(channel, keepAliveMs), channel, keepAliveMs);
+  }
+
+  #handleTo(channel: Channel, keepAliveMs?: number): Fork {
+    const branch = (recipe: Promise<Recipe>) => this.#branchOf(channel, recipe, keepAliveMs);
+    return new Fork(this.genesis, channel, (id) => this.#proposals.noteSealed(id), branch);
+  }
+
+  /** Until it is woken the client does not hold it, so a branch that is dropped leaves nothing. */
+  #branchOf(parent: Channel, recipe: Promise<Recipe>, keepAliveMs?: number): [Fork, Dormant] {
+    const keep = () => void this.#keep(fork, dormant, keepAliveMs);
+    const dormant = new Dormant(parent, recipe, this.#spares, keep);
+    const fork = this.#handleTo(dormant, keepAliveMs);
+    return [fork, dormant];
+  }
+
+  /** Looks after a fork until it ends. */
+  #keep(fork: Fork, channel: Channel, keepAliveMs?: number): Fork {
     const renew = () => void fork.sizes().catch(() => {});
     const timer = keepAliveMs ? setInterval(renew, keepAliveMs).unref() : undefined;
     const stopRefreshing = this.#cluster.keepListFresh(SERVER_LIST_LIFE_MS);

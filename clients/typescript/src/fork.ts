@@ -1,10 +1,12 @@
 // The handle to a fork, and its writes.
 
-import { type Change, type Channel, Seal } from './channel.js';
+import { type Change, type Channel, type Recipe, recipeOf, Seal } from './channel.js';
+import { hasCode } from './errors.js';
 import { FIELD_BYTES, type Field, orZero, pack, unpack } from './field.js';
 import type * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
 import { entries, invalid, list, whole } from './input.js';
+import type { Dormant } from './replay/dormant.js';
 import { type Answer, type Op, PendingOp } from './request.js';
 import type {
   BatchWitness,
@@ -47,6 +49,7 @@ export class Fork extends View implements AsyncDisposable {
     genesis: Genesis,
     channel: Channel,
     private readonly onSealed: (id: Buffer) => void,
+    private readonly branchBy: (recipe: Promise<Recipe>) => [Fork, Dormant],
   ) {
     super(genesis);
     this.#channel = channel;
@@ -83,6 +86,24 @@ export class Fork extends View implements AsyncDisposable {
   /** @internal */
   expectPublished(): void {
     this.#channel.expectPublished?.(this.genesis.trees.map(({ kind }) => kind));
+  }
+
+  /**
+   * A fork with this replayable one's changes so far, and the channel that must be woken for it to
+   * run anything. Like a commit, it fails behind a refusal that its caller has yet to hear.
+   * @internal
+   */
+  branch(): [Fork, Dormant] {
+    const trusted = this.#trusted();
+    const unlessRefused = (recipe: Recipe) => {
+      const refused = trusted.filter(({ refusal }) => refusal);
+      if (refused.length === 0) return recipe;
+      const fatal = refused.find((it) => it.isTold || hasCode(it.refusal, 'fork_not_found'));
+      if (fatal) throw fatal.refusal;
+      const message = refused[0]?.refusal?.message;
+      throw invalid(`the view was branched before an earlier change was refused (${message})`);
+    };
+    return this.branchBy(recipeOf(this.#channel).then(unlessRefused));
   }
 
   /** @internal */

@@ -1,6 +1,13 @@
 // A fork that takes calls before its server has opened it.
 
-import type { Change, Channel, CommitContent, Seal } from './channel.js';
+import {
+  type Change,
+  type Channel,
+  type CommitContent,
+  type Recipe,
+  recipeOf,
+  type Seal,
+} from './channel.js';
 import { ForkwoodError } from './errors.js';
 import type * as proto from './generated/forkwood.js';
 import type { PendingOp } from './request.js';
@@ -54,6 +61,12 @@ export class Opening implements Channel {
 
   nudge(): void {
     this.#channel?.nudge();
+  }
+
+  recipe(): Promise<Recipe> {
+    return new Promise((resolve, reject) =>
+      this.#inTurn((channel) => resolve(recipeOf(channel)), reject),
+    );
   }
 
   submit(op: PendingOp): void {

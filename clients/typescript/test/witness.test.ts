@@ -54,8 +54,12 @@ test('a reverted write needs no witness, and a key that the witness lacks ends t
   view.checkpoint();
   view.put('public_data', held, field(8));
   assert.notDeepEqual(await view.roots(), fork.base.trees);
+  using branch = view.branch();
   view.revert();
   assert.equal(await view.get('public_data', held), undefined);
+  assert.notDeepEqual(await branch.roots(), fork.base.trees);
+  branch.revertTo(0);
+  assert.deepEqual(await branch.roots(), fork.base.trees);
   view.put('public_data', held, field(7));
   assert.deepEqual(await view.roots(), block.trees);
 

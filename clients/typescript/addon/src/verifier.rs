@@ -98,6 +98,11 @@ impl PartialState {
         unless_closed(&mut self.0)?.roots().map(convert::states).map_err(thrown)
     }
 
+    #[napi(catch_unwind)]
+    pub fn copy(&mut self) -> Result<PartialState> {
+        Ok(Self(Some(unless_closed(&mut self.0)?.clone())))
+    }
+
     #[napi]
     pub fn close(&mut self) {
         self.0 = None;

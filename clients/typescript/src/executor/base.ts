@@ -30,6 +30,9 @@ export interface Fetches {
 
 type Read = (tree: string, keys: Field[]) => Promise<(Field | undefined)[]>;
 
+/** The keys that branches have asked for, each with the answer to its request. */
+type Flights = Map<Key, Promise<Map<Key, Value>>>;
+
 export class Base {
   readonly #awaited = new Map<Key, Deferred<Value>>();
   readonly #misses = new Batcher<Key>((keys) => {
@@ -53,10 +56,18 @@ export class Base {
     private readonly genesis: Genesis,
     private readonly state: Promise<View>,
     readonly cache: Cache,
-    readonly fetches: Fetches,
+    readonly fetches: Fetches = { roundTrips: 0, keys: 0, misses: 0 },
+    /** Set once branches share the cache. */
+    private flights?: Flights,
   ) {
     // Only the reads that need it hear of its failure.
     state.catch(() => {});
+  }
+
+  /** A reader of the same state, which shares this one's cache and requests. */
+  branch(): Base {
+    this.flights ??= new Map();
+    return new Base(this.genesis, this.state, this.cache.share(), undefined, this.flights);
   }
 
   read(key: Key): Value | Promise<Value> {
@@ -76,7 +87,43 @@ export class Base {
   /** Reads the keys in one round trip, and caches them. */
   async fetch(keys: Iterable<Key>, onValue?: (key: Key, value: Value) => void): Promise<void> {
     const state = await this.state;
-    await this.#fetchBy((tree, fields) => state.values(tree, fields), keys, onValue);
+    const read: Read = (tree, fields) => state.values(tree, fields);
+    if (this.flights) await this.#fetchWithBranches(this.flights, read, keys, onValue);
+    else await this.#fetchBy(read, keys, onValue);
+  }
+
+  /**
+   * Asks only for the keys that no branch has asked for. Branches mostly miss the same keys at the
+   * same moment, when a shared cache does not help yet.
+   */
+  async #fetchWithBranches(
+    flights: Flights,
+    read: Read,
+    keys: Iterable<Key>,
+    onValue?: (key: Key, value: Value) => void,
+  ): Promise<void> {
+    const own = new Deferred<Map<Key, Value>>();
+    const [asked, awaited]: [Key[], Flights] = [[], new Map()];
+    for (const key of keys) {
+      const cached = this.cache.get(key);
+      if (cached !== undefined) {
+        onValue?.(key, cached);
+        continue;
+      }
+      const flight = flights.get(key) ?? own.promise;
+      if (flight === own.promise) asked.push(key);
+      awaited.set(key, flight);
+    }
+    for (const key of asked) flights.set(key, own.promise);
+    const values = new Map<Key, Value>();
+    this.#fetchBy(read, asked, (key, value) => values.set(key, value))
+      .finally(() => {
+        for (const key of asked) flights.delete(key);
+      })
+      .then(() => own.resolve(values), own.reject);
+    await Promise.all(new Set(awaited.values()));
+    if (onValue)
+      for (const [key, flight] of awaited) onValue(key, (await flight).get(key) as Value);
   }
 
   async #fetchBy(
@@ -108,8 +155,11 @@ export class Base {
     return Object.fromEntries(lists.map(([tree, keys]) => [this.#name(tree), keys.map(fieldOf)]));
   }
 
-  /** Whatever is wrong with the list or its answers only leaves keys unloaded. */
-  async load(from: View, list: KeyList): Promise<void> {
+  /**
+   * Asks `source`, or else any server. Whatever is wrong with the list or its answers only leaves keys
+   * unloaded.
+   */
+  async load(source: View | undefined, list: KeyList): Promise<void> {
     try {
       const keys: Key[] = [];
       for (const [tree, { name, kind }] of this.genesis.trees.entries()) {
@@ -119,7 +169,8 @@ export class Base {
         }
       }
       // After a refused seal, the fork would answer for the base before it.
-      await this.state;
+      const state = await this.state;
+      const from = source ?? state;
       let isListed = false;
       const read: Read = async (tree, fields) => {
         const known = await from.knownValues(tree, fields);

@@ -8,6 +8,7 @@ import type { Client, ForkOptions } from '../client.js';
 import { ForkwoodError } from '../errors.js';
 import type { Fork } from '../fork.js';
 import { invalid, list, options, whole } from '../input.js';
+import type { Dormant } from '../replay/dormant.js';
 import type { ExpectedRoots, Header, Proposal, Roots } from '../types.js';
 import type { View } from '../view.js';
 import { Base, type Fetches, KEYS_PER_READ, type KeyList } from './base.js';
@@ -54,16 +55,23 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   private constructor(
     private readonly client: Client,
     private readonly fork: Fork,
-    cachedKeys: number,
     private readonly itemsPerWrite: number,
+    overlay: Overlay,
+    base: Base,
+    branch?: Dormant,
   ) {
+    super(client.genesis, overlay);
+    const renewalPeriodMs = (client.leaseMs || Number.POSITIVE_INFINITY) / 4;
+    this.#writer = new Writer(fork, overlay, renewalPeriodMs, branch);
+    this.trees = new ViewTrees(client.genesis, overlay, this.#writer);
+    this.#base = base;
+  }
+
+  static #on(client: Client, fork: Fork, cachedKeys: number, itemsPerWrite: number): ExecutorView {
     const known = knownOfBase(client.genesis, (fork.proposal ?? fork.base).trees);
-    super(client.genesis, new Overlay(new Map(), known));
-    this.#writer = new Writer(fork, this.overlay, (client.leaseMs || Number.POSITIVE_INFINITY) / 4);
-    this.trees = new ViewTrees(client.genesis, this.overlay, this.#writer);
-    const fetches = { roundTrips: 0, keys: 0, misses: 0 };
     const state = Promise.resolve(client.atParentOf(fork));
-    this.#base = new Base(client.genesis, state, new Cache(cachedKeys), fetches);
+    const base = new Base(client.genesis, state, new Cache(cachedKeys));
+    return new ExecutorView(client, fork, itemsPerWrite, new Overlay(new Map(), known), base);
   }
 
   /** Forks a block, a proposal, or the tip. */
@@ -80,7 +88,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     );
     const { cachedKeys, itemsPerWrite, ...forFork } = given;
     const sizes = sizesIn({ cachedKeys, itemsPerWrite });
-    return new ExecutorView(client, await client.fork({ ...forFork, replayable: true }), ...sizes);
+    return ExecutorView.#on(client, await client.fork({ ...forFork, replayable: true }), ...sizes);
   }
 
   /**
@@ -93,7 +101,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   static at(client: Client, base: Header, given: ViewSizes = {}): ExecutorView {
     const sizes = sizesIn(options('`at`', given, 'cachedKeys', 'itemsPerWrite'));
     const [fork, opened] = client.forkAt(base);
-    const view = new ExecutorView(client, fork, ...sizes);
+    const view = ExecutorView.#on(client, fork, ...sizes);
     view.#untilOpen = client.atParentOf(fork, { toValidators: true });
     opened.then(
       () => {
@@ -123,9 +131,27 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     return { ...this.#base.fetches };
   }
 
-  /** The checkpoints that are open. */
-  get depth(): number {
-    return this.overlay.depth;
+  /**
+   * A second view with this one's state as of this call, open checkpoints included. It costs no round
+   * trip. From then on neither sees the other's changes, and each outlives the other.
+   *
+   * The two share their cache until either seals, so a key is fetched once for all branches. A
+   * branch's `keysRead` has what was read before this call, and its own.
+   *
+   * A branch sends no write, and holds nothing on a server, until a call needs its fork, as `roots`,
+   * `publish` and `commit` do. That call takes one more round trip, and the servers must still have
+   * the base.
+   *
+   * Like a commit, a branch fails if it is made before the refusal of an earlier change has reached
+   * you. Its later calls then say so. A view whose commit has been called cannot be branched.
+   */
+  branch(): ExecutorView {
+    this.#writer.checkMayChange();
+    const { client, itemsPerWrite, overlay } = this;
+    const [[fork, dormant], base] = [this.fork.branch(), this.#base.branch()];
+    const branch = new ExecutorView(client, fork, itemsPerWrite, overlay.copy(), base, dormant);
+    if (this.#holdsItemsBack) branch.#expectPublished();
+    return branch;
   }
 
   /** The roots with every write so far, those under open checkpoints too. */
@@ -222,14 +248,18 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    * The view then expects its writes to be the proposer's: it holds them back, and sends digests.
    */
   load(keys: KeyList): Promise<void> {
-    if (this.client.usesDigests) {
-      this.#holdsItemsBack = true;
-      this.fork.expectPublished();
-    }
-    return this.#base.load(this.#untilOpen ?? this.fork, keys);
+    if (this.client.usesDigests) this.#expectPublished();
+    const from = this.#writer.isDormant ? undefined : (this.#untilOpen ?? this.fork);
+    return this.#base.load(from, keys);
+  }
+
+  #expectPublished(): void {
+    this.#holdsItemsBack = true;
+    this.fork.expectPublished();
   }
 
   close(): Promise<void> {
+    this.#base.cache.release();
     return this.#writer.close();
   }
 
@@ -260,6 +290,8 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   protected change<T>(change: () => T): T {
     this.#writer.checkMayChange();
     const changed = change();
+    // Most branches are dropped, so their items are not even encoded.
+    if (this.#writer.isDormant) return changed;
     if (this.overlay.hasSettled(this.#holdsItemsBack ? MAX_HELD_ITEMS : this.itemsPerWrite)) {
       this.#writer.flush();
       this.#writer.mustYield = true;

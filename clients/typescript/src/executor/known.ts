@@ -6,6 +6,8 @@ import type { Roots, TreeState } from '../types.js';
 /** What is known of one tree while it does not change. */
 export interface KnownTree {
   state?: Promise<TreeState>;
+  /** Whether `state` has resolved. */
+  hasState?: boolean;
   answers: Map<string, Promise<unknown>>;
 }
 
@@ -14,7 +16,16 @@ export type KnownTrees = (KnownTree | undefined)[];
 
 export function knownOfBase({ trees }: Genesis, roots: Roots): KnownTrees {
   const states = trees.map(({ name }) => copyOf(roots[name] as TreeState));
-  return states.map((state) => ({ state: Promise.resolve(state), answers: new Map() }));
+  return states.map((state) => ({
+    state: Promise.resolve(state),
+    hasState: true,
+    answers: new Map(),
+  }));
+}
+
+/** What a branch starts with. An answer that is under way would fail with the view that asked. */
+export function knownToBranch(known: KnownTree): KnownTree | undefined {
+  return known.hasState ? { ...known, answers: new Map() } : undefined;
 }
 
 /** An answer that shares no buffer, array or object with the one that is kept. */

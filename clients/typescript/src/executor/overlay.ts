@@ -5,7 +5,7 @@
 
 import { ForkwoodError } from '../errors.js';
 import type { Item, Leaves, Tree } from '../types.js';
-import type { KnownTrees } from './known.js';
+import { type KnownTree, type KnownTrees, knownToBranch } from './known.js';
 import { type Key, type Packed, toField } from './packed.js';
 
 /** About a megabyte, which any server takes and a slow link carries. */
@@ -32,8 +32,8 @@ interface Checkpoint {
 export class Overlay {
   #fresh: Written[] = [];
   /** The earlier value of each key that was written under an open checkpoint. */
-  readonly #undo: [Key, Packed | undefined][] = [];
-  readonly #checkpoints: Checkpoint[] = [];
+  #undo: [Key, Packed | undefined][] = [];
+  #checkpoints: Checkpoint[] = [];
   /** So many of the outermost checkpoints are queued. Every fresh item comes after them. */
   #queuedDepth = 0;
   #queue: Step[] = [];
@@ -46,6 +46,21 @@ export class Overlay {
 
   get depth(): number {
     return this.#checkpoints.length;
+  }
+
+  /** For a branch, whose fork will have all the steps that were taken from this overlay. */
+  copy(): Overlay {
+    // Most checkpoints know the same of most trees.
+    const copies = new Map<KnownTree, KnownTree | undefined>();
+    const copyOf = (tree: KnownTree | undefined) =>
+      tree && (copies.has(tree) ? copies : copies.set(tree, knownToBranch(tree))).get(tree);
+    const copy = new Overlay(new Map(this.values), this.known.map(copyOf));
+    copy.#fresh = this.#fresh.slice();
+    copy.#undo = this.#undo.slice();
+    copy.#checkpoints = this.#checkpoints.map((it) => ({ ...it, known: it.known.map(copyOf) }));
+    copy.#queuedDepth = this.#queuedDepth;
+    copy.#queue = this.#queue.slice();
+    return copy;
   }
 
   /** Without a `key`, no read can see the item. */
@@ -74,6 +89,14 @@ export class Overlay {
       else this.values.set(key, earlier);
     }
     return this.depth;
+  }
+
+  revertTo(depth: number): void {
+    if (depth > this.depth) {
+      const why = `the view cannot revert to depth ${depth}, since its depth is ${this.depth}`;
+      throw new ForkwoodError('no_checkpoint', why);
+    }
+    while (this.depth > depth) this.revert();
   }
 
   keep(): number {
@@ -116,7 +139,7 @@ export class Overlay {
 
   /** Reverts the open checkpoints and drops what is fresh, between a dry run's transactions. */
   forgetHistory(): void {
-    while (this.depth > 0) this.revert();
+    this.revertTo(0);
     this.#fresh = [];
   }
 

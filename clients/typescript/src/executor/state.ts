@@ -2,7 +2,7 @@
 
 import type { Field } from '../field.js';
 import type { Genesis } from '../genesis.js';
-import { invalid } from '../input.js';
+import { invalid, whole } from '../input.js';
 import type { Tree } from '../types.js';
 import type { Value } from './cache.js';
 import type { Overlay } from './overlay.js';
@@ -23,6 +23,11 @@ export abstract class ExecutorState {
 
   /** @internal */
   protected abstract change<T>(change: () => T): T;
+
+  /** The checkpoints that are open. */
+  get depth(): number {
+    return this.overlay.depth;
+  }
 
   /**
    * A slot's value, or `undefined` if the tree lacks the key. A key of a set has the value zero.
@@ -67,6 +72,14 @@ export abstract class ExecutorState {
 
   keep(): number {
     return this.change(() => this.overlay.keep());
+  }
+
+  /**
+   * Reverts checkpoints until `depth` are open. To undo the one for which `checkpoint` gave `n`, and
+   * all later ones, pass `n - 1`. If fewer than `depth` are open, it is refused as `no_checkpoint`.
+   */
+  revertTo(depth: number): void {
+    this.change(() => this.overlay.revertTo(whole('depth', depth)));
   }
 
   #write(name: string, kind: Tree['kind'], key: Packed, value: Packed): void {

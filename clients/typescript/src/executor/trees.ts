@@ -170,9 +170,14 @@ export class ViewTrees {
     for (const { name } of lacking) {
       const known = this.#known(name);
       known.state = roots.then((all) => all[name] as types.TreeState);
-      known.state.catch(() => {
-        known.state = undefined;
-      });
+      known.state.then(
+        () => {
+          known.hasState = true;
+        },
+        () => {
+          known.state = undefined;
+        },
+      );
     }
   }
 }

@@ -4,7 +4,9 @@ import type { Change } from '../channel.js';
 import { ForkwoodError } from '../errors.js';
 import type { Fork } from '../fork.js';
 import { invalid } from '../input.js';
+import type { Dormant } from '../replay/dormant.js';
 import type { ExpectedRoots, Header } from '../types.js';
+import { isOutOfReach } from './base.js';
 import type { Overlay, Step } from './overlay.js';
 
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
@@ -30,11 +32,21 @@ export class Writer {
     readonly fork: Fork,
     private readonly overlay: Overlay,
     private readonly renewalPeriodMs: number,
-  ) {}
+    /** The channel of `fork`, if that is a branch's. */
+    private readonly branch?: Dormant,
+  ) {
+    if (branch) this.tell(branch.inherited.promise, branch.inherited, 'the branch has failed');
+  }
+
+  /** Whether it is a branch's, and no call has needed the fork yet. */
+  get isDormant(): boolean {
+    return this.branch?.isDormant ?? false;
+  }
 
   /** Each use of the view comes by here, and most need no fork, so this also renews its lease. */
   checkSound(): void {
     if (this.#failure) throw this.#failure;
+    if (this.isDormant) return;
     const dueInMs = this.#renewedMs + this.renewalPeriodMs - performance.now();
     if (dueInMs < 0) {
       this.#renew();
@@ -102,7 +114,9 @@ export class Writer {
     this.#standingBy.add(send);
     try {
       return await answer;
-    } catch {
+    } catch (error) {
+      // In an outage only this read fails. A fork that did not open would end the branch.
+      if (this.isDormant && !isOutOfReach(error)) throw error;
       return this.#behind(written, send);
     } finally {
       this.#standingBy.delete(send);
@@ -110,11 +124,15 @@ export class Writer {
   }
 
   /** Takes a change that the view reports as done. Should it fail, so does every later call. */
-  tell(change: Promise<unknown>): void {
+  tell(
+    change: Promise<unknown>,
+    made = this.fork.lastChange as Change,
+    ifRefused = 'a write failed',
+  ): void {
     this.unanswered += 1;
-    const made = this.fork.lastChange as Change;
     // Its own entry, since `change` may have one for the same.
     const told = {
+      isTold: true,
       get refusal() {
         return made.refusal;
       },
@@ -122,7 +140,7 @@ export class Writer {
     this.fork.unheardOutside.add(told);
     const answered = change
       .catch(({ code, reason }: ForkwoodError) =>
-        this.fail(new ForkwoodError(code, `a write failed: ${reason}`)),
+        this.fail(new ForkwoodError(code, `${ifRefused}: ${reason}`)),
       )
       .then(() => this.fork.unheardOutside.delete(told));
     const earlier = this.#written;
@@ -134,6 +152,7 @@ export class Writer {
 
   /** Waits for every change so far, and fails if one did. */
   async drain(): Promise<void> {
+    this.branch?.wake();
     await this.#written;
     this.checkSound();
   }
@@ -146,6 +165,7 @@ export class Writer {
   }
 
   async #behind<T>(written: Promise<unknown>, call: (fork: Fork) => Promise<T>): Promise<T> {
+    this.branch?.wake();
     try {
       return await call(this.fork);
     } finally {
@@ -183,6 +203,7 @@ export class Writer {
     // Once a commit may have won, only the fork can tell what became of it.
     if (!this.#mayHaveWon) this.checkSound();
     this.#commits += 1;
+    this.branch?.wake();
     try {
       this.#sendStandingReads();
       this.flush();
@@ -199,9 +220,11 @@ export class Writer {
   }
 
   async close(): Promise<void> {
+    const closed = new ForkwoodError('fork_not_found', 'the view is closed');
+    if (this.isDormant) this.fail(closed);
     this.#sendStandingReads();
     await this.fork.close();
     await this.#written;
-    this.fail(new ForkwoodError('fork_not_found', 'the view is closed'));
+    this.fail(closed);
   }
 }

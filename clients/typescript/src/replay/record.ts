@@ -1,6 +1,7 @@
 // A fork's acknowledged changes, from which an equal fork can be made.
 
 import { isDeepStrictEqual } from 'node:util';
+import type { Recipe } from '../channel.js';
 import { errorFromWire, ForkwoodError } from '../errors.js';
 import type * as proto from '../generated/forkwood.js';
 import type { Pipeline } from '../pipeline.js';
@@ -11,6 +12,7 @@ import { MatchOp } from './match.js';
 
 interface Entry {
   bytes: Uint8Array;
+  publishes?: boolean;
   /** Set if the entry is a reading of the roots. */
   roots?: proto.Roots;
 }
@@ -29,7 +31,7 @@ export class Record {
     const { kind, bytes } = op;
     // A rebuild must not depend on the publication.
     if (op instanceof MatchOp) this.#entries.push(...op.standsFor.map(({ bytes }) => ({ bytes })));
-    else if (!isRead(kind)) this.#entries.push({ bytes });
+    else if (!isRead(kind)) this.#entries.push({ bytes, publishes: kind === 'publish' });
     if (answer.$case === 'roots' && !this.#entries.at(-1)?.roots) {
       this.#lastRoots = { bytes, roots: answer.value };
       this.#entries.push(this.#lastRoots);
@@ -47,6 +49,12 @@ export class Record {
 
   get length(): number {
     return this.#entries.length;
+  }
+
+  /** Whether to publish is the second fork's own choice. */
+  recipe(): Recipe {
+    const changes = this.#entries.filter(({ roots, publishes }) => !roots && !publishes);
+    return { parent: this.parent, changes: changes.map(({ bytes }) => bytes) };
   }
 
   /** Applies the changes, and checks the last roots that were read. */

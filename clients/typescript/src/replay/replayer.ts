@@ -9,6 +9,7 @@ import {
   Commit,
   type CommitContent,
   type Elsewhere,
+  type Recipe,
   Seal,
 } from '../channel.js';
 import { errorFromWire, ForkwoodError, hasCode } from '../errors.js';
@@ -31,6 +32,8 @@ export interface Spares extends Elsewhere {
   hasOthers(): boolean;
 }
 
+type Job = PendingOp | Match | Seal | Commit | 'close' | (() => void);
+
 interface Spare {
   pipeline: Pipeline;
   record: Record;
@@ -39,7 +42,6 @@ interface Spare {
 }
 
 export class Replayer implements Channel {
-  readonly base: proto.Header;
   inDoubt = false;
 
   #current: Pipeline;
@@ -49,8 +51,8 @@ export class Replayer implements Channel {
   #record: Record;
   /** Operations, or one seal, that `#current` has and has not answered. A set keeps its order. */
   readonly #forwarded = new Set<PendingOp | Seal>();
-  /** A match, seal, commit or close, which waits for all before it, and then what came after it. */
-  readonly #held: (PendingOp | Match | Seal | Commit | 'close')[] = [];
+  /** A job that is no operation, which waits for all before it, and then what came after it. */
+  readonly #held: Job[] = [];
   #kinds: readonly Tree['kind'][] = [];
   /** It doubles with each miss, so a block that was not published costs few of them. */
   #minMatchedBytes = Number.POSITIVE_INFINITY;
@@ -69,9 +71,9 @@ export class Replayer implements Channel {
   constructor(
     first: Pipeline,
     private readonly spares: Spares,
+    readonly base = first.base,
   ) {
     this.#current = first;
-    this.base = first.base;
     this.#record = new Record(first.proposal);
     first.link.health.onSilence.add(this.#onSilence);
   }
@@ -117,6 +119,13 @@ export class Replayer implements Channel {
       this.#startHeld();
     } else if (last) this.#held.push(op);
     else this.#forward(op);
+  }
+
+  recipe(): Promise<Recipe> {
+    return new Promise((resolve) => {
+      this.#held.push(() => resolve(this.#record.recipe()));
+      this.#startHeld();
+    });
   }
 
   seal(seal: Seal): void {
@@ -191,8 +200,9 @@ export class Replayer implements Channel {
     }
   }
 
-  #run(job: PendingOp | Match | Seal | Commit | 'close'): Promise<unknown> {
+  #run(job: Job): Promise<unknown> {
     if (job === 'close') return this.#finish(new ForkwoodError('fork_not_found', 'it was closed'));
+    if (typeof job === 'function') return Promise.resolve(job());
     if (job instanceof Match) return this.#match(job);
     if (job instanceof Commit) return this.#commit(job).then(job.resolve, job.reject);
     this.#forward(job);
@@ -298,17 +308,8 @@ export class Replayer implements Channel {
   async #makeSpare(): Promise<Spare> {
     if (this.#loss && this.#rebuildsInARow++ >= MAX_REBUILDS) throw this.#loss;
     const record = this.#record;
-    const pipeline = await this.spares.open(
-      record.parent ? { proposal: record.parent.id } : { block: this.base.number },
-    );
+    const pipeline = await openAgain(this.spares, this.base, record.parent);
     try {
-      const isSame = record.parent
-        ? isDeepStrictEqual(pipeline.proposal?.trees, record.parent.trees)
-        : isDeepStrictEqual(pipeline.base, this.base);
-      if (!isSame) throw new ForkwoodError('corrupt', 'its base is not the one that was forked');
-      if (pipeline.base.number < this.base.number) {
-        throw new ForkwoodError('unavailable', `its new server lacks block ${this.base.number}`);
-      }
       const replayed = record.length;
       await record.replay(pipeline);
       return { pipeline, record, replayed };
@@ -348,4 +349,21 @@ export class Replayer implements Channel {
     if (!this.link.health.isSilent) await closed;
     this.#end.resolve();
   }
+}
+
+/** Opens an empty fork of `parent`, or else of `base`, and checks that it is the same state. */
+export async function openAgain(
+  spares: Spares,
+  base: proto.Header,
+  parent: proto.Proposal | undefined,
+): Promise<Pipeline> {
+  const pipeline = await spares.open(parent ? { proposal: parent.id } : { block: base.number });
+  const isSame = parent
+    ? isDeepStrictEqual(pipeline.proposal?.trees, parent.trees)
+    : isDeepStrictEqual(pipeline.base, base);
+  if (isSame && pipeline.base.number >= base.number) return pipeline;
+  void pipeline.close();
+  throw isSame
+    ? new ForkwoodError('unavailable', `its new server lacks block ${base.number}`)
+    : new ForkwoodError('corrupt', 'its base is not the one that was forked');
 }

@@ -24,8 +24,8 @@ export class VerifyingView extends ExecutorState implements Disposable {
   readonly #state: PartialState;
   #failure: unknown;
 
-  private constructor(genesis: Genesis, state: PartialState) {
-    super(genesis, new Overlay());
+  private constructor(genesis: Genesis, state: PartialState, overlay = new Overlay()) {
+    super(genesis, overlay);
     this.#state = state;
   }
 
@@ -62,9 +62,10 @@ export class VerifyingView extends ExecutorState implements Disposable {
     for (const key of keys) inAddon(() => this.#state.get(tree, key));
   }
 
-  /** The checkpoints that are open. */
-  get depth(): number {
-    return this.overlay.depth;
+  /** Like `ExecutorView.branch`. It copies the witness, so close it too. */
+  branch(): VerifyingView {
+    const state = this.#orFail(() => this.#state.copy());
+    return new VerifyingView(this.genesis, state, this.overlay.copy());
   }
 
   /** Hashes every write so far, those under open checkpoints too. It does so on this thread. */

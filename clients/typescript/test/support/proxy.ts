@@ -54,6 +54,11 @@ export class Network implements AsyncDisposable {
     return [...this.#pairs].reduce((sum, { client }) => sum + client.bytesRead, 0);
   }
 
+  /** What it has been sent on those. */
+  get downloadedBytes(): number {
+    return [...this.#pairs].reduce((sum, { server }) => sum + server.bytesRead, 0);
+  }
+
   async #listen(address: string): Promise<string> {
     const listener = createServer({ noDelay: true }, (client) => {
       if (this.down || address === this.unreachable) return void client.destroy();

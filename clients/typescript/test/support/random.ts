@@ -24,6 +24,11 @@ export class Random {
     return this.field().readUIntBE(1, 6) % bound;
   }
 
+  shuffled<T>(items: readonly T[]): T[] {
+    const ranked = items.map((item) => ({ item, rank: this.below(2 ** 40) }));
+    return ranked.sort((a, b) => a.rank - b.rank).map(({ item }) => item);
+  }
+
   pick<T>(from: readonly T[]): T {
     return from[this.below(from.length)] as T;
   }

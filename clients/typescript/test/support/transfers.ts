@@ -1,6 +1,6 @@
 // Transactions whose writes depend on what they read, as the load generator's `transfers` are.
 
-import type { Client, ExecutorState, Field } from '../../src/index.js';
+import type { Client, ExecutorState, ExecutorView, Field } from '../../src/index.js';
 import { Random } from './random.js';
 
 export interface Transfer {
@@ -57,6 +57,12 @@ export class Ledger {
       });
     }
     return transfers;
+  }
+
+  /** Executes the transfers as a builder does, after a dry run. */
+  async run(view: ExecutorView, transfers: Transfer[]): Promise<void> {
+    await view.dryRun(transfers, this.execute);
+    for (const transfer of transfers) await this.execute(view, transfer);
   }
 
   /** The recipient follows from the sender's balance, and one in five does not exist yet. */
