@@ -612,3 +612,18 @@ fn an_archive_keeps_its_blocks_unless_it_loses_its_disk() {
     assert_eq!(story().then(claim(&[[0, 3]])).on(2).broken(), []);
     assert_eq!(story().then(Call::Emptied {}).on(2).read_fails(1, pruned).on(2).broken(), []);
 }
+
+#[test]
+fn a_branch_has_what_its_parent_wrote_before_it_and_nothing_later() {
+    for (notes, broken) in [(0, 1), (1, 0), (2, 1)] {
+        let mut story = Story::new();
+        let (of, branch) = (story.fork(0), 99);
+        story.op(of, 1, one_note(), Ok(Answer::Written));
+        story.then(Call::Branch { fork: branch, of, turn: 1 });
+        story.op(of, 2, one_note(), Ok(Answer::Written));
+        let mut sizes = Vec::from_iter(story.headers[0].trees.iter().map(|tree| tree.size));
+        sizes[TreeId::NOTES.at()] += notes;
+        story.op(branch, 2, Read::Sizes, Ok(Answer::Sizes(sizes)));
+        assert_eq!(story.broken(), vec![Promise::ForkOrder; broken]);
+    }
+}

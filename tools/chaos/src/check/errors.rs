@@ -93,7 +93,8 @@ impl<'a> Errors<'a> {
                 fork.is_some_and(|fork| {
                     under_fault()
                         || self.may_have_ended(fork, event)
-                        || is_a_rebuild && self.window.may_be_pruned_by(fork.base, event)
+                        || (is_a_rebuild || fork.is_branch)
+                            && self.window.may_be_pruned_by(fork.base, event)
                 })
             }
             Code::NotCommitted => match event.call {

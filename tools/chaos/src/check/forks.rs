@@ -11,13 +11,22 @@ pub struct ForkHistory<'a> {
     pub base: BlockNumber,
     /// What it was opened on.
     pub start: Parent,
+    /// For a branch, the opening of the first view that it stems from.
     pub opened: &'a Event,
+    pub is_branch: bool,
     pub calls: Vec<(u32, &'a Event)>,
 }
 
 pub type Forks<'a> = HashMap<Label, ForkHistory<'a>>;
 
 impl ForkHistory<'_> {
+    /// A branch's history starts with the operations of its parent, which must not have sealed.
+    fn branch_at(&self, turn: u32) -> Self {
+        let mut calls = self.calls.clone();
+        calls.retain(|(at, event)| *at <= turn && matches!(event.call, Call::Ops { .. }));
+        Self { is_branch: true, calls, ..*self }
+    }
+
     /// What the fork built on just before this turn.
     pub fn parent_at(&self, turn: u32) -> Parent {
         let mut earlier = self.calls.iter().rev().filter(|(at, _)| *at < turn);
@@ -36,13 +45,21 @@ pub fn gather_forks<'a>(events: &'a [Event], violations: &mut Vec<Violation>) ->
             Call::Fork { fork, got: Ok((id, base)), .. }
             | Call::ForkProposal { fork, got: Ok((id, base, _)), .. } => {
                 let start = event.call.named_proposal().map_or(base.number.into(), Parent::from);
-                let history =
-                    ForkHistory { base: base.number, start, opened: event, calls: Vec::new() };
+                let history = ForkHistory {
+                    base: base.number,
+                    start,
+                    opened: event,
+                    is_branch: false,
+                    calls: Vec::new(),
+                };
                 forks.insert(*fork, history);
                 if !ids.insert(id) {
                     let what = format!("fork id {id} was given out twice");
                     violations.push(Promise::ForkIsolation.broken(event, what));
                 }
+            }
+            Call::Branch { fork, of, turn } => {
+                forks.extend(forks.get(of).map(|parent| (*fork, parent.branch_at(*turn))));
             }
             Call::Ops { fork, turn, .. }
             | Call::CommitRanAhead { fork, turn }

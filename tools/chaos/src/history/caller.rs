@@ -148,6 +148,13 @@ impl ForkCaller {
         self.caller.track(asked, |got| Call::Rebuild { fork, turn, got }).await
     }
 
+    /// Notes that a view has been branched, and records the branch's calls.
+    pub fn branch(&self) -> Self {
+        let (label, turn) = (self.caller.recorder.label(), self.turns.load(Relaxed));
+        self.caller.recorder.note(Call::Branch { fork: label, of: self.label, turn });
+        Self { caller: self.caller.clone(), label, turns: turn.into() }
+    }
+
     /// Notes that the last call, a commit, was made before the call before it had its answer.
     pub fn note_commit_ran_ahead(&self) {
         let turn = self.turns.load(Relaxed) - 1;

@@ -122,6 +122,12 @@ pub enum Call {
         by_stranger: bool,
         got: Result<(String, Header, Proposal)>,
     },
+    /// An executor's view went on as a second one, with the calls of the first up to this turn.
+    Branch {
+        fork: Label,
+        of: Label,
+        turn: u32,
+    },
     Seal {
         fork: Label,
         turn: u32,
@@ -288,6 +294,7 @@ impl Call {
         matches!(
             self,
             Self::Start { .. }
+                | Self::Branch { .. }
                 | Self::CommitRanAhead { .. }
                 | Self::Archived { .. }
                 | Self::Emptied {}

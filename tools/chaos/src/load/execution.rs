@@ -4,6 +4,7 @@ use super::{Shared, traffic::Transfer};
 use crate::probe::RecordedView;
 use forkwood_client::{ExecutorView, ViewOptions};
 use forkwood_trees::{Item, TreeId};
+use futures::future::join_all;
 use rand::Rng;
 use std::sync::Arc;
 
@@ -22,13 +23,17 @@ pub async fn run(shared: Arc<Shared>) {
         ..ViewOptions::default()
     };
 
-    let Ok(mut builder) = shared.probe.as_committer(rng).executor_view(None, options).await else {
+    let Ok(builder) = shared.probe.as_committer(rng).executor_view(None, options).await else {
         return;
     };
     if rng.random() {
         drop(builder.unrecorded().dry_run(&transfers, read_only).await);
     }
-    if execute(&mut builder, &transfers).await.is_none() || !builder.publish().await {
+    let (first, second) = transfers.split_at(rng.random_range(0..=transfers.len()));
+    let Some(mut builder) = build(builder, first, second, rng.random_range(0..3)).await else {
+        return;
+    };
+    if !builder.publish().await {
         return;
     }
     let base = builder.unrecorded().base().number;
@@ -46,6 +51,36 @@ pub async fn run(shared: Arc<Shared>) {
     drop(tokio::join!(builder.commit(), validation));
 }
 
+/// Executes `second` side by side on `trunk` and two branches, and gives the `chosen` of the three.
+async fn build(
+    mut trunk: RecordedView,
+    first: &[Transfer],
+    second: &[Transfer],
+    chosen: usize,
+) -> Option<RecordedView> {
+    execute(&mut trunk, first).await?;
+    if second.is_empty() {
+        return Some(trunk);
+    }
+    // The second branch stems from the first, in the middle of another ordering.
+    let mut reversed = trunk.branch()?;
+    for transfer in second.chunks(1).rev() {
+        alive(reversed.checkpoint().await)?;
+        execute(&mut reversed, transfer).await?;
+    }
+    let views = [reversed.branch()?, reversed, trunk];
+    join_all(views.map(|view| start_over(view, second))).await.swap_remove(chosen)
+}
+
+async fn start_over(mut view: RecordedView, transfers: &[Transfer]) -> Option<RecordedView> {
+    alive(view.revert_to(0).await)?;
+    execute(&mut view, transfers).await.map(|()| view)
+}
+
+fn alive(lives: bool) -> Option<()> {
+    lives.then_some(())
+}
+
 async fn read_only(view: ExecutorView, transfer: &Transfer) {
     drop(view.get(TreeId::PUBLIC_DATA, transfer.from).await);
     drop(view.get(TreeId::NULLIFIERS, transfer.nullifier).await);
@@ -53,7 +88,6 @@ async fn read_only(view: ExecutorView, transfer: &Transfer) {
 
 /// `None` once a call has failed.
 async fn execute(view: &mut RecordedView, transfers: &[Transfer]) -> Option<()> {
-    let alive = |lives: bool| lives.then_some(());
     for &Transfer { from, to, nullifier, value } in transfers {
         let balance = view.get(TreeId::PUBLIC_DATA, from).await?.unwrap_or_default();
         alive(view.checkpoint().await)?;

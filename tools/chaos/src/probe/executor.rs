@@ -31,6 +31,12 @@ impl RecordedView {
         &self.view
     }
 
+    /// `None` if the view has failed, as its next call would tell.
+    pub fn branch(&self) -> Option<Self> {
+        let view = self.view.branch().ok()?;
+        Some(Self { view, probe: self.probe.clone(), calls: self.calls.branch() })
+    }
+
     /// `None` if the call failed.
     pub async fn get(&mut self, tree: TreeId, key: Field) -> Option<Option<Field>> {
         let view = self.view.clone();
@@ -70,6 +76,14 @@ impl RecordedView {
     pub async fn revert(&mut self) -> bool {
         let view = self.view.clone();
         self.record(Op::Revert, async { view.revert().map(Answer::Depth) }).await
+    }
+
+    pub async fn revert_to(&mut self, depth: u32) -> bool {
+        let left_open = (depth..self.view.depth()).rev();
+        let pending = self.calls.ops(vec![Op::Revert; left_open.len()]);
+        let reverted = self.view.revert_to(depth);
+        let answers = left_open.map(|depth| reverted.clone().map(|()| Answer::Depth(depth)));
+        pending.lives_after(std::future::ready(answers.collect())).await
     }
 
     pub async fn roots(&mut self) -> bool {
