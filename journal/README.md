@@ -102,6 +102,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [typescript-verifier](typescript-verifier.md) | How TypeScript verifies a block with the Rust code |
 | | [typescript-execution](typescript-execution.md) | How TypeScript executors and Aztec's callers avoid round trips |
 | | [executor-view](executor-view.md) | How an executor's dependent reads take two round trips a block |
+| | [branches](branches.md) | How a builder tries many ways on from a half-built block for the traffic of one |
 | | [round-trips](round-trips.md) | Where a distant slot's round trips went, and how windows grow with the link |
 | | [lone-requests](lone-requests.md) | What the client spends on a request that comes alone |
 | | [aztec-socket](aztec-socket.md) | How Aztec's own node and VM run on Forkwood |
