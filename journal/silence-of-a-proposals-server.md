@@ -20,3 +20,5 @@ The search asks voters and followers only, since a holder has no proposals. Thre
 
 **A test was replaced.** `a_server_that_is_just_back_in_touch_takes_nobody_for_away` checked one of the deleted timers. Its promise is now checked on running servers, by
 `a_home_that_refuses_the_asker_keeps_its_proposal_while_the_leader_hears_it`.
+
+**Since then** [the leader logs its verdict](who-has-a-proposal.md), and nobody asks it.

@@ -9,6 +9,8 @@
 //!
 //! Data is only ever moved in one way. A copy of an extent is *assigned* to a holder, which fetches
 //! and proves it. Once every assigned holder has the extent, all the others *release* it.
+//!
+//! The same heartbeats decide who has each published proposal, and when one is lost: see [`Custody`].
 
 #![warn(missing_docs)]
 
@@ -27,11 +29,13 @@ mod situation;
 mod orders;
 mod plan;
 
+mod custody;
 mod departures;
 mod first_holders;
 mod health;
 
 pub use chain::{Chain, leaf_bytes};
+pub use custody::{Custody, CustodyEntry, Fate, Inventory, Roll, RollCall, RollFacts};
 pub use entry::{Change, Entry};
 pub use first_holders::FirstHolders;
 pub use health::{ExtentCounts, ExtentState, Health, Warning, ZoneHealth};

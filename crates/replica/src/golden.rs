@@ -117,6 +117,33 @@ fn a_stamp() {
 }
 
 #[test]
+fn a_stamp_with_the_table_of_proposals() {
+    let mut position = Position::default();
+    let rest = hex::encode(position.stamp());
+    let mut stamp_after = |index, action: &[&str]| {
+        let action: Action = codec::decode("it", &hex::decode(action.concat()).unwrap()).unwrap();
+        let payload = EntryPayload::Normal(Submission { origin: ServerId(2), nonce: 0, action });
+        let stamp = position.after(&Entry { log_id: log_id(index), payload }, false).0.stamp();
+        position = Position::from_stamp(&stamp).unwrap();
+        assert_eq!(position.last, Some(log_id(index)));
+        hex::encode(stamp)
+    };
+    // Server 4 keeps proposal 7, and is in run 6 since roll call 1.
+    let (kept, servers) = ("07000104", "0104010601");
+    let stamp = stamp_after(9, &["08", "01010000", "01", kept, "010401010601"]);
+    assert_eq!(stamp, ["02", "01030209", "01010000", "01", kept, servers, &rest].concat());
+    // Roll call 2 looks for proposal 8. The end stays as it was, so it is not saved again.
+    let (missing, progress) = ("080102", "02020100");
+    let table = [progress, "02", missing, kept, servers, &rest].concat();
+    assert_eq!(
+        stamp_after(10, &["08", progress, "01", missing, "00"]),
+        format!("020103020a{table}")
+    );
+    // An entry that was planned from an older table does nothing.
+    assert_eq!(stamp_after(11, &["08", progress, "010702", "00"]), format!("020103020b{table}"));
+}
+
+#[test]
 fn only_a_leap_of_the_terms_skips_numbers() {
     let in_term = |term| LogId::new(Leadership { term, node_id: ServerId(2) }, 9);
     let skipped = |before, next| {

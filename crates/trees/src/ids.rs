@@ -33,6 +33,8 @@ newtypes! {
     AttemptId(u128) = "{:032x}";
     /// An unguessable name for a proposal.
     ProposalId(u128) = "{:032x}";
+    /// A random name for a time in which one store forgets no published proposal. A restart ends it.
+    RunId(u64) = "{:016x}";
 }
 
 impl BlockNumber {

@@ -40,13 +40,15 @@ pub use genesis::{Genesis, MAX_TREE_SIZE, Seed, TreeKind, TreeSpec};
 pub use get::{Entry, KeysDigest, SharedKeys, Values};
 pub use hasher::TreeHasher;
 pub use hold::{ChainMarks, ChainVersion, HeadHold};
-pub use ids::{AttemptId, BlockNumber, ForkId, Height, LeafIndex, ProposalId, ServerId, TreeId};
+pub use ids::{
+    AttemptId, BlockNumber, ForkId, Height, LeafIndex, ProposalId, RunId, ServerId, TreeId,
+};
 pub use leaf::{Item, Leaf};
 pub use ops::{
     Answer, BatchWitness, LowLeaf, Op, Read, SequentialWitness, TreeDigest, WitnessKind, Write,
 };
 pub use proof::Witness;
-pub use proposal::{MAX_PROPOSAL_DEPTH, Parent, Proposal};
+pub use proposal::{Denial, Denials, MAX_PROPOSAL_DEPTH, Parent, Proposal, SPARE_COPIES};
 pub use rules::{MAX_INSERT_ITEMS, batch_order};
 pub use settings::{BadSetting, parse_settings, without_surplus};
 pub use witness_request::{MAX_WITNESS_KEYS, WitnessOf, WitnessRequest};

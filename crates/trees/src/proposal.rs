@@ -1,11 +1,14 @@
 //! Proposals: the sealed writes of a fork, on which others can build before they are a block.
 
-use crate::{BlockNumber, Code, Error, Header, Height, ProposalId, ServerId, TreeState};
+use crate::{BlockNumber, Code, Error, Header, Height, ProposalId, RunId, ServerId, TreeState};
 use serde::{Deserialize, Serialize};
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, str::FromStr};
 
 /// The most proposals in a row that are not committed.
 pub const MAX_PROPOSAL_DEPTH: usize = 64;
+
+/// How many servers besides its own are asked to keep a published proposal.
+pub const SPARE_COPIES: usize = 2;
 
 /// The bits of an id that are random.
 const RANDOM_BITS: u32 = 112;
@@ -33,6 +36,20 @@ pub struct Proposal {
     /// The block that it became, which a rewind may have dropped since.
     pub block: Option<BlockNumber>,
 }
+
+/// What came of asking a server for a proposal that it did not offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Denial {
+    /// It has no published copy. If it has had one in this run, the log has that proposal.
+    Lacks(RunId),
+    /// It has had a published copy, of which the log may not know yet.
+    Dropped,
+    /// It could not be asked.
+    Silent,
+}
+
+/// The denial of each server that was asked.
+pub type Denials = BTreeMap<ServerId, Denial>;
 
 impl Proposal {
     /// The proposal that became `block`.

@@ -578,6 +578,38 @@ fn a_stranger_gets_a_proposal_only_and_always_once_it_is_published() {
 }
 
 #[test]
+fn a_proposal_that_was_called_lost_is_neither_served_nor_committed_later() {
+    for (steps, is_broken) in [
+        ("publish lost fork", true),
+        ("publish lost commit", true),
+        ("refused commit", true),
+        ("commit refused", true),
+        ("lost publish fork commit", false),
+        ("publish fork lost refused", false),
+        ("publish commit lost", false),
+        ("publish lost fault fork", false),
+        ("publish lost fault commit", true),
+    ] {
+        let mut story = Story::new();
+        let fork = story.calm().wait(5).fork(0);
+        let sealed = story.seal(fork, 1, 1);
+        let (proposal, base) = (sealed.id, story.headers[0].clone());
+        let fork = |fork, got| Call::ForkProposal { fork, proposal, by_stranger: true, got };
+        for step in steps.split(' ') {
+            match step {
+                "publish" => story.then(Call::Publish { proposal, got: Ok(()) }),
+                "lost" => story.then(fork(98, refused(Code::ForkNotFound))),
+                "fork" => story.then(fork(99, Ok(("id".into(), base.clone(), sealed.clone())))),
+                "commit" => story.commit_proposal(&sealed, 0),
+                "refused" => story.commit_again(&sealed, refused(Code::ForkNotFound)),
+                _ => story.then(Call::Disturbed { disk: None }),
+            };
+        }
+        assert_eq!(story.broken().contains(&Promise::LostForGood), is_broken, "{steps}");
+    }
+}
+
+#[test]
 fn a_publish_that_was_refused_for_its_pruned_base_excuses_no_stranger() {
     let mut story = Story::new();
     let fork = story.fork(0);

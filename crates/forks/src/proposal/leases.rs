@@ -4,6 +4,7 @@
 //! keeps, and none can end what another relies on.
 
 use super::Sealed;
+use super::reporting::{PublishedProposals, Reporting};
 use crate::owner::Owner;
 use crate::trail::{Holding, Trail};
 use forkwood_trees::{BlockNumber, Header, ProposalId, ServerId};
@@ -20,6 +21,7 @@ const MAX_LEASES_PER_OWNER: usize = 1024;
 pub struct Proposals {
     /// The id of this server, with which the ids of its proposals start.
     pub server: OnceLock<ServerId>,
+    pub reporting: Reporting,
     known: Mutex<HashMap<ProposalId, Weak<Sealed>>>,
     /// Those that [`Self::end_all`] has ended, and of which no copy has come since.
     ended: Mutex<HashSet<ProposalId>>,
@@ -64,6 +66,7 @@ impl Sealed {
 
 impl Proposals {
     pub(crate) fn new_id(&self) -> ProposalId {
+        self.reporting.note_use();
         ProposalId::new(self.server.get().copied().unwrap_or_default(), rand::random())
     }
 
@@ -126,6 +129,10 @@ impl Proposals {
     /// Counts the proposals that are alive and not committed.
     pub fn count(&self) -> usize {
         self.all().iter().filter(|sealed| !sealed.is_committed()).count()
+    }
+
+    pub fn published(&self) -> PublishedProposals {
+        self.reporting.report(|| self.all())
     }
 
     /// Makes all that are not committed lost.

@@ -10,8 +10,10 @@
 
 mod content;
 mod leases;
+mod reporting;
 
 pub use leases::{ProposalLease, Proposals};
+pub use reporting::PublishedProposals;
 
 use crate::drafts::Drafting;
 use crate::forest::charge::Charge;

@@ -1,6 +1,6 @@
 //! What servers ask the leader about each other. Any fork server passes it on.
 
-use forkwood_control::{Heartbeat, Orders};
+use forkwood_control::{Heartbeat, Inventory, Orders, RollCall};
 use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -14,12 +14,10 @@ pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 /// Each names its reply.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ToLeader {
-    /// [`Briefing`].
-    Heartbeat(ServerId, Heartbeat, Option<HolderFigures>),
+    /// [`Briefing`]. A fork server adds its inventory of proposals.
+    Heartbeat(ServerId, Heartbeat, Option<HolderFigures>, Option<Box<Inventory>>),
     /// The leader's table, for a voter that may succeed it: `Heartbeats`.
     Heartbeats,
-    /// For how many milliseconds this server has sent no heartbeat: `u64`.
-    Silence(ServerId),
     /// [`Charter`].
     Charter,
     /// A holder has folded this block, so the window must reach it if it is canonical: `()`.
@@ -45,6 +43,8 @@ pub struct Briefing {
     pub leader: ServerId,
     /// For a fork server: the holders that do not answer.
     pub silent: BTreeSet<ServerId>,
+    /// For a fork server, which can thus answer it even while it applies no entries.
+    pub called: RollCall,
     /// For a holder: the fork servers that it should ask last.
     pub unwell: BTreeSet<ServerId>,
     /// For a holder that is in the map, as are the rest.

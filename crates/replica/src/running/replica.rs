@@ -15,10 +15,13 @@ use crate::{
     schema::consensus::Action,
     state::node::{Node, joined},
 };
-use forkwood_control::{Entry, Health, Map};
+use forkwood_control::{Custody, Entry, Fate, Health, Map};
 use forkwood_proto::proto::{ClusterOverview, ServerStatus};
 use forkwood_store::{Claim, Command, Store, Verdict};
-use forkwood_trees::{AttemptId, BlockNumber, ChainMarks, Code, Error, HeadHold, Result, ServerId};
+use forkwood_trees::{
+    AttemptId, BlockNumber, ChainMarks, Code, Denials, Error, HeadHold, ProposalId, Result,
+    ServerId,
+};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
@@ -289,6 +292,23 @@ impl Replica {
     /// The holders and their extents, as far as this server has applied the log.
     pub fn map(&self) -> Arc<Map> {
         self.node.applier.position().map.clone()
+    }
+
+    /// Who has the published proposals, as far as this server has applied the log.
+    pub fn custody(&self) -> Arc<Custody> {
+        self.node.applier.position().custody.clone()
+    }
+
+    /// Waits until [`Self::custody`] is newer than `seen`. Asks no peer.
+    pub async fn custody_after(&self, seen: &Custody) {
+        self.node.applier.until(|position| position.custody.version() > seen.version()).await;
+    }
+
+    /// The log's verdict on a proposal that no server has offered. It holds only if this server has
+    /// been [current](Self::current) since the `denials` came.
+    pub fn fate(&self, id: ProposalId, denials: &Denials) -> Fate {
+        let position = self.node.applier.position();
+        position.custody.fate(id, &position.member_ids(), denials)
     }
 
     /// Logs an operator's change of the map. It takes effect once for each `attempt`.

@@ -2,9 +2,6 @@
 
 use crate::{
     Role,
-    durable::applier::Applier,
-    peer::{Links, ToLeader},
-    roles::control::obeying::ask_leader,
     schema::position::Position,
     state::node::{Node, blocking},
     upkeep::relay,
@@ -14,20 +11,13 @@ use forkwood_store::{
     Floor, OpenError, Options, Store, lacks_archive,
     peers::{self, Peers},
 };
-use forkwood_trees::{Code, Error, Result, ServerId};
+use forkwood_trees::{Code, Denials, ProposalId, Result, ServerId};
 use futures::future::BoxFuture;
 use std::{
     collections::BTreeSet,
     sync::{Arc, Weak},
-    time::Duration,
 };
 use tokio::runtime::Handle;
-
-/// The longest that a heartbeat of a server which is well takes to reach the leader.
-const NEWS_DELAY: Duration = Duration::from_secs(10);
-/// Long enough to tell a server that has stopped from a link that refuses connections, and short
-/// enough for a client's call to last.
-const STOPPED_SILENCE: Duration = Duration::from_secs(3);
 
 pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     if lacks_history(node).await {
@@ -65,14 +55,6 @@ pub struct StorePeers {
 impl StorePeers {
     pub fn new(node: &Arc<Node>) -> Arc<Self> {
         Arc::new(Self { node: Arc::downgrade(node) })
-    }
-
-    fn is_a_member(&self, peer: ServerId) -> bool {
-        let lists = |node: Arc<Node>| {
-            let members = node.roster.members_for_store(&node.applier.position(), &node.config);
-            members.iter().any(|member| member.id == peer)
-        };
-        self.node.upgrade().is_some_and(lists)
     }
 }
 
@@ -117,27 +99,10 @@ impl Peers for StorePeers {
         }
     }
 
-    /// A firewall can refuse connections too, so for a member that proves nothing.
-    fn runs_no_store(&self, peer: ServerId, failure: &Error) -> bool {
-        *failure == Applier::no_store()
-            || (*failure == Links::refused_by(peer) && !self.is_a_member(peer))
-    }
-
-    /// The leader is asked each time, so this server's own deafness never passes for the peer's
-    /// silence. Nor does one broken link, since a heartbeat then goes by way of another server.
-    fn is_away(
-        &self,
-        peer: ServerId,
-        failure: &Error,
-        lease: Duration,
-    ) -> BoxFuture<'static, bool> {
-        let has_stopped = *failure == Links::refused_by(peer);
-        let limit = if has_stopped { STOPPED_SILENCE } else { lease.saturating_add(NEWS_DELAY) };
-        let (node, has_left) = (self.node.upgrade(), !self.is_a_member(peer));
-        Box::pin(async move {
-            let Some(node) = node.filter(|node| node.in_touch()) else { return false };
-            let silent_ms = node.unless_stopped(ask_leader(&node, ToLeader::Silence(peer)));
-            has_left || silent_ms.await.is_ok_and(|ms| Duration::from_millis(ms) > limit)
-        })
+    fn keepers(&self, id: ProposalId, denials: &Denials) -> Vec<ServerId> {
+        let Some(node) = self.node.upgrade() else { return Vec::new() };
+        let position = node.applier.position();
+        let asked = position.custody.whom_to_ask(id, &position.member_ids(), denials);
+        asked.into_iter().filter(|&server| server != node.me.id).collect()
     }
 }

@@ -64,6 +64,8 @@ pub enum Action {
         id: ServerId,
         first: BlockNumber,
     },
+    /// The leader changes the table of published proposals.
+    Custody(forkwood_control::CustodyEntry),
 }
 
 /// Adds a voter, removes a server of any kind, or both at once.
@@ -90,6 +92,7 @@ impl Action {
             | Self::RemoveFollower { .. }
             | Self::SetArchive { .. }
             | Self::ArchivedFrom { .. }
+            | Self::Custody(_)
             | Self::Revoke { .. } => None,
         }
     }

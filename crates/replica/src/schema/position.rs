@@ -10,7 +10,7 @@ use crate::{
         voter_sets::VoterSets,
     },
 };
-use forkwood_control::{Limit, Map};
+use forkwood_control::{Custody, Limit, Map};
 use forkwood_store::{Command, Setting, Store};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
@@ -20,6 +20,9 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
+
+/// Starts a stamp that has a [`Custody`]. Any other starts with an `Option`, which is 0 or 1.
+const CUSTODY_TAG: u8 = 2;
 
 /// How far the log has been applied. It is saved as the store's stamp, so it is never ahead of the
 /// data or behind it.
@@ -47,6 +50,10 @@ pub struct Position {
     /// save the holdings again.
     #[serde(skip)]
     pub map: Arc<Map>,
+    /// Once it is in use it comes right after `last` in a stamp, since it changes more often than the
+    /// rest, and a store saves a stamp only up to its last change.
+    #[serde(skip)]
+    pub custody: Arc<Custody>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -87,6 +94,7 @@ impl Position {
             archives: BTreeSet::new(),
             registry: Registry::default(),
             map: map.into(),
+            custody: Arc::default(),
         })
     }
 
@@ -117,6 +125,14 @@ impl Position {
     }
 
     pub fn stamp(&self) -> Vec<u8> {
+        if self.custody.version() == 0 {
+            return self.stamp_without_custody();
+        }
+        let rest = Self { last: None, ..self.clone() }.stamp_without_custody();
+        [codec::encode(&(CUSTODY_TAG, self.last, &self.custody)), rest].concat()
+    }
+
+    fn stamp_without_custody(&self) -> Vec<u8> {
         let Self { changes, archives, registry, map, .. } = self;
         if **map != Map::default() {
             codec::encode(&(self, changes, archives, registry.to_json(), map))
@@ -133,7 +149,13 @@ impl Position {
 
     pub fn from_stamp(mut stamp: &[u8]) -> Result<Self> {
         const WHAT: &str = "the store's stamp";
+        let has_custody = stamp.first() == Some(&CUSTODY_TAG);
+        let head: Option<(u8, _, _)> =
+            has_custody.then(|| codec::take(WHAT, &mut stamp)).transpose()?;
         let mut position: Self = codec::take(WHAT, &mut stamp)?;
+        if let Some(head) = head {
+            (_, position.last, position.custody) = head;
+        }
         if !stamp.is_empty() {
             position.changes = codec::take(WHAT, &mut stamp)?;
         }
@@ -198,6 +220,10 @@ impl Position {
             Some(&Action::ArchivedFrom { id, first }) => {
                 let oldest = next.registry.archived_from.entry(id).or_insert(first);
                 *oldest = first.min(*oldest);
+                Cow::Owned(Command::Nothing)
+            }
+            Some(Action::Custody(entry)) => {
+                Arc::make_mut(&mut next.custody).apply(entry);
                 Cow::Owned(Command::Nothing)
             }
             Some(Action::Revoke { names, by }) => {
@@ -284,6 +310,10 @@ impl Position {
         voters
             .map(move |(id, node)| member(id, &node.addr, Role::Voter))
             .chain(self.followers.iter().map(move |(id, at)| member(id, at, Role::Follower)))
+    }
+
+    pub fn member_ids(&self) -> BTreeSet<ServerId> {
+        self.voters.voter_ids().chain(self.followers.keys().copied()).collect()
     }
 
     /// The members that obey the map's floor.

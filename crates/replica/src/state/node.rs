@@ -44,6 +44,8 @@ pub struct Node {
     pub round_trips: Mutex<RoundTrips>,
     pub roster: HeardRoster,
     pub oversight: Mutex<Oversight>,
+    /// Has the leader plan for the table of proposals: at each tick, and on news.
+    pub roll_has_news: tokio::sync::Notify,
     pub strangers: Strangers,
     pub backups: Board,
     /// The last overview that it made as the leader, and when it began to.
@@ -111,6 +113,7 @@ impl Node {
             round_trips: Mutex::default(),
             roster: HeardRoster::default(),
             oversight: Mutex::default(),
+            roll_has_news: Default::default(),
             strangers: Strangers::default(),
             backups: Board::default(),
             overview: tokio::sync::Mutex::default(),

@@ -1,7 +1,7 @@
 //! What a fork server keeps in order to plan for the holders, should it lead.
 
 use crate::peer::{Briefing, HolderFigures, LOG_HOLD};
-use forkwood_control::Heartbeats;
+use forkwood_control::{Heartbeats, Roll};
 use forkwood_trees::{BlockNumber, ServerId};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -11,6 +11,7 @@ use std::{
 #[derive(Default)]
 pub struct Oversight {
     pub heartbeats: Heartbeats,
+    pub roll: Roll,
     pub callers: Callers,
     /// Of each holder's last heartbeat to this server.
     pub figures: BTreeMap<ServerId, HolderFigures>,
@@ -31,6 +32,12 @@ pub struct Oversight {
 }
 
 impl Oversight {
+    /// From now on it judges the others only by what it hears afresh.
+    pub fn take_over(&mut self) {
+        self.heartbeats.take_over();
+        self.roll = Roll::default();
+    }
+
     pub fn is_being_copied(&self) -> bool {
         self.copied_at.is_some_and(|at| at.elapsed() < LOG_HOLD)
     }

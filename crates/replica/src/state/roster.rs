@@ -9,7 +9,6 @@ use crate::{
 };
 use forkwood_control::LimitValues;
 use forkwood_trees::ServerId;
-use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
@@ -88,13 +87,6 @@ impl HeardRoster {
         }
     }
 
-    /// [`Self::members`], and those of a store that has just been discarded. That store runs until
-    /// it is synced, and must not take its peers to have left.
-    pub fn members_for_store(&self, position: &Position, config: &ReplicaConfig) -> Vec<Member> {
-        let discarded = position.members().filter(|_| position.last.is_none());
-        self.members(position, config).into_iter().chain(discarded).unique_by(|it| it.id).collect()
-    }
-
     /// That of [`Self::members`].
     pub fn membership(&self, position: &Position) -> u64 {
         self.newer_than(position).map_or(position.membership(), |roster| roster.membership)
@@ -135,13 +127,4 @@ impl HeardRoster {
     fn newer_than(&self, position: &Position) -> Option<Arc<Roster>> {
         self.0.lock().clone().filter(|roster| roster.applied > position.applied())
     }
-}
-
-#[test]
-fn a_store_that_is_closing_still_has_the_followers_for_members() {
-    let config = ReplicaConfig::new("test".into(), ServerId(1), "unused".into(), Vec::new());
-    let mut discarded = Position::default();
-    discarded.followers.insert(ServerId(7), "holder:7400".into());
-    let members = HeardRoster::default().members_for_store(&discarded, &config);
-    assert_eq!(Vec::from_iter(members.iter().map(|member| member.id)), [ServerId(7)]);
 }

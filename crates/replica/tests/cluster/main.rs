@@ -7,6 +7,7 @@ mod backups;
 mod catch_up;
 mod commits;
 mod copies;
+mod custody;
 mod disks;
 mod distance;
 mod failover;

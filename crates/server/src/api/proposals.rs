@@ -6,11 +6,18 @@ use crate::{
     settings::credentials::Access,
     state::node::{Caller, Node},
 };
+use forkwood_control::Fate;
 use forkwood_proto::{proto, wire::id_from_bytes};
-use forkwood_replica::Member;
-use forkwood_store::{Owner, ProposalHandle, ProposalLease, ProposalUse, Verdict};
+use forkwood_store::{Loss, Owner, ProposalHandle, ProposalLease, ProposalUse, Verdict};
 use forkwood_trees::{AttemptId, ChainVersion, Code, ProposalId, Result};
-use std::time::Instant;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+use tokio::time::timeout_at;
+
+/// How long a call waits for the log to catch up with the servers: a heartbeat, a plan and a roll call.
+const VERDICT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Caller {
     /// The owner of this caller's forks and proposals.
@@ -60,38 +67,33 @@ impl Node {
         caller: &Caller,
         max_lag: MaxLag,
     ) -> Result<ProposalHandle> {
-        // The search asks the members that this server knows, so a loss stands only if those are all.
-        let asked = self.replica.members();
-        let check_all_were_asked = async || {
-            let store = self.current(max_lag).await?;
-            match self.replica.members().iter().find(|member| !asked.contains(member)) {
-                Some(Member { id: server, .. }) => Err(Code::Unavailable.because(format!(
-                    "server {server} has just joined, and may have proposal {id}"
-                ))),
-                None => Ok(store),
+        let deadline = tokio::time::Instant::now() + VERDICT_TIMEOUT;
+        loop {
+            let (seen, is_undecided) = (self.replica.custody(), AtomicBool::new(false));
+            let judge = async |denials| {
+                drop(self.current(max_lag).await?);
+                let fate = self.replica.fate(id, &denials);
+                is_undecided.store(fate == Fate::Undecided, Relaxed);
+                loss_by(fate, id)
+            };
+            let give_up = async |command| {
+                if caller.identity.require(Access::Committer).is_err() {
+                    self.readers_entries.take(Instant::now())?;
+                }
+                self.submit_in_turn(command, caller, ()).await
+            };
+            let (store, owner) = (self.replica.store()?, caller.owner());
+            let found =
+                store.proposal_or_give_up(id, purpose, owner, &caller.cpu, judge, give_up).await;
+            drop(store);
+            if let Some(block) = found.as_ref().ok().and_then(|found| found.describe().block) {
+                self.replica.store()?.load(block).await;
             }
-        };
-        let give_up = async |command| {
-            check_all_were_asked().await?;
-            if caller.identity.require(Access::Committer).is_err() {
-                self.readers_entries.take(Instant::now())?;
-            }
-            self.submit_in_turn(command, caller, ()).await
-        };
-        let store = self.replica.store()?;
-        let found =
-            store.proposal_or_give_up(id, purpose, caller.owner(), &caller.cpu, give_up).await;
-        drop(store);
-        if let Some(block) = found.as_ref().ok().and_then(|found| found.describe().block) {
-            self.replica.store()?.load(block).await;
-        }
-        if found.as_ref().is_err_and(|error| error.code == Code::ForkNotFound) {
-            let store = check_all_were_asked().await?;
-            if store.block_of(id).await?.is_some() {
-                return store.proposal_for(id, caller.owner(), &caller.cpu).await;
+            let waits = found.is_err() && is_undecided.into_inner() && deadline.elapsed().is_zero();
+            if !waits || timeout_at(deadline, self.replica.custody_after(&seen)).await.is_err() {
+                return found;
             }
         }
-        found
     }
 
     pub async fn commit_proposal(
@@ -120,4 +122,20 @@ impl Node {
             .filter(|it| it.trees == trees)
             .ok_or_else(|| Code::InvalidArgument.because(reused()))
     }
+}
+
+fn loss_by(fate: Fate, id: ProposalId) -> Result<Loss> {
+    let why = match fate {
+        Fate::Absent => return Ok(Loss::Certain),
+        Fate::Lost => return Ok(Loss::Presumed),
+        Fate::Awaits(server) => format!(
+            "server {server} may have proposal {id}, and cannot be asked; ask again when it is back, \
+             or has been away for longer than a lease"
+        ),
+        Fate::Undecided => format!(
+            "no server offers proposal {id}, and not all have told the leader yet whether they have \
+             it; ask again"
+        ),
+    };
+    Err(Code::Unavailable.because(why))
 }

@@ -13,6 +13,7 @@ mod expected_roots;
 mod failover;
 mod fork_order;
 mod held_heads;
+mod keepers;
 mod last_resort;
 mod limits;
 mod look_ahead;

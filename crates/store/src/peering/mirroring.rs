@@ -1,14 +1,14 @@
 //! What a store gives a mirror, which is trusted with nothing, and how a mirror hears of publications.
 
 use crate::Store;
-use crate::proposals::search::Whereabouts;
+use crate::proposals::keepers::Whereabouts;
 use bytes::Bytes;
 use forkwood_state::piece::Piece;
 use forkwood_transfer::donors::Holdings;
 use forkwood_transfer::peers::copy::{CopyRequest, session_of_mirror};
 use forkwood_transfer::peers::publication::{Announcement, Content};
 use forkwood_transfer::peers::{Request, decode, encode};
-use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId};
+use forkwood_trees::{BlockNumber, Code, Denial, Error, Result, ServerId};
 use tokio::sync::Semaphore;
 
 impl Store {
@@ -27,7 +27,7 @@ impl Store {
             }
             Request::FindProposal(id) => {
                 return Ok(encode(&match self.inner.whereabouts(*id).await? {
-                    Whereabouts::Secret(_) => Whereabouts::Unknown,
+                    Whereabouts::Secret(_, run) => Whereabouts::Denied(Denial::Lacks(run)),
                     known => known,
                 }));
             }
@@ -162,7 +162,8 @@ mod tests {
         fork.set_owner(Owner::Builder("builder".into())).unwrap();
         let id = fork.seal().await.unwrap().id;
         let found = ask(&store, "mirror", Request::FindProposal(id)).await;
-        assert_eq!(found, Ok(encode(&Whereabouts::Unknown)));
+        let unknown = Request::FindProposal(forkwood_trees::ProposalId(id.0 ^ 1));
+        assert_eq!(found.unwrap(), ask(&store, "mirror", unknown).await.unwrap());
         assert!(ask(&store, "mirror", Request::ProposalSteps(id)).await.is_err());
     }
 }

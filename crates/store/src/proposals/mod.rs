@@ -1,12 +1,13 @@
 //! Using a proposal by its id: forking, publishing and committing it.
 
-pub(crate) mod search;
+mod inventory;
+pub(crate) mod keepers;
 mod spare_copies;
 mod transfer;
 
 pub(crate) use transfer::Fetches;
 
-use crate::proposals::search::Absence;
+use crate::proposals::keepers::Absence;
 use crate::proposals::transfer::{Fetched, Missing, unknown};
 use crate::{Inner, Store};
 use forkwood_forks::fork::Fork;
@@ -16,7 +17,7 @@ use forkwood_forks::view::{ChangeCounts, Snapshot, View};
 use forkwood_sched::Share;
 use forkwood_state::command::{Command, Verdict};
 use forkwood_trees::{
-    AttemptId, BlockNumber, Code, Error, Header, Parent, Proposal, ProposalId, Result,
+    AttemptId, BlockNumber, Code, Denials, Error, Header, Parent, Proposal, ProposalId, Result,
 };
 use std::sync::Arc;
 
@@ -35,6 +36,15 @@ pub enum ProposalUse {
     Look,
     /// To commit it. `fork_not_found` must then also hold for a commit that is on its way to the log.
     Commit,
+}
+
+/// What the log says of a proposal that no server has offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// No server has a published copy.
+    Certain,
+    /// One that is no longer waited for may have, so the proposal must be given up first.
+    Presumed,
 }
 
 #[derive(Clone)]
@@ -71,15 +81,16 @@ impl Store {
         Ok(ProposalHandle { store: self.clone(), owner, id, found })
     }
 
-    /// [`Store::proposal_for`], which does not stay in doubt over servers that are away, nor for a
-    /// commit over earlier ones. If no server offers the proposal, it has `submit` log a command
-    /// after which none can commit it.
+    /// [`Store::proposal_for`] for a server of a cluster, where only the log can say that a proposal
+    /// is lost. If no server offers it, `judge` catches up with the log and gives its verdict, or
+    /// fails while there is none. `submit` logs a command after which nobody can commit it.
     pub async fn proposal_or_give_up(
         &self,
         id: ProposalId,
         purpose: ProposalUse,
         owner: Owner,
         share: &Share,
+        judge: impl AsyncFnOnce(Denials) -> Result<Loss>,
         submit: impl AsyncFnOnce(Command) -> Verdict,
     ) -> Result<ProposalHandle> {
         let is_commit = purpose == ProposalUse::Commit;
@@ -93,17 +104,32 @@ impl Store {
                      it; that server still has it"
                 )));
             }
-            Err(Missing::Absent(absence)) if is_commit || absence.doubt.is_some() => {
-                self.give_up(absence, submit).await?.ok_or_else(|| unknown(id))?
+            // Without its home's word, this would tell an unknown id from a secret.
+            Err(Missing::Absent(absence))
+                if absence.has_heard_its_home() && self.has_given_up(&absence).await? =>
+            {
+                return Err(unknown(id));
+            }
+            Err(Missing::Absent(absence)) => {
+                let loss = judge(absence.denials.clone()).await;
+                match self.block_of(id).await? {
+                    Some(block) => Found::Committed(block),
+                    None if loss? == Loss::Certain && !is_commit => return Err(unknown(id)),
+                    None => self.give_up(absence, submit).await?.ok_or_else(|| unknown(id))?,
+                }
             }
             // This server has dropped its only copy, but may have sent a commit of it before.
             Err(Missing::Failed(loss)) if is_commit && loss.code == Code::ForkNotFound => {
-                let absence = Absence { id, doubt: None, secret_of: None };
-                self.give_up(absence, submit).await?.ok_or(loss)?
+                self.give_up(Absence::of(id), submit).await?.ok_or(loss)?
             }
             found => found?,
         };
         Ok(ProposalHandle { store: self.clone(), owner, id, found })
+    }
+
+    async fn has_given_up(&self, absence: &Absence) -> Result<bool> {
+        let Some(proposal) = absence.to_give_up() else { return Ok(false) };
+        self.inner.look_up(|chain| chain.is_given_up(proposal)).fetch().await
     }
 
     /// Has the log decide. `None` if the proposal can never become a block.
@@ -114,7 +140,7 @@ impl Store {
     ) -> Result<Option<Found>> {
         let Some(proposal) = absence.to_give_up() else { return Ok(None) };
         let is_lost = |refusal: Error| refusal.code == Code::ForkNotFound;
-        if self.inner.look_up(|chain| chain.is_given_up(proposal)).fetch().await?
+        if self.has_given_up(&absence).await?
             || submit(Command::GiveUp { proposal }).await.is_err_and(is_lost)
         {
             return Ok(None);
@@ -122,7 +148,7 @@ impl Store {
         // Its commit may have come first.
         match self.block_of(absence.id).await? {
             Some(block) => Ok(Some(Found::Committed(block))),
-            None => Err(absence.doubt.unwrap_or_else(|| undecided(absence.id))),
+            None => Err(undecided(absence.id)),
         }
     }
 
@@ -202,6 +228,9 @@ impl ProposalHandle {
         let lineage = Vec::from_iter(sealed.uncommitted());
         let publish = async move {
             for each in lineage.iter().rev() {
+                if !each.is_published() && inner.link.get().is_some() {
+                    inner.proposals.reporting.add(each.id());
+                }
                 each.publish(&inner.publications, &name).await;
             }
         };

@@ -3,12 +3,11 @@
 use crate::Inner;
 use forkwood_forks::proposal::Sealed;
 use forkwood_transfer::peers::{Link, Request};
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_trees::{Code, Result, SPARE_COPIES, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-const SPARE_COPIES: usize = 2;
 /// When no peer has answered for this long, more are asked. If there are no more, one copy will do.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// How long a publish waits for its copies.

@@ -5,7 +5,7 @@
 
 use crate::Inner;
 use crate::proposals::Found;
-use crate::proposals::search::{Absence, Located, Whereabouts, locate};
+use crate::proposals::keepers::{Absence, Located, Whereabouts, ask_keepers};
 use bytes::Bytes;
 use forkwood_forks::fork::Cost;
 use forkwood_forks::owner::Owner;
@@ -60,7 +60,7 @@ impl From<Missing> for Error {
     fn from(missing: Missing) -> Self {
         match missing {
             Missing::Failed(error) => error,
-            Missing::Absent(Absence { id, doubt, .. }) => doubt.unwrap_or_else(|| unknown(id)),
+            Missing::Absent(Absence { id, failure, .. }) => failure.unwrap_or_else(|| unknown(id)),
         }
     }
 }
@@ -112,10 +112,10 @@ impl Inner {
                 return Ok(found);
             }
             let Some(link) = self.link.get() else {
-                return self.unless_here(Absence { id, doubt: None, secret_of: None }).await;
+                return self.unless_here(Absence::of(id)).await;
             };
             fetches_left -= 1;
-            match locate(link, id, self.forest.options.budgets().lease).await? {
+            match ask_keepers(link, id).await {
                 Located::Published(holder, proposal, cost) => {
                     // The parent has had its own tries. More would multiply with each generation.
                     let parent = self.published_view(proposal.parent, &owner, &share).await;
@@ -137,10 +137,9 @@ impl Inner {
 
     /// Adds this server's word to that of its peers.
     async fn unless_here(&self, mut absence: Absence) -> Fetched {
-        if let Whereabouts::Secret(maker) = self.whereabouts(absence.id).await? {
-            absence.secret_of = Some(maker);
-        }
-        // It may have been published or committed during the search.
+        let me = self.proposals.server.get().copied().unwrap_or_default();
+        absence.note(me, self.whereabouts(absence.id).await?);
+        // It may have been published or committed while the others were asked.
         self.proposal_here(absence.id, &Owner::anyone()).await?.ok_or(Missing::Absent(absence))
     }
 
@@ -178,6 +177,9 @@ impl Inner {
         let sealed = Sealed::new(id, view, sealed_parent, trees, None);
         if let Some(drafting) = drafting {
             sealed.keep_layer(drafting, Vec::new());
+        }
+        if !self.forest.options.mirror {
+            self.proposals.reporting.add(id);
         }
         let sealed = self.proposals.add(sealed);
         // A commit that came before the line above did not find it.
@@ -227,17 +229,18 @@ impl Inner {
     }
 
     pub(crate) async fn whereabouts(&self, id: ProposalId) -> Result<Whereabouts> {
+        self.proposals.reporting.note_use();
         match self.proposal_here(id, &Owner::Local).await {
             Ok(Some(Found::Committed(block))) => Ok(Whereabouts::Committed(block.number)),
             Ok(Some(Found::Sealed(sealed))) => {
                 if let Some(maker) = sealed.secret_of() {
-                    return Ok(Whereabouts::Secret(maker));
+                    return Ok(Whereabouts::Secret(maker, self.proposals.reporting.run()));
                 }
                 let cost = sealed.writes().map(|(view, _)| Cost::of_copying(&view));
                 Ok(Whereabouts::Published(sealed.describe(), cost.unwrap_or_default()))
             }
             Err(error) if error.code != Code::ForkNotFound => Err(error),
-            Ok(None) | Err(_) => Ok(Whereabouts::Unknown),
+            Ok(None) | Err(_) => Ok(Whereabouts::Denied(self.proposals.reporting.denial(id))),
         }
     }
 

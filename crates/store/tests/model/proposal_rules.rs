@@ -3,10 +3,12 @@
 use crate::net::{Net, eventually};
 use crate::world::{Pair, World};
 use forkwood_store::ProposalUse::{Commit, Look};
-use forkwood_store::{AdmitCopy, Command, CopyRoom, Fork, NoPeers, Options, Owner, Share, Store};
+use forkwood_store::{
+    AdmitCopy, Command, CopyRoom, Fork, Loss, NoPeers, Options, Owner, Share, Store,
+};
 use forkwood_trees::{
-    Answer, AttemptId, BlockNumber, Code, Field, Genesis, LeafIndex, MAX_PROPOSAL_DEPTH, Op,
-    ProposalId, Read, Result, ServerId, SharedKeys, TreeId, Write,
+    Answer, AttemptId, BlockNumber, Code, Denial, Denials, Field, Genesis, LeafIndex,
+    MAX_PROPOSAL_DEPTH, Op, ProposalId, Read, Result, ServerId, SharedKeys, TreeId, Write,
 };
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -34,6 +36,20 @@ async fn commit(store: &Store, id: ProposalId) -> Result<u64, Code> {
 async fn fork_as(store: &Store, id: ProposalId, owner: Owner) -> Result<Fork, Code> {
     let found = store.proposal_for(id, owner, &Share::default()).await;
     found.and_then(|proposal| proposal.fork()).map_err(|error| error.code)
+}
+
+/// Stands in for a log by which every silent server is out.
+async fn judge(denials: Denials) -> Result<Loss> {
+    let is_any_out = denials.values().any(|denial| *denial == Denial::Silent);
+    Ok(if is_any_out { Loss::Presumed } else { Loss::Certain })
+}
+
+/// The error of a look at the proposal, on a store that applies its own entries.
+async fn look(store: &Store, id: ProposalId) -> Option<Code> {
+    let submit = async |command| store.apply(vec![], &command, &NoPeers).await?;
+    let share = Share::default();
+    let found = store.proposal_or_give_up(id, Look, committer("next"), &share, judge, submit);
+    found.await.err().map(|error| error.code)
 }
 
 async fn publish(store: &Store, id: ProposalId) {
@@ -123,8 +139,7 @@ async fn a_published_proposal_outlives_its_server_and_a_secret_one_does_not() {
     net.leave(ServerId(1)).await;
     let fork = fork_as(worlds[3].store(), published, committer("next")).await.unwrap();
     Pair { fork, state }.read_all().await;
-    let lost = fork_as(worlds[3].store(), secret, Owner::Local).await;
-    assert_eq!(lost.err(), Some(Code::ForkNotFound));
+    assert_eq!(look(worlds[3].store(), secret).await, Some(Code::ForkNotFound));
     net.dissolve().await;
 }
 
@@ -145,7 +160,8 @@ async fn no_proposal_is_called_lost_while_a_server_that_may_have_it_cannot_be_as
     net.leave(ServerId(1)).await;
     assert_eq!(code(published).await, Some(Code::Unavailable));
     net.hook.lock().take();
-    assert_eq!([code(published).await, code(secret).await], [None, Some(Code::ForkNotFound)]);
+    assert_eq!(code(published).await, None);
+    assert_eq!(look(worlds[2].store(), secret).await, Some(Code::ForkNotFound));
     net.dissolve().await;
 }
 
@@ -173,18 +189,21 @@ async fn a_proposal_whose_holder_is_away_is_called_lost_only_once_the_log_has_gi
     };
     let no_majority = async |_| Err(Code::OutcomeUnknown.because("there is no leader"));
     let share = Share::default();
-    let in_doubt =
-        asked.proposal_or_give_up(parent, Look, committer("next"), &share, no_majority).await;
+    let in_doubt = asked
+        .proposal_or_give_up(parent, Look, committer("next"), &share, judge, no_majority)
+        .await;
     assert_eq!(in_doubt.err().unwrap().code, Code::Unavailable);
     for id in [parent, secrets[0], secrets[1]].repeat(2) {
-        let found = asked.proposal_or_give_up(id, Look, committer("next"), &share, &submit).await;
+        let found =
+            asked.proposal_or_give_up(id, Look, committer("next"), &share, judge, &submit).await;
         assert_eq!(found.err().unwrap().code, Code::ForkNotFound);
     }
     assert_eq!(log.lock().len(), 3, "a secret looks like any other id, and a repeat logs nothing");
     for proposal in [parent, secrets[0]] {
         let stand_in = ProposalId(Command::GiveUp { proposal }.attempt().unwrap().0);
-        let found =
-            asked.proposal_or_give_up(stand_in, Look, committer("next"), &share, &submit).await;
+        let found = asked
+            .proposal_or_give_up(stand_in, Look, committer("next"), &share, judge, &submit)
+            .await;
         assert_eq!(found.err().unwrap().code, Code::ForkNotFound);
         assert_eq!(log.lock().len(), 3, "the log shows whether a stand-in has been used");
     }
@@ -231,7 +250,8 @@ async fn a_commit_is_told_that_a_proposal_is_lost_only_once_no_earlier_commit_ca
         asked.apply(vec![], &command, &NoPeers).await?
     };
     let code = async |id, purpose| {
-        let found = asked.proposal_or_give_up(id, purpose, committer("next"), &share, &submit);
+        let found =
+            asked.proposal_or_give_up(id, purpose, committer("next"), &share, judge, &submit);
         found.await.err().map(|error| error.code)
     };
 
@@ -248,13 +268,15 @@ async fn a_commit_is_told_that_a_proposal_is_lost_only_once_no_earlier_commit_ca
     assert!(asked.proposal(secrets[0]).await.is_ok() && other.proposal(secrets[1]).await.is_ok());
 
     let no_majority = async |_| Err(Code::OutcomeUnknown.because("there is no leader"));
-    let found = asked.proposal_or_give_up(early, Commit, committer("next"), &share, no_majority);
+    let found =
+        asked.proposal_or_give_up(early, Commit, committer("next"), &share, judge, no_majority);
     assert_eq!(found.await.err().unwrap().code, Code::Unavailable);
     let overtaken = async |command| {
         submit(early_commit).await.unwrap();
         submit(command).await
     };
-    let found = asked.proposal_or_give_up(early, Commit, committer("next"), &share, overtaken);
+    let found =
+        asked.proposal_or_give_up(early, Commit, committer("next"), &share, judge, overtaken);
     assert_eq!(found.await.unwrap().describe().block, Some(BlockNumber(1)));
     net.dissolve().await;
 }
@@ -275,7 +297,8 @@ async fn a_makers_commit_of_a_secret_is_told_that_it_is_lost_only_once_it_cannot
     };
     let share = Share::default();
     let code = async |store: &Store| {
-        let found = store.proposal_or_give_up(id, Commit, committer("maker"), &share, &submit);
+        let found =
+            store.proposal_or_give_up(id, Commit, committer("maker"), &share, judge, &submit);
         found.await.err().map(|error| error.code)
     };
 
@@ -314,6 +337,70 @@ async fn a_committers_copy_does_not_wait_with_a_reader_that_has_no_memory() {
         _ = fork_as(worlds[1].store(), id, Owner::Reader("full".into())) => unreachable!(),
         forked = for_committer => assert!(forked.expect("it waits with the reader").is_ok()),
     }
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_reports_what_it_has_published_or_copied_until_the_log_has_it_and_no_secret() {
+    let (worlds, net) = ([0, 1].map(|_| World::new(&Genesis::default(), 8)), Net::default());
+    (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
+    let (stores, share) = (worlds.each_ref().map(World::store), Share::default());
+    let id = seal(&mut worlds[0].fork_tip(), 1..9).await;
+    let secret = seal(&mut worlds[0].fork_tip(), 9..20).await;
+    publish(stores[0], id).await;
+    let denials = async |id| {
+        let mut heard = Vec::new();
+        let judge = async |denials: Denials| {
+            heard.extend(denials.into_values());
+            Ok(Loss::Certain)
+        };
+        let submit = async |_| unreachable!("nothing is given up");
+        drop(stores[1].proposal_or_give_up(id, Look, committer("c"), &share, judge, submit).await);
+        heard
+    };
+    let lacks = stores.map(|store| Denial::Lacks(store.published_proposals().run));
+    assert_eq!(denials(secret).await, lacks);
+
+    let report = || stores.map(Store::published_proposals).map(|it| (it.kept, it.dropped));
+    assert_eq!(report(), [(vec![id], vec![]), (vec![id], vec![])]);
+    for store in stores {
+        store.end_proposals("its server has dropped it");
+        store.note_listed(&BTreeSet::new()).await;
+    }
+    assert_eq!(report(), [(vec![], vec![id]), (vec![], vec![id])]);
+    assert_eq!(denials(id).await, [Denial::Dropped; 2]);
+    stores[0].note_listed(&[id].into()).await;
+    assert_eq!(denials(id).await, [lacks[0], Denial::Dropped]);
+    stores[1]
+        .apply(vec![], &Command::GiveUp { proposal: id }, &NoPeers)
+        .await
+        .unwrap()
+        .unwrap_err();
+    stores[1].note_listed(&BTreeSet::new()).await;
+    assert_eq!(report(), [(vec![], vec![]), (vec![], vec![])]);
+    net.dissolve().await;
+}
+
+#[tokio::test]
+async fn a_store_forgets_dropped_proposals_that_the_log_does_not_take_only_with_a_new_run() {
+    let (world, net) = (World::new(&Genesis::default(), 8), Net::default());
+    let store = world.store();
+    net.join(ServerId(1), store);
+    let publish_one =
+        async || publish(store, store.fork(None).unwrap().seal().await.unwrap().id).await;
+    let first_run = store.published_proposals().run;
+    for (more, dropped, kept) in [(4096, 4096, 1), (0, 0, 1)] {
+        for _ in 0..more {
+            publish_one().await;
+        }
+        store.end_proposals("its server has dropped it");
+        publish_one().await;
+        let report = store.published_proposals();
+        assert_eq!((report.dropped.len(), report.kept.len()), (dropped, kept));
+        assert_eq!(report.run == first_run, dropped > 0);
+    }
+    store.end_proposals("its server has dropped it");
+    assert_eq!(store.published_proposals().dropped.len(), 1, "it was kept as the run began");
     net.dissolve().await;
 }
 

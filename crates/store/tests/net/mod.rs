@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use forkwood_store::peers::{Lane, Peers};
 use forkwood_store::{Holder, Store};
-use forkwood_trees::{Code, Error, Result, ServerId};
+use forkwood_trees::{Code, Denials, ProposalId, Result, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeMap;
@@ -26,7 +26,7 @@ pub struct Net {
     pub tap: Arc<Mutex<Option<Tap>>>,
     /// A server whose requests reach no one.
     pub muted: Arc<Mutex<Option<ServerId>>>,
-    /// A server that no request reaches, and that nobody waits for any more.
+    /// A server that no request reaches.
     pub away: Arc<Mutex<Option<ServerId>>>,
     /// A server that all others know to be slow.
     pub unwell: Arc<Mutex<Option<ServerId>>>,
@@ -97,12 +97,9 @@ impl Peers for Port {
         })
     }
 
-    fn runs_no_store(&self, peer: ServerId, _: &Error) -> bool {
-        self.0.stores.read()[&peer].is_none()
-    }
-
-    fn is_away(&self, peer: ServerId, _: &Error, _: Duration) -> BoxFuture<'static, bool> {
-        Box::pin(std::future::ready(*self.0.away.lock() == Some(peer)))
+    /// There is no log here to say which.
+    fn keepers(&self, _: ProposalId, _: &Denials) -> Vec<ServerId> {
+        self.ids()
     }
 }
 

@@ -10,7 +10,7 @@ pub use request::{Request, SliceRequest, answer_read, decode, encode, layer_requ
 pub(crate) use request::{decode_reply, encode_queries};
 
 use bytes::Bytes;
-use forkwood_trees::{Code, Error, Result, ServerId};
+use forkwood_trees::{Code, Denials, ProposalId, Result, ServerId};
 use futures::future::BoxFuture;
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -51,20 +51,10 @@ pub trait Peers: Send + Sync + 'static {
         post_in_a_task(self, peer, request, runtime, then);
     }
 
-    /// Whether a request to a peer has failed because no store runs there.
-    fn runs_no_store(&self, _peer: ServerId, _failure: &Error) -> bool {
-        false
-    }
-
-    /// Whether a peer is waited for no longer: it has left the cluster, or has sent no heartbeat
-    /// for longer than a `lease`, or less if `failure` suggests that it has stopped. It may still run.
-    fn is_away(
-        &self,
-        _peer: ServerId,
-        _failure: &Error,
-        _lease: Duration,
-    ) -> BoxFuture<'static, bool> {
-        Box::pin(async { false })
+    /// The other servers to ask for a proposal, after these `denials`. Without a log that lists them,
+    /// it is the one that sealed it.
+    fn keepers(&self, id: ProposalId, _denials: &Denials) -> Vec<ServerId> {
+        self.ids().into_iter().filter(|&peer| id.may_be_from(peer)).collect()
     }
 }
 

@@ -188,6 +188,7 @@ impl<'a> Errors<'a> {
             || event.server.is_some_and(|server| Some(server) != sealed.seal.server);
         is_shut_out && !sealed.was_published_before(event)
             || elapsed_ms(sealed.seal, event) >= calm.lease_ms
+            || sealed.may_be_released_by(event)
             || self.may_stand_on_the_pruned(id, event)
     }
 
@@ -213,6 +214,7 @@ impl<'a> Errors<'a> {
         };
         let Some(calm) = self.disturbances.calm_before(begun.sent_us) else { return true };
         event.server != sealed.seal.server
+            || sealed.may_be_released_by(event)
             || self.disturbances.any(begun.sent_us, event)
             || elapsed_ms(sealed.seal, event) >= calm.lease_ms
             || elapsed_ms(begun, event) >= pin_ms(calm, event.server)

@@ -7,6 +7,7 @@ mod disturbances;
 mod errors;
 mod events;
 mod forks;
+mod losses;
 mod order;
 mod proposals;
 mod report;
@@ -59,6 +60,7 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
     window.check(events, violations);
     let disturbances = &disturbances::Disturbances::gather(events);
     errors::Errors::new(events, window, &forks, disturbances).check(events, violations);
+    losses::check(events, proposals, disturbances, clock_error_us, violations);
     report.archive_answers = archives::check(order, disturbances, events, violations);
     report.witnesses = witnesses::check(blocks, events, violations);
     report.calm_calls = disturbances.calm_calls(events);

@@ -22,6 +22,8 @@ pub struct Sealed<'a> {
     publishes: Vec<&'a Event>,
     /// The calls that were told of its block by committing it.
     commits: Vec<&'a Event>,
+    /// When its maker first ended a lease on it.
+    released_us: Option<u64>,
 }
 
 pub struct Proposals<'a>(HashMap<ProposalId, Sealed<'a>>);
@@ -50,6 +52,11 @@ impl<'a> Proposals<'a> {
                     proposals.0.entry(id).and_modify(|sealed| sealed.publishes.push(event));
                 }
             }
+            if let Call::Releasing { proposal } = event.call
+                && let Some(sealed) = proposals.0.get_mut(&proposal)
+            {
+                sealed.released_us.get_or_insert(event.sent_us);
+            }
             if let Call::CommitProposal { proposal, got: Ok(_), .. } = event.call {
                 proposals.0.entry(proposal).and_modify(|sealed| sealed.commits.push(event));
             }
@@ -72,8 +79,9 @@ impl<'a> Proposals<'a> {
         for &(turn, seal) in &fork.calls {
             let Call::Seal { got: Ok(proposal), .. } = &seal.call else { continue };
             let (parent, opened) = (fork.parent_at(turn), fork.opened);
-            let (block, publishes, commits) = Default::default();
-            let sealed = Sealed { seal, proposal, parent, opened, block, publishes, commits };
+            let (block, publishes, commits, released_us) = Default::default();
+            let sealed =
+                Sealed { seal, proposal, parent, opened, block, publishes, commits, released_us };
             if self.0.insert(proposal.id, sealed).is_some() {
                 let what = format!("proposal id {} was given out twice", proposal.id);
                 violations.push(Promise::ForkIsolation.broken(seal, what));
@@ -181,6 +189,10 @@ impl Sealed<'_> {
         self.publishes.iter().any(|publish| {
             matches!(publish.call, Call::Publish { got: Ok(()), .. }) && precedes(publish, event)
         })
+    }
+
+    pub fn may_be_released_by(&self, event: &Event) -> bool {
+        self.released_us.is_some_and(|released_us| released_us <= event.got_us)
     }
 
     fn was_committed_before(&self, event: &Event) -> bool {

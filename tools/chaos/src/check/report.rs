@@ -22,6 +22,7 @@ pub enum Promise {
     Roles,
     NoStaleAnswers,
     OneVerdict,
+    LostForGood,
     Finality,
     Window,
     Events,

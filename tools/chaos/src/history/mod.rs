@@ -137,6 +137,10 @@ pub enum Call {
         proposal: ProposalId,
         got: Result<()>,
     },
+    /// Its maker is about to end one of its leases.
+    Releasing {
+        proposal: ProposalId,
+    },
     ReadProposal {
         proposal: ProposalId,
         reads: Vec<Read>,
@@ -296,6 +300,7 @@ impl Call {
             Self::Start { .. }
                 | Self::Branch { .. }
                 | Self::CommitRanAhead { .. }
+                | Self::Releasing { .. }
                 | Self::Archived { .. }
                 | Self::Emptied {}
                 | Self::Fault { .. }

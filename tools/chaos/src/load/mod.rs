@@ -2,6 +2,7 @@
 
 mod actors;
 mod execution;
+mod last_copy;
 mod pipeline;
 mod slot;
 
@@ -123,6 +124,7 @@ impl Load {
         load.every(period * 4, actors::build_through_losses);
         load.every(period * 3, execution::run);
         load.every(period * 6 + period / 3, pipeline::run);
+        load.every(period * 11, last_copy::run);
         load.every(period, actors::ask_for_tips);
         for &archive in &start.archives {
             load.every(period, move |shared| actors::read_archive(shared, archive));

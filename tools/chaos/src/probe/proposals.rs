@@ -23,6 +23,11 @@ impl Probe {
         self.caller.publish_proposal(&self.client, proposal).await
     }
 
+    pub async fn release_proposal(&self, proposal: ProposalId) {
+        self.recorder().note(Call::Releasing { proposal });
+        drop(self.client.release_proposal(proposal).await);
+    }
+
     pub async fn read_proposal(&self, proposal: ProposalId, mut reads: Vec<Read>) {
         // Its answer is for a block that such a read does not name.
         reads.retain(|read| !matches!(read, Read::LeafBlock { .. }));

@@ -1,13 +1,13 @@
 //! The leader's side: it hears the heartbeats, logs the planner's entries and gives the orders.
 
-use super::{calling_back, chain::consider, overview};
+use super::{calling_back, chain::consider, custody, overview};
 use crate::{
     durable::watched,
     peer::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, Request, ToLeader},
     raft::Host,
     schema::{
         codec::encode,
-        consensus::{Action, Leadership, Submission},
+        consensus::{Action, Leadership},
     },
     state::{
         node::{Node, blocking},
@@ -15,7 +15,7 @@ use crate::{
     },
 };
 use bytes::Bytes;
-use forkwood_control::{Heartbeat, Situation};
+use forkwood_control::{Heartbeat, Inventory, Situation};
 use forkwood_store::{Command, Setting};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Result, ServerId};
 use std::{
@@ -29,10 +29,11 @@ pub async fn run(node: Arc<Host>) {
     loop {
         let is_mine = |it: &Option<Leadership>| it.is_some_and(|it| it.node_id == node.me.id);
         let leader = watched::until(&node.leader, is_mine).await.expect("it has waited for one");
-        node.oversight.lock().heartbeats.take_over();
+        node.oversight.lock().take_over();
         tokio::select! {
             _ = watched::until(&node.leader, |now| *now != Some(leader)) => {}
             () = lead(&node, leader) => {}
+            () = custody::lead(&node, leader) => {}
             () = calling_back::run(&node) => {}
         }
     }
@@ -45,17 +46,17 @@ async fn lead(node: &Host, leader: Leadership) {
         ticks.tick().await;
         if !node.in_touch() {
             // It may be cut off, and must hear from everyone afresh before it judges them.
-            node.oversight.lock().heartbeats.take_over();
+            node.oversight.lock().take_over();
             continue;
         }
         node.oversight.lock().heartbeats.tick(HEARTBEAT_PERIOD.as_millis() as u64);
+        node.roll_has_news.notify_one();
         if let Err(error) = plan(node, leader).await.and(brief(node).await) {
             tracing::debug!(%error, "no plan for the holders could be made");
         }
     }
 }
 
-/// The entry is logged under this leadership or not at all, since its facts are only as fresh.
 async fn plan(node: &Host, leader: Leadership) -> Result<()> {
     let folded = std::mem::take(&mut node.oversight.lock().folded_early);
     let action = if folded > node.applier.store()?.chain().oldest.number {
@@ -65,12 +66,7 @@ async fn plan(node: &Host, leader: Leadership) -> Result<()> {
         let Some(entry) = consider(node, |now| now.plan()).await? else { return Ok(()) };
         Action::Control { attempt: None, entry }
     };
-    let submission = Submission { origin: node.me.id, nonce: rand::random(), action };
-    let applied = node.applier.expect_verdict(submission.nonce);
-    if node.run()?.propose(node, leader, submission, None, node.applier.applied()).await? {
-        let _or_the_next_plan_is_void = timeout(HEARTBEAT_PERIOD, applied).await;
-    }
-    Ok(())
+    custody::log_as(node, leader, action).await
 }
 
 /// Prepares the replies to the next heartbeats, so that each costs only a look-up.
@@ -120,11 +116,10 @@ pub async fn answer(node: &Node, question: ToLeader, leader_only: bool) -> Resul
 
 async fn answer_as_leader(node: &Node, question: ToLeader) -> Result<Vec<u8>> {
     Ok(match question {
-        ToLeader::Heartbeat(from, heartbeat, figures) => {
-            encode(&hear(node, from, heartbeat, figures)?)
+        ToLeader::Heartbeat(from, heartbeat, figures, inventory) => {
+            encode(&hear(node, from, heartbeat, figures, inventory)?)
         }
         ToLeader::Heartbeats => encode(&node.oversight.lock().heartbeats),
-        ToLeader::Silence(id) => encode(&node.oversight.lock().heartbeats.surely_silent_ms(id)),
         ToLeader::Folded(block) => encode(&note_folded(node, block).await?),
         ToLeader::Charter => {
             let (position, genesis) =
@@ -157,11 +152,13 @@ fn hear(
     from: ServerId,
     mut heartbeat: Heartbeat,
     figures: Option<HolderFigures>,
+    inventory: Option<Box<Inventory>>,
 ) -> Result<Briefing> {
     if let Heartbeat { fork_server: None, holder: Some(report) } = &heartbeat {
         check_may_hold(node, from, &report.site.address)?;
     }
-    let is_new = !node.applier.position().map.holders.contains_key(&from);
+    let position = node.applier.position();
+    let is_new = !position.map.holders.contains_key(&from);
     let mut oversight = node.oversight.lock();
     let unreached =
         heartbeat.holder.take_if(|it| !oversight.callers.hear(from, &it.site.address, is_new));
@@ -173,7 +170,10 @@ fn hear(
     }
     oversight.figures.extend(figures.map(|it| (from, it)));
     let mut briefing = oversight.briefings.get(&from).cloned().unwrap_or_default();
-    briefing.leader = node.me.id;
+    (briefing.leader, briefing.called) = (node.me.id, position.custody.called());
+    if inventory.is_some_and(|inventory| oversight.roll.hear(from, *inventory)) {
+        node.roll_has_news.notify_one();
+    }
     if heartbeat.fork_server.is_some() {
         briefing.silent = oversight.silent.clone();
     }

@@ -1,7 +1,9 @@
-//! A fork server's part in spreading the base over holders. `forkwood_control` makes the decisions.
+//! A fork server's part in spreading the base over holders, and in listing who has each proposal.
+//! `forkwood_control` makes the decisions.
 
 pub mod calling_back;
 mod chain;
+mod custody;
 pub mod leading;
 pub mod obeying;
 pub mod overview;

@@ -1,6 +1,6 @@
 //! Every fork server's side: it sends heartbeats, and holds its store to the map.
 
-use super::{leading, reach, routes};
+use super::{custody, leading, reach, routes};
 use crate::{
     Role,
     peer::{Briefing, HEARTBEAT_PERIOD, Request, ToLeader},
@@ -9,7 +9,7 @@ use crate::{
     state::node::Node,
     upkeep::relay,
 };
-use forkwood_control::{ForkServerReport, Heartbeat};
+use forkwood_control::{ForkServerReport, Heartbeat, RollCall};
 use forkwood_store::{Floor, FloorNeeds};
 use forkwood_trees::{Result, ServerId};
 use futures::FutureExt;
@@ -33,7 +33,7 @@ pub async fn run(node: Arc<Node>, holder: Option<Arc<HolderNode>>) {
             tokio::join!(reaching, follow_map(&node, silent.subscribe()), shed_base(&node));
         }
     };
-    tokio::join!(beat(&node, holder.as_ref(), &silent), obey);
+    tokio::join!(beat(&node, holder.as_ref(), &silent), obey, custody::follow_table(&node));
 }
 
 /// Asks the leader, by way of another voter if it cannot be reached from here.
@@ -54,8 +54,13 @@ async fn beat(
 ) {
     // It must not pass for silent once it serves, or its first proposals could be given up.
     let mut about_to_serve = pin!(node.applier.reach(1).then(|_| node.read_index.count()).fuse());
+    let (mut called, mut answered) = (RollCall::default(), RollCall::default());
     for count in 0_u64.. {
-        let _or_it_is_time = timeout(HEARTBEAT_PERIOD, &mut about_to_serve).await;
+        tokio::select! {
+            _ = timeout(HEARTBEAT_PERIOD, &mut about_to_serve) => {}
+            () = node.applier.until(|at| called.max(at.custody.called()) > answered) => {}
+        }
+        answered = called.max(answered).max(node.applier.position().custody.called());
         let mut heartbeat = Heartbeat { fork_server: report(node).ok(), holder: None };
         let mut figures = None;
         if let Some(holder) = holder
@@ -63,8 +68,10 @@ async fn beat(
         {
             (heartbeat.holder, figures) = (report.unwrap_or(None), Some(own));
         }
-        let question = ToLeader::Heartbeat(node.me.id, heartbeat, figures);
+        let inventory = Some(custody::inventory(node, answered).into());
+        let question = ToLeader::Heartbeat(node.me.id, heartbeat, figures, inventory);
         let Ok(mut briefing) = ask_leader::<Briefing>(node, question).await else { continue };
+        called = briefing.called;
         let (leader, now) = (briefing.leader, std::mem::take(&mut briefing.silent));
         if let Some(holder) = holder
             && let Err(error) = beating::obey(holder, leader, briefing).await
