@@ -8,8 +8,8 @@ use forkwood_trees::{
 };
 use pyo3::{
     exceptions::PyTypeError,
-    intern,
     prelude::*,
+    sync::PyOnceLock,
     types::{PyByteArray, PyBytes, PyInt, PyList, PyMapping, PyMemoryView, PyString, PyTuple},
 };
 
@@ -41,7 +41,13 @@ fn integer<'a, 'py>(object: &'a Object<'py>) -> PyResult<&'a Bound<'py, PyInt>> 
 
 impl FromPython for Field {
     fn read(object: &Object) -> PyResult<Self> {
-        let bytes = integer(object)?.call_method1(intern!(object.py(), "to_bytes"), (32,));
+        // The stable ABI has no cheaper way to a wide integer's digits.
+        static TO_BYTES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let py = object.py();
+        let to_bytes = TO_BYTES.get_or_try_init(py, || {
+            py.get_type::<PyInt>().getattr("to_bytes").map(Bound::unbind)
+        })?;
+        let bytes = to_bytes.bind(py).call1((integer(object)?, 32));
         let bytes = bytes.map_err(|_| invalid("a field is negative, or has over 256 bits"))?;
         Self::from_bytes(bytes.cast::<PyBytes>()?.as_bytes().try_into()?).map_err(raise)
     }

@@ -9,7 +9,7 @@ use forkwood_trees::{
     SequentialWitness, TreeChanges, TreeId, TreeState, Witness,
 };
 use pyo3::{
-    IntoPyObjectExt, intern,
+    IntoPyObjectExt,
     prelude::*,
     sync::PyOnceLock,
     types::{PyBytes, PyDict, PyInt},
@@ -27,8 +27,9 @@ impl IntoPython for Field {
         if self.as_bytes()[..24] == [0; 24] {
             return self.word(3).into_py_any(py);
         }
-        let bytes = PyBytes::new(py, self.as_bytes());
-        Ok(py.get_type::<PyInt>().call_method1(intern!(py, "from_bytes"), (bytes,))?.unbind())
+        static FROM_BYTES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let find = || py.get_type::<PyInt>().getattr("from_bytes").map(Bound::unbind);
+        FROM_BYTES.get_or_try_init(py, find)?.call1(py, (PyBytes::new(py, self.as_bytes()),))
     }
 }
 
