@@ -2,6 +2,7 @@
 
 use crate::{errors::raise, waiting::Waiter};
 use forkwood_trees::{Genesis, Result, TreeId};
+use futures::FutureExt;
 use pyo3::prelude::*;
 use std::sync::Arc;
 
@@ -27,6 +28,21 @@ impl Context {
     ) -> Returned {
         let context = self.clone();
         self.waiter.wait(py, future, move |py, value| value.into_python(py, &context))
+    }
+
+    /// Like [`Self::wait`], but runs the future up to its first wait now, even under asyncio. A
+    /// view's reads so take their place among its calls, and most need no waiting at all.
+    pub fn start<T: IntoPython>(
+        &self,
+        py: Python,
+        future: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Returned {
+        let mut future = Box::pin(future);
+        match (&mut future).now_or_never() {
+            Some(Ok(value)) => self.waiter.give(py, value.into_python(py, self)?),
+            Some(failure) => self.wait(py, std::future::ready(failure)),
+            None => self.wait(py, future),
+        }
     }
 
     pub fn tree(&self, name: &str) -> PyResult<TreeId> {

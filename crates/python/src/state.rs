@@ -221,7 +221,7 @@ impl Writer {
 
     fn __aenter__(this: Py<Self>, py: Python) -> Returned {
         let waiter = this.get().context.waiter;
-        waiter.wait(py, ready(Ok(this)), |_, this| Ok(this.into_any()))
+        waiter.give(py, this.into_any())
     }
 
     #[pyo3(signature = (*exception))]

@@ -38,6 +38,10 @@ _sleepers: WeakKeyDictionary[asyncio.AbstractEventLoop, Sleepers] = WeakKeyDicti
 _tickets = itertools.count()
 
 
+async def ready(value: object) -> object:
+    return value
+
+
 async def drive(call: Pending) -> object:
     loop, ticket = asyncio.get_running_loop(), next(_tickets)
     sleepers = _sleepers.get(loop)

@@ -7,7 +7,7 @@ use crate::results::ByTree;
 use crate::state::{Open, Writable, Writer};
 use forkwood_client::ExecutorView;
 use forkwood_trees::{Field, Result};
-use futures::future::{Either, FutureExt, TryFutureExt, ready, try_join_all};
+use futures::future::{FutureExt, TryFutureExt, try_join_all};
 use pyo3::prelude::*;
 use std::sync::Arc;
 
@@ -37,23 +37,17 @@ impl View {
     }
 }
 
-/// Runs a future up to its first wait, so that its reads take their place among the view's calls now.
-fn started<T>(future: impl Future<Output = T>) -> impl Future<Output = T> {
-    let mut future = Box::pin(future);
-    (&mut future).now_or_never().map_or(Either::Right(future), |value| Either::Left(ready(value)))
-}
-
 #[pymethods]
 impl View {
     fn get(&self, py: Python, tree: &str, key: Arg<Field>) -> Returned {
         let (tree, view) = (self.context.tree(tree)?, self.with(Clone::clone)?);
-        self.context.wait(py, started(async move { view.get(tree, key.0).await }))
+        self.context.start(py, async move { view.get(tree, key.0).await })
     }
 
     fn get_many(&self, py: Python, tree: &str, keys: Arg<Vec<Field>>) -> Returned {
         let (tree, view) = (self.context.tree(tree)?, self.with(Clone::clone)?);
         let all = async move { try_join_all(keys.0.iter().map(|key| view.get(tree, *key))).await };
-        self.context.wait(py, started(all))
+        self.context.start(py, all)
     }
 
     fn put(&self, tree: &str, key: Arg<Field>, value: Arg<Field>) -> PyResult<()> {

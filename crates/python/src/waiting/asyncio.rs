@@ -11,6 +11,11 @@ use std::{
     task::{Context, Poll, Wake, Waker},
 };
 
+pub fn ready(py: Python, value: Py<PyAny>) -> PyResult<Py<PyAny>> {
+    static READY: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    Ok(READY.import(py, "forkwood._driving", "ready")?.call1((value,))?.unbind())
+}
+
 pub fn coroutine(py: Python, waiter: Waiter, call: Call) -> PyResult<Py<PyAny>> {
     static DRIVE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let pending = Pending { waiter, call: Mutex::new(Some(call)) };

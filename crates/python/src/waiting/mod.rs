@@ -63,6 +63,14 @@ impl Waiter {
         Ok(self.runtime.tokio.enter())
     }
 
+    /// Gives a value that is at hand in the form that [`Self::wait`] would.
+    pub fn give(self, py: Python, value: Py<PyAny>) -> PyResult<Py<PyAny>> {
+        match self.mode {
+            Mode::Blocking => Ok(value),
+            Mode::Async => asyncio::ready(py, value),
+        }
+    }
+
     /// Gives the future's converted value, or under asyncio a coroutine that does.
     pub fn wait<T: Send + 'static>(
         self,
