@@ -103,6 +103,24 @@ def test_a_view_outlives_its_server():
         assert view.rebuilds >= 1
 
 
+def test_branches_share_what_is_fetched_and_the_first_to_commit_wins(client):
+    view = execute(client.view())
+    assert (view.checkpoint(), execute(view).checkpoint()) == (1, 2)
+    kept, undone = view.branch(), view.branch()
+    undone.revert_to(0)
+    assert [(it.depth, it.get(MAP, LARGE)) for it in (kept, undone)] == [
+        (2, LARGE + 2),
+        (0, LARGE + 1),
+    ]
+    assert [(it.get(MAP, 1000), it.fetches.misses) for it in (kept, undone)] == [
+        (None, 1),
+        (None, 0),
+    ]
+    assert client.at(undone.commit().number).values(MAP, [LARGE]) == [LARGE + 1]
+    with pytest.raises(forkwood.StaleBaseError):
+        kept.commit()
+
+
 def test_proposals_build_on_each_other(client):
     view = client.view()
     first, second = execute(view).seal(), execute(view).seal()

@@ -58,7 +58,7 @@ class Run:
     def __init__(self, cluster, proxy, client, other, subject):
         self.cluster, self.proxy, self.client, self.other = cluster, proxy, client, other
         self.subject, self.base = subject, subject.base
-        self.proposals, self.waiting = {}, {}
+        self.proposals, self.waiting, self.views = {}, {}, {"trunk": subject}
 
     def call(self, words):
         """Makes the call now, and gives a coroutine for its result."""
@@ -117,6 +117,10 @@ class Run:
                 return shown(fork.roots(), lambda it: str(it[MAP].size - self.base.trees[MAP].size))
             case ["checkpoint" | "revert" | "keep" | "commit" as method]:
                 return shown(getattr(fork, method)())
+            case ["revert_to", depth]:
+                return shown(fork.revert_to(int(depth)))
+            case ["branch", name]:
+                return shown(self.views.update({name: fork.branch()}))
             case ["seal", name]:
                 return shown(fork.seal(), lambda it: self.proposals.update({name: it.id}) or "ok")
         pytest.fail(f"no call is {words}")
@@ -169,6 +173,8 @@ class Run:
                     base = self.other.on(server).at(self.base.number)
                     while await shown(base.sizes()) != "block_pruned":
                         await self.act(["blocks", 1])
+            case ["use", name]:
+                self.subject = self.views[name]
             case ["close"]:
                 self.subject.close().close()
             case ["sleep", ms]:

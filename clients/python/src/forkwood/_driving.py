@@ -81,7 +81,7 @@ def dry_run(
                     except Exception:
                         # It has read made-up values. The real run meets any true failure again.
                         pass
-                    scratch._revert_all()
+                    scratch.revert_to(0)
 
     if is_async:
         return run()

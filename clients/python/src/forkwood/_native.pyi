@@ -312,6 +312,16 @@ class View(Writer[_Mode]):
         """Ends the newest checkpoint and keeps the writes since. Gives the number still open."""
     def keep_alive(self) -> None:
         """Renews the lease, as any call does."""
+    def revert_to(self, depth: int) -> None:
+        """Reverts checkpoints until `depth` are open."""
+    @property
+    def depth(self) -> int:
+        """The number of open checkpoints."""
+    def branch(self) -> Self:
+        """A second view with this one's state, which shares its cache and costs no round trip.
+
+        From then on neither sees the other's changes, and either can be committed.
+        """
     @overload
     def dry_run(
         self: View[Blocking],

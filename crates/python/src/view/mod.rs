@@ -77,8 +77,17 @@ impl View {
         self.change(ExecutorView::keep)
     }
 
-    fn _revert_all(&self) -> PyResult<()> {
-        self.change(|view| (0..view.checkpoint()?).try_for_each(|_| view.revert().map(drop)))
+    fn revert_to(&self, depth: Arg<u32>) -> PyResult<()> {
+        self.change(|view| view.revert_to(depth.0))
+    }
+
+    #[getter]
+    fn depth(&self) -> PyResult<u32> {
+        self.with(ExecutorView::depth)
+    }
+
+    fn branch(&self, py: Python) -> Returned {
+        self.change(ExecutorView::branch)?.into_python(py, &self.context)
     }
 
     fn keep_alive(&self) -> PyResult<()> {
