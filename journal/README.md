@@ -102,6 +102,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [saying-what-is-meant](saying-what-is-meant.md) | How no request is misread, and Aztec nodes share a chain |
 | | [typescript-verifier](typescript-verifier.md) | How TypeScript verifies a block with the Rust code |
 | | [typescript-execution](typescript-execution.md) | How TypeScript executors and Aztec's callers avoid round trips |
+| | [python-package](python-package.md) | How Python gets blocking and asyncio calls from the Rust client |
 | | [executor-view](executor-view.md) | How an executor's dependent reads take two round trips a block |
 | | [branches](branches.md) | How a builder tries many ways on from a half-built block for the traffic of one |
 | | [round-trips](round-trips.md) | Where a distant slot's round trips went, and how windows grow with the link |
