@@ -70,8 +70,9 @@ fn run(line: CommandLine) -> anyhow::Result<()> {
         }
         line.command.run().await
     });
-    // A thread that waits for standard input must not hold the process open.
-    runtime.shutdown_background();
+    // Dropping it would wait for a thread that reads standard input. `shutdown_background` would
+    // detach its threads as they end, which can crash glibc.
+    std::mem::forget(runtime);
     result
 }
 

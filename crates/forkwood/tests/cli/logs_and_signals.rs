@@ -80,3 +80,25 @@ fn bench_stops_while_it_seeds_its_cluster() {
     eventually("it ends", || bench.try_wait().unwrap().is_some());
     assert!(!bench.wait().unwrap().success());
 }
+
+/// glibc's `pthread_detach` reads a thread's stack just after it has let the thread free that. This
+/// one always loses the race.
+const UNLUCKY_DETACH: &str = "
+    #include <pthread.h>
+    #include <stdlib.h>
+    #include <unistd.h>
+    int pthread_detach(pthread_t thread) {
+        usleep(100000);
+        if (pthread_tryjoin_np(thread, NULL) == 0) abort();
+        return 0;
+    }";
+
+#[test]
+fn a_command_that_has_succeeded_does_not_crash_as_its_threads_end() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.write("detach.c", UNLUCKY_DETACH);
+    shell.sh(".", "cc -D_GNU_SOURCE -shared -fPIC -o detach.so detach.c");
+    let mut tip = shell.command(&format!("tip {CLUSTER}"));
+    let status = tip.env("LD_PRELOAD", shell.path("detach.so")).output().unwrap().status;
+    assert!(status.success(), "{status}");
+}
