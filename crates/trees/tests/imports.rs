@@ -131,7 +131,7 @@ fn modules_import_one_way() {
 #[test]
 fn no_module_imports_from_a_later_group() {
     let mut faults = Vec::new();
-    for name in ["state", "transfer", "forks", "replica", "server"] {
+    for name in ["state", "transfer", "forks", "store", "replica", "server"] {
         let src = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name(name).join("src");
         let root = fs::read_to_string(src.join("lib.rs")).unwrap();
         let group_of = |module: &str| {
