@@ -65,7 +65,10 @@ export abstract class View {
     return this.run({ $case: 'lowLeaf', value }, 'lowLeaf');
   }
 
-  /** Each key's leaf or low leaf, in one operation. Without `paths`, each `path` is empty. */
+  /**
+   * Each key's leaf or low leaf, in one operation. Without `paths`, each `path` is empty. An
+   * append-only tree gives the first leaf with each value, or else zeros and no path.
+   */
   async get(
     tree: string,
     keys: readonly Field[],

@@ -143,7 +143,8 @@ impl Fork {
         fn find(tree: TreeId, values: Vec<Field>, from: LeafIndex) -> Vec<Option<LeafIndex>> {
             Read::Find { tree, values, from }, Answer::Find(indices) => indices
         }
-        /// Each key's leaf or low leaf. With `paths`, each is a proof.
+        /// Each key's leaf or low leaf. With `paths`, each is a proof. An append-only tree gives
+        /// the first leaf with each value, or [`Entry::NONE`].
         fn get(tree: TreeId, keys: Vec<Field>, paths: bool) -> Vec<Entry> {
             Read::Get { tree, keys, paths }, Answer::Get(entries) => entries
         }

@@ -1,4 +1,4 @@
-//! The questions and answers of reading an indexed tree by key.
+//! The questions and answers of reading a tree by key.
 
 use crate::{Field, Leaf, LeafIndex, Witness};
 use serde::{Deserialize, Serialize};
@@ -7,7 +7,8 @@ use std::sync::Arc;
 /// For each key its value, or `None` if the tree lacks it. A key of a set has the value zero.
 pub type Values = Arc<[Option<Field>]>;
 
-/// A key's own leaf, or else its low leaf.
+/// A key's own leaf, or else its low leaf. In an append-only tree, the first leaf with a value, or
+/// else [`Entry::NONE`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// The position of `leaf` in its tree.
@@ -18,6 +19,12 @@ pub struct Entry {
     pub leaf: Leaf,
     /// Empty unless paths were asked for.
     pub path: Vec<Field>,
+}
+
+impl Entry {
+    /// What an append-only tree gives for a value that it lacks. It proves nothing.
+    pub const NONE: Self =
+        Self { index: LeafIndex(0), present: false, leaf: Leaf::EMPTY, path: Vec::new() };
 }
 
 impl From<Entry> for Witness {

@@ -50,9 +50,9 @@ pub enum Read {
         indices: Vec<LeafIndex>,
     },
     /// Each key's leaf or low leaf, which with its path proves that the tree has or lacks the key.
-    /// Indexed trees only.
+    /// In an append-only tree, the first leaf with each value, or [`Entry::NONE`].
     Get {
-        /// The indexed tree to search.
+        /// The tree to search.
         tree: TreeId,
         /// The keys, which the tree need not hold.
         keys: Vec<Field>,

@@ -192,7 +192,7 @@ impl PartialState {
                 let found = |it: Entry| (it.present && it.index >= *from).then_some(it.index);
                 Answer::Find(self.entries(*tree, values)?.into_iter().map(found).collect())
             }
-            Read::Get { tree, keys, paths } => {
+            Read::Get { tree, keys, paths } if self.tree(*tree)?.spec.kind.is_indexed() => {
                 let mut entries = self.entries(*tree, keys)?;
                 for entry in entries.iter_mut().filter(|_| *paths) {
                     entry.path = self.trees[tree.at()].path(entry.index)?;
@@ -203,7 +203,10 @@ impl PartialState {
                 let value = |entry: Entry| entry.present.then_some(entry.leaf.value);
                 Answer::Values(self.entries(*tree, keys)?.into_iter().map(value).collect())
             }
-            Read::Find { .. } | Read::LeafBlock { .. } | Read::SharedValues { .. } => {
+            Read::Find { .. }
+            | Read::Get { .. }
+            | Read::LeafBlock { .. }
+            | Read::SharedValues { .. } => {
                 return Err(needs_a_server());
             }
         })

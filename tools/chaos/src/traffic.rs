@@ -150,9 +150,7 @@ impl Traffic {
             4..=6 => Read::Path { tree, index },
             7..=11 => Read::Leaf { tree, index },
             12..=15 => Read::LowLeaf { tree: indexed, key: self.key_to_read() },
-            16..=17 => {
-                Read::Get { tree: indexed, keys: self.some_keys(), paths: self.rng.random() }
-            }
+            16..=17 => Read::Get { tree, keys: self.some_keys(), paths: self.rng.random() },
             18..=19 => Read::Values { tree: indexed, keys: self.some_keys() },
             _ => {
                 let from = if self.rng.random_ratio(1, 4) { index } else { LeafIndex(0) };

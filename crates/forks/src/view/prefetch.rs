@@ -9,7 +9,7 @@ use super::look_ahead::LookAhead;
 use forkwood_state::base::fetched::Retained;
 use forkwood_state::base::query::Query;
 use forkwood_state::keys::Search;
-use forkwood_trees::{Field, Op, Read, TreeId, Write};
+use forkwood_trees::{Field, LeafIndex, Op, Read, TreeId, Write};
 
 /// Bounds what a request's reads keep at hand, to about 4 MB. The rest is fetched as it is needed.
 const MAX_QUERIES: usize = 4096;
@@ -133,7 +133,8 @@ impl View {
                 if keys.len() <= room =>
             {
                 let with_path = matches!(read, Read::Get { paths: true, .. });
-                let searches = keys.iter().filter_map(|key| self.search(tree, Search::Low, *key));
+                let first = Search::Find { from: LeafIndex(0) };
+                let searches = keys.iter().filter_map(|key| self.search(tree, first, *key));
                 queries.extend(searches.map(|query| Query { with_path, ..query }));
             }
             _ => {}

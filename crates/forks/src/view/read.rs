@@ -124,10 +124,9 @@ impl View {
             }
             Read::LeafBlock { tree, indices } => self.check_indices(*tree, indices),
             Read::LowLeaf { tree, .. }
-            | Read::Get { tree, .. }
             | Read::Values { tree, .. }
             | Read::SharedValues { tree, .. } => self.indexed_spec(*tree).map(drop),
-            Read::Find { tree, .. } => self.spec(*tree).map(drop),
+            Read::Find { tree, .. } | Read::Get { tree, .. } => self.spec(*tree).map(drop),
         }
     }
 

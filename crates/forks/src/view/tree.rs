@@ -4,7 +4,7 @@ use crate::block::{Block, Few, low_of};
 use crate::trail::{Cursor, Logs};
 use forkwood_state::base::fetched::Retained;
 use forkwood_state::record::NodeAt;
-use forkwood_trees::{Field, Leaf, LowLeaf, Result};
+use forkwood_trees::{Entry, Field, Leaf, LeafIndex, LowLeaf, Result};
 
 #[derive(Clone, Copy)]
 pub struct Tree<'a> {
@@ -102,6 +102,24 @@ impl Tree<'_> {
             found[at] = earlier.or(found[at]);
         }
         Ok(found)
+    }
+
+    /// What a `get` answers, without the paths.
+    pub(crate) async fn entries(self, keys: &[Field]) -> Result<Vec<Entry>> {
+        let entry = |(index, leaf): (u64, Leaf), key: Field| Entry {
+            index: LeafIndex(index),
+            present: leaf.key == key,
+            leaf,
+            path: Vec::new(),
+        };
+        if self.block.hasher(self.cursor.tree).kind().is_indexed() {
+            let lows = self.low_leaves(keys).await?.into_iter().zip(keys);
+            return Ok(lows.map(|(low, &key)| entry(low, key)).collect());
+        }
+        let first = |(index, &key): (Option<u64>, &Field)| {
+            index.map_or(Entry::NONE, |index| entry((index, Leaf { key, ..Leaf::EMPTY }), key))
+        };
+        Ok(Box::pin(self.find(keys, 0)).await?.into_iter().zip(keys).map(first).collect())
     }
 
     /// The cursor must be hashed.

@@ -315,9 +315,15 @@ impl State {
                 Answer::Find(values.iter().map(|value| tree.find(*value, *from)).collect())
             }
             Read::Get { tree, keys, paths } => {
-                let tree = self.tree(*tree, &[]).filter(|tree| tree.indexed())?;
+                let tree = self.tree(*tree, &[])?;
                 let entry = |key: &Field| {
-                    let (index, present) = (tree.low(*key), tree.listed.contains_key(key));
+                    let (index, present) = match tree.indexed() {
+                        true => (tree.low(*key), tree.listed.contains_key(key)),
+                        false => match tree.find(*key, LeafIndex(0)) {
+                            Some(first) => (first.0 as usize, true),
+                            None => return Entry::NONE,
+                        },
+                    };
                     let path = if *paths { tree.path(index as u64) } else { Vec::new() };
                     Entry {
                         index: LeafIndex(index as u64),

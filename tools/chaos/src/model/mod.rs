@@ -48,6 +48,8 @@ impl View {
             }
             Read::Get { tree: id, keys, paths } => Answer::Get(entries(tree(id)?, keys, *paths)?),
             Read::Values { tree: id, keys } => {
+                // An append-only tree refuses even an empty list.
+                tree(id)?.low_leaf(Field::ZERO)?;
                 let entries = entries(tree(id)?, keys, false)?.into_iter();
                 Answer::Values(entries.map(|e| e.present.then_some(e.leaf.value)).collect())
             }
@@ -111,10 +113,11 @@ impl View {
 }
 
 fn entries(tree: &Tree, keys: &[Field], paths: bool) -> Result<Vec<Entry>, Code> {
-    // An append-only tree refuses even an empty list.
-    tree.low_leaf(Field::ZERO)?;
     let entry = |key: &Field| {
-        let LowLeaf { index, present } = tree.low_leaf(*key)?;
+        let first = || tree.find(*key, LeafIndex(0)).map(|index| LowLeaf { index, present: true });
+        let Some(LowLeaf { index, present }) = tree.low_leaf(*key).ok().or_else(first) else {
+            return Ok(Entry::NONE);
+        };
         let leaf = tree.leaf(index)?.expect("a low leaf is below the size");
         Ok(Entry { index, present, leaf, path: if paths { tree.path(index)? } else { Vec::new() } })
     };

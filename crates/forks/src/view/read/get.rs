@@ -1,8 +1,8 @@
-//! Reading many keys of an indexed tree at once: their leaves, their proofs, or only their values.
+//! Reading many keys of a tree at once: their leaves, their proofs, or only their values.
 
 use crate::view::View;
 use forkwood_sched::{self as sched, TimeSlice};
-use forkwood_trees::{Entry, Field, Leaf, LeafIndex, Result, TreeId, Values};
+use forkwood_trees::{Entry, Field, Result, TreeId, Values};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::Arc;
 
@@ -49,16 +49,13 @@ impl View {
             self.cursors[tree.at()].hash(&self.block).await?;
         }
         let entries = move |view: Arc<Self>, keys: Vec<Field>| async move {
-            let lows = view.tree(tree).low_leaves(&keys).await?;
-            let indices = lows.iter().filter(|_| with_paths).map(|(index, _)| *index);
-            let mut paths = view.tree(tree).paths(&indices.collect::<Vec<_>>()).await?.into_iter();
-            let entry = |((index, leaf), key): ((u64, Leaf), Field)| Entry {
-                index: LeafIndex(index),
-                present: leaf.key == key,
-                leaf,
-                path: paths.next().unwrap_or_default(),
-            };
-            Ok(lows.into_iter().zip(keys).map(entry).collect())
+            let mut entries = view.tree(tree).entries(&keys).await?;
+            let needs_path = |entry: &&mut Entry| with_paths && **entry != Entry::NONE;
+            let found = Vec::from_iter(entries.iter_mut().filter(needs_path));
+            let indices = Vec::from_iter(found.iter().map(|entry| entry.index.0));
+            let paths = view.tree(tree).paths(&indices).await?;
+            found.into_iter().zip(paths).for_each(|(entry, path)| entry.path = path);
+            Ok(entries)
         };
         self.in_steps(keys, Steps::of(self, with_paths), Cores::Idle, entries).await
     }
