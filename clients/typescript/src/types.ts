@@ -71,6 +71,14 @@ export interface Witness {
   path: Field[];
 }
 
+/** Many proofs of one tree as one. `verifyMultiproof` of `forkwood/proofs` checks it. */
+export interface Multiproof {
+  size: number;
+  /** By ascending index. */
+  leaves: { index: number; leaf: Leaf }[];
+  siblings: Field[];
+}
+
 export interface SequentialWitness {
   lowLeaves: Witness[];
   insertions: Witness[];

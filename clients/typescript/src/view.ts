@@ -7,7 +7,7 @@ import * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
 import { list, options, whole } from './input.js';
 import { type Answer, type Op, PendingOp } from './request.js';
-import type { Entry, Leaf, LowLeaf, Roots } from './types.js';
+import type { Entry, Leaf, LowLeaf, Multiproof, Roots } from './types.js';
 
 export type AnswerOf<Kind> = Extract<Answer, { $case: Kind }>['value'];
 
@@ -85,6 +85,18 @@ export abstract class View {
       leaf: leafFromWire(leaf),
       path: unpack(path),
     }));
+  }
+
+  /** The proofs of `get` as one, in far fewer bytes. */
+  async multiproof(tree: string, keys: readonly Field[]): Promise<Multiproof> {
+    const form = proto.Get_Form.MULTIPROOF;
+    const value = { tree: this.genesis.id(tree), keys: pack(keys), form };
+    const { size, leaves, siblings } = await this.run({ $case: 'get', value }, 'multiproof');
+    return {
+      size,
+      leaves: leaves.map(({ index, leaf }) => ({ index, leaf: leafFromWire(leaf) })),
+      siblings: unpack(siblings),
+    };
   }
 
   /** Each key's value, or `undefined` if the tree lacks it. A key of a set has the value zero. */

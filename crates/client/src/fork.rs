@@ -8,8 +8,8 @@ use crate::{
 };
 use forkwood_trees::{
     Answer, AttemptId, BatchWitness, BlockNumber, Code, Entry, Error, ExpectedRoots, Field, ForkId,
-    Header, Item, Leaf, LeafIndex, LowLeaf, Op, Proposal, Read, Result, SequentialWitness, TreeId,
-    TreeState, Values, WitnessKind, Write,
+    Header, Item, Leaf, LeafIndex, LowLeaf, Multiproof, Op, Proposal, Read, Result,
+    SequentialWitness, TreeId, TreeState, Values, WitnessKind, Write,
 };
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
@@ -147,6 +147,10 @@ impl Fork {
         /// the first leaf with each value, or [`Entry::NONE`].
         fn get(tree: TreeId, keys: Vec<Field>, paths: bool) -> Vec<Entry> {
             Read::Get { tree, keys, paths }, Answer::Get(entries) => entries
+        }
+        /// The proofs of [`get`](Self::get) as one, in far fewer bytes.
+        fn multiproof(tree: TreeId, keys: Vec<Field>) -> Multiproof {
+            Read::Multiproof { tree, keys }, Answer::Multiproof(proof) => proof
         }
         /// Each key's value, or `None` if the tree lacks it.
         fn values(tree: TreeId, keys: Vec<Field>) -> Values {

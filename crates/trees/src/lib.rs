@@ -18,6 +18,7 @@ mod hasher;
 mod hold;
 mod ids;
 mod leaf;
+pub mod multiproof;
 mod ops;
 mod proof;
 mod proposal;
@@ -44,6 +45,7 @@ pub use ids::{
     AttemptId, BlockNumber, ForkId, Height, LeafIndex, ProposalId, RunId, ServerId, TreeId,
 };
 pub use leaf::{Item, Leaf};
+pub use multiproof::{Multiproof, ProvedLeaves};
 pub use ops::{
     Answer, BatchWitness, LowLeaf, Op, Read, SequentialWitness, TreeDigest, WitnessKind, Write,
 };

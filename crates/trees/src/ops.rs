@@ -1,7 +1,7 @@
 //! The operations on a view, and their answers.
 
 use crate::{BlockNumber, Field, Item, Leaf, LeafIndex, TreeId, TreeState, Witness};
-use crate::{Entry, SharedKeys, Values};
+use crate::{Entry, Multiproof, SharedKeys, Values};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -73,6 +73,13 @@ pub enum Read {
         tree: TreeId,
         /// The keys, or the digest of a list that the server is likely to know.
         keys: SharedKeys,
+    },
+    /// The proofs of [`Read::Get`] as one, in far fewer bytes.
+    Multiproof {
+        /// The tree to search.
+        tree: TreeId,
+        /// The keys, or in an append-only tree the values. The tree need not hold them.
+        keys: Vec<Field>,
     },
 }
 
@@ -211,6 +218,8 @@ pub enum Answer {
     Values(Values),
     /// The server does not know the keys of that digest, so list them.
     KeysUnknown,
+    /// The leaves and low leaves of all the keys.
+    Multiproof(Multiproof),
 }
 
 /// Where a key is in an indexed tree, or the leaf whose link passes over it.

@@ -22,14 +22,8 @@ impl Witness {
 
     /// Whether the tree with this root holds exactly this leaf at this index.
     pub fn proves_leaf(&self, tree: &TreeHasher, root: Field) -> bool {
-        // Fields that the hash leaves out must be zero, or they could claim anything.
-        let all_hashed = match tree.kind() {
-            TreeKind::AppendOnly => self.leaf == Leaf { key: self.leaf.key, ..Leaf::EMPTY },
-            TreeKind::IndexedSet => self.leaf.value.is_zero(),
-            TreeKind::IndexedMap => true,
-        };
         let fits = self.path.len() == tree.height() as usize && self.index.0 >> tree.height() == 0;
-        all_hashed && fits && self.root(tree) == root
+        self.leaf.is_all_hashed(tree.kind()) && fits && self.root(tree) == root
     }
 
     /// Whether the tree holds `key` (in an append-only tree, that value). Padding proves nothing.
@@ -52,5 +46,16 @@ impl Witness {
                 tree.node(sibling, node)
             }
         })
+    }
+}
+
+impl Leaf {
+    /// Fields that the hash leaves out must be zero, or they could claim anything.
+    pub(crate) fn is_all_hashed(&self, kind: TreeKind) -> bool {
+        match kind {
+            TreeKind::AppendOnly => *self == Self { key: self.key, ..Self::EMPTY },
+            TreeKind::IndexedSet => self.value.is_zero(),
+            TreeKind::IndexedMap => true,
+        }
     }
 }

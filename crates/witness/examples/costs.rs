@@ -3,9 +3,9 @@
 //! `cargo run --release --example costs -- 2000000000`. No such state is stored: the leaves are at
 //! random places, the siblings are random, and the first roots are whatever those hash to.
 
+use forkwood_trees::multiproof::{Row, Shape};
 use forkwood_trees::{Field, Genesis, Item, Leaf, LeafIndex, Result, TreeHasher, TreeId, TreeKind};
 use forkwood_trees::{TreeSpec, TreeState};
-use forkwood_witness::multiproof::{Row, Shape};
 use forkwood_witness::{Claim, PartialState, Replay, TreeProof, encode};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::index::sample};
 use std::collections::BTreeSet;

@@ -1,8 +1,8 @@
 //! A witness's bytes, as docs/reference/formats.md specifies them.
 
-use crate::multiproof::Shape;
 use crate::steps::{Step, StepReader, cut_short, take_count, take_field, take_item};
 use bytes::{Buf, BufMut};
+use forkwood_trees::multiproof::Shape;
 use forkwood_trees::{Code, Error, Field, Genesis, Leaf, LeafIndex, Result};
 use forkwood_trees::{TreeKind, TreeSpec, TreeState};
 

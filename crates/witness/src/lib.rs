@@ -28,7 +28,6 @@
 
 mod format;
 mod insert;
-pub mod multiproof;
 mod nodes;
 mod replay;
 mod state;

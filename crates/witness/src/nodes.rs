@@ -2,7 +2,7 @@
 //! kernel always has a full batch.
 
 use crate::format::TreeProof;
-use crate::multiproof::{Row, Shape};
+use forkwood_trees::multiproof::{Row, Shape};
 use forkwood_trees::{Field, Leaf, TreeHasher, TreeSpec, TreeState};
 
 /// Leaves are copied out to be hashed, this many at a time.

@@ -193,11 +193,17 @@ impl PartialState {
                 Answer::Find(self.entries(*tree, values)?.into_iter().map(found).collect())
             }
             Read::Get { tree, keys, paths } if self.tree(*tree)?.spec.kind.is_indexed() => {
-                let mut entries = self.entries(*tree, keys)?;
-                for entry in entries.iter_mut().filter(|_| *paths) {
-                    entry.path = self.trees[tree.at()].path(entry.index)?;
-                }
-                Answer::Get(entries)
+                Answer::Get(if *paths {
+                    self.proofs(*tree, keys)
+                } else {
+                    self.entries(*tree, keys)
+                }?)
+            }
+            Read::Multiproof { tree, keys } if self.tree(*tree)?.spec.kind.is_indexed() => {
+                Answer::Multiproof(Multiproof::of(
+                    self.tree(*tree)?.size,
+                    self.proofs(*tree, keys)?,
+                ))
             }
             Read::Values { tree, keys } => {
                 let value = |entry: Entry| entry.present.then_some(entry.leaf.value);
@@ -205,11 +211,20 @@ impl PartialState {
             }
             Read::Find { .. }
             | Read::Get { .. }
+            | Read::Multiproof { .. }
             | Read::LeafBlock { .. }
             | Read::SharedValues { .. } => {
                 return Err(needs_a_server());
             }
         })
+    }
+
+    fn proofs(&mut self, tree: TreeId, keys: &[Field]) -> Result<Vec<Entry>> {
+        let mut entries = self.entries(tree, keys)?;
+        for entry in &mut entries {
+            entry.path = self.trees[tree.at()].path(entry.index)?;
+        }
+        Ok(entries)
     }
 
     fn entries(&self, tree: TreeId, keys: &[Field]) -> Result<Vec<Entry>> {

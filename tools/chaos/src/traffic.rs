@@ -151,7 +151,8 @@ impl Traffic {
             7..=11 => Read::Leaf { tree, index },
             12..=15 => Read::LowLeaf { tree: indexed, key: self.key_to_read() },
             16..=17 => Read::Get { tree, keys: self.some_keys(), paths: self.rng.random() },
-            18..=19 => Read::Values { tree: indexed, keys: self.some_keys() },
+            18 => Read::Multiproof { tree, keys: self.some_keys() },
+            19..=20 => Read::Values { tree: indexed, keys: self.some_keys() },
             _ => {
                 let from = if self.rng.random_ratio(1, 4) { index } else { LeafIndex(0) };
                 Read::Find { tree, values: vec![self.key_to_read(), self.key_to_read()], from }

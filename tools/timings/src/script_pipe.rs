@@ -85,6 +85,9 @@ impl ScriptPipe {
                 Read::Get { tree, keys, paths } => {
                     json!({"op": "get", "tree": name(tree), "keys": keys, "paths": paths})
                 }
+                Read::Multiproof { tree, keys } => {
+                    json!({"op": "multiproof", "tree": name(tree), "keys": keys})
+                }
                 Read::Leaf { tree, index } => {
                     json!({"op": "leaf", "tree": name(tree), "index": index})
                 }

@@ -3,6 +3,7 @@
 import { checksWith } from './checks.js';
 import { hash } from './poseidon2.js';
 
-export type { FieldLike, Proof, TreeSpec } from './checks.js';
+export type { FieldLike, Proof, TreeSpec } from './hashing.js';
+export type { Multiproof, ProvedLeaves } from './multiproof.js';
 
-export const { provesLeaf, provesMembership, provesNonMembership } = checksWith(hash);
+export const { provesLeaf, provesMembership, provesNonMembership, verifyMultiproof } = checksWith(hash);

@@ -5,7 +5,8 @@ import { toBigInt } from '../field.js';
 import { checksWith } from './checks.js';
 import { hash } from './poseidon2.js';
 
-export type { FieldLike, Proof, TreeSpec } from './checks.js';
+export type { FieldLike, Proof, TreeSpec } from './hashing.js';
+export type { Multiproof, ProvedLeaves } from './multiproof.js';
 
 let addon: Addon | undefined;
 try {
@@ -16,6 +17,6 @@ try {
 const packed = (inputs: readonly bigint[]) =>
   Buffer.from(inputs.map((input) => input.toString(16).padStart(64, '0')).join(''), 'hex');
 
-export const { provesLeaf, provesMembership, provesNonMembership } = checksWith(
+export const { provesLeaf, provesMembership, provesNonMembership, verifyMultiproof } = checksWith(
   addon ? (inputs) => toBigInt(addon.hash(packed(inputs))) : hash,
 );

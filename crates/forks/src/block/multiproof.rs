@@ -3,8 +3,8 @@
 use super::Block;
 use forkwood_sched as sched;
 use forkwood_state::record::{NodeAt, group_leaves, top_level};
+use forkwood_trees::multiproof::Shape;
 use forkwood_trees::{Error, Field, Leaf, Result, TreeId};
-use forkwood_witness::multiproof::Shape;
 use std::sync::Arc;
 
 /// With their siblings, about a millisecond of reading.

@@ -74,7 +74,9 @@ impl Estimator {
                 }
                 Op::Checkpoint => cost.growth_bytes += CHECKPOINT_BYTES,
                 // A path hashes only its own tree, so the count stays.
-                Op::Read(Read::Path { .. } | Read::Get { paths: true, .. }) => {
+                Op::Read(
+                    Read::Path { .. } | Read::Get { paths: true, .. } | Read::Multiproof { .. },
+                ) => {
                     hashed_items = hashed_items.max(unhashed_items);
                 }
                 Op::Read(Read::Roots) | Op::Publish => {

@@ -129,10 +129,13 @@ impl View {
                 queries.extend(values.iter().take(room).filter_map(search));
             }
             // Longer lists are asked for in steps that all leave at once, on any idle cores.
-            Read::Get { tree, ref keys, .. } | Read::Values { tree, ref keys }
+            Read::Get { tree, ref keys, .. }
+            | Read::Values { tree, ref keys }
+            | Read::Multiproof { tree, ref keys }
                 if keys.len() <= room =>
             {
-                let with_path = matches!(read, Read::Get { paths: true, .. });
+                let with_path =
+                    matches!(read, Read::Get { paths: true, .. } | Read::Multiproof { .. });
                 let first = Search::Find { from: LeafIndex(0) };
                 let searches = keys.iter().filter_map(|key| self.search(tree, first, *key));
                 queries.extend(searches.map(|query| Query { with_path, ..query }));

@@ -126,7 +126,9 @@ impl View {
             Read::LowLeaf { tree, .. }
             | Read::Values { tree, .. }
             | Read::SharedValues { tree, .. } => self.indexed_spec(*tree).map(drop),
-            Read::Find { tree, .. } | Read::Get { tree, .. } => self.spec(*tree).map(drop),
+            Read::Find { tree, .. } | Read::Get { tree, .. } | Read::Multiproof { tree, .. } => {
+                self.spec(*tree).map(drop)
+            }
         }
     }
 
@@ -192,6 +194,9 @@ impl View {
                 Answer::LeafBlock(self.leaf_blocks(tree, indices).await?)
             }
             Read::Get { tree, ref keys, paths } => Answer::Get(self.get(tree, keys, paths).await?),
+            Read::Multiproof { tree, ref keys } => {
+                Answer::Multiproof(self.multiproof(tree, keys).await?)
+            }
             _ => unreachable!("the other reads are batched, or are lists"),
         })
     }

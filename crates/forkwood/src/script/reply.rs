@@ -2,7 +2,7 @@
 
 use forkwood_trees::{
     Answer, BlockNumber, Code, Entry, Error, Field, Genesis, Header, Height, Item, Leaf, LeafIndex,
-    LowLeaf, Op, Read, TreeChanges, TreeId, TreeKind, TreeState, Witness,
+    LowLeaf, Multiproof, Op, Read, TreeChanges, TreeId, TreeKind, TreeState, Witness,
 };
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -49,6 +49,11 @@ pub enum Reply {
     Get {
         entries: Vec<EntryJson>,
     },
+    Multiproof {
+        size: u64,
+        leaves: Vec<PlacedLeafJson>,
+        siblings: Vec<Field>,
+    },
     Depth {
         depth: u32,
     },
@@ -67,9 +72,10 @@ pub enum Reply {
 /// The tree whose leaves the answer to `op` shows, if it shows any.
 pub fn tree_shown(op: &Op) -> Option<TreeId> {
     match op {
-        Op::Read(Read::Leaf { tree, .. } | Read::Get { tree, .. }) | Op::Insert { tree, .. } => {
-            Some(*tree)
-        }
+        Op::Read(
+            Read::Leaf { tree, .. } | Read::Get { tree, .. } | Read::Multiproof { tree, .. },
+        )
+        | Op::Insert { tree, .. } => Some(*tree),
         _ => None,
     }
 }
@@ -93,6 +99,9 @@ impl Reply {
             Answer::Get(entries) => Self::Get {
                 entries: entries.into_iter().map(|entry| EntryJson::new(entry, kind())).collect(),
             },
+            Answer::Multiproof(Multiproof { size, leaves, siblings }) => {
+                Self::Multiproof { size, leaves: PlacedLeafJson::all(leaves, kind()), siblings }
+            }
             Answer::Values(_) | Answer::KeysUnknown => Self::Refused {
                 error: Code::Unavailable,
                 message: "the server gave the wrong kind of answer".into(),
@@ -141,21 +150,26 @@ impl Serialize for Trees {
 }
 
 /// Each tree's changed leaves under its name, in genesis order.
-pub struct Changes(Vec<(String, Vec<ChangeJson>)>);
+pub struct Changes(Vec<(String, Vec<PlacedLeafJson>)>);
 
 #[derive(Serialize)]
-struct ChangeJson {
+pub struct PlacedLeafJson {
     index: LeafIndex,
     leaf: LeafJson,
+}
+
+impl PlacedLeafJson {
+    fn all(leaves: Vec<(LeafIndex, Leaf)>, kind: TreeKind) -> Vec<Self> {
+        let show = |(index, leaf)| Self { index, leaf: LeafJson::new(leaf, kind) };
+        leaves.into_iter().map(show).collect()
+    }
 }
 
 impl Changes {
     pub fn new(trees: Vec<TreeChanges>, genesis: &Genesis) -> Self {
         let named = genesis.trees.iter().zip(trees).filter(|(_, leaves)| !leaves.is_empty());
-        let shown = named.map(|(spec, leaves)| {
-            let show = |(index, leaf)| ChangeJson { index, leaf: LeafJson::new(leaf, spec.kind) };
-            (spec.name.clone(), leaves.into_iter().map(show).collect())
-        });
+        let shown =
+            named.map(|(spec, leaves)| (spec.name.clone(), PlacedLeafJson::all(leaves, spec.kind)));
         Self(shown.collect())
     }
 }

@@ -15,7 +15,7 @@ const MAX_INTEGER: u64 = (1 << 53) - 1;
 const IGNORED_KEYS: [&str; 2] = ["comment", "expect"];
 /// A mistake in one of these leaves no fork without a change. Any other op may be a misspelt write.
 const UNCHANGING_OPS: &str = "roots leaf path low_leaf find get leaf_block changes tip publish seal \
-    commit close rewind finalize";
+    multiproof commit close rewind finalize";
 
 pub enum Request {
     OnFork { fork: String, op: Op },
@@ -192,6 +192,7 @@ impl<'a> Object<'a> {
                 keys: self.get("keys")?,
                 paths: self.optional("paths")?.unwrap_or(false),
             },
+            "multiproof" => Read::Multiproof { tree: tree()?, keys: self.get("keys")? },
             "leaf_block" => Read::LeafBlock {
                 tree: tree()?,
                 indices: self.get::<Vec<_>>("indices")?.into_iter().map(index).collect(),

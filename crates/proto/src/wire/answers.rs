@@ -8,8 +8,8 @@ use super::{
 };
 use crate::proto;
 use forkwood_trees::{
-    Answer, BatchWitness, BlockNumber, Entry, Leaf, LeafIndex, LowLeaf, Result, SequentialWitness,
-    TreeId, Witness,
+    Answer, BatchWitness, BlockNumber, Entry, Leaf, LeafIndex, LowLeaf, Multiproof, Result,
+    SequentialWitness, TreeId, Witness,
 };
 
 /// -1 as a `sfixed64`.
@@ -54,6 +54,16 @@ pub(super) fn decode_answer(message: &[u8]) -> Result<Result<Answer>> {
         13 => Answer::Get(list(value.bytes()?, 1, MAX_LOOKUPS, decode_entry)?),
         14 => decode_values(value.bytes()?)?,
         15 => return Ok(Err(value.message::<proto::Error>()?.into())),
+        20 => {
+            let [size, _, siblings] = parse(value.bytes()?)?;
+            let leaves = decode_witnesses(value.bytes()?, 2)?;
+            let leaves = leaves.into_iter().map(|it| (it.index, it.leaf)).collect();
+            Answer::Multiproof(Multiproof {
+                size: size.uint()?,
+                leaves,
+                siblings: siblings.fields()?,
+            })
+        }
         _ => return Err(malformed("unknown answer")),
     }))
 }
@@ -95,6 +105,7 @@ pub(super) fn answer_bytes(answer: &Result<Answer>) -> usize {
         Ok(Answer::Sequential(w)) => witnesses(&w.low_leaves) + witnesses(&w.insertions),
         Ok(Answer::Batch(w)) => witnesses(&w.low_leaves) + 72 * w.sorted_leaves.len() + 2048,
         Ok(Answer::Get(all)) => all.first().map_or(0, |e| 136 + 32 * e.path.len()) * all.len(),
+        Ok(Answer::Multiproof(proof)) => 136 * proof.leaves.len() + 32 * proof.siblings.len(),
         Ok(Answer::Values(values)) => values.len() + 32 * values.iter().flatten().count(),
         Ok(Answer::Written | Answer::Depth(_) | Answer::LowLeaf(_)) => 0,
         _ => 112,
@@ -138,6 +149,16 @@ pub(super) fn encode_answer(w: &mut Writer, answer: &Result<Answer>) {
         Answer::Leaf(None) => w.bytes(12, &[]),
         Answer::Get(entries) => w.nested(13, |w| entries.iter().for_each(|e| encode_entry(w, e))),
         Answer::Values(values) => w.nested(14, |w| encode_values(w, values)),
+        Answer::Multiproof(proof) => w.nested(20, |w| {
+            w.uint(1, proof.size);
+            for (index, leaf) in &proof.leaves {
+                w.nested(2, |w| {
+                    w.uint(1, index.0);
+                    w.nested(2, |w| encode_leaf(w, leaf));
+                });
+            }
+            w.fields(3, proof.siblings.iter());
+        }),
         Answer::KeysUnknown => w.nested(14, |w| w.uint(3, 1)),
     }
 }

@@ -9,6 +9,7 @@ const LEAVES: u64 = 0;
 const PATHS: u64 = 1;
 const VALUES: u64 = 2;
 const SHARED_VALUES: u64 = 3;
+const MULTIPROOF: u64 = 4;
 
 pub(super) fn decode_get(message: &[u8]) -> Result<Read> {
     let [tree, keys, form, known] = parse_exactly(message)?;
@@ -28,6 +29,7 @@ pub(super) fn decode_get(message: &[u8]) -> Result<Read> {
     }
     Ok(match form {
         LEAVES | PATHS => Read::Get { tree, keys, paths: form == PATHS },
+        MULTIPROOF => Read::Multiproof { tree, keys },
         VALUES => Read::Values { tree, keys },
         SHARED_VALUES => Read::SharedValues { tree, keys: SharedKeys::Listed(keys.into()) },
         _ => return Err(malformed("unknown form of `get`")),
@@ -40,6 +42,10 @@ pub(super) fn encode_get(w: &mut Writer, keys: &[Field], paths: bool) {
 
 pub(super) fn encode_get_values(w: &mut Writer, keys: &[Field]) {
     encode_keys(w, keys, VALUES);
+}
+
+pub(super) fn encode_get_multiproof(w: &mut Writer, keys: &[Field]) {
+    encode_keys(w, keys, MULTIPROOF);
 }
 
 pub(super) fn encode_get_shared(w: &mut Writer, keys: &SharedKeys) {

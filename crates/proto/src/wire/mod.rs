@@ -111,7 +111,7 @@ impl Weight {
             Op::Read(Read::LeafBlock { indices, .. }) => {
                 Self { lookups: indices.len(), ..with(8 * indices.len()) }
             }
-            Op::Read(Read::Get { keys, paths: true, .. }) => {
+            Op::Read(Read::Get { keys, paths: true, .. } | Read::Multiproof { keys, .. }) => {
                 Self { witnessed_items: keys.len(), ..with(32 * keys.len()) }
             }
             Op::Read(Read::Get { keys, .. }) => {

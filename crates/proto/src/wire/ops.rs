@@ -1,6 +1,8 @@
 //! The encoding of `Op`.
 
-use super::get::{decode_get, encode_get, encode_get_shared, encode_get_values};
+use super::get::{
+    decode_get, encode_get, encode_get_multiproof, encode_get_shared, encode_get_values,
+};
 use super::protobuf::{Value, Writer, each, list, malformed, numbers, one_of, parse_exactly};
 use crate::proto;
 use forkwood_trees::{
@@ -215,6 +217,7 @@ fn encode_read(w: &mut Writer, read: &Read) {
         }
         Read::Get { tree, keys, paths } => on(w, 15, tree, |w| encode_get(w, keys, *paths)),
         Read::Values { tree, keys } => on(w, 15, tree, |w| encode_get_values(w, keys)),
+        Read::Multiproof { tree, keys } => on(w, 15, tree, |w| encode_get_multiproof(w, keys)),
         Read::SharedValues { tree, keys } => on(w, 15, tree, |w| encode_get_shared(w, keys)),
     }
 }

@@ -151,6 +151,7 @@ impl Draw {
                 let keys = (0..count).map(|_| self.any_key(tree)).collect();
                 match self.chance(40) {
                     true => Read::Values { tree: id, keys },
+                    false if self.chance(30) => Read::Multiproof { tree: id, keys },
                     false => Read::Get { tree: id, keys, paths: self.chance(50) },
                 }
             }

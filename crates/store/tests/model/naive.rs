@@ -334,6 +334,12 @@ impl State {
                 };
                 Answer::Get(keys.iter().map(entry).collect())
             }
+            &Read::Multiproof { tree, ref keys } => {
+                let get = Read::Get { tree, keys: keys.clone(), paths: true };
+                let Answer::Get(entries) = self.read(&get)? else { unreachable!() };
+                let size = self.tree(tree, &[])?.leaves.len() as u64;
+                Answer::Multiproof(forkwood_trees::Multiproof::of(size, entries))
+            }
             Read::Values { tree, keys } => {
                 let tree = self.tree(*tree, &[]).filter(|tree| tree.indexed())?;
                 let value = |key| tree.listed.get(key).map(|_| tree.leaves[tree.low(*key)].value);

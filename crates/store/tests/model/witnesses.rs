@@ -26,6 +26,7 @@ fn keys_of(genesis: &Genesis, ops: &[Op]) -> Vec<(TreeId, Arc<[Field]>)> {
             Op::Read(
                 Read::Get { tree, keys, .. }
                 | Read::Values { tree, keys }
+                | Read::Multiproof { tree, keys }
                 | Read::Find { tree, values: keys, .. },
             ) => trees[tree.at()].extend(keys),
             _ => {}

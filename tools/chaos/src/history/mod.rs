@@ -266,9 +266,11 @@ impl Got {
 impl From<Answer> for Got {
     fn from(answer: Answer) -> Self {
         match answer {
-            Answer::Path(_) | Answer::Get(_) | Answer::Sequential(_) | Answer::Batch(_) => {
-                Self::digest(&[answer])
-            }
+            Answer::Path(_)
+            | Answer::Get(_)
+            | Answer::Multiproof(_)
+            | Answer::Sequential(_)
+            | Answer::Batch(_) => Self::digest(&[answer]),
             _ => Self::Answer(answer),
         }
     }

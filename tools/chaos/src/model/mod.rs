@@ -4,9 +4,10 @@ mod merkle;
 mod tree;
 
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Entry, Field, Genesis, Leaf, LeafIndex, LowLeaf, Op, Read,
-    TreeChanges, TreeId, TreeState, WitnessKind,
+    Answer, BlockNumber, Code, Entry, Field, Genesis, Leaf, LeafIndex, LowLeaf, Multiproof, Op,
+    Read, TreeChanges, TreeId, TreeState, WitnessKind,
 };
+use std::collections::BTreeMap;
 use tree::Tree;
 
 /// Names the block that added a leaf, among a view's base and its ancestors.
@@ -47,6 +48,7 @@ impl View {
                 Answer::Find(values.iter().map(|&value| tree.find(value, *from)).collect())
             }
             Read::Get { tree: id, keys, paths } => Answer::Get(entries(tree(id)?, keys, *paths)?),
+            Read::Multiproof { tree: id, keys } => Answer::Multiproof(multiproof(tree(id)?, keys)?),
             Read::Values { tree: id, keys } => {
                 // An append-only tree refuses even an empty list.
                 tree(id)?.low_leaf(Field::ZERO)?;
@@ -122,4 +124,26 @@ fn entries(tree: &Tree, keys: &[Field], paths: bool) -> Result<Vec<Entry>, Code>
         Ok(Entry { index, present, leaf, path: if paths { tree.path(index)? } else { Vec::new() } })
     };
     keys.iter().map(entry).collect()
+}
+
+/// It follows the words of `Multiproof` in the protocol.
+fn multiproof(tree: &Tree, keys: &[Field]) -> Result<Multiproof, Code> {
+    let found = entries(tree, keys, true)?.into_iter().filter(|entry| *entry != Entry::NONE);
+    let all = BTreeMap::from_iter(found.map(|entry| (entry.index.0, entry)));
+    let mut proof = Multiproof { size: tree.size(), ..Multiproof::default() };
+    for (&index, entry) in &all {
+        proof.leaves.push((entry.index, entry.leaf));
+        for (level, &hash) in entry.path.iter().enumerate() {
+            let under = |node| all.keys().filter(move |&other| other >> level == node);
+            let (own, sibling) = (index >> level, index >> level ^ 1);
+            let nearest = under(own).min_by_key(|other| other.abs_diff(sibling << level));
+            if sibling << level < proof.size
+                && under(sibling).count() == 0
+                && nearest == Some(&index)
+            {
+                proof.siblings.push(hash);
+            }
+        }
+    }
+    Ok(proof)
 }

@@ -12,9 +12,9 @@ impl Probe {
         let genesis = self.client.genesis();
         let keys_of = |read: &Read| match read {
             Read::LowLeaf { tree, key } => Some((*tree, vec![*key].into())),
-            Read::Get { tree, keys, .. } | Read::Values { tree, keys } => {
-                Some((*tree, keys.as_slice().into()))
-            }
+            Read::Get { tree, keys, .. }
+            | Read::Values { tree, keys }
+            | Read::Multiproof { tree, keys } => Some((*tree, keys.as_slice().into())),
             _ => None,
         };
         let is_indexed = |tree| genesis.tree(tree).is_ok_and(|spec| spec.kind.is_indexed());

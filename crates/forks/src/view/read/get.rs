@@ -2,7 +2,7 @@
 
 use crate::view::View;
 use forkwood_sched::{self as sched, TimeSlice};
-use forkwood_trees::{Entry, Field, Result, TreeId, Values};
+use forkwood_trees::{Entry, Field, Multiproof, Result, TreeId, Values};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::Arc;
 
@@ -58,6 +58,11 @@ impl View {
             Ok(entries)
         };
         self.in_steps(keys, Steps::of(self, with_paths), Cores::Idle, entries).await
+    }
+
+    pub(super) async fn multiproof(&mut self, tree: TreeId, keys: &[Field]) -> Result<Multiproof> {
+        let (entries, size) = (self.get(tree, keys, true).await?, self.cursors[tree.at()].size);
+        Ok(sched::run_by_cost(16 * keys.len(), move || Multiproof::of(size, entries)).await)
     }
 
     pub(super) async fn values(

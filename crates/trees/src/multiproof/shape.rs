@@ -1,8 +1,8 @@
 //! The shape of a multiproof: which siblings it has, and how they pair up into the rows of a tree.
 //!
-//! Servers prove commits with groups of leaves, and a witness has single ones. Both use this.
+//! Servers prove commits with groups of leaves, while witnesses and wallets have single ones.
 
-use forkwood_trees::Field;
+use crate::Field;
 use std::ops::Range;
 
 /// The part of a tree that a multiproof spans.
