@@ -8,6 +8,7 @@ import { type ClientConfig, loadConfig, withDefaults } from './config.js';
 import { Doubts } from './doubts.js';
 import { hasCode } from './errors.js';
 import { type ChainEvent, type Changes, changes, type EventsOptions, events } from './events.js';
+import { type Field, pack } from './field.js';
 import { Fork } from './fork.js';
 import * as proto from './generated/forkwood.js';
 import { Genesis } from './genesis.js';
@@ -23,7 +24,7 @@ import { Cluster, type Routing, SERVER_LIST_LIFE_MS } from './transport/cluster.
 import { encode } from './transport/codec.js';
 import type { Link } from './transport/link.js';
 import { releasingLosers } from './transport/tries.js';
-import type { ChainSummary, ExpectedRoots, Header, Proposal } from './types.js';
+import type { ChainSummary, ExpectedRoots, Header, HeaderKey, Proposal } from './types.js';
 import type { View } from './view.js';
 import { toWire, type WitnessRequest, witnessCall } from './witness/fetch.js';
 
@@ -248,6 +249,21 @@ export class Client implements AsyncDisposable {
   async canonicalAt(height: number): Promise<Header> {
     const request = encode(proto.AtHeight, { height: whole('height', height) });
     return this.genesis.header(await this.#askHeader('CanonicalAt', [request]));
+  }
+
+  /** The newest canonical block with this metadata or root, linearizably, or `block_not_found`. */
+  async findHeader(by: HeaderKey): Promise<Header> {
+    const given = Object.entries(by ?? {}).filter(([, value]) => value !== undefined);
+    if (!['metadata', 'root,tree'].includes(String(given.map(([name]) => name).sort()))) {
+      throw invalid('`findHeader` takes either { metadata } or { tree, root }');
+    }
+    const { metadata, tree, root } = by as { metadata?: Uint8Array; tree: string; root: Field };
+    const key: proto.HeaderKey['key'] =
+      metadata === undefined
+        ? { $case: 'root', value: { tree: this.genesis.id(tree), key: pack([root]) } }
+        : { $case: 'metadata', value: this.genesis.commitContent(metadata).metadata };
+    const request = encode(proto.HeaderKey, { key });
+    return this.genesis.header(await this.#askHeader('FindHeader', [request]));
   }
 
   /** The ends of the chain, linearizably. */

@@ -71,6 +71,9 @@ export interface Witness {
   path: Field[];
 }
 
+/** All of a block's metadata or its first 32 bytes, or the root of one of its trees. */
+export type HeaderKey = { metadata: Uint8Array } | { tree: string; root: Field };
+
 /** Many proofs of one tree as one. `verifyMultiproof` of `forkwood/proofs` checks it. */
 export interface Multiproof {
   size: number;

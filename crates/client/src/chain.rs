@@ -11,7 +11,8 @@ use crate::{
     wire,
 };
 use forkwood_trees::{
-    AttemptId, BlockNumber, ChainMarks, ChainVersion, Code, HeadHold, Header, Height, Result,
+    AttemptId, BlockNumber, ChainMarks, ChainVersion, Code, HeadHold, Header, HeaderKey, Height,
+    Result,
 };
 use futures::future::select;
 use prost::Message;
@@ -42,6 +43,12 @@ impl Client {
     pub async fn canonical_at(&self, height: Height) -> Result<Header> {
         let request = proto::AtHeight { height: height.0 };
         self.ask::<proto::Header>("CanonicalAt", &request).await?.try_into()
+    }
+
+    /// The newest canonical block with this metadata or root, linearizably, or `block_not_found`.
+    pub async fn find_header(&self, key: &HeaderKey) -> Result<Header> {
+        key.check(self.genesis())?;
+        self.ask::<proto::Header>("FindHeader", &proto::HeaderKey::from(key)).await?.try_into()
     }
 
     /// Follows the tip. Nothing is sent until the first [`TipSubscription::next`].

@@ -97,7 +97,9 @@ use forkwood_state::orders::Orders;
 use forkwood_transfer::copy::CopySessions;
 use forkwood_transfer::peers::Link;
 use forkwood_transfer::spread::Reader;
-use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Genesis, Header, Height, Result};
+use forkwood_trees::{
+    AttemptId, BlockNumber, Code, Error, Genesis, Header, HeaderKey, Height, Result,
+};
 use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -209,6 +211,12 @@ impl Store {
     /// disk.
     pub fn canonical_at(&self, height: Height) -> Result<Option<Arc<Header>>> {
         self.inner.canonical_at(height)
+    }
+
+    /// The newest canonical block that has `key`, pruned or not. This may read the disk.
+    pub fn find_header(&self, key: &HeaderKey) -> Result<Option<Arc<Header>>> {
+        key.check(self.genesis())?;
+        self.inner.look_up(|chain| chain.find_header(key)).read()
     }
 
     /// The tip, the final block and the window, all as of one moment.

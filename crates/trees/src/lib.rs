@@ -27,7 +27,7 @@ pub mod seed;
 mod settings;
 mod witness_request;
 
-pub use block::{Header, MAX_METADATA_BYTES, TreeState};
+pub use block::{Header, HeaderKey, MAX_METADATA_BYTES, TreeState};
 pub use digest::{ForkHasher, StepsHasher};
 pub use error::{Code, Error, Result};
 pub use events::{

@@ -1,9 +1,9 @@
 //! `forkwood tip` and `forkwood block`.
 
 use crate::{arguments::ClusterArg, output, script::reply::Trees};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use forkwood_client::Client;
-use forkwood_trees::{BlockNumber, Code, Genesis, Header, Height, TreeState};
+use forkwood_trees::{BlockNumber, Code, Field, Genesis, Header, HeaderKey, Height, TreeState};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -19,15 +19,25 @@ pub struct TipArgs {
 }
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("which").required(true))]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
     /// The block's number
-    #[arg(required_unless_present = "height")]
+    #[arg(group = "which")]
     number: Option<u64>,
     /// Show the block that is canonical at this height
-    #[arg(long, conflicts_with = "number")]
+    #[arg(long, group = "which")]
     height: Option<u64>,
+    /// Show the newest canonical block with this metadata, or with these as its first 32 bytes
+    #[arg(long, group = "which", value_name = "0x..", value_parser = parse_metadata)]
+    metadata: Option<HeaderKey>,
+    /// Show the newest canonical block in which `--tree` has this root
+    #[arg(long, group = "which", value_name = "0x..", requires = "tree")]
+    root: Option<Field>,
+    /// The tree of `--root`
+    #[arg(long, conflicts_with_all = ["number", "height", "metadata"])]
+    tree: Option<String>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -49,12 +59,22 @@ impl TipArgs {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let client = self.cluster.connect().await?;
-        let header = match self.number {
-            Some(number) => client.header(BlockNumber(number)).await?,
-            None => client.canonical_at(Height(self.height.expect("clap requires one"))).await?,
+        let key = match self.tree.zip(self.root) {
+            Some((tree, root)) => Some(HeaderKey::Root(client.genesis().tree_named(&tree)?, root)),
+            None => self.metadata,
+        };
+        let header = match (self.number, key) {
+            (_, Some(key)) => client.find_header(&key).await?,
+            (Some(number), _) => client.header(BlockNumber(number)).await?,
+            _ => client.canonical_at(Height(self.height.expect("clap requires one"))).await?,
         };
         show(&header, is_canonical(&client, &header).await?, client.genesis(), self.json)
     }
+}
+
+fn parse_metadata(text: &str) -> Result<HeaderKey> {
+    let digits = text.strip_prefix("0x").context("it must be 0x and hex digits")?;
+    Ok(HeaderKey::Metadata(hex::decode(digits)?))
 }
 
 pub async fn is_canonical(client: &Client, block: &Header) -> Result<bool> {

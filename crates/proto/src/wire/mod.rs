@@ -8,6 +8,7 @@ mod convert;
 mod events;
 mod framing;
 mod get;
+mod header_key;
 mod messages;
 mod ops;
 mod proposals;

@@ -56,7 +56,9 @@ fn role_for(path: &str) -> Access {
         Some("Outcome" | "CommitProposal" | "HoldHead" | "RaiseVersion") => Access::Committer,
         Some("PublishProposal") => Access::Proposer,
         Some("Describe" | "Fork" | "Read" | "Tip" | "GetHeader" | "CanonicalAt") => Access::Reader,
-        Some("WatchTip" | "Events" | "Changes" | "Status" | "Overview") => Access::Reader,
+        Some("WatchTip" | "Events" | "Changes" | "Status" | "Overview" | "FindHeader") => {
+            Access::Reader
+        }
         Some("GetProposal" | "ReleaseProposal" | "PublishKeys" | "GetWitness") => Access::Reader,
         Some("Pull") => Access::Mirror,
         Some(_) => Access::Admin,
@@ -87,7 +89,16 @@ fn has_a_fixed_cost(path: &str) -> bool {
     let method = path.strip_prefix("/forkwood.v1.Forkwood/");
     matches!(
         method,
-        Some("Tip" | "WatchTip" | "GetHeader" | "CanonicalAt" | "Outcome" | "Events" | "Changes")
+        Some(
+            "Tip"
+                | "WatchTip"
+                | "GetHeader"
+                | "CanonicalAt"
+                | "FindHeader"
+                | "Outcome"
+                | "Events"
+                | "Changes"
+        )
     ) || method.is_some_and(|method| method.ends_with("Proposal"))
 }
 

@@ -201,6 +201,17 @@ impl Forkwood for Service {
         .await
     }
 
+    async fn find_header(&self, request: Request<proto::HeaderKey>) -> Reply<proto::Header> {
+        let none = || Code::BlockNotFound.because("no canonical block has that metadata or root");
+        reply(async {
+            let key = request.get_ref().clone().try_into()?;
+            let store = self.0.current(max_lag(&request)).await?;
+            let header = self.0.off_thread(move |_| store.find_header(&key)).await?;
+            Ok((&*header.ok_or_else(none)?).into())
+        })
+        .await
+    }
+
     async fn watch_tip(&self, request: Request<Empty>) -> Reply<BoxStream<proto::Header>> {
         reply(crate::api::tips::watch(self.0.clone(), max_lag(&request))).await
     }

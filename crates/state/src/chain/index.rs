@@ -6,7 +6,9 @@ use crate::command::Verdict;
 use bytes::Bytes;
 use forkwood_disk::Journal;
 use forkwood_sched as sched;
-use forkwood_trees::{AttemptId, BlockNumber, Code, Error, Header, Height, ProposalId, Result};
+use forkwood_trees::{
+    AttemptId, BlockNumber, Code, Error, Header, HeaderKey, Height, ProposalId, Result,
+};
 use itertools::Itertools;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -22,6 +24,8 @@ const BY_HEIGHT: u8 = 2;
 const BY_SIZE: u8 = 3;
 /// The table from a proposal to the offset of the record that made a block of it.
 const BY_PROPOSAL: u8 = 4;
+/// The table from a [`HeaderKey`] to the numbers of the final blocks that have it, newest first.
+const BY_KEY: u8 = 5;
 const SCRUBBED_PER_STEP: usize = 1024;
 
 /// An answer that may need the disk. Let go of the chain's lock before you take it.
@@ -76,7 +80,15 @@ pub(super) fn entries_of_event(event: &Event, offset: u64) -> impl Iterator<Item
 pub(super) fn entries_of_final(header: &Header) -> impl Iterator<Item = Entry> {
     let trees = header.trees.iter().enumerate();
     let sizes = trees.map(|(tree, state)| size_key(tree, state.size, header.height));
-    sizes.chain([(BY_HEIGHT, header.height.0.into())]).map(|key| (key, header.number.0))
+    let keys = header.keys().map(|key| header_key(&key, header.height.0 as u32));
+    sizes.chain(keys).chain([(BY_HEIGHT, header.height.0.into())]).map(|key| (key, header.number.0))
+}
+
+/// Heights fit 32 bits, as blocks' serials do. Committers choose the keys, so the hash is a strong one.
+fn header_key(key: &HeaderKey, height: u32) -> Key {
+    let hash = blake3::hash(&postcard::to_stdvec(key).expect("it is plain data"));
+    let hash = u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
+    (BY_KEY, hash << 32 | u128::from(!height))
 }
 
 /// A tree is at most 52 levels high, so its size leaves room for its id.
@@ -108,6 +120,21 @@ impl ChainIndex {
     pub(super) fn final_at(&self, height: Height) -> Result<Arc<Header>> {
         let number = self.get((BY_HEIGHT, height.0.into()))?;
         self.header(BlockNumber(number.ok_or_else(|| lacks(format!("height {height}")))?))
+    }
+
+    /// The newest final block that has `key`.
+    pub(super) fn final_with(&self, key: &HeaderKey) -> Result<Option<Arc<Header>>> {
+        let (newest, oldest) = (header_key(key, u32::MAX), header_key(key, 0));
+        for run in self.runs.iter().rev() {
+            let mut from = newest;
+            while let Some((found, number)) = run.seek(from)?.filter(|(it, _)| *it <= oldest) {
+                match self.header(BlockNumber(number))? {
+                    header if header.has(key) => return Ok(Some(header)),
+                    _with_the_same_hash => from.1 = found.1 + 1,
+                }
+            }
+        }
+        Ok(None)
     }
 
     pub(super) fn verdict(&self, attempt: AttemptId) -> Result<Option<Verdict>> {

@@ -17,9 +17,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 const CHECKPOINT: &str = "checkpoint";
-const MAGIC: &[u8] = b"FKWDCIDX\x02\0\0\0";
-/// A checkpoint of version 1 has no digest, so the index is built again.
-const MAGIC_1: &[u8] = b"FKWDCIDX\x01\0\0\0";
+const MAGIC: &[u8] = b"FKWDCIDX\x03\0\0\0";
+/// Version 1 has no digest, and 2 cannot find a header by its keys. Such an index is built again.
+const OLD_MAGICS: [&[u8]; 2] = [b"FKWDCIDX\x01\0\0\0", b"FKWDCIDX\x02\0\0\0"];
 /// Bounds the memory that indexing a long file takes.
 const EVENTS_PER_STEP: usize = 8192;
 
@@ -101,7 +101,7 @@ impl Indexer {
     fn load(&self, journal: &Bytes) -> Result<Replay> {
         let bytes = self.disk.read(&self.dir.join(CHECKPOINT))?;
         let body = record::open(&bytes, 0);
-        if body.is_some_and(|body| body.starts_with(MAGIC_1)) {
+        if body.is_some_and(|body| OLD_MAGICS.iter().any(|old| body.starts_with(old))) {
             return Ok(Replay::default());
         }
         let body = body.and_then(|body| body.strip_prefix(MAGIC));

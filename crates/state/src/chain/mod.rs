@@ -23,8 +23,8 @@ pub use rules::check_history;
 use crate::chain::refusal::Refusal;
 use crate::command::{Command, Verdict};
 use forkwood_trees::{
-    AttemptId, BlockNumber, ChainMarks, ChainVersion, Code, Genesis, Header, Height, ProposalId,
-    Result,
+    AttemptId, BlockNumber, ChainMarks, ChainVersion, Code, Genesis, Header, HeaderKey, Height,
+    ProposalId, Result,
 };
 use history::History;
 use numbering::Numbering;
@@ -146,6 +146,18 @@ impl Chain {
             true => Lookup::Held(Ok(self.at(height).cloned())),
             false => {
                 self.chain_index.later(move |chain_index| chain_index.final_at(height).map(Some))
+            }
+        }
+    }
+
+    /// The newest canonical block that has `key`.
+    pub fn find_header(&self, key: &HeaderKey) -> Lookup<Option<Arc<Header>>> {
+        let mut held = self.headers.values().rev();
+        match held.find(|header| header.has(key) && self.is_canonical(header.number)) {
+            Some(header) => Lookup::Held(Ok(Some(header.clone()))),
+            None => {
+                let key = key.clone();
+                self.chain_index.later(move |chain_index| chain_index.final_with(&key))
             }
         }
     }

@@ -269,6 +269,10 @@ impl World {
             assert_eq!(*store.header(header.number).unwrap(), *header);
             let canonical = store.canonical_at(header.height).unwrap().map(|header| header.number);
             assert_eq!(canonical, self.canonical.get(header.height.0 as usize).copied());
+            for key in header.keys().skip(self.blocks.len() % 3).step_by(3) {
+                let newest = self.canonical.iter().rfind(|&&it| self.block(it).header.has(&key));
+                assert_eq!(store.find_header(&key).unwrap().map(|it| it.number), newest.copied());
+            }
             self.if_readable(header.number, store.snapshot(header.number));
         }
     }

@@ -8,7 +8,7 @@ use super::{
     timeline::State,
 };
 use crate::history::{Call, Event};
-use forkwood_trees::{BlockNumber, Code, Height};
+use forkwood_trees::{BlockNumber, Code, HeaderKey, Height};
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, HashMap},
@@ -30,6 +30,7 @@ enum Claim {
     Exists(BlockNumber),
     DoesNotExist(BlockNumber),
     CanonicalAt(Height, Option<BlockNumber>),
+    NewestWith(HeaderKey, Option<BlockNumber>),
 }
 
 struct Timed<'a> {
@@ -144,6 +145,16 @@ impl Order<'_> {
             Claim::IsCanonical(block) => self.blocks.descends(state.tip, block),
             Claim::Exists(block) => block <= state.newest,
             Claim::DoesNotExist(block) => block > state.newest,
+            Claim::NewestWith(ref key, block) => {
+                // The history need not show the blocks from before its start.
+                let start = self.states[0].tip;
+                let mut known = self.blocks.lineage(state.tip).take_while(|it| it.number >= start);
+                let has_key = |block| self.blocks.header(block).is_some_and(|it| it.has(key));
+                match known.find(|header| header.has(key)) {
+                    Some(newest) => block == Some(newest.number),
+                    None => block.is_none_or(|block| block < start && has_key(block)),
+                }
+            }
             Claim::CanonicalAt(height, block) => {
                 let found = self.blocks.lineage(state.tip).find(|header| header.height <= height);
                 found.filter(|header| header.height == height).map(|header| header.number) == block
@@ -159,6 +170,9 @@ fn read(event: &Event) -> Option<Timed<'_>> {
         }
         (&Call::CanonicalAt { height, .. }, None) => {
             Claim::CanonicalAt(height, event.call.header().map(|header| header.number))
+        }
+        (Call::FindHeader { key, .. }, None) => {
+            Claim::NewestWith(key.clone(), event.call.header().map(|header| header.number))
         }
         (call, None) => Claim::Exists(call.named_block()?),
         (call, Some(Code::BlockNotFound)) => Claim::DoesNotExist(call.named_block()?),

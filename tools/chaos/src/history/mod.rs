@@ -10,8 +10,9 @@ pub use file::{Recorder, read_histories};
 pub use pending::{Describe, Pending};
 
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Error, EventCursor, EventKind, Genesis, Header, Height, Leaf,
-    LeafIndex, Op, Proposal, ProposalId, Read, Result, ServerId, TreeChanges, TreeId, TreeState,
+    Answer, BlockNumber, Code, Error, EventCursor, EventKind, Genesis, Header, HeaderKey, Height,
+    Leaf, LeafIndex, Op, Proposal, ProposalId, Read, Result, ServerId, TreeChanges, TreeId,
+    TreeState,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -79,6 +80,10 @@ pub enum Call {
     },
     CanonicalAt {
         height: Height,
+        got: Result<Option<Header>>,
+    },
+    FindHeader {
+        key: HeaderKey,
         got: Result<Option<Header>>,
     },
     Read {
@@ -322,7 +327,8 @@ impl Call {
             Self::Start { header, .. } | Self::Fork { got: Ok((_, header)), .. } => Some(header),
             Self::ForkProposal { got: Ok((_, header, _)), .. } => Some(header),
             Self::ChainEvent { got: Ok((_, _, header)), .. } => Some(header),
-            Self::CanonicalAt { got: Ok(header), .. } => header.as_ref(),
+            Self::CanonicalAt { got: Ok(header), .. }
+            | Self::FindHeader { got: Ok(header), .. } => header.as_ref(),
             Self::Tip { got }
             | Self::Header { got, .. }
             | Self::Commit { got, .. }
@@ -369,7 +375,9 @@ impl Call {
             | Self::Rewind { got, .. }
             | Self::Overstep { got }
             | Self::Outcome { got, .. } => (got.as_ref().err(), &[]),
-            Self::CanonicalAt { got, .. } => (got.as_ref().err(), &[]),
+            Self::CanonicalAt { got, .. } | Self::FindHeader { got, .. } => {
+                (got.as_ref().err(), &[])
+            }
             Self::Changes { got, .. } => (got.as_ref().err(), &[]),
             Self::Witness { got, .. } => (got.as_ref().err(), &[]),
             Self::ChainEvent { got, .. } => (got.as_ref().err(), &[]),

@@ -4,7 +4,7 @@ use super::{Shared, slot};
 use crate::probe::Probe;
 use forkwood_trees::{BlockNumber, Code, Header, Height, Read, Result, ServerId};
 use futures::future::join_all;
-use rand::Rng;
+use rand::{Rng, seq::IteratorRandom};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// Rewinds race each other, forks of the tip that they drop, and sometimes a finalize.
@@ -58,6 +58,8 @@ pub async fn read_history(shared: Arc<Shared>) {
     let block = BlockNumber(traffic.rng.random_range(oldest..=newest + 1));
     let Ok(header) = probe.header(block).await else { return };
     drop(probe.read(block, traffic.reads(12, &header.trees)).await);
+    let key = header.keys().choose(&mut traffic.rng).expect("every block has metadata");
+    drop(probe.find_header(&key).await);
     if block > shared.start && traffic.rng.random_ratio(1, 4) {
         probe.witness(block, header.parent, traffic.reads(12, &header.trees)).await;
     }

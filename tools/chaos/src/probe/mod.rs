@@ -14,8 +14,8 @@ pub use replayable::RecordedReplayable;
 use crate::history::{Call, Caller, Got, Label, Recorder, digests, each, find_all};
 use forkwood_client::Client;
 use forkwood_trees::{
-    AttemptId, BlockNumber, Code, EventKind, EventsFrom, Header, Height, LeafIndex, Op, Read,
-    Result, ServerId, TreeChanges, TreeId,
+    AttemptId, BlockNumber, Code, EventKind, EventsFrom, Header, HeaderKey, Height, LeafIndex, Op,
+    Read, Result, ServerId, TreeChanges, TreeId,
 };
 use rand::{Rng, seq::IndexedRandom};
 use std::{
@@ -216,13 +216,13 @@ impl Probe {
     }
 
     pub async fn canonical_at(&self, height: Height) -> Result<Option<Header>> {
-        let asked = async {
-            match self.client.canonical_at(height).await {
-                Err(error) if error.code == Code::BlockNotFound => Ok(None),
-                got => got.map(Some),
-            }
-        };
+        let asked = if_found(self.client.canonical_at(height));
         self.caller.track(asked, |got| Call::CanonicalAt { height, got }).await
+    }
+
+    pub async fn find_header(&self, key: &HeaderKey) -> Result<Option<Header>> {
+        let asked = if_found(self.client.find_header(key));
+        self.caller.track(asked, |got| Call::FindHeader { key: key.clone(), got }).await
     }
 
     pub async fn read(&self, block: BlockNumber, reads: Vec<Read>) -> Result<()> {
@@ -335,4 +335,11 @@ pub async fn eventually<T, F: Future<Output = Result<T>>>(
         }
     };
     tokio::time::timeout(TIMEOUT, repeated).await.map_err(|_| last)
+}
+
+async fn if_found(asked: impl Future<Output = Result<Header>>) -> Result<Option<Header>> {
+    match asked.await {
+        Err(error) if error.code == Code::BlockNotFound => Ok(None),
+        got => got.map(Some),
+    }
 }
