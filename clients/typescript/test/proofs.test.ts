@@ -43,6 +43,43 @@ for (const [name, cluster, checks] of [
   ['plain, without the addon', plain, inBrowsers],
   ['separated, without the addon', separated, inBrowsers],
 ] as const) {
+  test(`a multiproof proves what the single proofs do, and no altered one holds: ${name}`, async () => {
+    await using client = await cluster.connect();
+    await using fork = await client.fork();
+    const all = new Random(name).fields(42);
+    const held = all.slice(0, 40);
+    await fork.write({ notes: held, nullifiers: held, public_data: held.map((key) => [key, key] as [Buffer, Buffer]) });
+    const keys = all.filter((_, at) => [2, 3, 9, 20, 39, 40, 41].includes(at));
+    const roots = await fork.roots();
+    for (const name of ['notes', 'nullifiers', 'public_data']) {
+      const [tree, root] = [client.genesis.tree(name), roots[name]?.root ?? assert.fail()];
+      const proof = await fork.multiproof(name, keys);
+      const proved = checks.verifyMultiproof(tree, root, proof) ?? assert.fail();
+      for (const [at, entry] of (await fork.get(name, keys, { paths: true })).entries()) {
+        const key = keys[at] ?? assert.fail();
+        assert.equal(entry.present, held.includes(key));
+        assert.equal(checks.provesMembership(tree, root, key, entry), entry.present);
+        assert.equal(proved.provesMembership(key), entry.present);
+        assert.equal(proved.provesNonMembership(key), !entry.present && name !== 'notes');
+        assert.deepEqual(proved.proof(key)?.path ?? [], entry.path.map(toBigInt));
+      }
+      assert.ok(!held.some(proved.provesNonMembership));
+      const [first = assert.fail(), ...rest] = proof.leaves;
+      for (const change of [
+        { size: 0 },
+        { siblings: proof.siblings.slice(1) },
+        { siblings: [...proof.siblings, 0n] },
+        { siblings: [5n, ...proof.siblings.slice(1)] },
+        { leaves: [{ ...first, leaf: { ...first.leaf, key: 5n } }, first, ...rest] },
+        { leaves: [{ ...first, leaf: { ...first.leaf, value: 5n } }, ...rest] },
+        { leaves: [{ ...first, index: first.index + 0.5 }, ...rest] },
+        { leaves: [null as never] },
+      ]) {
+        assert.equal(checks.verifyMultiproof(tree, root, { ...proof, ...change }), undefined);
+      }
+    }
+  });
+
   test(`a server's proofs hold, and no altered one does: ${name}`, async () => {
     const { provesLeaf, provesMembership, provesNonMembership } = checks;
     await using client = await cluster.connect();
@@ -95,3 +132,27 @@ for (const [name, cluster, checks] of [
     }
   });
 }
+
+test('a header is found by its metadata or by a root', async () => {
+  await using client = await plain.connect();
+  await using fork = await client.fork();
+  await fork.write({ notes: [field(1)] });
+  const block = await fork.commit(Buffer.alloc(40, 7));
+  const root = block.trees.notes?.root ?? assert.fail();
+  for (const key of [{ metadata: block.metadata }, { metadata: Buffer.alloc(32, 7) }, { tree: 'notes', root }]) {
+    assert.deepEqual(await client.findHeader(key), block);
+  }
+  assert.equal((await client.findHeader({ metadata: Buffer.alloc(0) })).number, 0);
+  await assert.rejects(client.findHeader({ tree: 'nullifiers', root }), { code: 'block_not_found' });
+  for (const key of [
+    undefined,
+    { root },
+    { tree: 'nots', root },
+    { tree: 'notes', root: Buffer.alloc(32, 255) },
+    { tree: 'notes', root, metadata: root },
+    { metadata: '0x07' },
+    { metadata: Buffer.alloc(4097) },
+  ]) {
+    await assert.rejects(client.findHeader(key as never), { code: 'invalid_argument' });
+  }
+});

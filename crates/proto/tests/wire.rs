@@ -59,7 +59,7 @@ impl Draw {
     fn op(&mut self) -> Op {
         let (tree, index) = (TreeId(self.0.random()), LeafIndex(self.number()));
         let batch = WitnessKind::Batch { subtree_height: self.below(3) as u8 };
-        match self.below(19) {
+        match self.below(20) {
             0 => Read::Roots.into(),
             1 => Read::Sizes.into(),
             2 => Read::Leaf { tree, index }.into(),
@@ -86,12 +86,13 @@ impl Draw {
             17 => {
                 Op::Match(vec![TreeDigest { tree, steps: self.number(), hash: self.0.random() }; 3])
             }
+            18 => Read::Multiproof { tree, keys: self.many(Self::field) }.into(),
             _ => Op::Keep,
         }
     }
 
     fn answer(&mut self) -> Result<Answer> {
-        Ok(match self.below(16) {
+        Ok(match self.below(17) {
             0 => Answer::Roots(self.many(|d| TreeState { root: d.field(), size: d.number() })),
             1 => Answer::Sizes(self.many(Self::number)),
             2 => Answer::Leaf(Some(self.leaf())),
@@ -126,6 +127,11 @@ impl Draw {
             }
             13 => Answer::Values(self.many(|d| d.maybe().map(|_| d.field())).into()),
             14 => Answer::KeysUnknown,
+            15 => Answer::Multiproof(forkwood_trees::Multiproof {
+                size: self.number(),
+                leaves: self.many(|d| (LeafIndex(d.number()), d.leaf())),
+                siblings: self.many(Self::field),
+            }),
             _ => return Err(Code::DuplicateKey.because("twice")),
         })
     }

@@ -2,7 +2,9 @@
 
 use crate::format::{MAX_MEMORY_BYTES, Parts, bad};
 use crate::tree::{Mark, Tree};
-use forkwood_trees::{Answer, Code, Entry, Error, Field, Genesis, Item, LowLeaf, Op, Read, Result};
+use forkwood_trees::{
+    Answer, Code, Entry, Error, Field, Genesis, Item, LowLeaf, Multiproof, Op, Read, Result,
+};
 use forkwood_trees::{TreeId, TreeSpec, TreeState};
 
 /// Each read searches them all.

@@ -6,8 +6,8 @@ use forkwood_chaos::{
     model::View,
 };
 use forkwood_trees::{
-    Answer, BlockNumber, Code, EventCursor, EventKind, Field, Genesis, Header, Height, LeafIndex,
-    Op, Proposal, ProposalId, Read, Result, ServerId, TreeId, Write,
+    Answer, BlockNumber, Code, EventCursor, EventKind, Field, Genesis, Header, HeaderKey, Height,
+    LeafIndex, Op, Proposal, ProposalId, Read, Result, ServerId, TreeId, Write,
 };
 use std::time::Duration;
 
@@ -155,6 +155,23 @@ fn a_stale_tip_and_a_denied_block_are_caught() {
     assert_eq!(Story::new().commit(0).tip(0).broken(), [Promise::NoStaleAnswers]);
     let denied = Story::new().commit(0).read_fails(1, Code::BlockNotFound).broken();
     assert_eq!(denied, [Promise::NoStaleAnswers]);
+}
+
+#[test]
+fn a_header_that_is_not_the_newest_canonical_one_with_its_key_is_caught() {
+    let is_caught = |key_of: usize, by_root: bool, answer: Option<usize>| {
+        let mut story = Story::new();
+        story.commit(0).commit(1).rewind(2, 1);
+        let key = match &story.headers[key_of] {
+            header if by_root => HeaderKey::Root(TreeId(0), header.trees[0].root),
+            header => HeaderKey::Metadata(header.metadata.clone()),
+        };
+        let got = Ok(answer.map(|block| story.headers[block].clone()));
+        story.then(Call::FindHeader { key, got }).report(0).breaks(Promise::NoStaleAnswers)
+    };
+    assert!(!is_caught(1, false, Some(1)) && !is_caught(2, false, None));
+    assert!(is_caught(1, false, None) && is_caught(2, false, Some(2)));
+    assert!(!is_caught(0, true, Some(1)) && is_caught(0, true, Some(0)));
 }
 
 #[test]

@@ -139,6 +139,10 @@ impl View {
                 let first = Search::Find { from: LeafIndex(0) };
                 let searches = keys.iter().filter_map(|key| self.search(tree, first, *key));
                 queries.extend(searches.map(|query| Query { with_path, ..query }));
+                // A leaf that is newer than the base has its other siblings there.
+                if with_path && self.spec(tree).is_ok_and(|spec| !spec.kind.is_indexed()) {
+                    queries.extend(self.beside_end(tree));
+                }
             }
             _ => {}
         }

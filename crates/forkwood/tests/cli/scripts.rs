@@ -157,7 +157,9 @@ fn get_is_a_low_leaf_with_its_leaf_and_path() {
         with_paths,
         on("path", "index", 128.into()),
         on("get", "keys", json!(["0x500"])),
-        json!({"op": "get", "block": 0, "tree": "notes", "keys": []}),
+        json!({"op": "write", "fork": "a", "leaves": {"notes": ["0x8", "0x9", "0x9"]}}),
+        json!({"op": "get", "fork": "a", "tree": "notes", "keys": ["0x9", "0xa"]}),
+        on("multiproof", "keys", json!(["0x500", "0x501"])),
     ];
     for target in ["", CLUSTER] {
         let answers = shell.script(target, &lines);
@@ -165,8 +167,29 @@ fn get_is_a_low_leaf_with_its_leaf_and_path() {
         let entry = |present| json!({"index": 128, "present": present, "leaf": leaf, "path": path});
         assert_eq!(answers[3], json!({"entries": [entry(true), entry(false)]}));
         assert_eq!(answers[5], json!({"entries": [{"index": 128, "present": true, "leaf": leaf}]}));
-        assert_eq!(answers[6]["error"], "invalid_argument");
+        let notes = &answers[7]["entries"];
+        assert_eq!((&notes[0]["index"], &notes[1]["present"]), (&json!(1), &json!(false)));
+        let leaves = json!([{"index": 128, "leaf": leaf}]);
+        assert_eq!(answers[8], json!({"size": 129, "leaves": leaves, "siblings": [path[7]]}));
     }
+}
+
+#[test]
+fn a_block_is_shown_by_its_root_or_its_metadata() {
+    let shell = Shell::with_cluster("--voters 1");
+    let lines = [
+        json!({"op": "roots", "block": 0}),
+        json!({"op": "fork", "name": "a"}),
+        json!({"op": "write", "fork": "a", "leaves": {"notes": ["0x8"]}}),
+        json!({"op": "commit", "fork": "a"}),
+    ];
+    let answers = shell.script(CLUSTER, &lines);
+    let root = answers[0]["trees"]["notes"]["root"].as_str().unwrap();
+    let block = |arguments: &str| format!("block {CLUSTER} {arguments}");
+    assert!(shell.ok(&block(&format!("--tree notes --root {root}"))).starts_with("Block 0:"));
+    assert!(shell.ok(&block("--metadata 0x")).starts_with("Block 1:"));
+    shell.fails(&block("--metadata 0x01"), &["no canonical block"]);
+    shell.fails(&block("--tree nots --root 0x1"), &["nots"]);
 }
 
 /// The exit code, and each answer's error or "ok".

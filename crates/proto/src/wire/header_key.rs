@@ -1,8 +1,8 @@
 //! The conversions of `HeaderKey`.
 
-use super::protobuf::malformed;
+use super::{field_from_bytes, protobuf::malformed};
 use crate::proto::{self, header_key::Key};
-use forkwood_trees::{Error, Field, HeaderKey, Result, TreeId};
+use forkwood_trees::{Error, HeaderKey, Result, TreeId};
 
 impl From<&HeaderKey> for proto::HeaderKey {
     fn from(key: &HeaderKey) -> Self {
@@ -24,7 +24,7 @@ impl TryFrom<proto::HeaderKey> for HeaderKey {
             Key::Metadata(bytes) => Self::Metadata(bytes),
             Key::Root(proto::Key { tree, key }) => {
                 let tree = tree.try_into().map_err(|_| malformed("there is no such tree"))?;
-                Self::Root(TreeId(tree), FIELD(&key)?)
+                Self::Root(TreeId(tree), field_from_bytes(&key)?)
             }
         })
     }

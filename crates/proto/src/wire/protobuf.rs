@@ -219,7 +219,10 @@ impl Writer {
     /// gets a varint padded to four bytes, which saves moving it.
     #[inline]
     pub fn nested(&mut self, tag: u8, write: impl FnOnce(&mut Self)) {
-        self.0.extend_from_slice(&[tag << 3 | 2, 0, 0, 0, 0]);
+        match tag {
+            ..16 => self.0.extend_from_slice(&[tag << 3 | 2, 0, 0, 0, 0]),
+            _ => self.0.extend_from_slice(&[tag << 3 | 0x82, tag >> 4, 0, 0, 0, 0]),
+        }
         let start = self.0.len();
         write(self);
         let length = self.0.len() - start;

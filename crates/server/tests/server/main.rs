@@ -39,4 +39,5 @@ mod support;
 mod timing;
 mod verifying_view;
 mod view_edges;
+mod wallets;
 mod witnesses;

@@ -105,9 +105,10 @@ impl Indexer {
             return Ok(Replay::default());
         }
         let body = body.and_then(|body| body.strip_prefix(MAGIC));
-        let decoded = body.and_then(decode);
-        let (mut saved, runs) =
+        let decoded = body.and_then(|body| postcard::from_bytes(body).ok());
+        let (mut saved, runs, version_raises): (Replay, Vec<RunId>, u64) =
             decoded.ok_or_else(|| record::damaged("the checkpoint of the chain's index".into()))?;
+        saved.chain.version_raises = version_raises;
         if saved.last.1 != hash(Journal::record(journal, saved.last.0.start)?) {
             return Err(Code::Corrupt.because("the chain's index belongs to another chain file"));
         }
@@ -207,13 +208,4 @@ impl Indexer {
         }
         Ok(())
     }
-}
-
-/// A checkpoint of 0.3.0 or earlier ends after its runs, and no version was raised then.
-fn decode(body: &[u8]) -> Option<(Replay, Vec<RunId>)> {
-    let ((mut saved, runs), rest) = postcard::take_from_bytes::<(Replay, _)>(body).ok()?;
-    if !rest.is_empty() {
-        saved.chain.version_raises = postcard::from_bytes(rest).ok()?;
-    }
-    Some((saved, runs))
 }

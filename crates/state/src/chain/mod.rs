@@ -83,7 +83,7 @@ pub struct Chain {
     /// A running hash of every header, in the order of their numbers.
     headers_digest: u128,
     history: History,
-    /// The index's checkpoint has it last, where those of earlier releases have nothing.
+    /// The index's checkpoint has it last.
     #[serde(skip)]
     version_raises: u64,
     /// The verdicts that the index lacks, each after the count of events before it.

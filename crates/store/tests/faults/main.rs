@@ -15,6 +15,7 @@ mod batches;
 mod extents;
 mod failed_syncs;
 mod failing_disk;
+mod header_keys;
 mod keys;
 mod outlived_stores;
 mod pacing;

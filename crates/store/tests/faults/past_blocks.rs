@@ -93,6 +93,10 @@ async fn past_blocks_have_their_changes_and_can_be_forked_and_sealed_on() {
             let key = Field::from_noise(block.0);
             let reads = [
                 Read::Get { tree: TreeId::NULLIFIERS, keys: vec![key], paths: true },
+                Read::Multiproof {
+                    tree: TreeId::NOTES,
+                    keys: (0..400).map(Field::from_noise).collect(),
+                },
                 Read::Path { tree: TreeId::NOTES, index: LeafIndex(3) },
                 Read::LeafBlock { tree: TreeId::NOTES, indices: (0..400).map(LeafIndex).collect() },
             ];

@@ -44,9 +44,11 @@ fn check_execution(witness: &[u8], genesis: &Genesis, mut model: State, ops: &[O
         for (op, answer) in ops.iter().zip(state.run(ops)) {
             let may_lack = match op {
                 Op::Read(Read::Leaf { .. } | Read::Path { .. } | Read::LeafBlock { .. }) => true,
-                Op::Read(Read::Find { tree, .. }) => {
-                    genesis.tree(*tree).is_ok_and(|spec| !spec.kind.is_indexed())
-                }
+                Op::Read(
+                    Read::Find { tree, .. }
+                    | Read::Get { tree, .. }
+                    | Read::Multiproof { tree, .. },
+                ) => genesis.tree(*tree).is_ok_and(|spec| !spec.kind.is_indexed()),
                 _ => false,
             };
             if !(may_lack && answer.as_ref().is_err_and(|it| it.code == Code::Unavailable)) {
