@@ -1,7 +1,7 @@
 // The values that calls take and give. Indices, sizes and block numbers are below 2^53.
 
 import type { Field } from './field.js';
-import type { TreeSpec } from './proofs/checks.js';
+import type { TreeSpec } from './proofs/hashing.js';
 
 /** A leaf or key to write, or `[key, value]` for an indexed map. */
 export type Item = Field | readonly [key: Field, value: Field];

@@ -48,7 +48,11 @@ for (const [name, cluster, checks] of [
     await using fork = await client.fork();
     const all = new Random(name).fields(42);
     const held = all.slice(0, 40);
-    await fork.write({ notes: held, nullifiers: held, public_data: held.map((key) => [key, key] as [Buffer, Buffer]) });
+    await fork.write({
+      notes: held,
+      nullifiers: held,
+      public_data: held.map((key) => [key, key] as [Buffer, Buffer]),
+    });
     const keys = all.filter((_, at) => [2, 3, 9, 20, 39, 40, 41].includes(at));
     const roots = await fork.roots();
     for (const name of ['notes', 'nullifiers', 'public_data']) {
@@ -139,11 +143,17 @@ test('a header is found by its metadata or by a root', async () => {
   await fork.write({ notes: [field(1)] });
   const block = await fork.commit(Buffer.alloc(40, 7));
   const root = block.trees.notes?.root ?? assert.fail();
-  for (const key of [{ metadata: block.metadata }, { metadata: Buffer.alloc(32, 7) }, { tree: 'notes', root }]) {
+  for (const key of [
+    { metadata: block.metadata },
+    { metadata: Buffer.alloc(32, 7) },
+    { tree: 'notes', root },
+  ]) {
     assert.deepEqual(await client.findHeader(key), block);
   }
   assert.equal((await client.findHeader({ metadata: Buffer.alloc(0) })).number, 0);
-  await assert.rejects(client.findHeader({ tree: 'nullifiers', root }), { code: 'block_not_found' });
+  await assert.rejects(client.findHeader({ tree: 'nullifiers', root }), {
+    code: 'block_not_found',
+  });
   for (const key of [
     undefined,
     { root },

@@ -1,11 +1,20 @@
 // Checks membership and absence against a root, with no server. It uses nothing of Node.js, so it
 // also runs in a browser. Whatever is malformed proves nothing.
 
-
-
-
-
-import { above, type FieldLike, type Hash, type HashedLeaf, hashLeaf, hashParent, holds, isBelow, type Proof, passesOver, type TreeSpec, toInteger } from './hashing.js';
+import {
+  above,
+  type FieldLike,
+  type Hash,
+  type HashedLeaf,
+  hashLeaf,
+  hashParent,
+  holds,
+  isBelow,
+  type Proof,
+  passesOver,
+  type TreeSpec,
+  toInteger,
+} from './hashing.js';
 import { type Multiproof, type ProvedLeaves, verifyMultiproof } from './multiproof.js';
 
 export interface Checks {
@@ -23,12 +32,18 @@ export function checksWith(hash: Hash): Checks {
   return {
     provesLeaf: (tree, root, proof) => provedLeaf(hash, tree, root, proof) !== undefined,
     provesMembership: (tree, root, key, proof) => holds(provedLeaf(hash, tree, root, proof), key),
-    provesNonMembership: (tree, root, key, proof) => passesOver(tree, provedLeaf(hash, tree, root, proof), key),
+    provesNonMembership: (tree, root, key, proof) =>
+      passesOver(tree, provedLeaf(hash, tree, root, proof), key),
     verifyMultiproof: (tree, root, proof) => verifyMultiproof(hash, tree, root, proof),
   };
 }
 
-function provedLeaf(hash: Hash, tree: TreeSpec, root: FieldLike, proof: Proof): HashedLeaf | undefined {
+function provedLeaf(
+  hash: Hash,
+  tree: TreeSpec,
+  root: FieldLike,
+  proof: Proof,
+): HashedLeaf | undefined {
   const { index, leaf, path } = proof ?? {};
   if (!Array.isArray(path) || path.length !== tree.height) return undefined;
   const hashed = hashLeaf(hash, tree, leaf);

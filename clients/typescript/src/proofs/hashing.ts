@@ -46,11 +46,22 @@ export function hashLeaf(hash: Hash, tree: TreeSpec, leaf: Proof['leaf']): Hashe
   const isPadding = [key, value, ...link].every((part) => part === 0n);
   const parts = tree.kind === 'indexed_map' ? [key, value, ...link] : [key, ...link];
   const isOwnHash = isPadding || tree.kind === 'append_only';
-  return { key, nextKey, isPadding, hash: isOwnHash ? key : hash(behind(tree.leafSeparator, parts)) };
+  return {
+    key,
+    nextKey,
+    isPadding,
+    hash: isOwnHash ? key : hash(behind(tree.leafSeparator, parts)),
+  };
 }
 
 /** The parent of the `node` at `position` in its level. */
-export function hashParent(hash: Hash, tree: TreeSpec, position: number, node: bigint, sibling: bigint): bigint {
+export function hashParent(
+  hash: Hash,
+  tree: TreeSpec,
+  position: number,
+  node: bigint,
+  sibling: bigint,
+): bigint {
   return hash(behind(tree.nodeSeparator, position % 2 ? [sibling, node] : [node, sibling]));
 }
 

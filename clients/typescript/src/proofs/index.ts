@@ -6,4 +6,5 @@ import { hash } from './poseidon2.js';
 export type { FieldLike, Proof, TreeSpec } from './hashing.js';
 export type { Multiproof, ProvedLeaves } from './multiproof.js';
 
-export const { provesLeaf, provesMembership, provesNonMembership, verifyMultiproof } = checksWith(hash);
+export const { provesLeaf, provesMembership, provesNonMembership, verifyMultiproof } =
+  checksWith(hash);

@@ -1,6 +1,19 @@
 // Checks the proofs of many leaves of one tree as one, which hashes each shared node once.
 
-import { above, type FieldLike, type Hash, type HashedLeaf, hashLeaf, hashParent, holds, isBelow, type Proof, passesOver, type TreeSpec, toInteger } from './hashing.js';
+import {
+  above,
+  type FieldLike,
+  type Hash,
+  type HashedLeaf,
+  hashLeaf,
+  hashParent,
+  holds,
+  isBelow,
+  type Proof,
+  passesOver,
+  type TreeSpec,
+  toInteger,
+} from './hashing.js';
 
 /** As a view's `multiproof` gives it. `forkwood.proto` has the order of the siblings. */
 export interface Multiproof {
@@ -25,7 +38,12 @@ type Row = Map<number, bigint>;
 
 const beside = (position: number) => position + (position % 2 ? -1 : 1);
 
-export function verifyMultiproof(hash: Hash, tree: TreeSpec, root: FieldLike, proof: Multiproof): ProvedLeaves | undefined {
+export function verifyMultiproof(
+  hash: Hash,
+  tree: TreeSpec,
+  root: FieldLike,
+  proof: Multiproof,
+): ProvedLeaves | undefined {
   if (!Array.isArray(proof?.leaves) || !Array.isArray(proof.siblings)) return undefined;
   if (!isBelow(proof.size, 2 ** tree.height + 1)) return undefined;
   const leaves: Placed[] = [];

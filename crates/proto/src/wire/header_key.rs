@@ -1,6 +1,6 @@
 //! The conversions of `HeaderKey`.
 
-use super::{field_from_bytes, protobuf::malformed};
+use super::protobuf::{field_from_bytes, malformed};
 use crate::proto::{self, header_key::Key};
 use forkwood_trees::{Error, HeaderKey, Result, TreeId};
 
