@@ -191,9 +191,11 @@ impl Fetched {
     /// An answer stays usable for as long as this server has every layer after its holders' fold.
     pub fn candidates(&self, query: &Query, own_folded: BlockNumber) -> Option<Candidates> {
         let Wanted::Key(search, key) = query.wanted else { return None };
-        let id = (query.tree, search, key, query.with_path, sched::current_client_id());
+        let id = |with_path| (query.tree, search, key, with_path, sched::current_client_id());
         let shard = self.shard(key).lock();
-        let found = shard.searches.get(&id)?;
+        // A proof's search is fetched with its path, and then looked up by itself.
+        let with_path = || shard.searches.get(&id(true));
+        let found = shard.searches.get(&id(query.with_path)).or_else(with_path)?;
         (found.folded >= own_folded).then(|| found.candidates.clone())
     }
 

@@ -96,19 +96,20 @@ async fn every_key_shape_takes_one_round_a_request_and_few_leaves_a_key() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_proofs_of_old_new_and_absent_notes_take_one_round() {
+async fn the_proofs_of_old_new_and_absent_keys_take_one_round() {
     let mut site = Site::spread(History::new(63, 30_000, 8, 500, Field::from_noise).await).await;
     site.run_to(8).await;
-    let (store, reference, tree) = (&site.stores[&7], &site.history.reference, TreeId::NOTES);
-    let (block, size) = (reference.tip().number, reference.tip().trees[tree.at()].size);
-    for index in [0, 12_345, 29_999, size - 1] {
-        let keys = vec![key_at(reference, tree, index).await, 77.into()];
+    let (store, reference) = (&site.stores[&7], &site.history.reference);
+    let (block, trees) = (reference.tip().number, reference.tip().trees.clone());
+    let leaves = |tree: TreeId| [0, 12_345, 29_999, trees[tree.at()].size - 1].map(|at| (tree, at));
+    for (tree, index) in [TreeId::NOTES, TreeId::NULLIFIERS].map(leaves).concat() {
+        let keys = vec![key_at(reference, tree, index).await, 77_777.into()];
         let get = Read::Get { tree, keys: keys.clone(), paths: true };
         for reads in [[get], [Read::Multiproof { tree, keys }]] {
             let expected = reference.snapshot(block).unwrap().read(&reads).await.remove(0).unwrap();
             let before = store.stats().holder_rounds;
             assert_eq!(store.snapshot(block).unwrap().read(&reads).await, [Ok(expected)]);
-            assert_eq!(store.stats().holder_rounds - before, 1, "note {index}");
+            assert_eq!(store.stats().holder_rounds - before, 1, "leaf {index} of {tree:?}");
         }
     }
     site.end().await;
