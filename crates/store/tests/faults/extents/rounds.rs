@@ -101,7 +101,8 @@ async fn the_proofs_of_old_new_and_absent_keys_take_one_round() {
     site.run_to(8).await;
     let (store, reference) = (&site.stores[&7], &site.history.reference);
     let (block, trees) = (reference.tip().number, reference.tip().trees.clone());
-    let leaves = |tree: TreeId| [0, 12_345, 29_999, trees[tree.at()].size - 1].map(|at| (tree, at));
+    let leaves =
+        |tree: TreeId| [0, 3, 6, 7, 8].map(|nth| (tree, (trees[tree.at()].size - 1) * nth / 8));
     for (tree, index) in [TreeId::NOTES, TreeId::NULLIFIERS].map(leaves).concat() {
         let keys = vec![key_at(reference, tree, index).await, 77_777.into()];
         let get = Read::Get { tree, keys: keys.clone(), paths: true };
