@@ -140,7 +140,7 @@ impl View {
                 let searches = keys.iter().filter_map(|key| self.search(tree, first, *key));
                 queries.extend(searches.map(|query| Query { with_path, ..query }));
                 // A leaf that is newer than the base has its other siblings there.
-                if with_path && self.spec(tree).is_ok_and(|spec| !spec.kind.is_indexed()) {
+                if with_path && self.spec(tree).is_ok() {
                     queries.extend(self.beside_end(tree));
                 }
             }
