@@ -162,6 +162,7 @@ impl IntoPython for Answer {
             Self::Get(entries) => entries.into_python(py, context),
             Self::Values(values) => values.to_vec().into_python(py, context),
             Self::Written | Self::KeysUnknown => Ok(py.None()),
+            Self::Multiproof(_) => unreachable!("no call here asks for one"),
         }
     }
 }
