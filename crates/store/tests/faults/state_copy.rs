@@ -91,6 +91,35 @@ async fn a_copy_outlasts_many_windows_and_replaces_an_old_store() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_pieces_that_arrive_beside_a_broken_request_are_not_fetched_again() {
+    let (donors, dir) = (Donors::new(11, 150_000, 5).await, tempdir().unwrap());
+    let options = options(Default::default());
+    donors.copy(tempdir().unwrap().path(), &options, 1).await.unwrap();
+    let unbroken = donors.fetched.swap(0, Relaxed);
+    let (under_way, overlaps) = (Arc::new(()), AtomicU64::new(0));
+    *donors.net.hook.lock() = Some(Arc::new(move |peer, _| {
+        // Only pieces are asked for several at a time.
+        let overlap =
+            || (Arc::strong_count(&under_way) > 1).then(|| overlaps.fetch_add(1, Relaxed));
+        let breaks = peer != ServerId(1) || overlap().is_some_and(|nth| nth % 2 == 0 && nth < 60);
+        let request = under_way.clone();
+        Box::pin(async move {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            drop(request);
+            if breaks { Err(Code::Unavailable.because("the link broke")) } else { Ok(()) }
+        })
+    }));
+    let mut breaks = 0;
+    while donors.copy(dir.path(), &options, 1).await.is_err() {
+        breaks += 1;
+    }
+    let fetched = donors.fetched.load(Relaxed);
+    assert!(breaks > 0 && fetched < unbroken * 11 / 10, "{breaks}: {fetched} for {unbroken}");
+    donors.check(dir.path()).await;
+    donors.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_slow_copy_that_keeps_breaking_fetches_about_one_state() {
     let (donors, dir) = (Donors::new(11, 150_000, 5).await, tempdir().unwrap());
     let requests = AtomicU64::new(0);

@@ -12,10 +12,11 @@ use forkwood_trees::{BlockNumber, Code, Genesis, Header, Leaf, Result, TreeHashe
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-/// The most work that a crash or a broken connection undoes, besides the batch in hand.
+/// The most work that a crash undoes, besides the batch in hand.
 const SAVE_PERIOD: Duration = Duration::from_millis(500);
 const PIECES_PER_WORKER: usize = 8;
 /// How far a serving store's workers stand back for its other threads, as in `nice`.
@@ -58,15 +59,15 @@ pub struct PartProgress {
     trees_done: u8,
     /// The finished pieces of the next tree. They are fetched from the right.
     pieces_done: usize,
-    /// The finished stripes of all trees.
-    stripes_done: u64,
+    /// Its finished stripes to the left of one that failed, by their indices.
+    done_ahead: BTreeSet<u64>,
 }
 
 impl PartProgress {
     pub fn new(part: PartId, cut: Cut, folded: &Header) -> Self {
         let sizes = folded.trees.iter().map(|tree| tree.size).collect();
         let manifest = Manifest::new(part, cut, folded.number, sizes);
-        Self { manifest, trees_done: 0, pieces_done: 0, stripes_done: 0 }
+        Self { manifest, trees_done: 0, pieces_done: 0, done_ahead: BTreeSet::new() }
     }
 
     pub(crate) fn is_complete(&self) -> bool {
@@ -146,9 +147,10 @@ impl PartCopy<'_> {
 
     /// A tree's files, by column. They are new unless some of its pieces are done.
     fn open_files(&self, dir: &Path, tree: TreeId, progress: &PartProgress) -> Result<Vec<File>> {
+        let is_new = progress.pieces_done == 0 && progress.done_ahead.is_empty();
         let open = |&column: &Column| {
             let path = part::column_path(dir, tree, column);
-            if progress.pieces_done == 0 { self.disk.create(&path) } else { self.disk.open(&path) }
+            if is_new { self.disk.create(&path) } else { self.disk.open(&path) }
         };
         let files = part::columns(progress.manifest.part).iter().map(open);
         let files = files.collect::<std::io::Result<_>>()?;
@@ -182,7 +184,7 @@ impl PartCopy<'_> {
         image.write(file)
     }
 
-    /// After an error, the stripes to the right of the stripe that failed count as done.
+    /// After an error, the stripes that did arrive count as done.
     fn fetch_stripes(
         &self,
         layout: &Layout,
@@ -196,14 +198,19 @@ impl PartCopy<'_> {
             let proved = self.fetch(piece, hasher, manifest)?;
             stripe_image(layout, &proved, manifest).write(files).map(|()| proved.block)
         };
-        let copy_all = || pieces.par_iter().with_max_len(1).map(copy).collect();
+        let wanted = pieces.iter().filter(|it| !progress.done_ahead.contains(&it.index));
+        let wanted = Vec::from_iter(wanted.copied());
+        let copy_all = || wanted.par_iter().with_max_len(1).map(copy).collect();
         let blocks: Vec<Result<BlockNumber>> = self.workers.0.install(copy_all);
-        for block in blocks.into_iter().rev() {
-            manifest.folding.started = manifest.folding.started.max(block?);
-            progress.pieces_done += 1;
-            progress.stripes_done += 1;
+        for (piece, block) in wanted.iter().zip(&blocks) {
+            if let &Ok(block) = block {
+                manifest.folding.started = manifest.folding.started.max(block);
+                progress.done_ahead.insert(piece.index);
+            }
         }
-        Ok(())
+        let in_a_row = pieces.iter().rev().take_while(|it| progress.done_ahead.remove(&it.index));
+        progress.pieces_done += in_a_row.count();
+        blocks.into_iter().rev().try_for_each(|block| block.map(drop))
     }
 }
 

@@ -150,11 +150,14 @@ impl<'a> Staging<'a> {
     }
 }
 
+/// Begins a file of progress. Releases up to 0.3.0 had none, so their copies start again.
+const PROGRESS_MAGIC: [u8; 8] = *b"FWCOPY02";
+
 pub fn save_progress(disk: &Disk, path: &Path, progress: &impl Serialize) -> Result<()> {
-    Ok(disk.write_atomic(path, &record::sealed(&encode(progress)))?)
+    Ok(disk.write_atomic(path, &record::sealed(&encode(&(PROGRESS_MAGIC, progress))))?)
 }
 
 /// What [`save_progress`] wrote. Without it a copy starts again, so any failure is `None`.
 pub fn read_progress<T: DeserializeOwned>(disk: &Disk, path: &Path) -> Option<T> {
-    decode(record::open(&disk.read(path).ok()?, 0)?).ok()
+    decode(record::open(&disk.read(path).ok()?, 0)?.strip_prefix(&PROGRESS_MAGIC)?).ok()
 }
