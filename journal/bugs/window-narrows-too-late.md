@@ -9,4 +9,4 @@ acknowledged, so for a round trip all 24 could send 2 MiB. Their unread bytes fi
 
 **Fix.** A window that must narrow goes to the least at once, and widens again a round trip later. The window's unit test has that rule.
 
-**Left.** One run in 150 still fails on a busy machine. It was not traced, but forks that open within a round trip of a *widening* would meet the same wait.
+**Left.** One run in 150 still fails on a busy machine. It was not traced, but forks that open within a round trip of a *widening* would meet the same wait. [That was so, and is fixed.](unread-requests-block-their-reading.md)

@@ -250,8 +250,11 @@ impl Ledger {
             return Err(own);
         }
         self.check_may_grow(claim.client, self.need_bytes(claim)).map_err(|_| own)?;
+        // A client's unread requests can fill its share, and only reading them frees that.
+        let is_only_upload = claim.class == Class::Upload && uploading_bytes == 0;
+        let class = |at| if is_only_upload && at == own { Class::Large } else { claim.class };
         let is_full =
-            |at| self.held(at).total_bytes() + claim.bytes > self.ceiling_bytes(at, claim.class);
+            |at| self.held(at).total_bytes() + claim.bytes > self.ceiling_bytes(at, class(at));
         claim.client.levels().find(|&level| is_full(level)).map_or(Ok(()), Err)
     }
 

@@ -59,11 +59,15 @@ async fn a_distant_client_s_window_grows() {
     until_counted(&cluster, "reads", 4).await;
 }
 
+async fn small_share(memory_bytes: u64) -> Cluster {
+    let (memory_bytes, client_share_percent) = (Some(memory_bytes), Some(1));
+    let limits = Limits { memory_bytes, client_share_percent, ..Limits::default() };
+    Cluster::with_limits(1, limits).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_window_that_narrows_for_want_of_memory_breaks_no_stream() {
-    let (memory_bytes, client_share_percent) = (Some(4 << 30), Some(1));
-    let limits = Limits { memory_bytes, client_share_percent, ..Limits::default() };
-    let cluster = Cluster::with_limits(1, limits).await;
+    let cluster = small_share(4 << 30).await;
     let (client, _relays) = far_client(&cluster).await;
     let read = async |_| {
         let fork = client.fork(None).await?;
@@ -73,6 +77,21 @@ async fn a_window_that_narrows_for_want_of_memory_breaks_no_stream() {
         try_join_all((0..forks).map(read)).await.unwrap();
     }
     until_counted(&cluster, "reads", 3 * 26).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forks_that_open_while_the_window_widens_get_their_requests_through() {
+    let cluster = small_share(2 << 30).await;
+    let (client, _relays) = far_client(&cluster).await;
+    let first = client.fork(None).await.unwrap();
+    let read = async |_| {
+        // Half a round trip, so the server cannot narrow the window again before it answers.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let fork = client.fork(None).await?;
+        try_join_all((0..2).map(|_| fork.values(SET, many_keys()))).await
+    };
+    tokio::try_join!(first.values(SET, many_keys()), try_join_all((0..28).map(read))).unwrap();
+    until_counted(&cluster, "reads", 1 + 2 * 28).await;
 }
 
 /// A view on server 1 with a write in flight, and its roots, which have gone behind that.

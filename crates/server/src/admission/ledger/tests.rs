@@ -331,3 +331,17 @@ fn spare_memory_ends_at_half_of_a_limit_and_while_any_claim_waits() {
     assert_eq!([(); 2].map(|()| is_granted_at_once(&mut ledger, upload)), [true, false]);
     assert!(!ledger.take_spare(BUILDER, Use::Message, MIB));
 }
+
+#[test]
+fn unread_requests_that_fill_a_share_are_read_one_at_a_time() {
+    let mut ledger = ledger();
+    let upload = |client| Claim { usage: Use::Upload, ..response(client, Class::Upload, 2 * MIB) };
+    ledger.add(FIRST, Use::Message, ledger.limit_bytes(Level::Client(FIRST)));
+    assert!(is_granted_at_once(&mut ledger, upload(FIRST)));
+    let second = ask(&mut ledger, upload(FIRST));
+    assert_eq!(answer(&mut ledger, second), None);
+    assert!(is_granted_at_once(&mut ledger, upload(SECOND)));
+    ledger.subtract(FIRST, Use::Upload, 2 * MIB);
+    ledger.grant();
+    assert_eq!(answer(&mut ledger, second), Some(Ok(())));
+}
