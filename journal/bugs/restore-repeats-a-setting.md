@@ -6,4 +6,6 @@
 
 **Fix.** A server and a restore ask the store in the same way. The test is in `survivors::tests`.
 
-**Left open.** `restore --block N` takes the limits from the end of the log, which it reads with no store to ask.
+**Left open at first.** `restore --block N` takes the limits from the end of the log, which it reads with no store to ask.
+It now asks the furthest source's store about the attempts before the log, and keeps a set of those within it. A setting that had been refused for good and landed late was applied in the same way, and is now ignored too.
+The price is one more reading of a backup's log. Applying the whole log to a scratch copy would have used the servers' own rule, but hashes every block that the operator wants left out. The test is `a_restore_of_an_earlier_block_ignores_…`.

@@ -37,7 +37,7 @@ pub struct Donors {
 }
 
 impl Donors {
-    pub fn open(
+    pub async fn open(
         sources: &[Source],
         block: Option<BlockNumber>,
         kept: Option<&Holder>,
@@ -63,7 +63,7 @@ impl Donors {
         }
         drop(busy);
         if let Some(block) = block {
-            survivors.stop_at(block, &Vec::from_iter(stores.iter().map(Store::chain)))?;
+            survivors.stop_at(block, &stores).await?;
         }
         stores.swap(0, survivors.furthest);
         // The others may have ended a migration, and deleted their parts, after this one stopped.

@@ -86,7 +86,7 @@ async fn restore(
     kept: Option<Holder>,
 ) -> Result<Report> {
     let scratch = claim.scratch()?;
-    let mut donors = Donors::open(sources, block, kept.as_ref(), scratch.path())?;
+    let mut donors = Donors::open(sources, block, kept.as_ref(), scratch.path()).await?;
     let keeps_holders = donors.is_on_holders && target.has_holders();
     let passing = match (&kept, target.holder()) {
         (None, _) => None,

@@ -22,7 +22,7 @@ use forkwood_control::Map;
 use forkwood_store::{ChainSummary, Command, NoPeers, RAFT, RAFT_LOG, Setting, Store, Verdict};
 use forkwood_trees::{BlockNumber, Code, Result};
 use itertools::Itertools;
-use std::path::Path;
+use std::{collections::HashSet, path::Path};
 
 /// A store gives up on its leaves as soon as a server would, and these may be on a slow mount.
 const LEAF_READS: usize = 8;
@@ -110,8 +110,9 @@ impl Survivors {
     }
 
     /// Has the chain end with the commit of `block`, and chooses the state that is nearest to that.
-    /// `chains` are those of the stores.
-    pub fn stop_at(&mut self, block: BlockNumber, chains: &[ChainSummary]) -> Result<()> {
+    /// `stores` are those whose stamps were read. It blocks.
+    pub async fn stop_at(&mut self, block: BlockNumber, stores: &[Store]) -> Result<()> {
+        let chains = &Vec::from_iter(stores.iter().map(Store::chain));
         let count_for = |at: usize| match &self.all[at] {
             (position, _) if chains[at].tip.number == block => Some(position.applied()),
             (_, log) => log.as_ref().filter(|_| block >= chains[at].next_number)?.count_for(block),
@@ -127,12 +128,38 @@ impl Survivors {
                  block that is not final, restore the first of those, and use `forkwood rewind`"
             )));
         };
-        let later = std::mem::take(&mut self.committed).into_iter().chain(self.in_doubt.drain(..));
-        let newest = end(&self.all[self.furthest]).clone();
-        self.newest = Some(later.fold(newest, |position, entry| position.after(&entry, false).0));
+        self.newest = Some(self.after_the_logs(&stores[self.furthest]).await?);
+        self.committed.clear();
+        self.in_doubt.clear();
         self.furthest = nearest;
         self.all[nearest].1.iter_mut().for_each(|log| log.truncate(count));
         Ok(())
+    }
+
+    /// Where the logs lead from the furthest state, whose store this is. Nothing is applied to it,
+    /// so it knows only the attempts from before them.
+    async fn after_the_logs(&self, store: &Store) -> Result<Position> {
+        let (mut position, mut decided) = (self.position().clone(), HashSet::new());
+        let mut pass = async |entry: &Entry| -> Result<()> {
+            let is_new = match *position.after(entry, true).1 {
+                Command::Administer { attempt, .. } | Command::Fence { attempt } => {
+                    decided.insert(attempt)
+                }
+                _ => true,
+            };
+            let is_repeat = !is_new || consensus::is_repeat(entry, store).await?;
+            position = position.after(entry, is_repeat).0;
+            Ok(())
+        };
+        for segment in self.logged().into_iter().flat_map(LoggedBlocks::read) {
+            for Decided { entry, .. } in segment? {
+                pass(&entry).await?;
+            }
+        }
+        for entry in self.committed.iter().chain(&self.in_doubt) {
+            pass(entry).await?;
+        }
+        Ok(position)
     }
 
     fn position(&self) -> &Position {

@@ -117,16 +117,33 @@ async fn no_log_is_applied_to_a_state_whose_blocks_have_other_numbers_by_now() {
     assert_eq!((refusal(&early), refusal(&late)), (None, Some(Code::InvalidArgument)));
 }
 
+fn set((attempt, bytes): (u128, &str)) -> (u64, Action) {
+    let setting = forkwood_control::Setting::parse("log_keep_bytes", bytes).unwrap();
+    let entry = forkwood_control::Entry::Set(vec![setting]);
+    (1, Action::Control { attempt: Some(AttemptId(attempt)), entry })
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_setting_does_not_undo_a_later_one() {
-    let set = |(attempt, bytes)| {
-        let setting = forkwood_control::Setting::parse("log_keep_bytes", bytes).unwrap();
-        let entry = forkwood_control::Entry::Set(vec![setting]);
-        (1, Action::Control { attempt: Some(AttemptId(attempt)), entry })
-    };
     let dir = voter_with([(1, "100000000"), (2, "200000000"), (1, "100000000")].map(set).into());
     let (dir, (store, _dir)) = (dir.await, new_store());
     let survivors = Survivors::read(&[(dir.path(), stamp("c"))]).unwrap();
     survivors.apply_to(&store, &|| ()).await.unwrap();
     assert_eq!(Position::from_stamp(&store.stamp()).unwrap().log_keep_bytes(0), 200_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_of_an_earlier_block_ignores_the_repeated_and_refused_settings_after_it() {
+    let [before, first, last, refused] =
+        [(1, "100000000"), (2, "200000000"), (3, "300000000"), (4, "400000000")];
+    let fence = (1, Action::Chain(Command::Fence { attempt: AttemptId(refused.0) }));
+    let log = [fence].into_iter().chain([first, last, first, before, refused].map(set));
+    let (dir, (store, _dir)) = (voter_with(log.collect()).await, new_store());
+    let applied = Command::Administer { attempt: AttemptId(before.0), setting: Setting::Members };
+    store.apply(stamp("c"), &applied, &NoPeers).await.unwrap().unwrap();
+
+    let mut survivors = Survivors::read(&[(dir.path(), stamp("c"))]).unwrap();
+    survivors.stop_at(BlockNumber(0), std::slice::from_ref(&store)).await.unwrap();
+    survivors.apply_to(&store, &|| ()).await.unwrap();
+    assert_eq!(Position::from_stamp(&store.stamp()).unwrap().log_keep_bytes(0), 300_000_000);
 }
