@@ -4,7 +4,7 @@ use crate::map::{Site, Version};
 use crate::migration::Migration;
 use forkwood_trees::{BlockNumber, ExtentId, ServerId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// One server's report on each role that it has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,6 +170,17 @@ impl Heartbeats {
         self.silent_ms(server).min(if self.is_complete() { u64::MAX } else { led_ms })
     }
 
+    /// Which of these servers do not answer, as far as this leader can tell yet.
+    pub fn silence(&self, servers: impl Iterator<Item = ServerId>) -> Silence {
+        let led_ms = self.now_ms - self.led_since_ms;
+        match self.is_complete() {
+            true => Silence::Of(servers.filter(|&id| self.fresh(id).is_none()).collect()),
+            false => {
+                Silence::AsBeforeExcept(servers.filter(|&id| self.silent_ms(id) < led_ms).collect())
+            }
+        }
+    }
+
     pub(crate) fn last(&self, server: ServerId) -> Option<&Heartbeat> {
         self.last.get(&server).map(|(_, heartbeat)| heartbeat)
     }
@@ -177,6 +188,52 @@ impl Heartbeats {
     pub(crate) fn fresh_holders(&self) -> impl Iterator<Item = (ServerId, &HolderReport)> {
         self.last.keys().filter_map(|&id| Some((id, self.fresh(id)?.holder.as_ref()?)))
     }
+}
+
+/// A leader's word on which servers are silent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Silence {
+    /// These, and no others.
+    Of(BTreeSet<ServerId>),
+    /// A new leader knows only whom it has heard itself.
+    AsBeforeExcept(BTreeSet<ServerId>),
+}
+
+impl Default for Silence {
+    fn default() -> Self {
+        Self::AsBeforeExcept(BTreeSet::new())
+    }
+}
+
+impl Silence {
+    /// The silent servers, for one that was last told of `before`.
+    pub fn after(&self, before: &BTreeSet<ServerId>) -> BTreeSet<ServerId> {
+        match self {
+            Self::Of(silent) => silent.clone(),
+            Self::AsBeforeExcept(heard) => before - heard,
+        }
+    }
+
+    /// Those that this leader vouches for.
+    pub fn certain(&self) -> BTreeSet<ServerId> {
+        self.after(&BTreeSet::new())
+    }
+}
+
+#[test]
+fn a_silent_server_stays_so_until_a_new_leader_has_heard_it() {
+    let all @ [dead, back, late] = [1, 2, 3].map(ServerId);
+    let (mut heartbeats, before) = (Heartbeats::default(), BTreeSet::from([dead, back]));
+    let silent = |heartbeats: &Heartbeats| heartbeats.silence(all.into_iter()).after(&before);
+    // Its copy of the table is from before they fell silent.
+    all.into_iter().for_each(|id| heartbeats.hear(id, Heartbeat::default()));
+    heartbeats.take_over();
+    assert_eq!(silent(&heartbeats), before);
+    heartbeats.tick(1000);
+    heartbeats.hear(back, Heartbeat::default());
+    assert_eq!(silent(&heartbeats), [dead].into());
+    heartbeats.tick(4000);
+    assert_eq!(silent(&heartbeats), [dead, late].into());
 }
 
 #[test]

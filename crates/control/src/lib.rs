@@ -39,7 +39,9 @@ pub use custody::{Custody, CustodyEntry, Fate, Inventory, Roll, RollCall, RollFa
 pub use entry::{Change, Entry};
 pub use first_holders::FirstHolders;
 pub use health::{ExtentCounts, ExtentState, Health, Warning, ZoneHealth};
-pub use heartbeat::{Capacity, ForkServerReport, Have, Heartbeat, Heartbeats, HolderReport};
+pub use heartbeat::{
+    Capacity, ForkServerReport, Have, Heartbeat, Heartbeats, HolderReport, Silence,
+};
 pub use limit::{Limit, LimitValues};
 pub use map::{CopyId, Floor, Holder, Holding, Map, Site, Stage, Version};
 pub use migration::Migration;

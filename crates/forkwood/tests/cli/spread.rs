@@ -132,16 +132,28 @@ fn the_extents_of_a_removed_voter_are_short_until_others_have_them() {
 
 #[test]
 fn commits_are_refused_while_layers_pile_up_for_a_holder_that_is_down() {
-    assert_a_pile_stops_commits(1, &[1]);
+    assert_a_pile_stops_commits(1, &[1], |_| ());
 }
 
 #[test]
 fn commits_are_refused_while_layers_pile_up_too_high_for_all_voters_but_the_leader() {
-    assert_a_pile_stops_commits(3, &[2, 3]);
+    assert_a_pile_stops_commits(3, &[2, 3], |_| ());
+}
+
+#[test]
+fn a_dead_voter_does_not_count_as_one_on_which_no_layers_pile_up() {
+    assert_a_pile_stops_commits(3, &[2, 3], |shell| shell.kill("c/node-3/pid"));
+}
+
+#[test]
+fn a_new_leader_lets_no_more_layers_pile_up() {
+    assert_a_pile_stops_commits(3, &[2, 3], |shell| {
+        shell.ok(&format!("admin hand-over 2 {CLUSTER}"));
+    });
 }
 
 /// Server 1 leads, and the voters in `tight` have no budget for layers outside the window.
-fn assert_a_pile_stops_commits(voters: u64, tight: &[u64]) {
+fn assert_a_pile_stops_commits(voters: u64, tight: &[u64], meanwhile: impl Fn(&Shell)) {
     let shell = Shell::with_cluster(&format!("--voters {voters} --parts 2 {GENESIS}"));
     shell.ok("cluster down --dir c");
     for path in tight.iter().map(|id| format!("c/node-{id}/server.toml")) {
@@ -165,6 +177,7 @@ fn assert_a_pile_stops_commits(voters: u64, tight: &[u64]) {
     offer(70);
     let warns = |id| shell.read(&format!("c/node-{id}/log")).contains("no blocks are taken");
     eventually("the holders are missed", || tight.iter().all(warns));
+    meanwhile(&shell);
     offer(230);
     let answer = commit();
     assert_eq!(answer["error"], "storage", "{answer}");

@@ -1,6 +1,6 @@
 //! What servers ask the leader about each other. Any fork server passes it on.
 
-use forkwood_control::{Heartbeat, Inventory, Orders, RollCall};
+use forkwood_control::{Heartbeat, Inventory, Orders, RollCall, Silence};
 use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -42,7 +42,7 @@ pub struct HolderFigures {
 pub struct Briefing {
     pub leader: ServerId,
     /// For a fork server: the holders that do not answer.
-    pub silent: BTreeSet<ServerId>,
+    pub silence: Silence,
     /// For a fork server, which can thus answer it even while it applies no entries.
     pub called: RollCall,
     /// For a holder: the fork servers that it should ask last.

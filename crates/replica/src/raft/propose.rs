@@ -148,12 +148,13 @@ impl Incarnation {
         }
     }
 
-    /// If layers pile up on so many voters that the rest are no majority. The leader may have no
-    /// pile, as with a base that is still whole.
+    /// If layers pile up on so many voters that the rest of those that answer are no majority. The
+    /// leader may have no pile, as with a base that is still whole.
     fn pile_on_peers(&self, node: &Node) -> Option<Error> {
         let (voters, answers) = (self.voters(node), self.answers.lock());
         let pile = |id: &ServerId| answers.get(id)?.standing.pile.clone();
-        let is_borne = consensus::are_majority(&voters, |id| pile(id).is_none());
+        let is_heard = |id: &ServerId| *id == node.me.id || answers.contains_key(id);
+        let is_borne = consensus::are_majority(&voters, |id| is_heard(id) && pile(id).is_none());
         voters.voter_ids().find_map(|id| pile(&id)).filter(|_| !is_borne)
     }
 

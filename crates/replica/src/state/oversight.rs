@@ -1,10 +1,10 @@
 //! What a fork server keeps in order to plan for the holders, should it lead.
 
 use crate::peer::{Briefing, HolderFigures, LOG_HOLD};
-use forkwood_control::{Heartbeats, Roll};
+use forkwood_control::{Heartbeats, Roll, Silence};
 use forkwood_trees::{BlockNumber, ServerId};
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -18,7 +18,7 @@ pub struct Oversight {
     /// For each holder, as of the last plan.
     pub briefings: BTreeMap<ServerId, Briefing>,
     /// The holders that did not answer then.
-    pub silent: BTreeSet<ServerId>,
+    pub silence: Silence,
     /// The window's oldest block as it was one deadline for pins ago.
     pub expired: BlockNumber,
     /// The newest canonical block that a holder has folded before the window reached it.
@@ -35,6 +35,7 @@ impl Oversight {
     /// From now on it judges the others only by what it hears afresh.
     pub fn take_over(&mut self) {
         self.heartbeats.take_over();
+        self.silence = Silence::default();
         self.roll = Roll::default();
     }
 

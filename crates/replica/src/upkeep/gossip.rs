@@ -66,7 +66,7 @@ pub async fn hail_lost_followers(node: Arc<Node>) {
         let followers = position.followers.keys().copied();
         // A removed voter may pass on the reports of one that it cannot help.
         let is_ready = |id| node.load_reports.of(id, SILENCE).is_some_and(|it| it.is_ready);
-        let holders = node.oversight.lock().silent.clone();
+        let holders = node.oversight.lock().silence.certain();
         let lost = followers.filter(|id| !is_ready(*id)).chain(holders);
         join_all(lost.map(|id| node.links.call::<()>(id, Lane::Control, &request, SILENCE))).await;
     }

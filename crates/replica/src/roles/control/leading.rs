@@ -18,10 +18,7 @@ use bytes::Bytes;
 use forkwood_control::{Heartbeat, Inventory, Situation};
 use forkwood_store::{Command, Setting};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Result, ServerId};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 /// Plans whenever this server leads.
@@ -72,10 +69,11 @@ async fn plan(node: &Host, leader: Leadership) -> Result<()> {
 /// Prepares the replies to the next heartbeats, so that each costs only a look-up.
 async fn brief(node: &Node) -> Result<()> {
     let roster_digest = Roster::of(&node.applier.position(), &node.config).digest();
-    let prepare = move |now: Situation| (briefings(now, roster_digest), silent(now));
-    let (briefings, silent) = consider(node, prepare).await?;
+    let silence = |now: Situation| now.heartbeats.silence(now.map.holders.keys().copied());
+    let prepare = move |now: Situation| (briefings(now, roster_digest), silence(now));
+    let (briefings, silence) = consider(node, prepare).await?;
     let mut oversight = node.oversight.lock();
-    (oversight.briefings, oversight.silent) = (briefings, silent);
+    (oversight.briefings, oversight.silence) = (briefings, silence);
     Ok(())
 }
 
@@ -90,11 +88,6 @@ fn briefings(now: Situation, roster_digest: [u8; 32]) -> BTreeMap<ServerId, Brie
         }
     }
     all
-}
-
-fn silent(now: Situation) -> BTreeSet<ServerId> {
-    let is_silent = |&id: &_| now.heartbeats.is_complete() && now.heartbeats.fresh(id).is_none();
-    now.map.holders.keys().copied().filter(is_silent).collect()
 }
 
 /// Answers as the leader, or passes the question on to it unless `leader_only` is set.
@@ -175,7 +168,7 @@ fn hear(
         node.roll_has_news.notify_one();
     }
     if heartbeat.fork_server.is_some() {
-        briefing.silent = oversight.silent.clone();
+        briefing.silence = oversight.silence.clone();
     }
     if heartbeat.holder.is_some() {
         briefing.unwell = node.load_reports.unwell();

@@ -70,9 +70,9 @@ async fn beat(
         }
         let inventory = Some(custody::inventory(node, answered).into());
         let question = ToLeader::Heartbeat(node.me.id, heartbeat, figures, inventory);
-        let Ok(mut briefing) = ask_leader::<Briefing>(node, question).await else { continue };
+        let Ok(briefing) = ask_leader::<Briefing>(node, question).await else { continue };
         called = briefing.called;
-        let (leader, now) = (briefing.leader, std::mem::take(&mut briefing.silent));
+        let (leader, now) = (briefing.leader, briefing.silence.after(&silent.borrow()));
         if let Some(holder) = holder
             && let Err(error) = beating::obey(holder, leader, briefing).await
         {

@@ -99,5 +99,7 @@ pub async fn mark(node: &Node, id: ServerId, attempt: AttemptId, is_draining: bo
     }
     let request = Request::Drain { attempt, is_draining };
     let marked = node.links.call(id, Lane::Control, &request, 2 * HEARTBEAT_PERIOD).await;
-    marked.or_else(|error| node.oversight.lock().silent.contains(&id).then_some(()).ok_or(error))
+    marked.or_else(|error| {
+        node.oversight.lock().silence.certain().contains(&id).then_some(()).ok_or(error)
+    })
 }
