@@ -1,5 +1,6 @@
 //! Runs 5,000 blocks with 1,000 live forks, abandoned forks and history readers, and plots each
-//! server's memory and garbage. Fails if either still grows late in the run. Linux only.
+//! server's memory and garbage. Fails if the memory still grows late in the run, or if a server
+//! keeps layers that the load cannot pin. Linux only.
 //!
 //!     cargo build --release
 //!     cargo run --release --example soak -- target/release/forkwood docs/images/soak.svg
@@ -9,13 +10,21 @@ use forkwood_chaos::{damage::files_under, load::Workload, testbed::Testbed};
 use forkwood_cluster::local::LocalOptions;
 use forkwood_trees::ServerId;
 use plotters::prelude::*;
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs,
+    path::Path,
+    time::{Duration, Instant},
+};
 
 const DEFAULT_BLOCKS: u64 = 5000;
 const BLOCKS_PER_SAMPLE: u64 = 25;
 const LIVE_FORKS: usize = 1000;
 /// The default deadline would let a pin last for the whole run.
 const HELD_BLOCKS: u64 = 1000;
+/// Each use of a held fork renews the lease of its proposal, which then pins its base for this long.
+const LEASE: Duration = Duration::from_secs(60);
+/// A held fork is let go at its next turn, some 170 blocks on, and 64 layers may wait for a fold.
+const SPARE_LAYERS: f64 = 300.0;
 /// How much higher the last quarter's mean may be than the second quarter's.
 const FLAT: f64 = 1.15;
 const MIB: f64 = (1 << 20) as f64;
@@ -23,7 +32,7 @@ const PANELS: [&str; 6] = [
     "Live forks",
     "Resident memory (MiB)",
     "Of that, the hash cache (MiB)",
-    "Garbage on disk: layers (MiB)",
+    "Layers (MiB)",
     "Log, kept up to 512 MiB (MiB)",
     "State: base and headers (MiB)",
 ];
@@ -41,7 +50,10 @@ async fn main() -> Result<()> {
     };
     let (dir, options) =
         (tempfile::TempDir::with_prefix("forkwood-soak-")?, LocalOptions::default());
-    let testbed = Testbed::start(Path::new(program), dir.path(), &options, |_| ()).await?;
+    let testbed = Testbed::start(Path::new(program), dir.path(), &options, |config| {
+        config.limits.lease_ms = Some(LEASE.as_millis() as u64);
+    });
+    let testbed = testbed.await?;
     let load = testbed.load(Workload {
         slot_period: Duration::from_millis(40),
         held_forks: LIVE_FORKS,
@@ -50,25 +62,43 @@ async fn main() -> Result<()> {
         slots_per_reorg: Some(20),
         ..Workload::default()
     });
-    let mut samples = Vec::new();
+    let (mut samples, mut surpluses) = (Vec::new(), Vec::new());
+    let mut tips = vec![(Instant::now(), 0)];
     while testbed.probe.newest_seen().0 < blocks {
         testbed.more_blocks(BLOCKS_PER_SAMPLE).await?;
+        let tip = testbed.probe.newest_seen().0;
+        tips.push((Instant::now(), tip));
+        surpluses.push(most_layers(&testbed) as f64 - pinnable_blocks(&tips) as f64);
         let servers = testbed.members().voters.into_iter().map(|id| measure(&testbed, id));
-        samples
-            .push((testbed.probe.newest_seen().0, futures::future::try_join_all(servers).await?));
+        samples.push((tip, futures::future::try_join_all(servers).await?));
     }
     let report = testbed.finish(load).await?;
     println!("{report}");
-    let [forks, heap, cache, garbage, ..]: [_; 6] =
-        std::array::from_fn(|at| quarters(&samples, at));
+    let [forks, heap, cache, ..]: [_; 6] = std::array::from_fn(|at| quarters(&samples, at));
     draw(plot, blocks, &samples)?;
     let growth_kib = (heap[3] - cache[3] - heap[2] + cache[2]) * 1024.0 / (3 * blocks / 4) as f64;
     println!("Besides its hash cache, a server grew by {growth_kib:.1} KiB a block at the end");
+    let late = &surpluses[3 * surpluses.len() / 4..];
+    let surplus = late.iter().sum::<f64>() / late.len() as f64;
+    println!("Layers past those that the load can pin, in the last quarter: {surplus:.0}");
     ensure!(report.passed(), "the history breaks the guarantees");
     ensure!(forks[3] >= LIVE_FORKS as f64, "too few forks stayed alive");
     ensure!(heap[3] <= FLAT * heap[1], "the heap is not flat");
-    ensure!(garbage[3] <= FLAT * garbage[1], "the garbage is not flat");
+    ensure!(surplus <= SPARE_LAYERS, "a server keeps layers that nothing pins");
     Ok(())
+}
+
+/// Part of what is pinned is a span of time, so the layers follow the rate of blocks.
+fn pinnable_blocks(tips: &[(Instant, u64)]) -> u64 {
+    let (now, tip) = tips[tips.len() - 1];
+    let a_lease_ago = tips.iter().rfind(|(at, _)| *at + LEASE <= now).unwrap_or(&tips[0]);
+    HELD_BLOCKS + tip - a_lease_ago.1
+}
+
+/// Counts every file, so that one which a server has lost track of counts too.
+fn most_layers(testbed: &Testbed) -> usize {
+    let layers = |id| files_under(&testbed.cluster.data_dir(id).join("layers")).len();
+    testbed.members().voters.into_iter().map(layers).max().unwrap_or(0)
 }
 
 async fn measure(testbed: &Testbed, id: ServerId) -> Result<[f64; 6]> {
