@@ -15,3 +15,10 @@ Two whole suites at once, beside testers' clusters and at a load of up to 200, g
 | `faults::random_faults::five_voters_and_two_followers_…` | As above: in the audit a server answered nothing for 750 ms | Not explained. No answer was wrong, and the harness noted no pause of its own |
 | `faults::pruning_outlasts…` | Six calls to one server were `unavailable` for the same silence | The same. Requests on its peers waited up to 190 ms for a core just then. It may be what [that test met before](known-4-pruning-test-failed-once.md) |
 | `faults::flipped_bits::in_a_layer_that_every_peer_has_folded_since` | A server still kept 41 layers 60 s after the load had stopped | **The test was wrong.** The load had left a proposal on block 9, and used it last just before it stopped. Its lease is 60 s, and so was the test's wait. The wait for garbage now begins when a lease has passed. The count also took in the volume's ties, which are no layers |
+
+At loads of 160 to 580, these failed once each:
+
+| Test | What it was |
+|---|---|
+| `cli::last_copies::an_archive_that_has_become_a_voter_…` | From reading, **the test was wrong.** It ran `admin add-voter` as soon as it had spawned the server, and the leader gives a newcomer 5 s to listen. It now waits until the server listens |
+| TypeScript's `forks spread over the servers` | From reading, **the test was wrong.** It expected three forks on three servers, but a client avoids one that was silent for 750 ms, is slow, or whose cores it has not heard of yet. It now waits until its client uses all three, and then asserts the same |

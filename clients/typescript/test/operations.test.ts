@@ -153,6 +153,13 @@ test('reads at one block share a request, however often its view is asked for', 
 });
 
 test('forks spread over the servers, and closing frees them', async () => {
+  // A client rightly avoids a server that is silent or slow, or whose cores it has not heard of.
+  await using client = await cluster.connect({ livenessMs: 10_000 });
+  await until(async () => {
+    const trials = await Promise.all(Array.from({ length: 12 }, () => client.fork()));
+    await Promise.all(trials.map((fork) => fork.close()));
+    return new Set(trials.map((fork) => fork.server)).size === 3;
+  });
   const forks = await Promise.all([1, 2, 3].map(() => client.fork()));
   assert.deepEqual(forks.map((fork) => fork.server).sort(), [1, 2, 3]);
   for (const fork of forks) {

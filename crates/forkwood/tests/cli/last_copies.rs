@@ -124,6 +124,7 @@ fn an_archive_that_has_become_a_voter_keeps_its_history_too() {
     std::fs::write(&path, config.replace("\"follower\"", "\"voter\"")).unwrap();
     let config = forkwood_server::ServerConfig::read_upgraded(&path).unwrap();
     let mut voter = shell.serve("c/node-4");
+    eventually("it has started", || shell.read("c/node-4/log").contains("listening"));
     shell.ok(&format!("admin add-voter 4 {} {CLUSTER}", config.member().unwrap().address));
     shell.fails(&format!("admin remove 4 {CLUSTER}"), &["has old blocks", "block 0"]);
     voter.wait().unwrap();
