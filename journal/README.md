@@ -126,6 +126,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [quick-ci](quick-ci.md) | How the checks share the cores |
 | Code | [one-way-imports](one-way-imports.md) | How the modules were untangled and renamed |
 | | [six-crates](six-crates.md) | Where the store was cut into crates, and which words were kept |
+| | [folders](folders.md) | How the replica, the server and the tools were laid out |
 | Measuring | [load-generator](load-generator.md) | How to load a cluster and check its answers |
 | | [live-servers](live-servers.md) | Whether a slot waits for a server that is still copying |
 | | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md) | What the first version did, and the first release |

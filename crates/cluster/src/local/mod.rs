@@ -71,7 +71,7 @@ impl LocalCluster {
     }
 
     pub fn only_holds(&self, id: ServerId) -> bool {
-        self.config(id).is_ok_and(|it| it.member().is_ok_and(|it| it.role == Role::Holder))
+        self.config(id).is_ok_and(|it| it.only_holds())
     }
 
     pub fn client_config_path(&self) -> PathBuf {

@@ -193,3 +193,31 @@ async fn a_replayable_fork_asks_for_the_writes_of_a_match_and_so_can_be_rebuilt(
     fork.rebuild().await.unwrap();
     assert_eq!(fork.commit(Vec::new()).await.unwrap().trees, roots);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn generated_code_and_the_specified_hash_suffice_to_name_a_published_block() {
+    use forkwood_proto::proto::{self, op::Op};
+    let cluster = Cluster::of(1).await;
+    let roots_after = async |name, role, ops: Vec<Op>| {
+        let (mut fork, _) = RawFork::open(&cluster.channel(name, role).await).await;
+        fork.send(1, ops.into_iter().chain([Op::Roots(proto::Empty {})]));
+        (fork.next().await.unwrap().answers.pop(), fork)
+    };
+    let keys = Vec::from_iter((1..=1000).map(|n| Field::from_noise(n).to_bytes()));
+    let items = proto::Items { tree: 1, keys: keys.concat(), ..Default::default() };
+    let build = vec![Op::Write(proto::Write { trees: vec![items] }), Op::Publish(<_>::default())];
+    let (built, _builder) = roots_after("builder", Access::Committer, build).await;
+
+    let base = cluster.direct_client().await.tip().await.unwrap().trees[1];
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(b"forkwood steps 1").update(&1u64.to_be_bytes());
+    hasher.update(&base.size.to_be_bytes()).update(&base.root.to_bytes());
+    for key in &keys {
+        hasher.update(key).update(&[0; 32]);
+    }
+    let digest =
+        proto::TreeDigest { tree: 1, steps: 1000, hash: hasher.finalize().as_bytes().into() };
+    let validate = vec![Op::Match(proto::Match { trees: vec![digest] })];
+    assert_eq!(roots_after("validator", Access::Reader, validate).await.0, built);
+    assert_ne!(roots_after("validator", Access::Reader, Vec::new()).await.0, built);
+}

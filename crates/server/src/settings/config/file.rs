@@ -62,7 +62,6 @@ impl ServerConfig {
 
     /// The config for all servers of this one's kind, whose certificates lie beside it.
     pub fn to_shared_toml(&self) -> Result<String> {
-        let only_holds = self.member()?.role == Role::Holder;
         let mut shared = Self {
             listen: None,
             takes_clients: true,
@@ -71,7 +70,7 @@ impl ServerConfig {
             dial: <_>::default(),
             tls: None,
             tls_dir: Some(".".into()),
-            holder: self.holder.clone().filter(|_| only_holds),
+            holder: self.holder.clone().filter(|_| self.only_holds()),
             migration: None,
             ..self.clone()
         };
