@@ -232,6 +232,7 @@ pub(crate) fn for_a_builder(mut links: Vec<Arc<Link>>, most: usize) -> Vec<Arc<L
     rank(&mut links, Purpose::Build);
     let Some(first) = links.first().cloned() else { return links };
     let class = |link: &Link| link.class(Purpose::Build);
+    let slow = links.iter().filter(|link| class(link) == class(&first) && link.is_slow()).count();
     let (mut best, others): (Vec<_>, Vec<_>) = links
         .into_iter()
         .partition(|it| class(it) == class(&first) && it.is_slow() == first.is_slow());
@@ -239,7 +240,6 @@ pub(crate) fn for_a_builder(mut links: Vec<Arc<Link>>, most: usize) -> Vec<Arc<L
     let is_in_reach = |link: &Arc<Link>| farthest.is_none() || link.distance() <= farthest;
     best.retain(is_in_reach);
     best.truncate(most);
-    let slow = others.iter().filter(|link| class(link) == class(&first)).count();
     let may_stand_in = |link: &Arc<Link>| {
         link.tier() == first.tier()
             && class(link) != class(&first)
@@ -247,6 +247,7 @@ pub(crate) fn for_a_builder(mut links: Vec<Arc<Link>>, most: usize) -> Vec<Arc<L
             && is_in_reach(link)
     };
     best.extend(others.into_iter().filter(may_stand_in).take(slow.min(most / 2)));
+    best.sort_by_cached_key(|link| link.is_slow());
     best
 }
 
@@ -312,6 +313,14 @@ mod tests {
         };
         assert_eq!(gather(0), [false; 4]);
         assert_eq!(gather(3), [false, true, true, true]);
+    }
+
+    #[test]
+    fn a_builder_whose_own_servers_are_all_slow_tries_those_of_the_validators_first() {
+        let links = links(&[1000; 6], 4);
+        links[4..].iter().for_each(|it| it.health.slow_by_us.store(500, Relaxed));
+        let gathers = for_a_builder(links, 8).into_iter().map(|link| link.server.id < 4);
+        assert_eq!(Vec::from_iter(gathers), [true, true, false, false]);
     }
 
     #[test]
