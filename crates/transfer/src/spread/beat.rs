@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 /// A round leaves at once unless this many, the last to have left, are all still open.
 const OPEN_ROUNDS: usize = 3;
-/// Otherwise it leaves half a round trip after them, or this long where round trips are short.
+/// Otherwise it leaves a round trip after them, or this long where round trips are short.
 const MIN_GAP: Duration = Duration::from_millis(1);
 
 /// `T` is what one round asks of one holder.
@@ -50,7 +50,7 @@ impl<T> Beat<T> {
 
     /// The latest time at which the waiting rounds leave, if there are any.
     pub fn due_at(&self) -> Option<Instant> {
-        (!self.waiting.is_empty()).then(|| self.left_at + (self.round_trip / 2).max(MIN_GAP))
+        (!self.waiting.is_empty()).then(|| self.left_at + self.round_trip.max(MIN_GAP))
     }
 
     /// All that waits, if it may leave now.
@@ -71,12 +71,12 @@ mod tests {
     use forkwood_state::base::{Cut, Effort, PartId, manifest::Manifest};
 
     #[test]
-    fn few_rounds_never_wait_and_more_leave_together_after_half_a_round_trip() {
+    fn few_rounds_never_wait_and_more_leave_together_after_a_round_trip() {
         let own = Manifest::new(PartId::TOP, Cut::Whole, Default::default(), vec![0]);
         let new = || Arc::new(Round::new(&[], [].into(), Cut::Whole, &own, Effort::Insist));
         let (start, rounds) = (Instant::now(), Vec::from_iter((0..9).map(|_| new())));
         let at = |ms| start + Duration::from_millis(ms);
-        let beat = &mut Beat { round_trip: Duration::from_millis(8), ..Beat::new(start) };
+        let beat = &mut Beat { round_trip: Duration::from_millis(4), ..Beat::new(start) };
         let ask = |beat: &mut Beat<usize>, round: usize, ms| {
             beat.add(&rounds[round], [round]);
             beat.take_due(at(ms))

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// The round trips that a tail is judged by, and the newest of them that give the typical one.
-const TAIL_SAMPLES: usize = 64;
+/// The round trips that are kept, and the newest of them that give the typical one.
+const KEPT_SAMPLES: usize = 64;
 const TYPICAL_SAMPLES: usize = 9;
 const MIN_SAMPLES: usize = 3;
 /// A holder is left only for one that saves a fifth of its round trip, and this much more.
@@ -20,44 +20,30 @@ pub(super) struct Pace {
     round_trips: VecDeque<Duration>,
     /// With the time of its newest sample.
     typical: Option<(Duration, Instant)>,
-    has_long_tail: bool,
+    is_asked_twice: bool,
     messages: u64,
     last_shared_message: u64,
     last_trial_message: u64,
     trials: usize,
 }
 
-fn sorted<'a>(round_trips: impl Iterator<Item = &'a Duration>) -> Vec<Duration> {
-    let mut sorted = Vec::from_iter(round_trips.copied());
-    sorted.sort_unstable();
-    sorted
-}
-
 impl Pace {
     /// Takes the round trip of a message that carried this many rounds.
     pub fn note(&mut self, round_trip: Duration, rounds: usize, now: Instant) {
-        self.round_trips.truncate(TAIL_SAMPLES - 1);
+        self.round_trips.truncate(KEPT_SAMPLES - 1);
         self.round_trips.push_front(round_trip);
         self.messages += 1;
         if rounds > 1 {
             self.last_shared_message = self.messages;
         }
-        let newest = sorted(self.round_trips.iter().take(TYPICAL_SAMPLES));
+        let mut newest = Vec::from_iter(self.round_trips.iter().copied().take(TYPICAL_SAMPLES));
+        newest.sort_unstable();
         self.typical = (newest.len() >= MIN_SAMPLES).then(|| (newest[newest.len() / 2], now));
         // Where rounds queue, the asker's packets are the limit, and more would lengthen the tail.
         let is_calm = self.messages - self.last_shared_message >= MESSAGES_PER_TRIAL;
-        self.has_long_tail = is_calm && self.late_replies_cost_much();
-    }
-
-    /// Whether they add a sixteenth to the mean. A round meets the tails of all its holders.
-    fn late_replies_cost_much(&self) -> bool {
-        let mut all = sorted(self.round_trips.iter());
-        // One stall is no tail.
-        all.pop();
-        let median = all[all.len() / 2];
-        let lateness: Duration =
-            all.iter().map(|it| worth_leaving(*it).saturating_sub(median)).sum();
-        lateness / all.len() as u32 > (median / 16).max(MARGIN / 4)
+        // A round waits for the latest of all its holders, so on a network even small differences
+        // between replies are worth a second message (journal/large-run.md).
+        self.is_asked_twice = is_calm && self.round_trips.iter().all(|it| *it > MARGIN);
     }
 
     pub fn typical(&self, now: Instant) -> Option<Duration> {
@@ -81,7 +67,7 @@ impl Pace {
             self.trials += 1;
             return Some(self.trials - 1);
         }
-        self.has_long_tail.then_some(0)
+        self.is_asked_twice.then_some(0)
     }
 }
 

@@ -70,7 +70,7 @@ impl Routes {
         chosen
     }
 
-    /// Adds another copy beside each holder whose tail is long, or whose turn for a trial it is.
+    /// Adds another copy beside each holder while rounds are few, and otherwise for its trials.
     pub fn add_seconds<'a>(&'a self, chosen: &mut Chosen<'a>, now: Instant) {
         let mut wanted: [PartSet; RIVALS] = Default::default();
         for (batcher, errand) in &*chosen {
