@@ -129,7 +129,8 @@ impl Link {
             Purpose::Build => is_for_validators,
             Purpose::Call | Purpose::Admin | Purpose::Follow => false,
         };
-        (self.tier(), !self.is_local() || self.is_slow(), is_amiss)
+        // What makes a local server sluggish slows this client too, wherever its fork is.
+        (self.tier(), !self.is_local() || self.says_it_is_slow(), is_amiss)
     }
 
     fn is_local(&self) -> bool {
@@ -138,7 +139,11 @@ impl Link {
 
     /// By its own word, or by what this client has seen.
     pub fn is_slow(&self) -> bool {
-        self.health.slow_by_us.load(Relaxed) > 0 || self.is_sluggish()
+        self.says_it_is_slow() || self.is_sluggish()
+    }
+
+    fn says_it_is_slow(&self) -> bool {
+        self.health.slow_by_us.load(Relaxed) > 0
     }
 
     pub fn is_sluggish(&self) -> bool {
@@ -355,6 +360,17 @@ mod tests {
         assert_eq!(of_both(), [[2], [2]]);
         links[2].cores.store(0, Relaxed);
         assert_eq!(of_both(), [[0], [1]]);
+    }
+
+    #[test]
+    fn a_server_on_this_machine_is_not_left_for_being_sluggish() {
+        let (links, mut usual) = (links(&[1000; 2], 0), Default::default());
+        for us in std::iter::repeat_n(100, 512).chain([2000; 32]) {
+            links[0].transits.lock().add(Duration::from_micros(us), &mut usual, Instant::now());
+        }
+        assert_eq!(firsts(&links, Purpose::Fork), [1]);
+        links[0].is_local.set(true).unwrap();
+        assert_eq!(firsts(&links, Purpose::Fork), [0]);
     }
 
     #[test]
