@@ -222,7 +222,19 @@ export class Client implements AsyncDisposable {
    */
   async commitProposal(id: string, metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
     const content = this.genesis.commitContent(metadata, roots);
-    return this.genesis.header(await this.#proposals.commit(proposalId(id), content));
+    return this.genesis.header(await this.#proposals.commit(proposalId(id), content, false));
+  }
+
+  /**
+   * Like `commitProposal`, but makes one block of the proposal and its uncommitted ancestors. The tip
+   * must be the parent of the oldest.
+   *
+   * Only `id` names the block. The ancestors that it absorbs and their other children are
+   * `stale_base` for good, and read as before.
+   */
+  async commitSquashed(id: string, metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
+    const content = this.genesis.commitContent(metadata, roots);
+    return this.genesis.header(await this.#proposals.commit(proposalId(id), content, true));
   }
 
   /** The tip, linearizably. */

@@ -86,9 +86,13 @@ export class Proposals {
     await (homes.length > 0 ? Promise.all(homes.map(release)) : release());
   }
 
-  async commit(id: Buffer, content: CommitContent): Promise<proto.Header> {
+  async commit(id: Buffer, content: CommitContent, squash: boolean): Promise<proto.Header> {
     const request = (attempt?: Buffer) =>
-      encode(proto.CommitProposalRequest, { proposal: id, commit: { attempt, ...content } });
+      encode(proto.CommitProposalRequest, {
+        proposal: id,
+        commit: { attempt, ...content },
+        squash,
+      });
     const send = (attempt: Buffer, wasSent: boolean) =>
       this.#attemptCommit(
         id,

@@ -30,6 +30,26 @@ async function sealNote(note: number, on: Client = client, proposal?: string): P
   return sealed;
 }
 
+test('a squash makes one block, and what it absorbs is stale and reads as before', async () => {
+  const tip = await client.tip();
+  const first = await sealNote(1);
+  const last = await sealNote(2, client, first.id);
+  const sibling = await sealNote(3, client, first.id);
+  await assert.rejects(client.commitSquashed('0x1'), { code: 'invalid_argument' });
+  await assert.rejects(client.commitSquashed(last.id, undefined, first.trees), {
+    code: 'invalid_argument',
+  });
+  const block = await client.commitSquashed(last.id, Uint8Array.of(7), last.trees);
+  assert.deepEqual([block.parent, block.height], [tip.number, tip.height + 1]);
+  assert.deepEqual(block.trees, last.trees);
+  assert.deepEqual(await client.commitProposal(last.id), block);
+  for (const { id, trees } of [first, sibling]) {
+    await assert.rejects(client.commitProposal(id), { code: 'stale_base' });
+    await assert.rejects(client.commitSquashed(id), { code: 'stale_base' });
+    assert.deepEqual(await client.atProposal(id).roots(), trees);
+  }
+});
+
 test('a child commits after its parent, and never after a twin of it', async () => {
   const tip = await client.tip();
   const [parent, twin] = [await sealNote(1), await sealNote(1)];

@@ -5,6 +5,7 @@ use crate::{
     client::unary,
     connection::Failure,
     homes::Start,
+    remembered::CommitCall,
     servers::Purpose,
     turns::{Failed, Turn},
 };
@@ -83,14 +84,37 @@ impl Client {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> Result<Header> {
-        let (doubts, call) = (&self.cluster.proposals.in_doubt, (id, metadata, roots));
+        self.commit_once(CommitCall { id, metadata, roots, squash: false }).await
+    }
+
+    /// Like [`Client::commit_proposal`], but makes one block of the proposal and its uncommitted
+    /// ancestors. The tip must be the parent of the oldest.
+    ///
+    /// Only `id` names the block. The ancestors that it absorbs and their other children are
+    /// `stale_base` for good, and read as before.
+    pub async fn commit_squashed(&self, id: ProposalId, metadata: Vec<u8>) -> Result<Header> {
+        self.commit_squashed_expecting(id, metadata, ExpectedRoots::default()).await
+    }
+
+    /// Like [`Client::commit_squashed`], but refused as `invalid_argument` unless it has `roots`.
+    pub async fn commit_squashed_expecting(
+        &self,
+        id: ProposalId,
+        metadata: Vec<u8>,
+        roots: ExpectedRoots,
+    ) -> Result<Header> {
+        self.commit_once(CommitCall { id, metadata, roots, squash: true }).await
+    }
+
+    async fn commit_once(&self, call: CommitCall) -> Result<Header> {
+        let doubts = &self.cluster.proposals.in_doubt;
         // Even if one of those won, only a new attempt tells whether its block still stands.
         doubts.settle_dropped(&call, |it| self.outcome(it)).await?;
         if let Some(block) = doubts.settle_surplus(&call, |it| self.outcome(it)).await? {
             return Ok(block);
         }
-        let (claim, (_, metadata, roots)) = (doubts.claim(call.clone()), call);
-        let verdict = self.attempt_commit(claim.attempt, claim.was_sent, id, metadata, roots).await;
+        let claim = doubts.claim(call.clone());
+        let verdict = self.attempt_commit(claim.attempt, claim.was_sent, call).await;
         claim.end_with(verdict)
     }
 
@@ -101,20 +125,31 @@ impl Client {
         id: ProposalId,
         metadata: Vec<u8>,
     ) -> Result<Header> {
-        self.attempt_commit(attempt, false, id, metadata, ExpectedRoots::default()).await
+        let call = CommitCall { id, metadata, roots: ExpectedRoots::default(), squash: false };
+        self.attempt_commit(attempt, false, call).await
+    }
+
+    /// [`Client::commit_squashed`] under an id, as in [`Client::commit_proposal_as`].
+    pub async fn commit_squashed_as(
+        &self,
+        attempt: AttemptId,
+        id: ProposalId,
+        metadata: Vec<u8>,
+    ) -> Result<Header> {
+        let call = CommitCall { id, metadata, roots: ExpectedRoots::default(), squash: true };
+        self.attempt_commit(attempt, false, call).await
     }
 
     async fn attempt_commit(
         &self,
         attempt: AttemptId,
         was_sent: bool,
-        id: ProposalId,
-        metadata: Vec<u8>,
-        roots: ExpectedRoots,
+        CommitCall { id, metadata, roots, squash }: CommitCall,
     ) -> Result<Header> {
         let request = proto::CommitProposalRequest {
             proposal: id.0.to_be_bytes().into(),
             commit: Some(proto::Commit::new(attempt.0, metadata, &roots)),
+            squash,
         };
         let failed =
             match self.send_home_first::<proto::Header>(id, "CommitProposal", &request).await {

@@ -8,12 +8,20 @@ use std::collections::VecDeque;
 /// An older one costs a fork a few more round trips to find.
 const REMEMBERED_SECRETS: usize = 1024;
 
+/// All that a caller gives to commit a proposal.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct CommitCall {
+    pub id: ProposalId,
+    pub metadata: Vec<u8>,
+    pub roots: ExpectedRoots,
+    pub squash: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Remembered {
     /// The proposals that this client has sealed and not published, oldest first.
     secrets: Mutex<VecDeque<ProposalId>>,
-    /// By the commit's proposal, metadata and expected roots.
-    pub in_doubt: Doubts<(ProposalId, Vec<u8>, ExpectedRoots)>,
+    pub in_doubt: Doubts<CommitCall>,
 }
 
 impl Remembered {

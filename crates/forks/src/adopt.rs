@@ -31,14 +31,19 @@ impl View {
     /// counts only if it gives the digest that the block's origin `proved`, or is proved here.
     pub async fn adopt(self, states: &[TreeState], proved: Option<LayerDigest>) -> Result<Draft> {
         let Some(proved) = proved else { return self.prove(states).await };
+        let draft = self.draft(states).await?;
+        if draft.digest == proved { Ok(draft) } else { self.prove(states).await }
+    }
+
+    /// The same layer, on the word of this server's disk alone.
+    pub async fn draft(&self, states: &[TreeState]) -> Result<Draft> {
         let block = &self.block;
         let body = async |(cursor, state): (Cursor, &TreeState)| {
             let old = block.read_groups(cursor.tree, cursor.touched_groups(block).await).await?;
             Ok::<_, Error>(tree_body(block, cursor, *state, old).await)
         };
         let bodies = try_join_all(self.cursors.iter().cloned().zip(states).map(body)).await;
-        let draft = Draft::new(bodies?).await;
-        if draft.digest == proved { Ok(draft) } else { self.prove(states).await }
+        Ok(Draft::new(bodies?).await)
     }
 }
 
@@ -73,13 +78,16 @@ pub(crate) async fn tree_body(
         });
     }
     let Ok(done) = sched::in_parallel(jobs).await;
-    let (positions, groups): (Vec<_>, Vec<_>) = done.into_iter().unzip();
+    let (positions, groups, old_hashes): (Vec<_>, Vec<_>, Vec<_>) = done.into_iter().collect();
 
     sched::run_by_cost(16 * changes.len(), move || {
         let added = changes.iter().filter(|c| c.index >= old_size && !c.leaf.is_empty());
         let keys = added.map(|change| (change.leaf.key, LeafIndex(change.index))).collect();
         let hashes = |rows: &[Vec<u64>]| cursor.overlay().map(|o| o.rows(rows)).unwrap_or_default();
-        TreeBody::new(kind, old_size, state, positions.concat(), groups, hashes, keys)
+        let mut body =
+            TreeBody::new(kind, old_size, state, positions.concat(), groups, hashes, keys);
+        body.old_hashes = old_hashes.concat();
+        body
     })
     .await
 }
@@ -91,17 +99,18 @@ fn by_group(changes: &[Change], kind: TreeKind) -> impl Iterator<Item = &[Change
 
 /// The positions and records of the groups that differ from the block's. Leaving out those that
 /// were written back as they were makes a layer depend on the state alone, not on the way to it.
+/// Their [`TreeBody::old_hashes`] come last.
 fn changed_groups(
     kind: TreeKind,
     old_size: u64,
     old: &Groups,
     changes: &[Change],
     new_hashes: &[Field],
-) -> (Vec<u64>, Bytes) {
+) -> (Vec<u64>, Bytes, Vec<Field>) {
     let mut new_hashes = new_hashes.iter().copied();
     let width = record::group_leaves(kind);
     let group_bytes = record::group_bytes(kind);
-    let mut positions = Vec::new();
+    let (mut positions, mut replaced) = (Vec::new(), Vec::new());
     let mut records = Vec::with_capacity(changes.len().min(GROUPS_PER_JOB) * group_bytes);
     let mut leaves = vec![Leaf::EMPTY; width];
     let mut hashes = vec![Field::ZERO; width];
@@ -116,6 +125,9 @@ fn changed_groups(
             leaves.fill(Leaf::EMPTY);
             hashes.fill(Field::ZERO);
         }
+        if kind == TreeKind::IndexedMap {
+            replaced.extend_from_slice(&hashes);
+        }
         let mut differs = false;
         for (change, hash) in changes.iter().zip(&mut new_hashes) {
             hashes[change.index as usize % width] = hash;
@@ -128,6 +140,7 @@ fn changed_groups(
             record::encode_group(kind, position, &leaves, &hashes, &mut records[start..]);
             positions.push(position);
         }
+        replaced.truncate(positions.len() * width);
     }
-    (positions, records.into())
+    (positions, records.into(), replaced)
 }

@@ -7,6 +7,7 @@ use forkwood_state::layer::digest::LayerDigest;
 use forkwood_state::layer::files::StagedFile;
 use forkwood_state::layer::write::TreeBody;
 use forkwood_trees::{BlockNumber, Parent, ProposalId, Result, TreeState};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -50,6 +51,20 @@ impl Draft {
         sched::run_by_cost(groups, finish).await
     }
 
+    /// One layer for all of `drafts`, each of which follows the one before. It is proved if they are.
+    pub async fn merge(drafts: Vec<Arc<Self>>) -> Result<Self> {
+        let merge_tree = |tree: usize| {
+            let drafts = drafts.clone();
+            let groups: usize = drafts.iter().map(|it| it.bodies[tree].positions.len()).sum();
+            sched::run_by_cost(16 * groups, move || {
+                TreeBody::merge(&Vec::from_iter(drafts.iter().map(|it| &it.bodies[tree])))
+            })
+        };
+        let bodies = try_join_all((0..drafts[0].bodies.len()).map(merge_tree)).await?;
+        let is_proved = drafts.iter().all(|draft| draft.is_proved);
+        Ok(Self { is_proved, ..Self::new(bodies).await })
+    }
+
     /// For each tree, the positions of the groups that the draft changes.
     pub fn positions(&self) -> Vec<Vec<u64>> {
         self.bodies.iter().map(|body| body.positions.clone()).collect()
@@ -61,6 +76,13 @@ pub struct Drafting {
     pub(crate) base: Parent,
     pub(crate) trees: Vec<TreeState>,
     pub job: Background<Result<Arc<Draft>>>,
+}
+
+impl Drafting {
+    /// What the layer will take on disk, once it is made.
+    pub fn disk_bytes(&self) -> Option<u64> {
+        Some(self.job.finished()?.ok()?.bodies.iter().map(TreeBody::disk_bytes).sum())
+    }
 }
 
 struct Entry {
@@ -166,8 +188,7 @@ impl Drafts {
         let describe = |entry: &mut Entry| {
             let (committer, _) =
                 entry.proved_for.clone().filter(|it| it.1.elapsed() > COMMIT_TIME)?;
-            let draft = entry.drafting.job.finished()?.ok()?;
-            let bytes = draft.bodies.iter().map(TreeBody::disk_bytes).sum();
+            let bytes = entry.drafting.disk_bytes()?;
             entry.charge.get_or_insert_with(|| charge(bytes));
             Some((Arc::downgrade(&entry.drafting), committer, bytes))
         };
@@ -178,11 +199,11 @@ impl Drafts {
         self.remove(|_, other| drafts.iter().any(|drafting| std::ptr::eq(other, &**drafting)));
     }
 
-    /// Drops the drafts that cannot win any more, now that a child of `passed` is in the chain.
-    pub fn keep_only(&self, tip: BlockNumber, passed: Option<ProposalId>) {
+    /// Drops the drafts that cannot win any more, now that the chain has gone beyond all of `passed`.
+    pub fn keep_only(&self, tip: BlockNumber, passed: &[ProposalId]) {
         self.remove(|_, drafting| match drafting.base {
             Parent::Block(base) => base != tip,
-            Parent::Proposal(base) => Some(base) == passed,
+            Parent::Proposal(base) => passed.contains(&base),
         });
     }
 

@@ -20,7 +20,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl View {
     /// Stages `draft`, which leads from this view's block to `trees`, if that block is the tip.
-    pub(crate) async fn stage(&self, draft: &Draft, trees: &[TreeState]) {
+    pub async fn stage(&self, draft: &Draft, trees: &[TreeState]) {
         let Some(number) = self.next_number_if_tip() else { return };
         let Some(place) = self.block.forest.drafts.place_to_stage() else { return };
         match stage(&self.block, number, draft, trees, place).await {

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use forkwood_trees::{
-    AttemptId, BlockNumber, ChainVersion, Code, Header, ProposalId, Result, TreeState,
+    AttemptId, BlockNumber, ChainVersion, Code, Header, MAX_METADATA_BYTES, ProposalId, Result,
+    TreeState,
 };
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,20 @@ pub enum Command {
         /// A held head that the rewind would drop. The leader fills it in as it logs the command.
         held: Option<BlockNumber>,
     },
+    /// Commits a proposal and its uncommitted ancestors as one block. If one of those has become
+    /// the tip meanwhile, it is `unavailable`, and its attempt is left free to offer the rest.
+    Squash(Candidate, Box<Squash>),
+}
+
+/// The proposals whose writes a [`Command::Squash`] has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Squash {
+    /// The last of them, and the parent of the first.
+    pub links: Links,
+    /// All but the last, oldest first.
+    pub absorbed: Vec<ProposalId>,
+    /// As in a [`Command::CommitIf`].
+    pub version: Option<ChainVersion>,
 }
 
 /// How a candidate stands to proposals.
@@ -123,8 +138,25 @@ impl Command {
             (links, Self::Commit(candidate) | Self::CommitLinked(candidate, _), Some(version)) => {
                 Self::CommitIf(candidate, links.into(), version)
             }
+            (_, Self::Squash(candidate, squash), Some(_)) => {
+                Self::Squash(candidate, Squash { version, ..*squash }.into())
+            }
             (_, command, _) => command,
         }
+    }
+
+    /// The version that the chain must have, if the command names one.
+    pub(crate) fn version(&self) -> Option<ChainVersion> {
+        match self {
+            Self::CommitIf(.., version) | Self::RewindIf { version, .. } => Some(*version),
+            Self::Squash(_, squash) => squash.version,
+            _ => None,
+        }
+    }
+
+    /// The proposals that the command's block would absorb, oldest first.
+    pub fn absorbed(&self) -> &[ProposalId] {
+        if let Self::Squash(_, squash) = self { &squash.absorbed } else { &[] }
     }
 
     /// Where the verdict on giving up a proposal is kept, so that its commit can look for it.
@@ -148,7 +180,8 @@ impl Command {
         match self {
             Self::Commit(candidate)
             | Self::CommitLinked(candidate, _)
-            | Self::CommitIf(candidate, ..) => Some(candidate),
+            | Self::CommitIf(candidate, ..)
+            | Self::Squash(candidate, _) => Some(candidate),
             _ => None,
         }
     }
@@ -158,7 +191,8 @@ impl Command {
         match self {
             Self::Commit(candidate)
             | Self::CommitLinked(candidate, _)
-            | Self::CommitIf(candidate, ..) => Some(candidate),
+            | Self::CommitIf(candidate, ..)
+            | Self::Squash(candidate, _) => Some(candidate),
             _ => None,
         }
     }
@@ -167,6 +201,7 @@ impl Command {
     pub fn links(&self) -> Links {
         match *self {
             Self::CommitLinked(_, ref links) | Self::CommitIf(_, ref links, _) => **links,
+            Self::Squash(_, ref squash) => squash.links,
             Self::Recommit { proposal, .. } | Self::GiveUp { proposal } => {
                 Links { id: Some(proposal), parent: None }
             }
@@ -181,6 +216,7 @@ impl Command {
             | Self::CommitLinked(Candidate { attempt, .. }, _)
             | Self::Recommit { attempt, .. }
             | Self::CommitIf(Candidate { attempt, .. }, ..)
+            | Self::Squash(Candidate { attempt, .. }, _)
             | Self::Rewind { attempt, .. }
             | Self::RewindIf { attempt, .. }
             | Self::Administer { attempt, .. }
@@ -207,6 +243,13 @@ pub struct Candidate {
     pub metadata: Vec<u8>,
     /// The digest of the proved layer, which the logs of format 1 lack, and then the steps.
     pub steps: Bytes,
+}
+
+/// Refuses metadata that is too long for a [`Candidate`].
+pub fn check_metadata(metadata: &[u8]) -> Result<()> {
+    let too_long = || format!("a block's metadata is at most {MAX_METADATA_BYTES} bytes");
+    let fits = metadata.len() <= MAX_METADATA_BYTES;
+    fits.then_some(()).ok_or_else(|| Code::InvalidArgument.because(too_long()))
 }
 
 /// Where a store gets a block's layer when none of its own forks has the same content.

@@ -5,7 +5,7 @@
 
 use crate::chain::refusal::Refusal;
 use crate::chain::{Event, Record};
-use crate::command::{Candidate, Command, Links, Setting};
+use crate::command::{Candidate, Command, Links, Setting, Squash};
 use forkwood_trees::{AttemptId, BlockNumber, Field, Genesis, Header, Height, ProposalId};
 use forkwood_trees::{Item, Seed, TreeKind, TreeSpec, TreeState};
 use serde::{Serialize, de::DeserializeOwned};
@@ -145,7 +145,15 @@ fn what_names_a_proposal() {
     let candidate = Candidate { attempt, base, trees: trees.clone(), metadata, steps };
     let links = Links { id: Some(proposal), parent: Some(ProposalId(0x42)) };
     let stored = format!("08b42405{stored_trees}01aa01bb01410142");
-    assert_stored_as(Command::CommitLinked(candidate, links.into()), &stored);
+    assert_stored_as(Command::CommitLinked(candidate.clone(), links.into()), &stored);
+    let absorbed = vec![ProposalId(0x43), ProposalId(0x44)];
+    let squash = Squash { links, absorbed: absorbed.clone(), version: None };
+    let squash = Command::Squash(candidate, squash.into());
+    let stored = format!("0db42405{stored_trees}01aa01bb014101420243440109");
+    assert_stored_as(squash.if_version(Some(forkwood_trees::ChainVersion(9))), &stored);
+    assert_stored_as(Refusal::Absorbed(BlockNumber(7)), "0d07");
+    assert_stored_as(Refusal::AncestorAbsorbed(BlockNumber(7)), "0e07");
+    assert_stored_as(Refusal::AncestorGivenUp, "0f");
     assert_stored_as(Command::Recommit { attempt, proposal }, "09b42441");
     assert_stored_as(Refusal::ParentUncommitted { tip: BlockNumber(7) }, "0707");
     assert_stored_as(Refusal::ProposalDropped(BlockNumber(7)), "0807");
@@ -162,6 +170,8 @@ fn what_names_a_proposal() {
     let header = std::sync::Arc::new(Header { number, parent: base, height, trees, metadata });
     let committed = Event::ProposalCommitted { attempt, header: header.clone(), proposal };
     assert_stored_as(committed, &format!("09b424070504{stored_trees}0041"));
+    let squashed = Event::Squashed { attempt, header: header.clone(), last: proposal, absorbed };
+    assert_stored_as(squashed, &format!("0bb424070504{stored_trees}0041024344"));
     assert_stored_as(
         Event::Recommitted { attempt, header },
         &format!("0ab424070504{stored_trees}00"),

@@ -53,7 +53,7 @@ pub use forkwood_state::base::Floor;
 pub use forkwood_state::budgets::{Budgets, Revision};
 pub use forkwood_state::chain::{ChainSummary, DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 pub use forkwood_state::command::{
-    Candidate, Command, LayerSource, Links, NoPeers, Setting, Verdict,
+    Candidate, Command, LayerSource, Links, NoPeers, Setting, Squash, Verdict,
 };
 pub use forkwood_state::directory::{
     Claim, Contents, EXTENTS, HOW_TO_EMPTY, Inspected, RAFT, RAFT_LOG, Work,

@@ -82,7 +82,8 @@ impl History {
         let Pending { id, header: foreseen } = proposal;
         let commit = |attempt| {
             let metadata = [&foreseen.metadata[..], &metadata_of(attempt)].concat();
-            let describe = move |got| Call::CommitProposal { attempt, proposal: *id, got };
+            let describe =
+                move |got| Call::CommitProposal { attempt, proposal: *id, squash: false, got };
             self.caller.track(client.commit_proposal(*id, metadata), describe)
         };
         let header = self.meter.measure(Kind::Commit, self.to_verdict(commit)).await?;

@@ -519,12 +519,22 @@ impl Story {
     fn commit_proposal(&mut self, proposal: &Proposal, base: u64) -> &mut Self {
         let attempt = self.events.len() as u64;
         let got = Ok(self.next_block(base, attempt));
-        self.then(Call::CommitProposal { attempt, proposal: proposal.id, got })
+        self.then(Call::CommitProposal { attempt, proposal: proposal.id, squash: false, got })
+    }
+
+    /// Makes the last call, a proposal's commit, a squash.
+    fn squashed(&mut self) -> &mut Self {
+        if let Some(Call::CommitProposal { squash, .. }) =
+            self.events.last_mut().map(|it| &mut it.call)
+        {
+            *squash = true;
+        }
+        self
     }
 
     fn commit_again(&mut self, proposal: &Proposal, got: Result<usize>) -> &mut Self {
         let (attempt, got) = (self.events.len() as u64, got.map(|at| self.headers[at].clone()));
-        self.then(Call::CommitProposal { attempt, proposal: proposal.id, got })
+        self.then(Call::CommitProposal { attempt, proposal: proposal.id, squash: false, got })
     }
 }
 
@@ -557,6 +567,34 @@ fn a_proposal_becomes_one_block_which_later_committers_are_told() {
     assert_eq!(dropped, [Promise::NoStaleAnswers]);
     let twice = broken(&|story, it| _ = story.rewind(1, 0).commit_proposal(it, 0));
     assert!(twice.contains(&Promise::OneVerdict));
+}
+
+#[test]
+fn a_squash_needs_its_base_as_the_tip_and_ends_what_it_absorbs() {
+    let broken = |then: &dyn Fn(&mut Story, &[Proposal; 3])| {
+        let mut story = Story::new();
+        let fork = story.fork(0);
+        let chain = [1, 2, 3].map(|at| story.seal(fork, at, at.into()));
+        then(&mut story, &chain);
+        story.broken()
+    };
+    let stale = || refused(Code::StaleBase);
+    assert_eq!(broken(&|story, it| _ = story.commit_proposal(&it[2], 0).squashed()), []);
+    assert_eq!(broken(&|story, it| _ = story.commit_proposal(&it[2], 0)), [Promise::BaseIsTip]);
+    let needless = broken(&|story, it| _ = story.commit_again(&it[2], stale()).squashed());
+    assert_eq!(needless, [Promise::NoStaleAnswers]);
+    let on_a_rival = broken(&|story, it| _ = story.commit(0).commit_proposal(&it[2], 1).squashed());
+    assert_eq!(on_a_rival, [Promise::BaseIsTip]);
+
+    let once_dropped = |then: &dyn Fn(&mut Story, &[Proposal; 3])| {
+        broken(&|story, it| then(story.commit_proposal(&it[2], 0).squashed().rewind(1, 0), it))
+    };
+    assert_eq!(once_dropped(&|story, it| _ = story.commit_again(&it[0], stale())), []);
+    assert_eq!(once_dropped(&|story, it| _ = story.commit_again(&it[1], stale()).squashed()), []);
+    for at in 0..2 {
+        let twice = once_dropped(&|story, it| _ = story.commit_proposal(&it[at], 0).squashed());
+        assert!(twice.contains(&Promise::OneVerdict));
+    }
 }
 
 #[test]

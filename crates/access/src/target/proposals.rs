@@ -25,12 +25,25 @@ impl Target {
         }
     }
 
-    pub async fn commit_proposal(&self, id: ProposalId, roots: ExpectedRoots) -> Result<Header> {
+    pub async fn commit_proposal(
+        &self,
+        id: ProposalId,
+        roots: ExpectedRoots,
+        squash: bool,
+    ) -> Result<Header> {
         match self {
             Self::Embedded { store, .. } => {
+                store.check_not_absorbed(id).await?;
                 let proposal = store.proposal(id).await?;
                 roots.check(&proposal.describe().trees)?;
-                proposal.commit(Vec::new()).await.map(Arc::unwrap_or_clone)
+                let block = match squash {
+                    true => proposal.commit_squashed(Vec::new()).await,
+                    false => proposal.commit(Vec::new()).await,
+                };
+                block.map(Arc::unwrap_or_clone)
+            }
+            Self::Cluster(client) if squash => {
+                client.commit_squashed_expecting(id, Vec::new(), roots).await
             }
             Self::Cluster(client) => client.commit_proposal_expecting(id, Vec::new(), roots).await,
         }

@@ -5,6 +5,7 @@ use forkwood_sched as sched;
 use forkwood_state::record::{NodeAt, group_leaves, top_level};
 use forkwood_trees::multiproof::Shape;
 use forkwood_trees::{Error, Field, Leaf, Result, TreeId};
+use itertools::Itertools;
 use std::sync::Arc;
 
 /// With their siblings, about a millisecond of reading.
@@ -30,6 +31,22 @@ pub struct MultiProof {
 }
 
 impl Groups {
+    /// The groups that either has. Both have their hashes, and at least one group.
+    pub fn union(&self, other: &Self) -> Self {
+        let width = self.leaves.len() / self.positions.len();
+        let positions =
+            Vec::from_iter(self.positions.iter().merge(&other.positions).dedup().copied());
+        let mut leaves = Vec::with_capacity(positions.len() * width);
+        let mut hashes = Vec::with_capacity(positions.len() * width);
+        for &position in &positions {
+            let group = self.get(position, width).or_else(|| other.get(position, width));
+            let group = group.expect("one of them has it");
+            leaves.extend_from_slice(group.0);
+            hashes.extend_from_slice(group.1);
+        }
+        Self { positions, leaves, hashes }
+    }
+
     /// The `width` leaves of the group at `position`, and their hashes, if it is here.
     pub(crate) fn get(&self, position: u64, width: usize) -> Option<(&[Leaf], &[Field])> {
         let place = self.positions.binary_search(&position).ok()?;

@@ -9,6 +9,7 @@ use forkwood_sched::{self as sched, TimeSlice};
 use forkwood_state::record::NodeAt;
 use forkwood_trees::multiproof::{Row, Shape};
 use forkwood_trees::{Field, Leaf, TreeHasher, TreeId};
+use itertools::Itertools;
 use std::convert::Infallible;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -136,6 +137,31 @@ async fn climb(
 }
 
 impl PartialTree {
+    /// Adds what is `known` of the same tree of the same block.
+    pub async fn with(self, known: Option<Arc<Self>>) -> Self {
+        let Some(known) = known else { return self };
+        fn pairs(row: &[Row]) -> impl Iterator<Item = (u64, &[Field; 2])> {
+            row.iter().flat_map(|piece| piece.parents.iter().copied().zip(&piece.pairs))
+        }
+        let union = |(own, known): (&Vec<Row>, &Vec<Row>)| {
+            let most = own.iter().chain(known).map(|piece| piece.parents.len()).sum();
+            let mut row =
+                Row { parents: Vec::with_capacity(most), pairs: Vec::with_capacity(most) };
+            let merged = pairs(own).merge_by(pairs(known), |a, b| a.0 <= b.0);
+            for (parent, pair) in merged.dedup_by(|a, b| a.0 == b.0) {
+                row.parents.push(parent);
+                row.pairs.push(*pair);
+            }
+            vec![row]
+        };
+        sched::run_by_cost(known.groups.leaves.len(), move || Self {
+            groups: Arc::new(self.groups.union(&known.groups)),
+            size: self.size,
+            rows: self.rows.iter().zip(&known.rows).map(union).collect(),
+        })
+        .await
+    }
+
     /// A node on or beside the groups' paths, or past the tree's size.
     #[inline]
     pub(crate) fn node(&self, hasher: &TreeHasher, at: NodeAt) -> Option<Field> {

@@ -16,10 +16,10 @@ use crate::proposal::{Proposals, Sealed};
 use crate::publish::Publications;
 use crate::view::{ChangeCounts, View, encode_steps, stretches};
 use forkwood_sched::{Share, unless_reads_hang};
-use forkwood_state::command::Candidate;
+use forkwood_state::command::{Candidate, check_metadata};
 use forkwood_trees::{
-    Answer, AttemptId, Code, ExpectedRoots, MAX_METADATA_BYTES, Op, Parent, Proposal, ProposalId,
-    Read, Result, TreeState,
+    Answer, AttemptId, Code, ExpectedRoots, Op, Parent, Proposal, ProposalId, Read, Result,
+    TreeState,
 };
 use memory::Estimator;
 use state::State;
@@ -198,10 +198,7 @@ impl Fork {
         attempt: AttemptId,
         metadata: Vec<u8>,
     ) -> Result<(Candidate, Option<ProposalId>)> {
-        if metadata.len() > MAX_METADATA_BYTES {
-            let message = format!("a block's metadata is at most {MAX_METADATA_BYTES} bytes");
-            return Err(Code::InvalidArgument.because(message));
-        }
+        check_metadata(&metadata)?;
         let mut state = self.watcher.take()?;
         let proving = async {
             let (trees, draft) = state.prove().await?;

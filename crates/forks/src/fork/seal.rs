@@ -1,10 +1,11 @@
 //! Sealing a fork, and committing what builds on a proposal.
 
 use super::Fork;
+use crate::drafts::Draft;
 use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::Publications;
-use forkwood_sched::Share;
+use forkwood_sched::{Share, unless_reads_hang};
 use forkwood_state::command::{Command, Links};
 use forkwood_trees::{AttemptId, Proposal, ProposalId, Result};
 use std::sync::Arc;
@@ -27,6 +28,16 @@ impl Fork {
             fork.watcher.put_back(state);
         }
         Some(fork)
+    }
+
+    /// The fork's layer, once it is proved to follow from its base's roots.
+    #[doc(hidden)]
+    pub async fn into_proved_layer(self) -> Result<Arc<Draft>> {
+        let mut state = self.watcher.take()?;
+        let proved = unless_reads_hang(state.prove()).await?;
+        self.watcher.put_back(state);
+        self.touch()?;
+        proved.map(|(_, draft)| draft)
     }
 
     /// Makes the writes since the fork's base a proposal, on which the fork then goes on.

@@ -56,7 +56,7 @@ pub struct ProposalLease {
 
 impl Sealed {
     /// The block under this proposal and its uncommitted ancestors. `None` if one is just committed.
-    fn committed_base(self: &Arc<Self>) -> Option<BlockNumber> {
+    pub fn committed_base(self: &Arc<Self>) -> Option<BlockNumber> {
         match self.uncommitted().last()?.writes()? {
             (_, Some(parent)) => parent.describe().block,
             (view, None) => Some(view.block.header.number),

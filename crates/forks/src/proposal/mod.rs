@@ -24,7 +24,7 @@ use crate::view::View;
 use arc_swap::ArcSwap;
 use content::{Content, Source};
 use forkwood_sched::{self as sched, Background, Share};
-use forkwood_trees::{Code, Error, Parent, Proposal, ProposalId, Result, TreeState};
+use forkwood_trees::{Code, Error, Height, Parent, Proposal, ProposalId, Result, TreeState};
 use parking_lot::Mutex;
 use std::sync::Arc;
 
@@ -87,10 +87,19 @@ impl Sealed {
             Source::Sealed { .. } => Proposal {
                 id: self.id(),
                 parent: self.parent,
-                height: self.block.header.height,
+                height: self.height(),
                 trees: self.block.header.trees.clone(),
                 block: None,
             },
+        }
+    }
+
+    /// A squash of its ancestors lowers it.
+    fn height(&self) -> Height {
+        match &**self.content.source.load() {
+            Source::Committed(view) => view.block.header.height,
+            Source::Sealed { parent: Some(parent), .. } => Height(parent.height().0 + 1),
+            Source::Sealed { parent: None, .. } => self.block.header.height,
         }
     }
 
@@ -157,6 +166,11 @@ impl Sealed {
         assert_eq!(committed.block.header.trees, self.block.header.trees, "an id has one content");
         let writes = self.content.source.swap(Arc::new(Source::Committed(committed)));
         sched::discard((writes, self.layer.lock().take()));
+    }
+
+    /// Lets go of the layer of a proposal that a descendant's block has absorbed. It reads as before.
+    pub fn drop_layer(&self) {
+        sched::discard(self.layer.lock().take());
     }
 
     /// Opens the proposal to everyone, and publishes its writes as a fork's would be.

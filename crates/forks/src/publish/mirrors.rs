@@ -1,6 +1,6 @@
 //! Publications for mirrors, to which nobody announces them, and which can reach any server.
 
-use super::{Announcement, Offer, Publications, gone};
+use super::{Announcement, Content, Offer, Publications, gone};
 use forkwood_trees::Result;
 
 impl Publications {
@@ -20,9 +20,12 @@ impl Publications {
         }
     }
 
-    /// A publication's steps, whether it was made here or elsewhere.
-    pub async fn offer_steps(&self, id: u128) -> Result<Offer> {
-        let steps = self.find(id)?.steps.clone().ok_or_else(gone)?;
-        steps.wait().await.map(Offer::Whole)
+    /// A publication's steps or its new ones, whether it was made here or elsewhere.
+    pub async fn offer_steps(&self, id: u128, content: Content) -> Result<Offer> {
+        let steps = match content {
+            Content::NewSteps => self.find(id)?.new_steps.get().cloned(),
+            _ => self.find(id)?.steps.clone(),
+        };
+        steps.ok_or_else(gone)?.wait().await.map(Offer::Whole)
     }
 }

@@ -9,6 +9,7 @@
 //! All of this runs at the publisher's expense, and a publication that is lost changes no answer.
 
 mod abridge;
+mod extension;
 mod find;
 mod follow;
 mod mirrors;
@@ -55,6 +56,8 @@ pub struct Publications {
     live: Mutex<Vec<Arc<Publication>>>,
     /// Told after each addition to those.
     admitted: tokio::sync::Notify,
+    /// Has a clone for each run that an extension waits for.
+    awaited: Arc<()>,
     /// The last tip on which a publication was given priority.
     hurried: Mutex<Option<BlockNumber>>,
     /// How many more publications a server of a spread base runs before any fork here needs them.
@@ -70,15 +73,21 @@ struct Publication {
     share: Share,
     source: Source,
     /// The steps of every tree, as a log entry has them. `None` if the block is too large to send.
-    steps: Option<Background<Result<Bytes>>>,
+    steps: Option<Encoded>,
+    /// [`Content::NewSteps`], if it extends a publication that is here.
+    new_steps: OnceLock<Encoded>,
     /// The ends of its published segments, which keep them alive.
     ends: watch::Sender<Vec<Cursor>>,
+    /// Whether those have been proved here, or have been found to give the announced roots.
+    is_checked: watch::Sender<bool>,
     /// Set once this server has started to prove or run the block, and to make its layer.
     running: Mutex<Weak<Drafting>>,
     /// Set once this server has started to fetch the origin's layer.
     fetching_layer: OnceLock<Weak<Drafting>>,
     charge: Charge,
 }
+
+type Encoded = Background<Result<Bytes>>;
 
 enum Source {
     /// What other servers can fetch, which is nothing if the block is too large to send.
@@ -92,7 +101,7 @@ impl Publication {
         announcement: Announcement,
         share: Share,
         source: Source,
-        steps: Option<Background<Result<Bytes>>>,
+        steps: Option<Encoded>,
         timing: Arc<Timing>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -102,7 +111,9 @@ impl Publication {
             share,
             source,
             steps,
+            new_steps: OnceLock::new(),
             ends: watch::Sender::default(),
+            is_checked: watch::Sender::default(),
             running: Mutex::default(),
             fetching_layer: OnceLock::new(),
         })
@@ -251,6 +262,7 @@ mod tests {
                 origin: ServerId(1),
                 publisher: live.len().to_string(),
                 base: view.block.name(),
+                extends: None,
                 trees: Vec::new(),
                 bytes,
                 segments_bytes: 2 * bytes,

@@ -1,26 +1,29 @@
 //! Publishing a fork of this server.
 
+use super::extension::{Earlier, with_checksum};
 use super::payload::encode_proof;
 use super::sketch;
 use super::timing::{Step, Timing};
 use super::transfer::{Offered, choose_relays};
-use super::{Announcement, Content, Publication, Publications, Source, admit, gone, has_room};
-use crate::block::MultiProof;
+use super::{
+    Announcement, Content, Encoded, Publication, Publications, Source, admit, gone, has_room,
+};
 use crate::drafts::{Draft, Drafting};
+use crate::proof::TrailProof;
 use crate::trail::Cursor;
-use crate::view::{View, encode_steps};
+use crate::view::{View, encode_steps, encode_steps_from};
 use bytes::Bytes;
 use forkwood_sched::{self as sched, Background, Share};
 use forkwood_state::layer::write;
 use forkwood_transfer::peers::{Link, Request};
-use forkwood_trees::{BlockNumber, Result, ServerId, TreeDigest, TreeState};
+use forkwood_trees::{BlockNumber, Result, ServerId, TreeDigest, TreeId, TreeState};
 use futures::FutureExt;
-use futures::future::{join_all, maybe_done, try_join_all};
+use futures::future::{OptionFuture, join_all, maybe_done, try_join_all};
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 /// A larger block is bulk work for other servers, and waits for its commit. Padding counts a
 /// quarter, since it takes memory until it is run.
@@ -46,13 +49,17 @@ impl Publications {
         let link = self.link.get();
         let link = link.filter(|_| counts.changes + counts.padding / 4 <= MAX_SENT_CHANGES);
         let steps = link.map(|_| start_encoding_steps(view, &share));
-        let proofs = start_reading_proofs(view, &share);
+        let earlier = self.extended_by(view, publisher).await;
+        let new_steps = (earlier.as_ref().zip(steps.clone()))
+            .map(|(earlier, steps)| start_encoding_new_steps(view, &share, earlier, steps));
+        let proofs = start_reading_proofs(view, &share, earlier.as_ref());
         let peers = link.map(|(_, link)| link.peers.ids()).unwrap_or_default();
         let announcement = Announcement {
             id: rand::random(),
             origin: link.map_or(ServerId(0), |(me, _)| *me),
             publisher: publisher.into(),
             base,
+            extends: earlier.map(|earlier| earlier.publication.announcement.id),
             trees: trees.clone(),
             bytes: counts.proof_bytes,
             segments_bytes: view.bytes(),
@@ -61,7 +68,8 @@ impl Publications {
             relays: choose_relays(&peers, |it| link.is_some_and(|(_, to)| to.peers.is_unwell(it))),
         };
         let (has_made, layer) = oneshot::channel();
-        let contents = steps.clone().map(|steps| contents(view, steps, &proofs, layer));
+        let contents =
+            steps.clone().map(|steps| contents(view, steps, new_steps.clone(), &proofs, layer));
         let source = Source::Here(contents.unwrap_or_default());
         let timing = Arc::new(Timing::start());
         let publication = Publication::new(
@@ -72,6 +80,7 @@ impl Publications {
             steps.clone(),
             timing.clone(),
         );
+        let _it_was_empty = new_steps.map(|new_steps| publication.new_steps.set(new_steps));
         let replaced = admit(&mut self.live.lock(), publication.clone());
         self.admitted.notify_waiters();
         forest.drafts.forget(&replaced);
@@ -84,8 +93,9 @@ impl Publications {
         timing.ended(Step::Opened);
         let mut copy = view.clone();
         copy.cursors.clone_from(&ends);
-        let job =
-            self.start(view, share, prove(copy, trees.clone(), proofs, steps, has_made, timing));
+        let is_checked = publication.is_checked.clone();
+        let proving = prove(copy, trees.clone(), proofs, steps, has_made, is_checked, timing);
+        let job = self.start(view, share, proving);
         let drafting = forest.drafts.add(Drafting { base, trees, job });
         *publication.running.lock() = Arc::downgrade(&drafting);
         Some((drafting, ends))
@@ -101,20 +111,40 @@ async fn digests(view: &View) -> Vec<TreeDigest> {
     digests
 }
 
-fn start_encoding_steps(view: &View, share: &Share) -> Background<Result<Bytes>> {
+fn start_encoding_steps(view: &View, share: &Share) -> Encoded {
     let view = view.clone();
     let encode = async move { Ok(encode_steps(&view.block, &view.cursors, Vec::new()).await) };
     Background::start(Some(share.clone()), encode)
 }
 
+fn start_encoding_new_steps(
+    view: &View,
+    share: &Share,
+    earlier: &Earlier,
+    all: Encoded,
+) -> Encoded {
+    let starts = Vec::from_iter(earlier.publication.ends.borrow().iter().map(|end| end.count));
+    let view = view.clone();
+    Background::start(Some(share.clone()), async move {
+        let new = encode_steps_from(&view.block, &view.cursors, &starts, Vec::new()).await;
+        Ok(with_checksum(&all.wait().await?, &new))
+    })
+}
+
 /// One multiproof for each tree.
-fn start_reading_proofs(view: &View, share: &Share) -> Vec<Background<Result<MultiProof>>> {
-    let start = |cursor: &Cursor| {
-        let (block, cursor) = (view.block.clone(), cursor.clone());
-        let read = async move { cursor.read_multiproof(&block).await };
-        Background::start(Some(share.clone()), read)
+fn start_reading_proofs(
+    view: &View,
+    share: &Share,
+    earlier: Option<&Earlier>,
+) -> Vec<Background<Result<TrailProof>>> {
+    let start = |tree: TreeId| {
+        let (view, earlier) = (view.clone(), earlier.cloned());
+        Background::start(Some(share.clone()), async move {
+            let end = OptionFuture::from(earlier.map(|it| it.checked_end(&view, tree))).await;
+            view.cursors[tree.at()].read_proof(&view.block, end.flatten().as_ref()).await
+        })
     };
-    view.cursors.iter().map(start).collect()
+    view.block.forest.trees().map(start).collect()
 }
 
 /// Tells `peers` of a publication, and does not wait for them.
@@ -143,9 +173,10 @@ async fn open_copy(view: &View) -> Vec<Cursor> {
 async fn prove(
     copy: View,
     trees: Vec<TreeState>,
-    proofs: Vec<Background<Result<MultiProof>>>,
-    steps: Option<Background<Result<Bytes>>>,
+    proofs: Vec<Background<Result<TrailProof>>>,
+    steps: Option<Encoded>,
     layer: oneshot::Sender<Vec<Bytes>>,
+    is_checked: watch::Sender<bool>,
     timing: Arc<Timing>,
 ) -> Result<Arc<Draft>> {
     let proofs = try_join_all(proofs.iter().map(Background::wait)).await?;
@@ -174,7 +205,10 @@ async fn prove(
         }
         Ok(draft)
     };
-    let checking = copy.check_against(&proofs).inspect(|_| timing.ended(Step::ProofChecked));
+    let checking = copy.check_against(&proofs).inspect(|checked| {
+        timing.ended(Step::ProofChecked);
+        is_checked.send_replace(checked.is_ok());
+    });
     let (draft, ()) = futures::try_join!(staging, checking)?;
     Ok(Arc::new(Draft { is_proved: true, ..draft }))
 }
@@ -183,17 +217,23 @@ async fn prove(
 /// asked for, and with a whole base only the steps usually are.
 fn contents(
     view: &View,
-    steps: Background<Result<Bytes>>,
-    proofs: &[Background<Result<MultiProof>>],
+    steps: Encoded,
+    new_steps: Option<Encoded>,
+    proofs: &[Background<Result<TrailProof>>],
     layer: oneshot::Receiver<Vec<Bytes>>,
 ) -> HashMap<Content, Offered> {
-    let steps = async move { Ok([steps.wait().await?].into()) };
+    let offer = |steps: Encoded| async move { Ok([steps.wait().await?].into()) }.boxed();
     let layer = async { Ok(layer.await.map_err(|_| gone())?.into()) };
-    let mut contents = vec![(Content::Steps, steps.boxed()), (Content::Layer, layer.boxed())];
+    let mut contents = vec![(Content::Steps, offer(steps)), (Content::Layer, layer.boxed())];
     for (tree, proof) in view.block.forest.trees().zip(proofs.iter().cloned()) {
         let kind = view.block.hasher(tree).kind();
-        let proof = async move { Ok([encode_proof(kind, proof.wait().await?).await].into()) };
-        contents.push((Content::Proof(tree), proof.boxed()));
+        let (block, new) = (Arc::downgrade(&view.block.bare), proof.clone());
+        let encode = async move |proof| Ok([encode_proof(kind, proof).await].into());
+        let whole = async move { encode(proof.wait().await?.whole(&block, tree).await?).await };
+        let new = async move { encode(new.wait().await?.read).await };
+        contents.push((Content::Proof(tree), whole.boxed()));
+        contents.push((Content::NewProof(tree), new.boxed()));
     }
+    contents.extend(new_steps.map(|steps| (Content::NewSteps, offer(steps))));
     contents.into_iter().map(|(content, bytes)| (content, bytes.shared())).collect()
 }

@@ -1,5 +1,6 @@
 //! Hearing of another server's publication, and running it or fetching its layer.
 
+use super::extension::fetch_steps;
 use super::run::run;
 use super::timing::{Step, Timing};
 use super::transfer::Transfer;
@@ -19,7 +20,7 @@ use std::sync::{Arc, Weak};
 impl Publications {
     /// Registers a peer's publication. From here on this server relays it, whether it has its base
     /// or not.
-    pub fn hear(&self, forest: &Forest, announcement: &Announcement) -> Result<()> {
+    pub fn hear(&self, forest: &Arc<Forest>, announcement: &Announcement) -> Result<()> {
         let link = self.link.get().ok_or_else(gone)?;
         if announcement.origin == link.0 || announcement.trees.len() != forest.genesis.trees.len() {
             return Err(gone());
@@ -37,11 +38,18 @@ impl Publications {
             let timing = timing.clone();
             move |_: &_| timing.ended(Step::StepsFetched)
         };
-        let steps = transfer.clone().fetch(Content::Steps).inspect(note);
+        let extended = live.iter().find(|it| Some(it.announcement.id) == announcement.extends);
+        let earlier_steps = extended.and_then(|earlier| earlier.steps.clone());
+        let fetch_new =
+            |_| Background::start(Some(share.clone()), transfer.clone().fetch(Content::NewSteps));
+        let new_steps = earlier_steps.as_ref().map(fetch_new);
+        let parts = earlier_steps.zip(new_steps.clone());
+        let steps = fetch_steps(forest.clone(), transfer.clone(), parts).inspect(note);
         let steps = Background::start(Some(share.clone()), steps);
         let source = Source::Elsewhere(transfer);
         let publication =
             Publication::new(forest, announcement.clone(), share, source, Some(steps), timing);
+        let _it_was_empty = new_steps.map(|new_steps| publication.new_steps.set(new_steps));
         let replaced = admit(&mut live, publication);
         drop(live);
         self.admitted.notify_waiters();
@@ -53,13 +61,14 @@ impl Publications {
     ///
     /// Running it takes several times the work of fetching its layer, and pays only if forks here
     /// follow it. With a whole base every server has validators. A proposal is forked before it
-    /// commits, for which its layer is of no use.
+    /// commits, for which its layer is of no use. Nor can a layer be fetched in part, for an extension.
     pub fn prepare(&self, view: &View, announcement: &Announcement) -> Result<()> {
         let publication = self.find(announcement.id)?;
         let take_one = |runs: u32| runs.checked_sub(1);
         let demand = self.runs_in_demand.fetch_update(Relaxed, Relaxed, take_one);
-        let is_on_proposal = matches!(announcement.base, Parent::Proposal(_));
-        if demand.is_ok() || is_on_proposal || view.block.forest.base.searches_alone() {
+        let goes_on =
+            matches!(announcement.base, Parent::Proposal(_)) || announcement.extends.is_some();
+        if demand.is_ok() || goes_on || view.block.forest.base.searches_alone() {
             self.run(view, &publication);
         } else if let Source::Elsewhere(transfer) = &publication.source {
             let (trees, timing) = (announcement.trees.clone(), publication.timing.clone());
@@ -73,9 +82,17 @@ impl Publications {
     /// that nobody waits for, and a late validator then starts it again.
     pub(super) fn run(&self, view: &View, publication: &Arc<Publication>) -> Option<Arc<Drafting>> {
         let Source::Elsewhere(transfer) = &publication.source else { return None };
+        let earlier = publication.announcement.extends.and_then(|id| self.find(id).ok());
+        let earlier = earlier.map(|earlier| self.as_earlier(earlier));
         let mut running = publication.running.lock();
         if running.strong_count() == 0 {
-            let run = run(view.clone(), publication.clone(), transfer.clone(), self.runs.clone());
+            let run = run(
+                view.clone(),
+                publication.clone(),
+                earlier,
+                transfer.clone(),
+                self.runs.clone(),
+            );
             *running = self.start_draft(view, publication, run);
         }
         running.upgrade()

@@ -1,5 +1,6 @@
 //! Running another server's publication, so that forks here can follow it and its layer is ready.
 
+use super::extension::Earlier;
 use super::payload::decode_proof;
 use super::timing::Step;
 use super::transfer::Transfer;
@@ -24,6 +25,7 @@ type StepsByTree = Arc<Vec<StepList>>;
 pub(super) async fn run(
     view: View,
     publication: Arc<Publication>,
+    earlier: Option<Earlier>,
     transfer: Arc<Transfer>,
     runs: Arc<AtomicU64>,
 ) -> Result<Arc<Draft>> {
@@ -37,10 +39,18 @@ pub(super) async fn run(
         decode.await.map(Arc::new)
     };
     let steps = steps.boxed().shared();
-    let open_tree = |tree: TreeId| {
+    let mut starts = view.cursors.clone();
+    if let Some(earlier) = earlier {
+        for start in &mut starts {
+            *start = earlier.clone().checked_end(&view, start.tree).await.unwrap_or(start.clone());
+        }
+    }
+    let open_tree = |start: Cursor| {
+        let tree = start.tree;
         let run = TreeRun {
             block: block.clone(),
             tree,
+            start,
             state: trees[tree.at()],
             steps: steps.clone(),
             publication: publication.clone(),
@@ -50,12 +60,13 @@ pub(super) async fn run(
     };
     // Validators repeat the look-ups and the hashing until their trees are open, so that goes
     // first.
-    let Ok(opened) = sched::in_parallel(block.forest.trees().map(open_tree).collect()).await;
+    let Ok(opened) = sched::in_parallel(starts.into_iter().map(open_tree).collect()).await;
     let bodies = opened.into_iter().map(|(end, run)| run.body(end)).collect();
     let bodies = sched::in_parallel(bodies).await;
     let bodies = bodies.inspect_err(|error| {
         tracing::warn!(%error, base = %block.header.number, "a published block was not run");
     })?;
+    publication.is_checked.send_replace(true);
     // The base may have been dropped meanwhile, so only the ways that were taken can tell.
     let is_proved = bodies.iter().all(|(_, is_proved)| *is_proved);
     let bodies = bodies.into_iter().map(|(body, _)| body).collect();
@@ -70,6 +81,8 @@ pub(super) async fn run(
 struct TreeRun {
     block: Arc<TrailedBlock>,
     tree: TreeId,
+    /// The end of the publication that this one extends, or else the start of the trail.
+    start: Cursor,
     /// What the steps must lead to.
     state: TreeState,
     steps: Shared<BoxFuture<'static, Result<StepsByTree>>>,
@@ -78,6 +91,14 @@ struct TreeRun {
 }
 
 impl TreeRun {
+    /// No fork may follow what goes on from before a failed proof.
+    fn start(&self) -> Cursor {
+        match self.block.trails[self.tree.at()].has_discarded(&self.start) {
+            true => Cursor::start(&self.block, self.tree),
+            false => self.start.clone(),
+        }
+    }
+
     fn is_unchanged(&self) -> bool {
         self.state == self.block.header.trees[self.tree.at()]
     }
@@ -91,8 +112,7 @@ impl TreeRun {
             return None;
         }
         let steps = self.steps.clone().await.ok()?;
-        let end =
-            Cursor::run_on_block(&self.block, self.tree, &steps[self.tree.at()]).await.ok()?;
+        let end = self.start().run_on_block(&self.block, &steps[self.tree.at()]).await.ok()?;
         end.open_to_all(&self.block);
         self.publication.timing.ended(Step::StepsRun);
         Some(end)
@@ -131,7 +151,7 @@ impl TreeRun {
     async fn check_root_on_own_base(&self, end: &mut Cursor) -> Result<()> {
         let block = &self.block;
         if end.state(block).await? != self.state {
-            prove_trail(block, end, end.read_multiproof(block).await?).await?;
+            prove_trail(block, end, end.read_proof(block, None).await?).await?;
             return Err(unsound("steps that do not give its root"));
         }
         Ok(())
@@ -141,16 +161,20 @@ impl TreeRun {
     /// here can follow the steps before they have led from the base's root to the announced one.
     async fn on_proof(&self) -> Result<(Cursor, Arc<Groups>)> {
         let Self { ref block, tree, .. } = *self;
-        let bytes = self.transfer.clone().fetch(Content::Proof(tree)).await?;
+        let start = self.start();
+        let known = start.proved();
+        let content = if known.is_some() { Content::NewProof(tree) } else { Content::Proof(tree) };
+        let bytes = self.transfer.clone().fetch(content).await?;
         let proof = decode_proof(block.hasher(tree).kind(), bytes).await?;
         let timing = &self.publication.timing;
         timing.ended(Step::ProofFetched);
-        let proved = proof.verify(block, tree).await.map(Arc::new);
+        let proved = proof.verify(block, tree).await;
         let proved =
             proved.ok_or_else(|| unsound("records that do not hash to the base's root"))?;
+        let proved = Arc::new(proved.with(known).await);
         timing.ended(Step::ProofChecked);
         let steps = self.steps.clone().await?;
-        let end = Cursor::run_on_proof(block, tree, &steps[tree.at()], &proved).await?;
+        let end = start.run_on_proof(block, &steps[tree.at()], &proved).await?;
         let mut end = end.ok_or_else(|| unsound("too few leaves"))?;
         timing.ended(Step::StepsRun);
         if end.touched_groups(block).await != proved.groups.positions {

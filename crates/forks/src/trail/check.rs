@@ -20,10 +20,15 @@ impl Cursor {
     /// The groups that a proof of this trail needs: the block's that it changed, and that of the
     /// first position that it filled.
     pub(crate) async fn touched_groups(&self, block: &Block) -> Vec<u64> {
+        self.groups_touched_from(block, 0).await
+    }
+
+    /// At least those that a proof up to number `start` lacks, and one if the trail has any.
+    pub(crate) async fn groups_touched_from(&self, block: &Block, start: u32) -> Vec<u64> {
         let level = block.group_level(self.tree);
         let old_size = block.size(self.tree);
         let first_new = (self.size > old_size).then_some(old_size);
-        let changes = self.changes(0).await;
+        let changes = self.changes(start.min(self.count.saturating_sub(1))).await;
         sched::run_by_cost(changes.len(), move || {
             let old = changes.iter().map(|change| change.index).filter(|&index| index < old_size);
             let mut groups: Vec<u64> = old.chain(first_new).map(|index| index >> level).collect();

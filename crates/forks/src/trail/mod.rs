@@ -112,7 +112,7 @@ pub struct Cursor {
     /// The tree's size here.
     pub(crate) size: u64,
     /// The changes and positions of padding from the base to here.
-    pub(crate) count: u32,
+    pub count: u32,
     /// The part of `count` that is padding.
     padding: u32,
     /// A fork's cursor may grow only within the budget for forks. A commit's must always be able

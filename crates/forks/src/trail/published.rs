@@ -10,7 +10,7 @@ use super::segment::Segment;
 use super::{CHANGES_PER_STEP, Cursor, StepList, Trail, TrailedBlock};
 use crate::block::PartialTree;
 use forkwood_sched::{self as sched, TimeSlice};
-use forkwood_trees::{Item, Result, TreeId};
+use forkwood_trees::{Item, Result};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, Weak};
@@ -61,20 +61,26 @@ impl Cursor {
         copy
     }
 
-    fn start_to_publish(block: &TrailedBlock, tree: TreeId) -> Self {
-        let mut cursor = Self::start(block, tree);
-        cursor.is_budgeted = true;
-        cursor.segment = Arc::new(cursor.segment.published_child());
-        cursor
+    /// A copy to go on with, and those of `steps` that it has yet to take.
+    async fn start_to_publish(&self, block: &TrailedBlock, steps: &StepList) -> (Self, StepList) {
+        let copy = Self { is_budgeted: true, ..self.copy_to_publish(block).await };
+        let (old_size, changes) = (block.size(self.tree), u64::from(self.change_count()));
+        // It will outlive the segment that is charged for the hashes so far.
+        copy.segment.charge(self.bytes(old_size) - changes * CHANGE_BYTES);
+        // A new key makes two changes.
+        let added = self.size - old_size - u64::from(self.padding);
+        let links = if block.hasher(self.tree).kind().is_indexed() { added } else { 0 };
+        (copy, steps.after(self.count as usize - links as usize))
     }
 
-    /// Takes `steps` from the start of the trail as a fork would, on a segment of their own.
+    /// Takes `steps` as a fork would, on a segment of their own. They start with this cursor's,
+    /// which is hashed, and those are not worked out again.
     pub(crate) async fn run_on_block(
+        &self,
         block: &Arc<TrailedBlock>,
-        tree: TreeId,
         steps: &StepList,
     ) -> Result<Self> {
-        let mut cursor = Self::start_to_publish(block, tree);
+        let (mut cursor, steps) = self.start_to_publish(block, steps).await;
         for piece in steps.pieces() {
             let taken = cursor.resolve(block, &piece).await?;
             assert_eq!(taken, piece.len(), "nobody else knows the segment yet");
@@ -85,15 +91,15 @@ impl Cursor {
     /// [`Cursor::run_on_block`], but it reads nothing but `proved`. `None` if
     /// that lacks a leaf that they need.
     pub(crate) async fn run_on_proof(
+        &self,
         block: &Arc<TrailedBlock>,
-        tree: TreeId,
         steps: &StepList,
         proved: &Arc<PartialTree>,
     ) -> Result<Option<Self>> {
-        let mut cursor = Self::start_to_publish(block, tree);
+        let (mut cursor, steps) = self.start_to_publish(block, steps).await;
         cursor.attach(proved);
         let keys = steps.filled().map(|step| step.key);
-        let lows = match block.hasher(tree).kind().is_indexed() {
+        let lows = match block.hasher(self.tree).kind().is_indexed() {
             true => proved.low_leaves(keys.collect()).await,
             false => Some(Vec::new()),
         };
@@ -188,6 +194,16 @@ impl Cursor {
         self.count == 0 || self.segment.proved.get().is_some()
     }
 
+    /// What has been proved for its segment, if that is published.
+    pub(crate) fn proved(&self) -> Option<Arc<PartialTree>> {
+        self.segment.proved.get().cloned()
+    }
+
+    /// Whether `later` has taken this cursor's steps first.
+    pub(crate) async fn is_start_of(&self, later: &Self) -> bool {
+        self.count <= later.count && self.has_the_changes_of(later).await
+    }
+
     async fn has_the_changes_of(&self, other: &Self) -> bool {
         let mut time_slice = TimeSlice::new();
         let (mut own, mut others) = (Vec::new(), Vec::new());
@@ -210,7 +226,7 @@ mod tests {
     use crate::testing::TestChain;
     use crate::view::View;
     use forkwood_state::options::Options;
-    use forkwood_trees::{Field, Write};
+    use forkwood_trees::{Field, TreeId, Write};
 
     const TREE: TreeId = TreeId::NULLIFIERS;
     const STEPS_PER_WRITE: usize = 40;
@@ -248,7 +264,10 @@ mod tests {
         write(&mut ahead, 1).await;
         let point = Arc::downgrade(ahead.cursors[TREE.at()].hashed.as_ref().unwrap());
 
-        let mut end = Cursor::run_on_block(&start.block, TREE, &step_list()).await.unwrap();
+        let mut end = Cursor::start(&start.block, TREE)
+            .run_on_block(&start.block, &step_list())
+            .await
+            .unwrap();
         end.open_to_all(&start.block);
         assert_eq!(write(&mut ahead, 2).await, roots[2]);
         assert_eq!(write(&mut behind, 1).await, roots[1]);
@@ -268,7 +287,8 @@ mod tests {
         let mut view = chain.start.clone();
         write(&mut view, 0).await;
         view.block.trails[TREE.at()].discard();
-        let end = Cursor::run_on_block(&view.block, TREE, &step_list()).await.unwrap();
+        let end =
+            Cursor::start(&view.block, TREE).run_on_block(&view.block, &step_list()).await.unwrap();
         end.open_to_all(&view.block);
         let next = steps()[STEPS_PER_WRITE];
         assert!(!view.cursors[TREE.at()].join_published(&view.block, next).await);

@@ -27,6 +27,22 @@ impl StepList {
         }
     }
 
+    /// All but the first `steps`.
+    pub fn after(&self, mut steps: usize) -> Self {
+        let (mut rest, mut start) = (Self::default(), 0);
+        let mut skip = |most: usize| {
+            let skipped = steps.min(most);
+            steps -= skipped;
+            skipped
+        };
+        for &(end, padding) in self.padding.iter().chain(&[(self.items.len(), 0)]) {
+            rest.items.extend(&self.items[start + skip(end - start)..end]);
+            rest.pad(padding - skip(padding));
+            start = end;
+        }
+        rest
+    }
+
     /// The steps that are not padding.
     pub(crate) fn filled(&self) -> impl Iterator<Item = &Item> {
         self.items.iter().filter(|item| !item.is_empty())
@@ -79,5 +95,8 @@ fn the_pieces_are_the_steps_wherever_they_are_cut() {
         }
         assert_eq!(list.len(), steps.len());
         assert!(Vec::from_iter(list.pieces()).concat() == steps, "{first}, {padding}, {last}");
+        for cut in [first / 2, first + padding / 2, steps.len()] {
+            assert!(Vec::from_iter(list.after(cut).pieces()).concat() == steps[cut..]);
+        }
     }
 }

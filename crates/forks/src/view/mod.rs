@@ -5,6 +5,7 @@ mod insert;
 mod look_ahead;
 mod prefetch;
 mod read;
+mod runs;
 mod tree;
 mod write;
 
@@ -12,8 +13,8 @@ pub(crate) use deferred::Deferred;
 pub(crate) use look_ahead::{BYTES_PER_QUERY, LookAhead};
 use prefetch::OPS_PER_PREFETCH;
 pub(crate) use prefetch::{MAX_READ_AHEAD, stretches};
-pub(crate) use write::MAX_CHANGES;
-pub use write::{MAX_WRITE_ITEMS, Steps, decode_steps, encode_steps};
+pub(crate) use write::encode_steps_from;
+pub use write::{MAX_CHANGES, MAX_WRITE_ITEMS, Steps, decode_steps, encode_steps, join_steps};
 
 use crate::trail::{Cursor, TrailedBlock};
 use forkwood_sched::{Share, unless_reads_hang};
@@ -45,6 +46,17 @@ pub struct ChangeCounts {
     pub padding: u64,
     /// About how much memory proving the fork takes.
     pub proof_bytes: u64,
+}
+
+impl std::iter::Sum for ChangeCounts {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), |sum, more| Self {
+            new_leaves: sum.new_leaves + more.new_leaves,
+            changes: sum.changes + more.changes,
+            padding: sum.padding + more.padding,
+            proof_bytes: sum.proof_bytes + more.proof_bytes,
+        })
+    }
 }
 
 impl View {
@@ -98,15 +110,16 @@ impl View {
     }
 
     pub fn change_counts(&self) -> ChangeCounts {
-        let mut counts = ChangeCounts::default();
-        for cursor in &self.cursors {
-            let padding = u64::from(cursor.padding());
-            counts.new_leaves += cursor.size - self.block.size(cursor.tree) - padding;
-            counts.changes += u64::from(cursor.change_count());
-            counts.padding += padding;
-            counts.proof_bytes += cursor.proof_bytes(self.block.size(cursor.tree));
-        }
-        counts
+        let of_tree = |cursor: &Cursor| {
+            let (old_size, padding) = (self.block.size(cursor.tree), cursor.padding().into());
+            ChangeCounts {
+                new_leaves: cursor.size - old_size - padding,
+                changes: cursor.change_count().into(),
+                padding,
+                proof_bytes: cursor.proof_bytes(old_size),
+            }
+        };
+        self.cursors.iter().map(of_tree).sum()
     }
 
     pub(crate) fn tree(&self, tree: TreeId) -> Tree<'_> {

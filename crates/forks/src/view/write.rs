@@ -1,20 +1,23 @@
 //! Turning writes into steps, and a view's steps into the bytes that a candidate carries.
 
 use super::View;
+use super::runs::{Runs, TreeRuns};
 use crate::block::Block;
+use crate::forest::Forest;
 use crate::trail::{Change, Cursor, StepList, TrailedBlock};
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use forkwood_sched::{self as sched, TimeSlice};
 use forkwood_trees::{Code, Field, Genesis, Item, Result, TreeDigest, TreeId, TreeKind, Write};
 use forkwood_witness::steps::{MAX_STEPS, Step, StepReader};
 use futures::future::try_join_all;
 use smallvec::SmallVec;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// The most items in one write, over all its trees.
 pub const MAX_WRITE_ITEMS: usize = 1 << 22;
 /// The most changes in one tree of one fork. It keeps a layer's ordinals within 32 bits.
-pub(crate) const MAX_CHANGES: u32 = MAX_STEPS as u32;
+pub const MAX_CHANGES: u32 = MAX_STEPS as u32;
 const ITEMS_PER_STEP: usize = 16_384;
 /// With this many steps, each tree takes them on a core of its own.
 const PARALLEL_STEPS: usize = 2048;
@@ -165,38 +168,52 @@ impl View {
     }
 }
 
-/// Appends the cursors' steps to `bytes`, as [`forkwood_witness::steps`] reads them. The first run of
-/// a tree may have no items.
-pub async fn encode_steps(block: &Block, cursors: &[Cursor], mut bytes: Vec<u8>) -> Bytes {
+/// Appends the cursors' steps to `bytes`, as [`forkwood_witness::steps`] reads them.
+pub async fn encode_steps(block: &Block, cursors: &[Cursor], bytes: Vec<u8>) -> Bytes {
+    encode_steps_from(block, cursors, &vec![0; cursors.len()], bytes).await
+}
+
+/// The same for the steps that each cursor has taken since it had its count in `starts`.
+pub(crate) async fn encode_steps_from(
+    block: &Block,
+    cursors: &[Cursor],
+    starts: &[u32],
+    bytes: Vec<u8>,
+) -> Bytes {
     let mut trees = Vec::new();
-    for cursor in cursors {
+    for (cursor, &start) in cursors.iter().zip(starts) {
         let kind = block.hasher(cursor.tree).kind();
-        trees.push((kind, cursor.count, cursor.changes(0).await));
+        trees.push((kind, start..cursor.count, cursor.changes(start).await));
     }
     let changes = trees.iter().map(|(_, _, changes)| changes.len()).sum();
+    let forest = block.forest.clone();
     sched::run_by_cost(changes, move || {
-        bytes.reserve(changes * 32);
-        for (kind, count, changes) in trees {
-            let mut runs: Vec<_> = changes.chunk_by(|a, b| a.number + 1 == b.number).collect();
-            if changes.first().map_or(count, |change| change.number) > 0 {
-                runs.insert(0, &[]);
-            }
-            bytes.put_u32_le(runs.len() as u32);
-            for (at, run) in runs.iter().enumerate() {
-                bytes.put_u32_le(run.iter().filter_map(Change::step).count() as u32);
-                for step in run.iter().filter_map(Change::step) {
-                    bytes.put_slice(step.key.as_bytes());
-                    if kind == TreeKind::IndexedMap {
-                        bytes.put_slice(step.value.as_bytes());
-                    }
-                }
-                let next = runs.get(at + 1).map_or(count, |next| next[0].number);
-                bytes.put_u32_le(next - run.last().map_or(0, |last| last.number + 1));
-            }
-        }
-        bytes.into()
+        let runs =
+            trees.into_iter().map(|(kind, numbers, changes)| runs_of(kind, numbers, &changes));
+        Runs(runs.collect()).encode(&forest.genesis, bytes)
     })
     .await
+}
+
+/// Those of `numbers` that no change has are padding.
+fn runs_of(kind: TreeKind, numbers: Range<u32>, changes: &[Change]) -> TreeRuns {
+    let (mut runs, mut next) = (TreeRuns::default(), numbers.start);
+    for change in changes {
+        runs.pad(change.number - next);
+        next = change.number + 1;
+        if let Some(step) = change.step() {
+            runs.push(kind, step);
+        }
+    }
+    runs.pad(numbers.end - next);
+    runs
+}
+
+/// The encoded steps of one fork that has taken those of all `parts` in turn.
+pub async fn join_steps(forest: Arc<Forest>, parts: Vec<Bytes>, bytes: Vec<u8>) -> Result<Bytes> {
+    let cost = parts.iter().map(|part| part.len() / 256).sum();
+    let join = move || Ok(Runs::join(&forest.genesis, &parts)?.encode(&forest.genesis, bytes));
+    sched::run_by_cost(cost, join).await
 }
 
 pub fn decode_steps(genesis: &Genesis, mut bytes: &[u8]) -> Result<Vec<StepList>> {

@@ -31,7 +31,7 @@ pub enum Control {
     Seal { fork: String },
     ForkProposal { name: String, id: ProposalId },
     PublishProposal { id: ProposalId },
-    CommitProposal { id: ProposalId, roots: ExpectedRoots },
+    CommitProposal { id: ProposalId, roots: ExpectedRoots, squash: bool },
     Tip,
     Changes { block: BlockNumber },
     Rewind { from: BlockNumber, to: BlockNumber },
@@ -128,7 +128,13 @@ impl<'a> Object<'a> {
                 }
             }
             "commit" => match self.proposal_in_place_of("fork")? {
-                Some(id) => Control::CommitProposal { id, roots: self.roots(genesis)? },
+                Some(id) => {
+                    let squash = self.optional("squash")?.unwrap_or(false);
+                    Control::CommitProposal { id, roots: self.roots(genesis)?, squash }
+                }
+                None if self.has("squash") => {
+                    return Err(invalid("squash", "needs a \"proposal\"; seal the fork first"));
+                }
                 None => Control::Commit { fork: self.get("fork")?, roots: self.roots(genesis)? },
             },
             "publish" => match self.proposal_in_place_of("fork")? {
@@ -231,10 +237,14 @@ impl<'a> Object<'a> {
 
     fn proposal_in_place_of(&self, other: &str) -> Result<Option<ProposalId>> {
         let Some(id) = self.optional::<String>("proposal")? else { return Ok(None) };
-        if self.entries.iter().any(|(key, _)| key == other) {
+        if self.has(other) {
             return Err(invalid("proposal", format!("cannot be given with {other:?}")));
         }
         id.parse().map(Some).map_err(|error: Error| invalid("proposal", error.message))
+    }
+
+    fn has(&self, key: &str) -> bool {
+        self.entries.iter().any(|(name, _)| name == key)
     }
 
     fn optional_block(&self) -> Result<Option<BlockNumber>> {

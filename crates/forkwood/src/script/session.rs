@@ -194,8 +194,8 @@ impl Session {
             Control::PublishProposal { id } => {
                 self.target.publish_proposal(id).await.map(|()| Reply::Done {})
             }
-            CommitProposal { id, roots } => {
-                Ok(Reply::tip(&self.target.commit_proposal(id, roots).await?))
+            CommitProposal { id, roots, squash } => {
+                Ok(Reply::tip(&self.target.commit_proposal(id, roots, squash).await?))
             }
             Control::Changes { block } => {
                 let trees = Changes::new(self.target.changes(block).await?, &self.genesis);

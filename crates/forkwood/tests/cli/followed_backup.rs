@@ -20,7 +20,7 @@ impl Running {
     }
 
     /// Returns once the follower is current. Until then `verify` could take its directory from it.
-    fn following(shell: &Shell) -> Self {
+    pub fn following(shell: &Shell) -> Self {
         let mut follower = Self::start(shell, &follow());
         let mut lines = BufReader::new(follower.0.stdout.as_mut().unwrap()).lines();
         let is_current = lines.any(|line| line.unwrap().ends_with("is current."));

@@ -38,6 +38,7 @@ mod settings;
 mod shared_configs;
 mod sparing;
 mod spread;
+mod squash;
 mod support;
 mod survivors;
 mod timings_run;

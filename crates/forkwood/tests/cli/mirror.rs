@@ -3,10 +3,10 @@
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use serde_json::{Value, json};
 
-const MIRROR: &str = "--cluster m/client.toml";
+pub const MIRROR: &str = "--cluster m/client.toml";
 
 /// Gives the directory of the mirror's server.
-fn set_up(shell: &Shell) -> String {
+pub fn set_up(shell: &Shell) -> String {
     let [address] = free_addresses();
     shell.ok("issue client acme --role mirror --dir c");
     shell.fails(&format!("mirror {address} --of c/client.toml --dir m"), &["role (OU) `mirror`"]);
@@ -20,7 +20,7 @@ fn status(shell: &Shell) -> Value {
     serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()["servers"][0].clone()
 }
 
-fn until_ready(shell: &Shell) {
+pub fn until_ready(shell: &Shell) {
     eventually("the mirror is ready", || status(shell)["ready"] == true);
 }
 

@@ -16,7 +16,7 @@ use crate::{
         revoked::KnownRevocations,
     },
 };
-use forkwood_store::{Candidate, Command, LayerSource, Store, Verdict};
+use forkwood_store::{Command, LayerSource, Store, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -179,10 +179,10 @@ impl Applier {
     }
 
     /// Lets the store start on a block's layer while the voters write its entry.
-    pub fn prepare(&self, candidate: Option<&Candidate>) {
-        self.allowance.expect(consensus::weight_with(candidate));
-        if let (Some(candidate), Ok(store)) = (candidate, self.store()) {
-            store.prepare(candidate);
+    pub fn prepare(&self, action: &Action) {
+        self.allowance.expect(consensus::weight_with(action.candidate()));
+        if let (Action::Chain(command), Ok(store)) = (action, self.store()) {
+            store.prepare(command);
         }
     }
 

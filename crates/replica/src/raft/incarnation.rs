@@ -343,7 +343,7 @@ impl Incarnation {
             }
         }
         for submission in request.entries.iter().filter_map(consensus::submission) {
-            node.applier.prepare(submission.action.candidate());
+            node.applier.prepare(&submission.action);
         }
         let result = tokio::select! {
             biased;

@@ -88,7 +88,7 @@ impl Incarnation {
         if !is_vouched() {
             return Ok(false);
         }
-        node.applier.prepare(submission.action.candidate());
+        node.applier.prepare(&submission.action);
         let (responder, committed, completed) = ProgressResponder::new();
         raft.write(submission).with_leader(leader).responder(responder).await.map_err(stopped)?;
         drop((turn, open_gate));

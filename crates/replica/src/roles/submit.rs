@@ -51,7 +51,7 @@ async fn settle(node: &Host, action: Action, by: Option<&str>) -> Verdict {
         return verdict.unwrap_or_else(|| Err(refused(Code::Storage.because(trouble))));
     }
     attempt.into_iter().for_each(|attempt| node.unsettled.add(attempt));
-    node.applier.prepare(action.candidate());
+    node.applier.prepare(&action);
     let submission = Submission { origin: node.me.id, nonce: rand::random(), action };
     let verdict = node.applier.expect_verdict(submission.nonce);
     tokio::select! {

@@ -8,9 +8,10 @@ use crate::{
 };
 use forkwood_control::Fate;
 use forkwood_proto::{proto, wire::id_from_bytes};
-use forkwood_store::{Loss, Owner, ProposalHandle, ProposalLease, ProposalUse, Verdict};
+use forkwood_store::{Command, Loss, Owner, ProposalHandle, ProposalLease, ProposalUse, Verdict};
 use forkwood_trees::{AttemptId, ChainVersion, Code, ProposalId, Result};
 use std::{
+    sync::Arc,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -107,20 +108,50 @@ impl Node {
         let commit = request.commit.unwrap_or_default();
         let attempt = AttemptId(id_from_bytes(&commit.attempt)?);
         let roots = commit.expected_roots()?;
+        let reused = || {
+            Code::InvalidArgument
+                .because(format!("attempt {attempt} has been used for something else"))
+        };
         self.check_lag(max_lag)?;
-        let proposal = self.proposal_to(ProposalUse::Commit, id, caller, max_lag).await?;
-        let (trees, counts) = (proposal.describe().trees, proposal.change_counts());
+        let Some(proposal) = self.proposal_unless_absorbed(id, caller, max_lag).await? else {
+            let refusal = Command::Recommit { attempt, proposal: id };
+            return self.submit_in_turn(refusal, caller, ()).await.and_then(|_| Err(reused()));
+        };
+        let trees = proposal.describe().trees;
         roots.check(&trees)?;
+        let counts = match request.squash {
+            true => proposal.squashed_change_counts(),
+            false => proposal.change_counts(),
+        };
         self.admit_block(counts)?;
-        let room = room_for_commit(&caller.connection, counts).await?;
-        let command = proposal.commit_command(attempt, commit.metadata).await?;
-        let command = command.if_version(commit.if_version.map(ChainVersion));
-        let block = self.submit_in_turn(command, caller, room).await;
+        let room = Arc::new(room_for_commit(&caller.connection, counts).await?);
+        let version = commit.if_version.map(ChainVersion);
+        let submit = |command: Command| {
+            self.submit_in_turn(command.if_version(version), caller, room.clone())
+        };
+        let block = match request.squash {
+            true => proposal.squash_through(attempt, commit.metadata, submit).await,
+            false => submit(proposal.commit_command(attempt, commit.metadata).await?).await,
+        };
         self.timings.commit.observe(started.elapsed());
-        let reused = || format!("attempt {attempt} has been used for something else");
-        Some(block?)
-            .filter(|it| it.trees == trees)
-            .ok_or_else(|| Code::InvalidArgument.because(reused()))
+        Some(block?).filter(|it| it.trees == trees).ok_or_else(reused)
+    }
+
+    /// The log refuses the commit of an absorbed proposal, whether or not any server still has it.
+    async fn proposal_unless_absorbed(
+        &self,
+        id: ProposalId,
+        caller: &Caller,
+        max_lag: MaxLag,
+    ) -> Result<Option<ProposalHandle>> {
+        if self.replica.store()?.is_absorbed(id).await? {
+            return Ok(None);
+        }
+        match self.proposal_to(ProposalUse::Commit, id, caller, max_lag).await {
+            // This server may have applied the squash only during the search.
+            Err(_) if self.replica.store()?.is_absorbed(id).await? => Ok(None),
+            found => found.map(Some),
+        }
     }
 }
 

@@ -15,7 +15,9 @@ use crate::{
 use bytes::Bytes;
 use forkwood_proto::{proto::WitnessPiece, wire};
 use forkwood_store::Making;
-use forkwood_trees::{Code, Error, KeysDigest, Parent, Result, SharedKeys, WitnessRequest};
+use forkwood_trees::{
+    Code, Error, KeysDigest, Parent, Result, SharedKeys, WitnessOf, WitnessRequest,
+};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tokio::time::sleep;
 
@@ -88,9 +90,15 @@ async fn find_or_start(
     node: &Arc<Node>,
     caller: &Caller,
     max_lag: MaxLag,
-    name: Name,
+    mut name: Name,
     request: WitnessRequest<SharedKeys>,
 ) -> Result<Option<Making>> {
+    // After a squash, the block that an id names has more than the proposal had.
+    if let (WitnessOf::Proposal(id), Ok(store)) = (&name.of, node.replica.store())
+        && let Some(block) = store.block_of(*id).await?
+    {
+        name.of = WitnessOf::Block(block.number);
+    }
     // Only those of public blocks are here, and a name gives the same bytes for ever.
     if let Some(making) = node.witnesses.find(&name) {
         return Ok(Some(making));

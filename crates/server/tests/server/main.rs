@@ -34,6 +34,7 @@ mod round_trips;
 mod settings;
 mod shared_connection;
 mod spare_copies;
+mod squash;
 mod standard_grpc;
 mod support;
 mod timing;

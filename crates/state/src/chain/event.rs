@@ -8,6 +8,8 @@ use forkwood_trees::{
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+type Ids = Vec<ProposalId>;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
     Founded { genesis: Box<Genesis>, trees: Vec<TreeState>, history_blocks: u64 },
@@ -21,6 +23,7 @@ pub enum Event {
     Administered { attempt: AttemptId, setting: Setting, tip: BlockNumber },
     ProposalCommitted { attempt: AttemptId, header: Arc<Header>, proposal: ProposalId },
     Recommitted { attempt: AttemptId, header: Arc<Header> },
+    Squashed { attempt: AttemptId, header: Arc<Header>, last: ProposalId, absorbed: Ids },
 }
 
 impl Event {
@@ -30,16 +33,26 @@ impl Event {
                 let ((number, height, metadata), trees) = (Default::default(), trees.clone());
                 Some(Arc::new(Header { number, parent: number, height, trees, metadata }))
             }
-            Self::Committed { header, .. } | Self::ProposalCommitted { header, .. } => {
-                Some(header.clone())
-            }
+            Self::Committed { header, .. }
+            | Self::ProposalCommitted { header, .. }
+            | Self::Squashed { header, .. } => Some(header.clone()),
             _ => None,
         }
     }
 
     /// The proposal that the new block was made from.
     pub fn proposal(&self) -> Option<ProposalId> {
-        if let Self::ProposalCommitted { proposal, .. } = self { Some(*proposal) } else { None }
+        match *self {
+            Self::ProposalCommitted { proposal: id, .. } | Self::Squashed { last: id, .. } => {
+                Some(id)
+            }
+            _ => None,
+        }
+    }
+
+    /// The ancestors of that proposal whose writes the new block has too.
+    pub fn absorbed(&self) -> &[ProposalId] {
+        if let Self::Squashed { absorbed, .. } = self { absorbed } else { &[] }
     }
 
     /// The attempt whose verdict this is.
@@ -48,6 +61,7 @@ impl Event {
             Self::Committed { attempt, .. }
             | Self::ProposalCommitted { attempt, .. }
             | Self::Recommitted { attempt, .. }
+            | Self::Squashed { attempt, .. }
             | Self::Rewound { attempt, .. }
             | Self::Administered { attempt, .. }
             | Self::Refused { attempt, .. } => Some(attempt),

@@ -26,6 +26,8 @@ const BY_SIZE: u8 = 3;
 const BY_PROPOSAL: u8 = 4;
 /// The table from a [`HeaderKey`] to the numbers of the final blocks that have it, newest first.
 const BY_KEY: u8 = 5;
+/// The table from a proposal to the number of the block that absorbed it.
+const BY_ABSORBED: u8 = 6;
 const SCRUBBED_PER_STEP: usize = 1024;
 
 /// An answer that may need the disk. Let go of the chain's lock before you take it.
@@ -74,7 +76,9 @@ pub(super) fn entries_of_event(event: &Event, offset: u64) -> impl Iterator<Item
     let attempt = event.attempt().map(|attempt| (BY_ATTEMPT, attempt.0));
     let block = event.new_block().map(|header| (BY_NUMBER, header.number.0.into()));
     let proposal = event.proposal().map(|proposal| (BY_PROPOSAL, proposal.0));
-    attempt.into_iter().chain(block).chain(proposal).map(move |key| (key, offset))
+    let absorbed_by = |id: &ProposalId| Some(((BY_ABSORBED, id.0), event.new_block()?.number.0));
+    let absorbed = Vec::from_iter(event.absorbed().iter().filter_map(absorbed_by));
+    attempt.into_iter().chain(block).chain(proposal).map(move |key| (key, offset)).chain(absorbed)
 }
 
 pub(super) fn entries_of_final(header: &Header) -> impl Iterator<Item = Entry> {
@@ -143,6 +147,7 @@ impl ChainIndex {
             Some(
                 Event::Committed { header, .. }
                 | Event::ProposalCommitted { header, .. }
+                | Event::Squashed { header, .. }
                 | Event::Recommitted { header, .. },
             ) => Some(Ok(header)),
             Some(Event::Rewound { to, .. } | Event::Administered { tip: to, .. }) => {
@@ -155,6 +160,10 @@ impl ChainIndex {
 
     pub(super) fn block_of(&self, proposal: ProposalId) -> Result<Option<Arc<Header>>> {
         Ok(self.event((BY_PROPOSAL, proposal.0))?.and_then(|event| event.new_block()))
+    }
+
+    pub(super) fn absorbed_into(&self, proposal: ProposalId) -> Result<Option<BlockNumber>> {
+        Ok(self.get((BY_ABSORBED, proposal.0))?.map(BlockNumber))
     }
 
     /// The first final block after which the tree's size is past `index`.

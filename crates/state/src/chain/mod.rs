@@ -92,6 +92,9 @@ pub struct Chain {
     /// The blocks that proposals became, as far as the index lacks them, and counted alike.
     #[serde(skip)]
     proposals: BTreeMap<ProposalId, (u64, Arc<Header>)>,
+    /// The same for the blocks that absorbed proposals.
+    #[serde(skip)]
+    absorbed: BTreeMap<ProposalId, (u64, BlockNumber)>,
     #[serde(skip)]
     chain_index: Arc<ChainIndex>,
     /// How many blocks the walks of this chain have come by.
@@ -174,6 +177,14 @@ impl Chain {
         match self.proposals.get(&proposal) {
             Some((_, header)) => Lookup::Held(Ok(Some(header.clone()))),
             None => self.chain_index.later(move |chain_index| chain_index.block_of(proposal)),
+        }
+    }
+
+    /// The block, canonical or not, into which the proposal was squashed with a descendant.
+    pub fn absorbed_into(&self, proposal: ProposalId) -> Lookup<Option<BlockNumber>> {
+        match self.absorbed.get(&proposal) {
+            Some(&(_, block)) => Lookup::Held(Ok(Some(block))),
+            None => self.chain_index.later(move |chain_index| chain_index.absorbed_into(proposal)),
         }
     }
 
@@ -343,6 +354,7 @@ impl Chain {
         });
         self.verdicts.retain(|_, (event, _)| *event >= reach.events);
         self.proposals.retain(|_, (event, _)| *event >= reach.events);
+        self.absorbed.retain(|_, (event, _)| *event >= reach.events);
         self.chain_index = chain_index;
     }
 

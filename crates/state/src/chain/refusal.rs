@@ -18,6 +18,9 @@ pub enum Refusal {
     StaleVersion { tip: BlockNumber },
     Held(BlockNumber),
     OutOfSerials,
+    Absorbed(BlockNumber),
+    AncestorAbsorbed(BlockNumber),
+    AncestorGivenUp,
 }
 
 // Recent verdicts stay in memory, however many commits are refused, so each must be small.
@@ -53,6 +56,14 @@ impl From<Refusal> for Error {
                 .because(format!("a client holds block {head}, which the rewind would drop")),
             Refusal::OutOfSerials => Code::InvalidArgument
                 .because("the chain has used all its block numbers; export and import its state"),
+            Refusal::Absorbed(block) => Code::StaleBase.because(format!(
+                "the proposal was squashed into block {block}, which its descendant's id names"
+            )),
+            Refusal::AncestorAbsorbed(block) => Code::StaleBase.because(format!(
+                "it builds on a proposal that was squashed into block {block}; write it again"
+            )),
+            Refusal::AncestorGivenUp => Code::ForkNotFound
+                .because("an ancestor was given up while no server that had it could be reached"),
             Refusal::Fenced => Code::NotCommitted.because("the attempt did not happen"),
             Refusal::BadHistory { blocks } => {
                 let most = crate::chain::MAX_HISTORY_BLOCKS;

@@ -2,12 +2,14 @@
 
 use super::{Accepted, Chain, Event, MAX_HISTORY_BLOCKS};
 use crate::chain::refusal::Refusal;
-use crate::command::{Candidate, Command, Links, Setting, Verdict};
-use forkwood_trees::{AttemptId, BlockNumber, EventKind, Header, Height, ProposalId, Result};
+use crate::command::{Candidate, Command, Links, Setting, Squash, Verdict};
+use forkwood_trees::{AttemptId, BlockNumber, Code, EventKind, Header, Height, ProposalId, Result};
 use std::sync::Arc;
 
 /// The event, and the block that the command's sender is told.
 type Decision = Accepted<(Event, Arc<Header>)>;
+
+const OVERTAKEN: &str = "an ancestor was committed ahead of the squash; ask again";
 
 pub fn check_history(blocks: u64) -> Accepted<()> {
     (1..=MAX_HISTORY_BLOCKS).contains(&blocks).then_some(()).ok_or(Refusal::BadHistory { blocks })
@@ -32,13 +34,17 @@ impl Chain {
             _ => self.tip().number,
         };
         let accepted = match *command {
-            Command::CommitIf(.., version) | Command::RewindIf { version, .. }
-                if version != self.version() =>
-            {
+            _ if command.version().is_some_and(|version| version != self.version()) => {
                 Err(Refusal::StaleVersion { tip: self.tip().number })
             }
             Command::CommitLinked(ref candidate, _) | Command::CommitIf(ref candidate, ..) => {
                 self.accept_linked(candidate, command.links())?
+            }
+            Command::Squash(ref candidate, ref squash) => {
+                match self.accept_squash(candidate, squash)? {
+                    Some(decision) => decision,
+                    None => return Ok((Event::Nothing, Err(Code::Unavailable.because(OVERTAKEN)))),
+                }
             }
             Command::Recommit { attempt, proposal } => {
                 self.accept_again(attempt, proposal)?.unwrap_or(Err(Refusal::Fenced))
@@ -65,6 +71,7 @@ impl Chain {
             Command::Commit(ref candidate) => self.accept_commit(candidate, candidate.base, None),
             Command::CommitLinked(..)
             | Command::CommitIf(..)
+            | Command::Squash(..)
             | Command::Recommit { .. }
             | Command::GiveUp { .. } => {
                 unreachable!("commands that name proposals are decided apart")
@@ -128,26 +135,66 @@ impl Chain {
     /// A child's base is the block that its parent's id became, so a twin of the parent with the
     /// same roots does not count. It may block.
     fn accept_linked(&self, candidate: &Candidate, links: Links) -> Result<Decision> {
-        if let Some(id) = links.id {
-            if let Some(decision) = self.accept_again(candidate.attempt, id)? {
-                return Ok(decision);
-            }
-            if self.is_given_up(id).read()? {
-                return Ok(Err(Refusal::GivenUp));
-            }
+        if let Some(decision) = self.accept_settled(candidate.attempt, links.id)? {
+            return Ok(decision);
         }
-        let base = match links.parent {
-            Some(parent) => self.block_of(parent).read()?.map(|block| block.number),
-            None => Some(candidate.base),
-        };
-        let base = base.ok_or(Refusal::ParentUncommitted { tip: self.tip().number });
+        let base = links.parent.map_or(Ok(Ok(candidate.base)), |id| self.base_for_child_of(id))?;
         Ok(base.and_then(|base| self.accept_commit(candidate, base, links.id)))
     }
 
-    /// The verdict on committing a proposal again, or `None` unless it has been committed before.
+    /// It may block.
+    fn base_for_child_of(&self, parent: ProposalId) -> Result<Accepted<BlockNumber>> {
+        if let Some(block) = self.block_of(parent).read()? {
+            return Ok(Ok(block.number));
+        }
+        let uncommitted = Refusal::ParentUncommitted { tip: self.tip().number };
+        Ok(Err(self.absorbed_into(parent).read()?.map_or(uncommitted, Refusal::AncestorAbsorbed)))
+    }
+
+    /// `None` if an ancestor has become the tip since the command was made. The proposal can then
+    /// still win, but not with these steps. It may block.
+    fn accept_squash(&self, candidate: &Candidate, squash: &Squash) -> Result<Option<Decision>> {
+        if let Some(decision) = self.accept_settled(candidate.attempt, squash.links.id)? {
+            return Ok(Some(decision));
+        }
+        for &ancestor in squash.absorbed.iter().rev() {
+            match self.base_for_child_of(ancestor)? {
+                Ok(block) => return Ok(self.check_is_tip(block).err().map(Err)),
+                Err(absorbed @ Refusal::AncestorAbsorbed(_)) => return Ok(Some(Err(absorbed))),
+                Err(_) if self.is_given_up(ancestor).read()? => {
+                    return Ok(Some(Err(Refusal::AncestorGivenUp)));
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(Some(self.accept_linked(candidate, squash.links)?.map(|(event, block)| match event {
+            Event::ProposalCommitted { attempt, header, proposal: last } => {
+                let absorbed = squash.absorbed.clone();
+                (Event::Squashed { attempt, header, last, absorbed }, block)
+            }
+            event => (event, block),
+        })))
+    }
+
+    /// The verdict on committing a proposal that is committed, absorbed or given up. It may block.
+    fn accept_settled(
+        &self,
+        attempt: AttemptId,
+        id: Option<ProposalId>,
+    ) -> Result<Option<Decision>> {
+        let Some(id) = id else { return Ok(None) };
+        Ok(match self.accept_again(attempt, id)? {
+            None => self.is_given_up(id).read()?.then_some(Err(Refusal::GivenUp)),
+            decision => decision,
+        })
+    }
+
+    /// The verdict on committing a proposal again, or `None` unless a block has had its writes.
     /// It may block.
     fn accept_again(&self, attempt: AttemptId, id: ProposalId) -> Result<Option<Decision>> {
-        let Some(block) = self.block_of(id).read()? else { return Ok(None) };
+        let Some(block) = self.block_of(id).read()? else {
+            return Ok(self.absorbed_into(id).read()?.map(|block| Err(Refusal::Absorbed(block))));
+        };
         Ok(Some(match self.if_canonical(block.number)? {
             Ok(header) => Ok((Event::Recommitted { attempt, header }, block)),
             Err(_) => Err(Refusal::ProposalDropped(block.number)),
@@ -172,7 +219,9 @@ impl Chain {
         let mut verdict = None;
         let was_final = self.finalized;
         let moved_tip = match event {
-            Event::Committed { .. } | Event::ProposalCommitted { .. } => Some(EventKind::Committed),
+            Event::Committed { .. } | Event::ProposalCommitted { .. } | Event::Squashed { .. } => {
+                Some(EventKind::Committed)
+            }
             Event::Rewound { .. } => Some(EventKind::Rewound),
             _ => None,
         };
@@ -180,6 +229,9 @@ impl Chain {
             self.numbering.take();
             self.headers_digest = super::hash(&(self.headers_digest, &header));
             self.canonical.push_back(header.number);
+            self.proposals.extend(event.proposal().map(|id| (id, (self.events, header.clone()))));
+            let absorbed_by = (self.events, header.number);
+            self.absorbed.extend(event.absorbed().iter().map(|id| (*id, absorbed_by)));
             self.headers.insert(header.number, header);
         }
         let attempt = event.attempt();
@@ -195,9 +247,6 @@ impl Chain {
             }
             Event::Refused { refusal, .. } => verdict = Some(Err(refusal)),
             Event::Recommitted { header, .. } => verdict = Some(Ok(header)),
-            Event::ProposalCommitted { header, proposal, .. } => {
-                self.proposals.insert(proposal, (self.events, header));
-            }
             Event::Finalized { block }
             | Event::Administered { setting: Setting::Finalize(block), .. } => {
                 self.finalized = self.finalized.max(self.height_if_held(block));
@@ -215,6 +264,8 @@ impl Chain {
                 self.history.skip(count);
             }
             Event::Committed { .. }
+            | Event::ProposalCommitted { .. }
+            | Event::Squashed { .. }
             | Event::Administered { setting: Setting::Members, .. }
             | Event::Nothing => {}
         }

@@ -14,6 +14,7 @@
 pub mod digest;
 pub mod files;
 pub mod links;
+mod merge;
 pub(crate) mod outline;
 mod records;
 pub mod set;

@@ -9,8 +9,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// One tree's part of a body. It does not depend on the block's number, so it can be made early.
 pub struct TreeBody {
-    counts: Counts,
+    pub(super) counts: Counts,
     pub positions: Vec<u64>,
+    /// In a map whose body was made here, the hashes that those groups' leaves had in the parent.
+    /// A [merge](TreeBody::merge) tells by them that a later layer wrote a group back as it was.
+    pub old_hashes: Vec<Field>,
     pub(super) pieces: Vec<Bytes>,
 }
 
@@ -73,7 +76,7 @@ impl TreeBody {
             mask,
         };
         let pieces = [list.into()].into_iter().chain(groups).chain([nodes.into(), sorted.into()]);
-        Self { counts, positions, pieces: pieces.collect() }
+        Self { counts, positions, old_hashes: Vec::new(), pieces: pieces.collect() }
     }
 
     /// One tree's part of a finished body.
@@ -81,7 +84,8 @@ impl TreeBody {
         let section = &layer.sections[tree.at()];
         let end = section.keys + section.counts.keys as usize * KEY_BYTES;
         let pieces = vec![layer.bytes.slice(section.positions..end)];
-        Ok(Self { counts: section.counts, positions: layer.positions(tree)?, pieces })
+        let positions = layer.positions(tree)?;
+        Ok(Self { counts: section.counts, positions, old_hashes: Vec::new(), pieces })
     }
 
     /// What it takes in a layer's file, with its links.

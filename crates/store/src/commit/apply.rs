@@ -3,7 +3,7 @@
 use crate::{Inner, Store};
 use bytes::Bytes;
 use forkwood_disk::File;
-use forkwood_forks::drafts::{Draft, Staged};
+use forkwood_forks::drafts::{Draft, Drafting, Staged};
 use forkwood_forks::stage::link;
 use forkwood_forks::trail::TrailedBlock;
 use forkwood_forks::view::{Steps, View, decode_steps};
@@ -21,13 +21,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// How long a commit waits for its publication, whose origin may have died since.
-const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(crate) const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// The layer of the candidate that is likely to win next, adopted from a local fork.
+/// The layer of the candidate that is likely to win next, adopted from local forks or proposals.
 pub(crate) struct Prepared {
-    base: BlockNumber,
-    trees: Vec<TreeState>,
-    job: Background<Result<Arc<Draft>>>,
+    pub base: BlockNumber,
+    pub trees: Vec<TreeState>,
+    pub job: Background<Result<Arc<Draft>>>,
 }
 
 /// A new block's layer, on its way to its file.
@@ -65,12 +65,13 @@ impl Store {
     }
 
     /// Starts to build a candidate's layer before its verdict, if no other candidate came first.
-    pub fn prepare(&self, candidate: &Candidate) {
+    pub fn prepare(&self, command: &Command) {
+        let Some(candidate) = command.candidate() else { return };
         let is_first = self.inner.prepared.lock().as_ref().is_none_or(|p| p.base != candidate.base);
         if is_first
             && self.inner.forest.drafts.find(candidate.base.into(), &candidate.trees).is_none()
         {
-            self.inner.prepared_for(candidate);
+            self.inner.prepared_for(candidate, command);
         }
     }
 }
@@ -95,7 +96,8 @@ impl Inner {
             self.wait_for_folding().await?;
             let parent = self.view(Some(header.parent))?;
             let linked = async {
-                let mut incoming = self.incoming(&parent, header, candidate, links, peers).await?;
+                let mut incoming =
+                    self.incoming(&parent, header, candidate, command, peers).await?;
                 if let Content::Pieces(pieces) = &mut incoming.content {
                     let positions = incoming.positions.clone();
                     pieces.extend(
@@ -137,7 +139,7 @@ impl Inner {
         parent: &View,
         header: &Header,
         candidate: &Candidate,
-        links: Links,
+        command: &Command,
         peers: &dyn LayerSource,
     ) -> Result<Incoming> {
         let assemble = |draft: &Draft| {
@@ -147,7 +149,7 @@ impl Inner {
             };
             Incoming { content, positions: draft.positions() }
         };
-        if let Some(draft) = self.local_draft(candidate, links).await {
+        if let Some(draft) = self.local_draft(candidate, command).await {
             self.counters.blocks_adopted.fetch_add(1, Relaxed);
             return Ok(assemble(&draft));
         }
@@ -181,19 +183,30 @@ impl Inner {
         Ok(assemble(&draft))
     }
 
+    /// The making of the candidate's layer, if a publication or a proof here has begun it.
+    pub(crate) fn drafting_of(
+        &self,
+        candidate: &Candidate,
+        command: &Command,
+    ) -> Option<Arc<Drafting>> {
+        let links = command.links();
+        // A proposal's own layer lacks the writes of those that it absorbs.
+        let alone = links.id.filter(|_| command.absorbed().is_empty());
+        let kept = alone.and_then(|id| self.proposals.get(id)?.drafting());
+        let mut bases = links.parent.map(Parent::from).into_iter().chain([candidate.base.into()]);
+        kept.or_else(|| bases.find_map(|base| self.forest.drafts.find(base, &candidate.trees)))
+    }
+
     /// The candidate's layer, if it was made here and is proved, or can be adopted from a fork
     /// here.
-    async fn local_draft(&self, candidate: &Candidate, links: Links) -> Option<Arc<Draft>> {
-        let kept = links.id.and_then(|id| self.proposals.get(id)?.drafting());
-        let mut bases = links.parent.map(Parent::from).into_iter().chain([candidate.base.into()]);
-        let started = || bases.find_map(|base| self.forest.drafts.find(base, &candidate.trees));
-        if let Some(started) = kept.or_else(started)
+    async fn local_draft(&self, candidate: &Candidate, command: &Command) -> Option<Arc<Draft>> {
+        if let Some(started) = self.drafting_of(candidate, command)
             && let Some(Ok(draft)) = sched::timeout(PUBLICATION_TIMEOUT, started.job.wait()).await
             && (draft.is_proved || Some(draft.digest) == LayerDigest::split_off(&candidate.steps).0)
         {
             return Some(draft);
         }
-        let adopted = self.prepared_for(candidate)?.job.wait().await;
+        let adopted = self.prepared_for(candidate, command)?.job.wait().await;
         if let Err(error) = &adopted {
             tracing::warn!(%error, "a fork here could not be adopted");
             self.prepared.lock().take();
@@ -202,7 +215,7 @@ impl Inner {
     }
 
     /// `None` unless the candidate is on the tip and local forks have its content.
-    fn prepared_for(&self, candidate: &Candidate) -> Option<Arc<Prepared>> {
+    fn prepared_for(&self, candidate: &Candidate, command: &Command) -> Option<Arc<Prepared>> {
         let mut view = self.view(None).ok()?;
         let (base, trees) = (view.block.header.number, &candidate.trees);
         if base != candidate.base {
@@ -210,6 +223,12 @@ impl Inner {
         }
         let mut prepared = self.prepared.lock();
         if !prepared.as_ref().is_some_and(|p| p.base == base && p.trees == *trees) {
+            if let Command::Squash(_, squash) = command
+                && !view.clone().find_content(trees)
+            {
+                drop(prepared);
+                return self.prepare_squash(candidate, squash);
+            }
             view.find_content(trees).then_some(())?;
             let states = trees.clone();
             let digest = LayerDigest::split_off(&candidate.steps).0;
@@ -239,6 +258,7 @@ impl Inner {
     fn publish(&self, event: Event, layer: Option<NewLayer>, links: Links) {
         let (mut blocks, mut chain) = (self.blocks.write(), self.chain.write());
         let (proposal, has_block) = (event.proposal(), layer.is_some());
+        let absorbed = event.absorbed().to_vec();
         if let (Event::Refused { refusal: Refusal::GivenUp, .. }, Some(id)) = (&event, links.id) {
             self.proposals.get(id).inspect(|sealed| sealed.give_up());
         }
@@ -267,7 +287,9 @@ impl Inner {
             self.publications
                 .note_commit(links.parent.map_or(tip.parent.into(), Parent::from), &tip.trees);
         }
-        self.forest.drafts.keep_only(tip.number, links.parent.filter(|_| has_block));
+        absorbed.iter().filter_map(|id| self.proposals.get(*id)).for_each(|it| it.drop_layer());
+        let passed = links.parent.filter(|_| has_block).into_iter().chain(absorbed);
+        self.forest.drafts.keep_only(tip.number, &Vec::from_iter(passed));
         self.prepared.lock().take_if(|prepared| prepared.base != tip.number);
         self.tip.send_if_modified(|seen| std::mem::replace(seen, tip.clone()).number != tip.number);
     }

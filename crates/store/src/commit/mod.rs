@@ -1,6 +1,6 @@
 //! Changing the chain: by the commands of a replicated log, or by direct calls.
 
-mod apply;
+pub(crate) mod apply;
 mod embedded;
 mod finality;
 mod kept;

@@ -22,8 +22,8 @@ impl Store {
     ) -> Result<Bytes> {
         let mut request = decode(&request)?;
         match &mut request {
-            Request::Offer(id, Content::Steps) => {
-                return Ok(encode(&self.inner.publications.offer_steps(*id).await?));
+            Request::Offer(id, content @ (Content::Steps | Content::NewSteps)) => {
+                return Ok(encode(&self.inner.publications.offer_steps(*id, *content).await?));
             }
             Request::FindProposal(id) => {
                 return Ok(encode(&match self.inner.whereabouts(*id).await? {

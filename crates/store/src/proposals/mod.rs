@@ -3,6 +3,7 @@
 mod inventory;
 pub(crate) mod keepers;
 mod spare_copies;
+mod squash;
 mod transfer;
 
 pub(crate) use transfer::Fetches;
@@ -17,7 +18,7 @@ use forkwood_forks::view::{ChangeCounts, Snapshot, View};
 use forkwood_sched::Share;
 use forkwood_state::command::{Command, Verdict};
 use forkwood_trees::{
-    AttemptId, BlockNumber, Code, Denials, Error, Header, Parent, Proposal, ProposalId, Result,
+    AttemptId, BlockNumber, Code, Denials, Error, Header, Proposal, ProposalId, Result,
 };
 use std::sync::Arc;
 
@@ -56,12 +57,11 @@ pub(crate) enum Found {
 impl Store {
     /// The disk that a commit's layer will take, if a fork or a proposal here has made it.
     pub fn layer_bytes_of(&self, command: &Command) -> Option<u64> {
-        let (candidate, links) = (command.candidate()?, command.links());
-        let kept = links.id.and_then(|id| self.inner.proposals.get(id)?.drafting());
-        let mut bases = links.parent.map(Parent::from).into_iter().chain([candidate.base.into()]);
-        let made = || bases.find_map(|base| self.inner.forest.drafts.find(base, &candidate.trees));
-        let draft = kept.or_else(made)?.job.finished()?.ok()?;
-        Some(draft.bodies.iter().map(|body| body.disk_bytes()).sum())
+        let candidate = command.candidate()?;
+        if let Command::Squash(_, squash) = command {
+            return self.inner.squashed_layer_bytes(candidate, squash);
+        }
+        self.inner.drafting_of(candidate, command)?.disk_bytes()
     }
 
     /// The proposal with this id, or `fork_not_found`. Asking renews its lease.
@@ -148,6 +148,7 @@ impl Store {
         // Its commit may have come first.
         match self.block_of(absence.id).await? {
             Some(block) => Ok(Some(Found::Committed(block))),
+            None if self.is_absorbed(absence.id).await? => Ok(None),
             None => Err(undecided(absence.id)),
         }
     }
@@ -254,24 +255,27 @@ impl ProposalHandle {
     /// As [`Fork::commit_command`]. If the proposal is committed, the verdict names its block.
     pub async fn commit_command(&self, attempt: AttemptId, metadata: Vec<u8>) -> Result<Command> {
         let fork = match &self.found {
-            Found::Sealed(sealed) => {
-                let inner = &self.store.inner;
-                let (proposals, publications) =
-                    (inner.proposals.clone(), inner.publications.clone());
-                Fork::with_writes_of(sealed, self.owner.clone(), proposals, publications)
-            }
+            Found::Sealed(sealed) => self.fork_with_writes_of(sealed),
             Found::Committed(_) => None,
         };
         let Some(mut fork) = fork else {
             return Ok(Command::Recommit { attempt, proposal: self.id });
         };
-        let has_peers = self.store.inner.link.get().is_some();
-        let undecided_if_lost = |error: Error| match error.code {
-            // Only this copy is known to be lost. A repeat looks for others, and then asks the log.
-            Code::ForkNotFound if has_peers => undecided(self.id),
-            _ => error,
-        };
+        let undecided_if_lost = |error| self.undecided_if_lost(error);
         fork.command_as(Some(self.id), attempt, metadata).await.map_err(undecided_if_lost)
+    }
+
+    fn fork_with_writes_of(&self, sealed: &Sealed) -> Option<Fork> {
+        let Inner { proposals, publications, .. } = &*self.store.inner;
+        Fork::with_writes_of(sealed, self.owner.clone(), proposals.clone(), publications.clone())
+    }
+
+    fn undecided_if_lost(&self, error: Error) -> Error {
+        match error.code {
+            // Only this copy is known to be lost. A repeat looks for others, and then asks the log.
+            Code::ForkNotFound if self.store.inner.link.get().is_some() => undecided(self.id),
+            _ => error,
+        }
     }
 
     /// Makes the proposal the next block of a store that stands alone, if its parent is the tip. If

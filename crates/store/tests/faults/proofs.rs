@@ -151,6 +151,41 @@ async fn a_commit_from_stale_records_fails_or_is_the_right_block() {
     assert!(disproved >= 3 && committed >= 3, "{disproved} disproved, {committed} committed");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sub_blocks_on_stale_records_fail_or_make_the_right_block() {
+    let twins = Twins::new().await;
+    let (right, _) = commit(&twins.sound, set([20, 81, 120], 5)).await;
+    for squashes in [false, true] {
+        let (records, mut disproved, mut committed) = (twins.records(), 0, 0);
+        for start in records.clone().step_by(records.len() / 24) {
+            let (store, _dir) = twins.damaged(start..records.end.min(start + 1500)).await;
+            let offered = async {
+                let (mut fork, mut last) = (store.fork(None)?, None);
+                for slot in [20, 81, 120] {
+                    fork.run_one(set([slot], 5)).await?;
+                    match squashes {
+                        true => last = Some(fork.seal().await?.id),
+                        false => fork.publish().await?,
+                    }
+                }
+                match last {
+                    Some(id) => {
+                        store.proposal(id).await?.squash_command(AttemptId(2), vec![]).await
+                    }
+                    None => fork.commit_command(AttemptId(2), vec![]).await,
+                }
+            };
+            if let Ok(command) = offered.await {
+                let [offered, right] = [&command, &right].map(|it| it.candidate().unwrap());
+                assert_eq!((&offered.trees, &offered.steps), (&right.trees, &right.steps));
+                committed += 1;
+            }
+            disproved += store.stats().proofs_failed.min(1);
+        }
+        assert!(disproved >= 3 && committed >= 3, "{disproved} disproved, {committed} committed");
+    }
+}
+
 #[tokio::test]
 async fn a_pulled_layer_that_is_not_the_proved_one_is_hashed_again() {
     let twins = Twins::new().await;

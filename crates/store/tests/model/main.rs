@@ -22,8 +22,10 @@ mod proposals;
 mod publishing;
 mod random_histories;
 mod replicas;
+mod republishing;
 mod shared_keys;
 mod shared_work;
+mod squash;
 mod witnesses;
 
 use std::ops::Range;

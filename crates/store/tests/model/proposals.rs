@@ -18,6 +18,7 @@ struct Sealed {
     /// The place of the only store that has it, until it is published.
     home: Option<usize>,
     block: Option<BlockNumber>,
+    is_absorbed: bool,
 }
 
 struct Open {
@@ -33,6 +34,8 @@ struct Cluster {
     forks: Vec<Open>,
     attempts: u128,
     children_committed: usize,
+    /// Whether commits of proposals take their ancestors along.
+    squashes: bool,
 }
 
 fn builder() -> Owner {
@@ -66,15 +69,15 @@ impl Cluster {
         block == Some(self.worlds[0].tip())
     }
 
-    /// Gives the new block, if the model says that there must be one.
+    /// Gives the new block, if the model says that there must be one. No `parent` means none.
     async fn decide(
         &mut self,
         command: Command,
-        parent: Parent,
+        parent: Option<Parent>,
         mut state: State,
     ) -> Option<BlockNumber> {
         let verdict = self.apply(&command).await;
-        if !self.is_on_tip(parent) {
+        if !parent.is_some_and(|parent| self.is_on_tip(parent)) {
             assert_eq!(verdict.unwrap_err().code, Code::StaleBase);
             return None;
         }
@@ -83,7 +86,8 @@ impl Cluster {
         for world in &mut self.worlds {
             assert_eq!(*header, *world.record(&mut state, vec![]));
         }
-        self.children_committed += usize::from(matches!(parent, Parent::Proposal(_)));
+        let is_child = matches!(parent, Some(Parent::Proposal(_))) && !self.squashes;
+        self.children_committed += usize::from(is_child || !command.absorbed().is_empty());
         Some(header.number)
     }
 
@@ -145,7 +149,14 @@ impl Cluster {
         let proposal = pair.fork.seal().await.unwrap();
         assert_eq!(proposal.trees, pair.state.roots());
         let (id, state, home) = (proposal.id, pair.state.clone(), Some(*place));
-        self.proposals.push(Sealed { id, parent: *parent, state, home, block: None });
+        self.proposals.push(Sealed {
+            id,
+            parent: *parent,
+            state,
+            home,
+            block: None,
+            is_absorbed: false,
+        });
         *parent = id.into();
     }
 
@@ -160,6 +171,9 @@ impl Cluster {
         published.unwrap();
         let mut next = Parent::Proposal(id);
         while let Some(sealed) = self.proposals.iter_mut().find(|it| next == it.id.into()) {
+            if sealed.block.is_some() {
+                break;
+            }
             sealed.home = None;
             next = sealed.parent;
         }
@@ -172,15 +186,28 @@ impl Cluster {
         let Ok(proposal) = store.proposal_for(sealed.id, builder(), &Share::default()).await else {
             return assert!(!self.must_be_found(sealed, place));
         };
-        let command = proposal.commit_command(attempt, vec![]).await.unwrap();
-        let (parent, state) = (sealed.parent, sealed.state.clone());
+        let command = match self.squashes {
+            true => proposal.squash_command(attempt, vec![]).await.unwrap(),
+            false => proposal.commit_command(attempt, vec![]).await.unwrap(),
+        };
+        let taken_along = |child: &usize| {
+            let is_it =
+                |it: &Sealed| self.proposals[*child].parent == it.id.into() && it.block.is_none();
+            self.proposals.iter().position(is_it).filter(|_| self.squashes)
+        };
+        let parts = Vec::from_iter(std::iter::successors(Some(at), taken_along));
+        let oldest = &self.proposals[parts[parts.len() - 1]];
+        let (parent, state) =
+            ((!oldest.is_absorbed).then_some(oldest.parent), sealed.state.clone());
         if sealed.block.is_none() {
             self.proposals[at].block = self.decide(command.clone(), parent, state).await;
+            let has_won = self.proposals[at].block.is_some();
+            parts[1..].iter().for_each(|&part| self.proposals[part].is_absorbed |= has_won);
         }
         // A second committer, who began before the first had its verdict.
         if let Some(block) = self.proposals[at].block {
             let mut again = command;
-            if let Command::CommitLinked(candidate, _) = &mut again {
+            if let Some(candidate) = again.candidate_mut() {
                 candidate.attempt = self.attempt();
             }
             let told = self.apply(&again).await.map(|it| it.number).map_err(|it| it.code);
@@ -193,7 +220,7 @@ impl Cluster {
         let attempt = self.attempt();
         let Open { pair, parent, .. } = &mut self.forks[at];
         let command = pair.fork.commit_command(attempt, vec![]).await.unwrap();
-        let (parent, state) = (*parent, pair.state.clone());
+        let (parent, state) = (Some(*parent), pair.state.clone());
         if self.decide(command, parent, state).await.is_some() {
             self.forks.swap_remove(at);
         }
@@ -212,7 +239,10 @@ impl Cluster {
         let (place, count) = (draw.below(self.worlds.len()), self.proposals.len());
         let fork = (!self.forks.is_empty()).then(|| draw.below(self.forks.len()));
         let recent = count.checked_sub(1 + draw.below(4));
-        let can_win = |it: &Sealed| it.block.is_none() && self.is_on_tip(it.parent);
+        let can_win = |it: &Sealed| {
+            let base = if self.squashes { self.base_of(it.parent).into() } else { it.parent };
+            it.block.is_none() && self.is_on_tip(base)
+        };
         let next = self.proposals.iter().rposition(can_win);
         match (draw.below(100), fork, recent, next) {
             (0..45, Some(at), ..) => {
@@ -258,8 +288,8 @@ async fn raise_floor(fleet: &mut Fleet, worlds: &[World]) {
     }
 }
 
-/// Gives how many blocks had a proposal as their parent.
-async fn live(draw: &mut Draw, options: &[Options], history: usize) -> usize {
+/// Gives how many blocks had a proposal as their parent. With `squashes`, one that they absorbed.
+async fn live(draw: &mut Draw, options: &[Options], history: usize, squashes: bool) -> usize {
     let genesis = draw.genesis();
     let mut fleet = Fleet::new(&genesis, 12);
     let net = fleet.net.clone();
@@ -270,6 +300,7 @@ async fn live(draw: &mut Draw, options: &[Options], history: usize) -> usize {
         forks: Vec::new(),
         attempts: 0,
         children_committed: 0,
+        squashes,
     };
     (1..).zip(&cluster.worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
     let extents = fleet.extents_at(&cluster.worlds[0].store().tip());
@@ -300,24 +331,43 @@ async fn live(draw: &mut Draw, options: &[Options], history: usize) -> usize {
     cluster.children_committed
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn drawn_pipelines_on_whole_bases() {
+async fn on_whole_bases(squashes: bool) {
     let mut children_committed = 0;
     for seed in seeds(0..8) {
         let mut draw = Draw::new(seed);
         draw.padded = seed % 4 == 3;
         let history = draw.pick(&[1, 2, 3, 8]);
-        children_committed += live(&mut draw, &[(); 2].map(|()| Options::default()), history).await;
+        children_committed +=
+            live(&mut draw, &[(); 2].map(|()| Options::default()), history, squashes).await;
+    }
+    assert!(children_committed > 0);
+}
+
+async fn on_two_holders_and_a_follower(squashes: bool) {
+    let mut children_committed = 0;
+    for seed in seeds(8..12) {
+        let placed = |_| Options { top_only: true, ..Options::default() };
+        children_committed += live(&mut Draw::new(seed), &[1, 2, 3].map(placed), 3, squashes).await;
     }
     assert!(children_committed > 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn drawn_pipelines_on_whole_bases() {
+    on_whole_bases(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn drawn_pipelines_on_two_holders_and_a_follower() {
-    let mut children_committed = 0;
-    for seed in seeds(8..12) {
-        let placed = |_| Options { top_only: true, ..Options::default() };
-        children_committed += live(&mut Draw::new(seed), &[1, 2, 3].map(placed), 3).await;
-    }
-    assert!(children_committed > 0);
+    on_two_holders_and_a_follower(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn drawn_squashes_on_whole_bases() {
+    on_whole_bases(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn drawn_squashes_on_two_holders_and_a_follower() {
+    on_two_holders_and_a_follower(true).await;
 }

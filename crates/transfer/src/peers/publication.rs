@@ -12,6 +12,8 @@ pub struct Announcement {
     pub origin: ServerId,
     pub publisher: String,
     pub base: Parent,
+    /// An earlier publication with whose steps this one's start.
+    pub extends: Option<u128>,
     pub trees: Vec<TreeState>,
     /// About what the publication takes of a server's memory, besides its segments.
     pub bytes: u64,
@@ -37,6 +39,10 @@ pub enum Content {
     Proof(TreeId),
     /// The body of the block's layer.
     Layer,
+    /// A checksum of all the steps, and then those that come after the earlier publication's.
+    NewSteps,
+    /// A multiproof with all that [`Content::Proof`] has and the earlier publication's had not.
+    NewProof(TreeId),
 }
 
 /// The origin's reply once some content is ready.

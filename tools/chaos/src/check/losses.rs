@@ -26,6 +26,10 @@ pub fn check(
                 // Only a commit is told of one that is on its way to the log.
                 Some(_) if !is_commit(loss) && !commits.all(|it| is_later(it)) => None,
                 Some(block) => Some(format!("became block {block}")),
+                // An absorbed proposal is lost to its readers at last, and never to a commit.
+                None if sealed.absorbed_by.is_some() => {
+                    is_commit(loss).then(|| "was absorbed".into())
+                }
                 // A server that is cut off serves its copy until it hears of the loss.
                 None => (calls.iter())
                     .any(|it| is_later(it) && is_served(it) && !disturbances.any(it.sent_us, it))

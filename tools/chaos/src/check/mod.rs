@@ -67,6 +67,7 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
 
     report.forks = forks.len() as u64;
     (report.proposals, report.pipelined_blocks) = proposals.counts();
+    report.squashed_blocks = proposals.squashed_blocks();
     report.blocks = blocks.after(start.number).count() as u64;
     report.rewinds = states.len() as u64 - 1 - report.blocks;
     if report.blocks == 0 {

@@ -8,7 +8,7 @@ use super::{
     timeline::State,
 };
 use crate::history::{Call, Event};
-use forkwood_trees::{BlockNumber, Code, HeaderKey, Height};
+use forkwood_trees::{BlockNumber, Code, HeaderKey, Height, ProposalId};
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, HashMap},
@@ -21,10 +21,10 @@ enum Claim {
     Caused(usize),
     TipIs(BlockNumber),
     TipIsNot(BlockNumber),
-    /// A proposal could not win: its parent's block was not the tip, or its own had been dropped.
+    /// A proposal could not win: the block that it needed was not the tip, or its own had been dropped.
     Lost {
-        parent: Option<BlockNumber>,
-        own: Option<BlockNumber>,
+        proposal: ProposalId,
+        squash: bool,
     },
     IsCanonical(BlockNumber),
     Exists(BlockNumber),
@@ -117,12 +117,8 @@ impl Order<'_> {
                     let parent = self.forks.get(fork)?.parent_at(*turn);
                     Claim::TipIsNot(self.proposals.block_of(parent)?)
                 }
-                (&Call::CommitProposal { proposal, .. }, Err(Code::StaleBase)) => {
-                    let sealed = self.proposals.get(proposal)?;
-                    Claim::Lost {
-                        parent: self.proposals.block_of(sealed.parent),
-                        own: sealed.block,
-                    }
+                (&Call::CommitProposal { proposal, squash, .. }, Err(Code::StaleBase)) => {
+                    self.proposals.get(proposal).map(|_| Claim::Lost { proposal, squash })?
                 }
                 (Call::CommitProposal { .. }, Ok(block)) => Claim::IsCanonical(block.number),
                 (&Call::Rewind { from, .. }, Err(Code::StaleBase)) => Claim::TipIsNot(from),
@@ -138,9 +134,9 @@ impl Order<'_> {
             Claim::Caused(_) => false,
             Claim::TipIs(block) => state.tip == block,
             Claim::TipIsNot(block) => state.tip != block,
-            Claim::Lost { parent, own } => match own.filter(|own| *own <= state.newest) {
-                Some(own) => !self.blocks.descends(state.tip, own),
-                None => Some(state.tip) != parent,
+            Claim::Lost { proposal, squash } => match self.proposals.block_of(proposal.into()) {
+                Some(own) if own <= state.newest => !self.blocks.descends(state.tip, own),
+                _ => Some(state.tip) != self.proposals.tip_needed(proposal, squash, state.newest),
             },
             Claim::IsCanonical(block) => self.blocks.descends(state.tip, block),
             Claim::Exists(block) => block <= state.newest,

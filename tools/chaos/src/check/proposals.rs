@@ -8,7 +8,7 @@ use super::{
 };
 use crate::history::{Call, Event, attempt_of};
 use forkwood_trees::{BlockNumber, Code, Parent, Proposal, ProposalId};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 pub struct Sealed<'a> {
     pub seal: &'a Event,
@@ -18,6 +18,8 @@ pub struct Sealed<'a> {
     /// The opening of the fork that it was sealed on.
     opened: &'a Event,
     pub block: Option<BlockNumber>,
+    /// The block into which it was squashed with a descendant.
+    pub absorbed_by: Option<BlockNumber>,
     /// The calls that publish it or one of its descendants.
     publishes: Vec<&'a Event>,
     /// The calls that were told of its block by committing it.
@@ -64,9 +66,14 @@ impl<'a> Proposals<'a> {
         // An earlier run's blocks bear the same labels as this one's.
         for (header, seen) in blocks.after(start) {
             let sent = attempt_of(header).and_then(|label| Some(&attempts.get(&label)?.sent.call));
-            if let Some(Call::CommitProposal { proposal, .. }) = sent
-                && let Some(sealed) = proposals.0.get_mut(proposal)
-                && let Some(first) = sealed.block.replace(header.number)
+            let Some(&Call::CommitProposal { proposal, squash, .. }) = sent else { continue };
+            if squash && let Some((id, first)) = proposals.absorb_ancestors(proposal, header.number)
+            {
+                let what = format!("{id} was squashed into both {first} and {}", header.number);
+                violations.push(Promise::OneVerdict.broken(seen, what));
+            }
+            if let Some(sealed) = proposals.0.get_mut(&proposal)
+                && let Some(first) = sealed.block.replace(header.number).or(sealed.absorbed_by)
             {
                 let what = format!("{proposal} became both block {first} and {}", header.number);
                 violations.push(Promise::OneVerdict.broken(seen, what));
@@ -75,13 +82,47 @@ impl<'a> Proposals<'a> {
         proposals
     }
 
+    /// Call it for the blocks in order. Gives an ancestor that an earlier block had absorbed.
+    fn absorb_ancestors(
+        &mut self,
+        id: ProposalId,
+        block: BlockNumber,
+    ) -> Option<(ProposalId, BlockNumber)> {
+        let ancestors = self.lineage(id.into()).skip(1).take_while(|it| it.block.is_none());
+        Vec::from_iter(ancestors.map(|it| it.proposal.id))
+            .into_iter()
+            .find_map(|id| Some((id, self.0.get_mut(&id)?.absorbed_by.replace(block)?)))
+    }
+
+    /// The tip on which a commit of the proposal could win while `newest` was the newest block.
+    pub fn tip_needed(
+        &self,
+        id: ProposalId,
+        squash: bool,
+        newest: BlockNumber,
+    ) -> Option<BlockNumber> {
+        let by_then = |block: Option<BlockNumber>| block.filter(|block| *block <= newest);
+        let parts = self.lineage(id.into()).take(if squash { usize::MAX } else { 1 });
+        let mut free = parts.take_while(|it| by_then(it.absorbed_by).is_none());
+        free.find_map(|it| by_then(self.block_of(it.parent)))
+    }
+
     fn add_seals_of(&mut self, fork: &ForkHistory<'a>, violations: &mut Vec<Violation>) {
         for &(turn, seal) in &fork.calls {
             let Call::Seal { got: Ok(proposal), .. } = &seal.call else { continue };
             let (parent, opened) = (fork.parent_at(turn), fork.opened);
-            let (block, publishes, commits, released_us) = Default::default();
-            let sealed =
-                Sealed { seal, proposal, parent, opened, block, publishes, commits, released_us };
+            let (block, absorbed_by, publishes, commits, released_us) = Default::default();
+            let sealed = Sealed {
+                seal,
+                proposal,
+                parent,
+                opened,
+                block,
+                absorbed_by,
+                publishes,
+                commits,
+                released_us,
+            };
             if self.0.insert(proposal.id, sealed).is_some() {
                 let what = format!("proposal id {} was given out twice", proposal.id);
                 violations.push(Promise::ForkIsolation.broken(seal, what));
@@ -133,12 +174,18 @@ impl<'a> Proposals<'a> {
                 continue;
             };
             let (id, block) = (sealed.proposal.id, header.number);
-            if self.block_of(sealed.parent) != Some(header.parent) {
-                let what =
-                    format!("a child of {} became {block}, on {}", sealed.parent, header.parent);
+            let ancestors = || self.lineage(sealed.parent);
+            let absorbed = Vec::from_iter(ancestors().filter(|it| it.absorbed_by == Some(block)));
+            let parent = absorbed.last().unwrap_or(&sealed).parent;
+            // Its seal counted a height for each ancestor that had yet to be absorbed.
+            let most_absorbed = ancestors().filter(|it| it.absorbed_by.is_some()).count();
+            let [least, most] =
+                [absorbed.len(), most_absorbed].map(|it| header.height.0 + it as u64);
+            if self.block_of(parent) != Some(header.parent) {
+                let what = format!("a child of {parent} became {block}, on {}", header.parent);
                 violations.push(Promise::BaseIsTip.broken(sealed.seal, what));
-            } else if (&header.trees, header.height)
-                != (&sealed.proposal.trees, sealed.proposal.height)
+            } else if header.trees != sealed.proposal.trees
+                || !(least..=most).contains(&sealed.proposal.height.0)
             {
                 let what = format!("block {block} is not what was sealed as {id}");
                 violations.push(Promise::TrueBlocks.broken(sealed.seal, what));
@@ -173,6 +220,11 @@ impl<'a> Proposals<'a> {
                 violations.push(Promise::Secrecy.broken(event, what));
             }
         }
+    }
+
+    /// How many blocks have absorbed proposals.
+    pub fn squashed_blocks(&self) -> u64 {
+        HashSet::<_>::from_iter(self.0.values().filter_map(|it| it.absorbed_by)).len() as u64
     }
 
     /// How many were sealed, and how many became blocks on a parent that was a proposal.

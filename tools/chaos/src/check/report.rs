@@ -70,6 +70,8 @@ pub struct Report {
     pub proposals: u64,
     /// Proposals that became blocks on a parent that was a proposal too.
     pub pipelined_blocks: u64,
+    /// Blocks that absorbed proposals.
+    pub squashed_blocks: u64,
     /// Answers that were compared with the model's.
     pub answers: u64,
     pub faults: BTreeMap<String, u64>,
@@ -120,8 +122,9 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { calls, blocks, rewinds, forks, answers, .. } = self;
         writeln!(f, "history  {calls} calls, {blocks} blocks, {rewinds} rewinds, {forks} forks")?;
-        let Self { proposals, pipelined_blocks, .. } = self;
-        writeln!(f, "sealed   {proposals} proposals, {pipelined_blocks} committed on another")?;
+        let Self { proposals, pipelined_blocks, squashed_blocks, .. } = self;
+        write!(f, "sealed   {proposals} proposals, {pipelined_blocks} committed on another, ")?;
+        writeln!(f, "{squashed_blocks} squashed with their ancestors")?;
         let Self { answered, refused, abandoned, calm_calls, .. } = self;
         writeln!(f, "calls    answered {answered}, refused {refused}, abandoned {abandoned}")?;
         writeln!(f, "calm     {calm_calls} calls met no fault")?;

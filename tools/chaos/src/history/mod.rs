@@ -155,6 +155,8 @@ pub enum Call {
     CommitProposal {
         attempt: Label,
         proposal: ProposalId,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        squash: bool,
         got: Result<Header>,
     },
     Ops {

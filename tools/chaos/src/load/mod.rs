@@ -4,7 +4,9 @@ mod actors;
 mod execution;
 mod last_copy;
 mod pipeline;
+mod sealing;
 mod slot;
+mod sub_blocks;
 
 pub use crate::traffic::Traffic;
 use crate::{

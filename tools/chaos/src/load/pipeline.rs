@@ -1,18 +1,12 @@
 //! A sequencer that works ahead of its commits, with a twin, validators and other committers.
 //! Some are proposers, who leave every commit to those.
 
-use super::{Shared, Traffic, slot};
-use crate::probe::{Probe, RecordedFork};
-use forkwood_trees::{Op, Proposal, ProposalId};
+use super::sealing::{Built, build, validate};
+use super::{Shared, Traffic, slot, sub_blocks};
+use crate::probe::Probe;
 use futures::future::{OptionFuture, join_all};
 use rand::Rng;
 use std::{sync::Arc, time::Instant};
-
-/// A proposal with the changes that led to it.
-struct Built {
-    proposal: Proposal,
-    changes: Vec<Op>,
-}
 
 /// In slot periods: the longest that the slots wait for a pipeline, and their least time between.
 const LONGEST_PAUSE: u32 = 10;
@@ -31,6 +25,7 @@ pub async fn run(shared: Arc<Shared>) {
         tokio::time::sleep(2 * period).await;
     }
     work_ahead(shared.clone()).await;
+    sub_blocks::run(&shared).await;
     if slots_wait {
         let mut until = shared.slots_wait_until.lock();
         *until = Instant::now().min(*until);
@@ -92,33 +87,6 @@ async fn work_ahead(shared: Arc<Shared>) {
         slot::race(&shared, &mut traffic, fork).await;
     };
     tokio::join!(join_all(validators), reads, commits);
-}
-
-/// Seals one proposal for each block, for as long as the fork lives.
-async fn build(fork: &mut RecordedFork, traffic: &mut Traffic, blocks: &[Vec<Op>]) -> Vec<Built> {
-    let mut chain = Vec::new();
-    for changes in blocks {
-        fork.submit(traffic.with_reads(changes, &fork.trees())).await;
-        let mut sealed = fork.seal().await;
-        if sealed.is_err() {
-            let checkpoints = changes.iter().filter(|op| **op == Op::Checkpoint);
-            fork.submit(checkpoints.map(|_| Op::Keep).collect()).await;
-            sealed = fork.seal().await;
-        }
-        let Ok(proposal) = sealed else { break };
-        chain.push(Built { proposal, changes: changes.clone() });
-    }
-    chain
-}
-
-/// A reader forks `parent`, which must fail unless that is published, and makes the changes.
-async fn validate(shared: &Shared, parent: ProposalId, changes: Vec<Op>) {
-    let mut traffic = shared.traffic();
-    let reader = shared.probe.as_reader(&mut traffic.rng).anywhere(&mut traffic.rng);
-    let Ok(mut fork) = reader.fork_proposal(parent, reader.has_readers()).await else { return };
-    if fork.submit(traffic.with_reads(&changes, &fork.trees())).await {
-        shared.hold(&mut traffic, fork);
-    }
 }
 
 /// Mostly in order. Without a `maker`, which alone can commit a secret, any committer on any

@@ -19,7 +19,12 @@ pub async fn run(shared: Arc<Shared>) {
         crowd.spawn(take_part(shared.clone(), traffic, None, changes));
     }
     let builder = shared.probe.as_committer(&mut traffic.rng);
-    if let Some(mut proposer) = execute(&builder, &mut traffic, None, &proposal).await {
+    // Each publication but the first can then extend the one before it.
+    let mut in_parts = proposal.clone();
+    for _ in 0..traffic.rng.random_range(0..=6_u8).saturating_sub(3) {
+        in_parts.insert(traffic.rng.random_range(0..=in_parts.len()), Op::Publish);
+    }
+    if let Some(mut proposer) = execute(&builder, &mut traffic, None, &in_parts).await {
         if traffic.rng.random_ratio(3, 4) {
             proposer.submit(vec![Op::Publish]).await;
         }

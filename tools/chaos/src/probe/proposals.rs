@@ -53,10 +53,20 @@ impl Probe {
 
     /// Asks until the verdict is known.
     pub async fn commit_proposal(&self, proposal: ProposalId) -> Result<Header> {
+        self.commit_by_id(proposal, false).await
+    }
+
+    /// With `squash`, the block has the proposal's uncommitted ancestors too.
+    pub async fn commit_by_id(&self, proposal: ProposalId, squash: bool) -> Result<Header> {
         let attempt = self.recorder().label();
         let id = AttemptId(rand::random());
-        let asked = self.client.commit_proposal_as(id, proposal, metadata_of(attempt));
-        let describe = |got| Call::CommitProposal { attempt, proposal, got };
+        let asked = async {
+            match squash {
+                true => self.client.commit_squashed_as(id, proposal, metadata_of(attempt)).await,
+                false => self.client.commit_proposal_as(id, proposal, metadata_of(attempt)).await,
+            }
+        };
+        let describe = |got| Call::CommitProposal { attempt, proposal, squash, got };
         self.to_verdict(attempt, id, self.track_header(asked, describe).await).await
     }
 }

@@ -300,13 +300,19 @@ impl Replay<'_> {
 impl Renumbered {
     /// Gives a command the verdict that it would have had without the leap.
     fn change(self, command: &mut Command) {
-        if let Command::CommitIf(.., version) | Command::RewindIf { version, .. } = command {
+        let version = match command {
+            Command::CommitIf(.., version) | Command::RewindIf { version, .. } => Some(version),
+            Command::Squash(_, squash) => squash.version.as_mut(),
+            _ => None,
+        };
+        if let Some(version) = version {
             version.0 = version.0.saturating_add(self.leap);
         }
         let blocks = match command {
             Command::Commit(candidate)
             | Command::CommitLinked(candidate, _)
-            | Command::CommitIf(candidate, ..) => vec![&mut candidate.base],
+            | Command::CommitIf(candidate, ..)
+            | Command::Squash(candidate, _) => vec![&mut candidate.base],
             Command::Rewind { from, to, .. } | Command::RewindIf { from, to, .. } => vec![from, to],
             Command::Finalize { block }
             | Command::Administer {
