@@ -162,6 +162,9 @@ impl Command {
                 output::line(format_args!("Its certificate also goes with {}.", shared.display()))?;
                 if voter {
                     output::line(format_args!("Then: forkwood admin add-voter {id} {address}"))?;
+                    output::line(format_args!(
+                        "Or in another's place: forkwood admin replace-voter OLD_ID {id} {address}"
+                    ))?;
                 }
                 Ok(())
             }

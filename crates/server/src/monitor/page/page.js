@@ -89,7 +89,7 @@ function showExtents({ extents, trees, warnings, floor, width, copy_bytes }, set
   find('#extents').replaceChildren(drawExtents(trees));
   find('#floor').textContent = [
     ...(extents ? [`A copy takes ${bytes(copy_bytes)} on ${width} holder(s)`] : []),
-    `Holders fold up to block ${floor.fold_to}, and layers go up to block ${floor.drop_to}`,
+    `Holders fold up to block ${floor.fold_to}, and layers are deleted up to block ${floor.drop_to}`,
     `Settings: ${Object.entries(settings)
       .map((pair) => pair.join('='))
       .join(' ')}`,
