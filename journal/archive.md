@@ -92,7 +92,7 @@ The oldest block is the cheap one, as most of its path lies in the frozen base. 
 
 Memory and mappings rose with the state, by about as much as the voter's or less: 269 MiB at block 10,000, 384 MiB at block 100,000, and 238 MiB after a restart there.
 
-Copies were timed on 22,000 such blocks, for want of disk for three copies of 100,000: see [performance.md](../docs/performance.md#archives-and-changes). About a quarter of a backup's CPU is hashing. Its rate
+Copies were timed on 22,000 such blocks, for want of disk for three copies of 100,000: see [performance.md](figures-before-0.4.0.md#archives-and-changes). About a quarter of a backup's CPU is hashing. Its rate
 of 50 to 330 blocks a second varied with the machine's load. That run showed two faults: `cluster add` gave up after two minutes of a copy that was going well, and the scrub held a replaced span, and so its files, for a whole pass.
 
 ## Open

@@ -52,7 +52,7 @@ The runs below had a quiet machine of 32 cores without IFMA, builds without LTO,
 
 The builder's 296 round trips alone are 800 ms, and each round waits for the latest of 13 delays.
 
-**The target is missed.** The runs above end before the first fold, and gave 1.34. With a full window and eight slots, three runs in turn gave [1.41 to 1.46](../docs/performance.md#the-cost-of-spreading), against 1.56 to 1.61 before. Those builds also differ by other
+**The target is missed.** The runs above end before the first fold, and gave 1.34. With a full window and eight slots, three runs in turn gave [1.41 to 1.46](figures-before-0.4.0.md#the-cost-of-spreading), against 1.56 to 1.61 before. Those builds also differ by other
 work on publishing. Of the 52 s that spreading still adds to a slot, the holders take about 32, folds included, and the `reads` threads 10. Quicker hashing makes the ratio worse: with IFMA, a fifth of the load and a machine at a load of 130 to 390, one run each gave
 1.96, against 2.22 before.
 

@@ -51,7 +51,7 @@ Each host applies the whole log, unless it is given a restored voter's data. Tha
 
 ## What it costs
 
-The [figures](../docs/performance.md#backups) are from a busy machine. The roofline of both commands is hashing each leaf once, since no donor is trusted: about 3.8 µs of CPU a leaf there, against 107 bytes of disk.
+The [figures](figures-before-0.4.0.md#backups) are from a busy machine. The roofline of both commands is hashing each leaf once, since no donor is trusted: about 3.8 µs of CPU a leaf there, against 107 bytes of disk.
 Twelve writers spend 76% of their CPU in the hash kernel, and about a tenth more in all than one writer. The servers' relaying adds a sixth. The log takes 1.54 MB a block, where the leaves alone are 1.536 MB.
 
 Applying the log runs at only nine times the chain's own speed, one block after another. So a day-old copy costs nearly three hours, and the age of the copy, not its size, sets the time of a restore.

@@ -84,7 +84,7 @@ Bulk writers were last measured here at `4e6e3b3`: with `bulk_forks=8` a slot to
 
 ## The tail on quiet hosts
 
-The same run at `e6f9a50`, for 160 slots, had hosts that stole under 2% of the servers' time ([figures](../docs/performance.md#five-servers-with-a-whole-base)). The slot fell from 4.0 / 6.5 s to 3.3 / 4.4, and transfers from 2.3 / 2.8 to 1.2 / 1.8.
+The same run at `e6f9a50`, for 160 slots, had hosts that stole under 2% of the servers' time ([figures](figures-before-0.4.0.md#five-servers-with-a-whole-base)). The slot fell from 4.0 / 6.5 s to 3.3 / 4.4, and transfers from 2.3 / 2.8 to 1.2 / 1.8.
 The floor fell too, from 2.4 to 3.0 s to 2.3, and the older code was not run on these machines. So the run does not say how much of that is ours.
 
 **Wrong guess: that mending the publication's hashing would end the long reads.** On one machine they [nearly vanished](publishing.md#validators-that-arrive-while-it-is-hashed). Here every slot still had one over 50 ms, and the longest of a slot was 109 ms at the median.

@@ -1,6 +1,6 @@
 # Does the new spread base meet its targets on one machine?
 
-`deploy/holder-trials.py` has the trials, and [the manual](../docs/performance.md#holders-on-one-machine) their latest figures. This entry has the other runs, and the comparison with the strided design.
+`deploy/holder-trials.py` has the trials, and [the manual](figures-before-0.4.0.md#holders-on-one-machine) their latest figures. This entry has the other runs, and the comparison with the strided design.
 
 ## Against 0.3.0
 

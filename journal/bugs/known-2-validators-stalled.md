@@ -12,3 +12,5 @@ It was seen once, [on 48 servers](../scaling-out.md#a-stall-that-outlived-its-ca
 | Spread | 200 | 4,000 | The same | No verdict: the machine was overloaded before any fault |
 
 The same tester found that [a server without power slowed others for as long as it stayed off](silent-follower-stalls-running-servers.md). That ends with the fault, so it is not this.
+
+It did not recur on 500 machines with 2 billion leaves either. In [that run](../large-run.md#failures) the leader lost power under the full peak, and none of 16,000 validators' runs was late.
