@@ -42,15 +42,35 @@ So is any call while a server is out, or the table is full. A wrong judgement of
 **Not deleted:** the two limits of silence (a lease and 10 s, or 3 s with refused connections) moved into the planner. A single limit would either outlast a client's 5 s of retries after a crash, or lose proposals to a pause.
 The rule that a removed server commits no proposal stays too, since its secrets are in no table. A call waits up to 3 s for a pending verdict, but nothing is decided by that time.
 
-**A wrong guess.** The plan was to save some hundred lines. The program grew by about 600, most of them pure. What is gained is one judge, whose rules a simulation can check.
+**A wrong guess.** The plan was to save some hundred lines. The program grew by about 760, over half of them pure. What is gained is one judge, whose rules a simulation can check.
 
-**Still so.** A server that is cut off serves its copy until it hears of the loss. A copy whose steps are being run just as the last other one dies is in no report yet, so a read may be told `fork_not_found` before it appears. The search had both gaps too, and neither lets a commit through that was refused.
+**A failure whose cause was not shown.** `…_behind_refused_connections_is_never_committed` once got `unavailable` from a server that had just returned, for an id that it had already seen given up. That answer needed a verdict of the table at the time.
+It no longer does once the home has answered. The test then passed 13 runs of 13, but it had passed before too.
+
+**Still so.** A sub-block that a squash has absorbed leaves the table with no roll call, so a copy on a server that was out can be read again. Its commit is `stale_base` for good. A server that is cut off serves its copy until it hears of the loss. A copy whose steps are being run just as the last other one dies is in no report yet, so a read may be told `fork_not_found` before it appears. The search had both gaps too, and neither lets a commit through that was refused.
 **New:** a mirror's copy ends when the members have all dropped theirs, and a proposal whose keepers are all out is given up even if nobody asks.
+
+## The slot, before and after
+
+Three voters and three followers on one shared machine, with test builds of a4e50742 and of this change. `bench` had `ahead=2`, 200 transactions a block, 12 validators and 2 builders, for 30 or 40 slots. Each figure is one run.
+
+| | Load | Before | After |
+|---|---|---|---|
+| Median slot in ms, by turns with the old first | 80 to 94 | 141, 140, 111 | 166, 152, 130 |
+| The same, in mixed order | 126 to 181 | 331, 258, 158 | 229, 232, 150 |
+| The same, both at once, with syncs of 15 ms | 114 to 122 | 236, 182, 197 | 219, 222, 196 |
+| In those last runs: median `publish` in ms | | 64, 50, 49 | 68, 56, 49 |
+| Median commit in ms | | 31, 30, 31 | 33, 31, 31 |
+| Server CPU a slot, in ms | | 493, 501, 498 | 486, 503, 492 |
+| Log entries; kB of the chain file | | 41; 12.2 | 63 or 64; 13.8 |
+
+The first row looked like a loss of 8 to 18%, and the second like a gain, so the third gives both the same disturbance. Its slow syncs would add 15 ms to any call that waited for the log, and neither call shows that.
+The CPU is the same. Runs differ too much to rule out a tenth of the slot either way, and 54 real servers were not measured. A commit can queue behind the sync of one of the new entries, of which there is about one a second, with 75 bytes of the chain file.
 
 ## Tests
 
 `control::custody` has each rule, and 400 seeded runs in which servers stop and restart, leaders change, and heartbeats come late or out of order. `chaos` has the promise `lost_for_good`, and a load
-in which a builder releases what it has just published. The planted bug `lost-before-listed` takes "dropped" for "I lack it".
+in which a builder releases what it has just published. The planted bug `lost-before-listed` takes "dropped" for "I lack it". It was caught once in a run of 40 s, and three times in one of 120 s.
 
 The tests of `server::proposals`, `server::spare_copies`, `replica::tenure` and TypeScript are unchanged. These were changed or removed:
 
