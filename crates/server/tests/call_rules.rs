@@ -17,6 +17,8 @@ use forkwood_trees::*;
 use futures::{FutureExt, future::BoxFuture};
 use std::{
     collections::HashMap,
+    future::ready,
+    mem::replace,
     sync::{Arc, Mutex},
     thread,
     time::Duration,
@@ -47,6 +49,8 @@ struct Run {
     client: Client,
     other: Client,
     subject: Subject,
+    subject_name: String,
+    other_views: HashMap<String, Subject>,
     base: Header,
     proposals: Arc<Mutex<HashMap<String, ProposalId>>>,
     waiting: HashMap<String, Shown<'static>>,
@@ -138,8 +142,19 @@ impl Run {
             _ => panic!("no kind is {kind}"),
         };
         let base = other.tip().await.unwrap();
-        let (proposals, waiting) = Default::default();
-        Self { cluster, client, other, subject, base, proposals, waiting }
+        let (proposals, waiting, other_views) = Default::default();
+        let subject_name = "trunk".into();
+        Self {
+            cluster,
+            client,
+            other,
+            subject,
+            subject_name,
+            other_views,
+            base,
+            proposals,
+            waiting,
+        }
     }
 
     /// Makes a call that other calls may overlap.
@@ -175,6 +190,9 @@ impl Run {
             (["commit"], Subject::View(view)) => shown(view.commit(vec![]), ok),
             (["seal", name], Subject::Plain(fork)) => shown(fork.seal(), self.naming(name)),
             (["seal", name], Subject::View(view)) => shown(view.seal(), self.naming(name)),
+            (["revert_to", depth], Subject::View(view)) => {
+                shown(ready(view.revert_to(number(depth) as u32)), ok)
+            }
             (["get", slot], Subject::View(view)) => {
                 // Its future borrows a handle, which must outlive this `Run`'s own.
                 let view: &'static ExecutorView = Box::leak(view.clone().into());
@@ -208,6 +226,10 @@ impl Run {
     }
 
     fn call_alone(&mut self, words: &[&str]) -> Shown<'_> {
+        if let (["branch", name], Subject::View(view)) = (words, &self.subject) {
+            let keep = |branch| self.other_views.insert(name.to_string(), Subject::View(branch));
+            return shown(ready(view.branch().map(keep).map(drop)), ok);
+        }
         let is_on_fork = ["put", "get", "size", "commit", "seal", "rebuild"].contains(&words[0]);
         if !(is_on_fork && matches!(self.subject, Subject::Replayable(_))) {
             return self.call(words);
@@ -295,6 +317,10 @@ impl Run {
                     .await;
                 }
             }
+            ["use", name] => {
+                let left = replace(&mut self.subject, self.other_views.remove(*name).unwrap());
+                self.other_views.insert(replace(&mut self.subject_name, name.to_string()), left);
+            }
             ["close"] => self.subject = Subject::Closed,
             ["sleep", ms] => sleep(Duration::from_millis(number(ms))).await,
             ["reset"] => proxy.cut_at_next_request(),
@@ -373,4 +399,9 @@ fn a_call_gets_its_own_verdict() {
 #[test]
 fn every_call_ends() {
     run_cases_of("Ends");
+}
+
+#[test]
+fn a_branch_has_the_calls_before_it_and_then_goes_its_own_way() {
+    run_cases_of("Branches");
 }

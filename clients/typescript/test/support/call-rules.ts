@@ -34,14 +34,17 @@ const ok = () => 'ok';
 
 class Run {
   readonly #proposals = new Map<string | undefined, string>();
+  readonly #views = new Map<string | undefined, Fork | ExecutorView>();
   readonly #waiting = new Map<string | undefined, Promise<string>>();
 
   constructor(
     private readonly cluster: LocalCluster,
     private readonly network: Network,
     private readonly other: Client,
-    private readonly subject: Fork | ExecutorView,
-  ) {}
+    private subject: Fork | ExecutorView,
+  ) {
+    this.#views.set('trunk', subject);
+  }
 
   /** Gives the result as the table writes it. */
   async #call(words: string[]): Promise<string> {
@@ -118,6 +121,10 @@ class Run {
       case 'keep':
       case 'commit':
         return Promise.resolve(subject[call]()).then(ok);
+      case 'revert_to':
+        return Promise.resolve((subject as ExecutorView).revertTo(Number(first))).then(ok);
+      case 'branch':
+        return Promise.resolve(this.#views.set(first, (subject as ExecutorView).branch())).then(ok);
       case 'seal':
         return subject
           .seal()
@@ -177,6 +184,9 @@ class Run {
           const base = other.at(this.subject.base.number, { server });
           await until(() => commitBlock().then(() => base.sizes().then(() => false, Boolean)));
         }
+        return;
+      case 'use':
+        this.subject = this.#views.get(rest[0]) ?? assert.fail(`no view is ${rest[0]}`);
         return;
       case 'close':
         return void this.subject.close();
