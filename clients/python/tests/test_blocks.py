@@ -185,3 +185,29 @@ def test_a_proof_holds_only_for_its_key_and_root(client):
     assert not genesis.proves_non_membership(MAP, root, LARGE, has)
     assert not genesis.proves_leaf(MAP, root, has._replace(leaf=has.leaf._replace(value=1)))
     assert not genesis.proves_leaf(MAP, client.header(0).trees[MAP].root, has)
+
+
+def test_a_wallet_finds_a_block_and_checks_many_proofs_as_one(client):
+    view, genesis = execute(client.view()), client.genesis
+    view.write({"notes": KEYS})
+    block = view.commit(b"hash")
+    notes, slots = block.trees["notes"].root, block.trees[MAP].root
+    assert client.find_header(metadata=b"hash") == block
+    assert client.find_header(tree="notes", root=notes) == block
+    with pytest.raises(forkwood.BlockNotFoundError):
+        client.find_header(tree="notes", root=slots)
+    with pytest.raises(forkwood.InvalidArgumentError, match="either"):
+        client.find_header(root=notes)
+
+    state = client.at(block.number)
+    [entry] = state.entries("notes", [KEYS[7]], paths=True)
+    assert genesis.proves_membership("notes", notes, KEYS[7], entry.witness)
+    proved = genesis.verify_multiproof("notes", notes, state.multiproof("notes", KEYS[:20]))
+    assert (proved.witness(KEYS[7]), proved.witness(KEYS[20])) == (entry.witness, None)
+
+    proof = json.loads(json.dumps(state.multiproof(MAP, [LARGE, 1000])))
+    proved = genesis.verify_multiproof(MAP, slots, proof)
+    assert [proved.proves_membership(key) for key in (LARGE, 1000)] == [True, False]
+    assert [proved.proves_non_membership(key) for key in (LARGE, 1000)] == [False, True]
+    with pytest.raises(forkwood.CorruptError):
+        genesis.verify_multiproof(MAP, notes, proof)

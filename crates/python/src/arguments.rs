@@ -4,7 +4,7 @@ use crate::errors::{invalid, raise};
 use forkwood_client::KeyList;
 use forkwood_trees::{
     BlockNumber, ExpectedRoot, ExpectedRoots, Field, Genesis, Header, Height, Item, Leaf,
-    LeafIndex, Parent, ProposalId, TreeId, TreeKind, TreeState, Witness, Write,
+    LeafIndex, Multiproof, Parent, ProposalId, TreeId, TreeKind, TreeState, Witness, Write,
 };
 use pyo3::{
     exceptions::PyTypeError,
@@ -140,6 +140,14 @@ records! {
     TreeState { root, size }
     Leaf { key, value, next_key, next_index }
     Witness { index, leaf, path }
+    Multiproof { size, leaves, siblings }
+}
+
+impl FromPython for (LeafIndex, Leaf) {
+    fn read(object: &Object) -> PyResult<Self> {
+        let [index, leaf] = parts(object, "a pair of an index and a leaf")?;
+        Ok((LeafIndex::read(&index)?, Leaf::read(&leaf)?))
+    }
 }
 
 /// A map takes only pairs, since a bare key would set its slot to zero.

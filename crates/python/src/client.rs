@@ -12,8 +12,8 @@ use forkwood_client::{
     Client as RustClient, ClientConfig, ExecutorView, ReplayableFork, ViewOptions,
 };
 use forkwood_trees::{
-    AttemptId, BlockNumber, EventCursor, EventsFrom, Height, Parent, ProposalId, Result, WitnessOf,
-    WitnessRequest,
+    AttemptId, BlockNumber, EventCursor, EventsFrom, Field, HeaderKey, Height, Parent, ProposalId,
+    Result, WitnessOf, WitnessRequest,
 };
 use pyo3::{
     IntoPyObjectExt,
@@ -199,6 +199,22 @@ impl Client {
 
     fn canonical_at(&self, py: Python, height: Arg<Height>) -> Returned {
         self.call(py, |client| async move { client.canonical_at(height.0).await })
+    }
+
+    #[pyo3(signature = (*, metadata = None, tree = None, root = None))]
+    fn find_header(
+        &self,
+        py: Python,
+        metadata: Option<&[u8]>,
+        tree: Option<&str>,
+        root: Option<Arg<Field>>,
+    ) -> Returned {
+        let key = match (metadata, tree, root) {
+            (Some(metadata), None, None) => HeaderKey::Metadata(metadata.into()),
+            (None, Some(tree), Some(root)) => HeaderKey::Root(self.context.tree(tree)?, root.0),
+            _ => return Err(invalid("give either `metadata`, or `tree` and `root`")),
+        };
+        self.call(py, |client| async move { client.find_header(&key).await })
     }
 
     fn changes(&self, py: Python, block: Arg<BlockNumber>) -> Returned {

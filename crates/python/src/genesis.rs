@@ -1,20 +1,28 @@
-//! The trees of a state, and checking one leaf's proof against a root.
+//! The trees of a state, and checking proofs against a root.
 
 use crate::arguments::Arg;
+use crate::context::{Context, IntoPython, Returned};
 use crate::errors::raise;
-use forkwood_trees::{Field, Genesis as RustGenesis, TreeHasher, TreeKind, Witness};
+use crate::waiting::{Mode, Waiter};
+use forkwood_trees::{
+    Code, Field, Genesis as RustGenesis, Multiproof, TreeHasher, TreeKind, Witness,
+};
 use pyo3::{prelude::*, types::PyDict};
 use std::sync::{Arc, OnceLock};
 
 #[pyclass(frozen, module = "forkwood")]
 pub struct Genesis {
-    pub genesis: Arc<RustGenesis>,
+    genesis: Arc<RustGenesis>,
     hashers: OnceLock<Vec<TreeHasher>>,
 }
 
 impl Genesis {
     pub fn new(genesis: impl Into<Arc<RustGenesis>>) -> Self {
         Self { genesis: genesis.into(), hashers: OnceLock::new() }
+    }
+
+    pub fn context(&self, mode: Mode) -> PyResult<Context> {
+        Ok(Context { genesis: self.genesis.clone(), waiter: Waiter::new(mode)? })
     }
 
     fn hasher(&self, tree: &str) -> PyResult<&TreeHasher> {
@@ -75,5 +83,39 @@ impl Genesis {
         witness: Arg<Witness>,
     ) -> PyResult<bool> {
         Ok(witness.0.proves_non_membership(self.hasher(tree)?, root.0, key.0))
+    }
+
+    fn verify_multiproof(
+        &self,
+        py: Python,
+        tree: &str,
+        root: Arg<Field>,
+        proof: Arg<Multiproof>,
+    ) -> PyResult<ProvedLeaves> {
+        let hasher = self.hasher(tree)?;
+        let is_false = || raise(Code::Corrupt.because("the multiproof does not lead to that root"));
+        let leaves = py.detach(|| proof.0.verify(hasher, root.0)).ok_or_else(is_false)?;
+        Ok(ProvedLeaves { context: self.context(Mode::Blocking)?, leaves })
+    }
+}
+
+#[pyclass(frozen, module = "forkwood")]
+pub struct ProvedLeaves {
+    context: Context,
+    leaves: forkwood_trees::ProvedLeaves,
+}
+
+#[pymethods]
+impl ProvedLeaves {
+    fn proves_membership(&self, key: Arg<Field>) -> bool {
+        self.leaves.proves_membership(key.0)
+    }
+
+    fn proves_non_membership(&self, key: Arg<Field>) -> bool {
+        self.leaves.proves_non_membership(key.0)
+    }
+
+    fn witness(&self, py: Python, key: Arg<Field>) -> Returned {
+        self.leaves.witness(key.0).into_python(py, &self.context)
     }
 }

@@ -20,7 +20,7 @@ mod native {
     use crate::{
         client::{Client, connect, connect_async},
         fork::Fork,
-        genesis::Genesis,
+        genesis::{Genesis, ProvedLeaves},
         state::{Reader, Writer},
         streams::Stream,
         verifier::{Replay, verify, verify_async},

@@ -5,7 +5,7 @@ use crate::errors::raise;
 use forkwood_client::{Fetches, KeyList};
 use forkwood_trees::{
     Answer, AttemptId, BatchWitness, BlockNumber, ChainEvent, Entry, EventCursor, EventKind, Field,
-    Header, Height, Item, Leaf, LeafIndex, LowLeaf, Parent, Proposal, ProposalId,
+    Header, Height, Item, Leaf, LeafIndex, LowLeaf, Multiproof, Parent, Proposal, ProposalId,
     SequentialWitness, TreeChanges, TreeId, TreeState, Witness,
 };
 use pyo3::{
@@ -86,6 +86,7 @@ records! {
     Witness: it => (it.index, it.leaf, it.path);
     SequentialWitness: it => (it.low_leaves, it.insertions);
     BatchWitness: it => (it.low_leaves, it.sorted_leaves, it.sorted_indices, it.subtree_path);
+    Multiproof: it => (it.size, it.leaves, it.siblings);
     Fetches: it => (it.round_trips, it.keys, it.misses);
 }
 
@@ -160,9 +161,9 @@ impl IntoPython for Answer {
             Self::Batch(witness) => witness.into_python(py, context),
             Self::Depth(depth) => depth.into_python(py, context),
             Self::Get(entries) => entries.into_python(py, context),
+            Self::Multiproof(proof) => proof.into_python(py, context),
             Self::Values(values) => values.to_vec().into_python(py, context),
             Self::Written | Self::KeysUnknown => Ok(py.None()),
-            Self::Multiproof(_) => unreachable!("no call here asks for one"),
         }
     }
 }

@@ -117,6 +117,10 @@ impl Reader {
         self.read(py, Read::Get { tree: self.context.tree(tree)?, keys: keys.0, paths })
     }
 
+    fn multiproof(&self, py: Python, tree: &str, keys: Arg<Vec<Field>>) -> Returned {
+        self.read(py, Read::Multiproof { tree: self.context.tree(tree)?, keys: keys.0 })
+    }
+
     fn values(&self, py: Python, tree: &str, keys: Arg<Vec<Field>>) -> Returned {
         self.read(py, Read::Values { tree: self.context.tree(tree)?, keys: keys.0 })
     }

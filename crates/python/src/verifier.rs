@@ -5,25 +5,21 @@ use crate::context::{Context, IntoPython, Returned};
 use crate::errors::raise;
 use crate::genesis::Genesis;
 use crate::results::ByTree;
-use crate::waiting::{Mode, Waiter};
+use crate::waiting::Mode;
 use forkwood_client::ExecutorView;
 use forkwood_trees::{Code, Error};
 use forkwood_witness::{PartialState, Replay as RustReplay};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
-fn context_of(genesis: &Genesis, mode: Mode) -> PyResult<Context> {
-    Ok(Context { genesis: genesis.genesis.clone(), waiter: Waiter::new(mode)? })
-}
-
 #[pyfunction]
 pub fn verify(witness: &[u8], genesis: &Genesis, parent: &Bound<PyAny>) -> Returned {
-    verifying_view(witness.into(), context_of(genesis, Mode::Blocking)?, parent)
+    verifying_view(witness.into(), genesis.context(Mode::Blocking)?, parent)
 }
 
 #[pyfunction]
 pub fn verify_async(witness: &[u8], genesis: &Genesis, parent: &Bound<PyAny>) -> Returned {
-    verifying_view(witness.into(), context_of(genesis, Mode::Async)?, parent)
+    verifying_view(witness.into(), genesis.context(Mode::Async)?, parent)
 }
 
 fn verifying_view(witness: Vec<u8>, context: Context, parent: &Bound<PyAny>) -> Returned {
@@ -52,7 +48,7 @@ fn finished() -> Error {
 impl Replay {
     #[new]
     fn new(py: Python, witness: &[u8], genesis: &Genesis, parent: &Bound<PyAny>) -> PyResult<Self> {
-        let context = context_of(genesis, Mode::Blocking)?;
+        let context = genesis.context(Mode::Blocking)?;
         let parent = arguments::roots(parent, &context.genesis)?;
         let replay = py.detach(|| RustReplay::start(witness, &context.genesis, &parent));
         Ok(Self { context, replay: Mutex::new(Some(replay.map_err(raise)?)) })

@@ -33,6 +33,7 @@ from ._values import (
     KeyList,
     Leaf,
     LowLeaf,
+    Multiproof,
     Proposal,
     Roots,
     SequentialWitness,
@@ -151,6 +152,14 @@ class Client(Generic[_Mode]):
     def canonical_at(self, height: int) -> Header:
         """The tip's ancestor at a height."""
     @_waits
+    def find_header(
+        self, *, metadata: bytes | None = None, tree: str | None = None, root: int | None = None
+    ) -> Header:
+        """The newest canonical block with this `metadata`, or with this `root` of a `tree`.
+
+        Metadata matches whole, or by its first 32 bytes.
+        """
+    @_waits
     def changes(self, block: int) -> Changes:
         """The leaves that a block added or altered. Its parent must be readable."""
     @_waits
@@ -216,7 +225,13 @@ class Reader(Generic[_Mode]):
         """For each value or key, the lowest index at or after `start` that holds it."""
     @_waits
     def entries(self, tree: str, keys: Iterable[int], *, paths: bool = False) -> list[Entry]:
-        """Each key's leaf or low leaf. With `paths`, each is a proof."""
+        """Each key's leaf or low leaf. With `paths`, each is a proof.
+
+        An append-only tree gives the first leaf with each value, and cannot prove absence.
+        """
+    @_waits
+    def multiproof(self, tree: str, keys: Iterable[int]) -> Multiproof:
+        """The proofs of `entries` as one, in far fewer bytes."""
     @_waits
     def values(self, tree: str, keys: Iterable[int]) -> list[int | None]:
         """Each key's value, or `None` if the tree lacks it. A key of a set has the value 0."""
@@ -373,6 +388,17 @@ class Genesis:
         """Whether the tree with this root holds exactly this leaf at this index."""
     def proves_membership(self, tree: str, root: int, key: int, witness: Witness) -> bool: ...
     def proves_non_membership(self, tree: str, root: int, key: int, witness: Witness) -> bool: ...
+    def verify_multiproof(self, tree: str, root: int, proof: Multiproof) -> ProvedLeaves:
+        """What a multiproof proves. It raises `CorruptError` unless the proof leads to `root`."""
+
+@final
+class ProvedLeaves:
+    """The leaves of a multiproof that has been checked."""
+
+    def proves_membership(self, key: int) -> bool: ...
+    def proves_non_membership(self, key: int) -> bool: ...
+    def witness(self, key: int) -> Witness | None:
+        """The proof of one key's leaf or low leaf with its whole path, as a circuit needs it."""
 
 @final
 class Replay:

@@ -109,6 +109,14 @@ class Entry(NamedTuple):
         return Witness(self.index, self.leaf, self.path)
 
 
+class Multiproof(NamedTuple):
+    """The proofs of many leaves of one tree as one. `Genesis.verify_multiproof` checks it."""
+
+    size: int
+    leaves: list[tuple[int, Leaf]]
+    siblings: list[int]
+
+
 class SequentialWitness(NamedTuple):
     """For each item, its low leaf and its new position, each just before it changed."""
 
