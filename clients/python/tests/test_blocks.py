@@ -135,6 +135,16 @@ def test_proposals_build_on_each_other(client):
     assert client.proposal(first.id).block == 1
 
 
+def test_sub_blocks_are_squashed_into_one_block(client):
+    view = client.view()
+    first, _, last = (execute(view).seal() for _ in range(3))
+    block = client.commit_proposal(last.id, b"whole", roots=last.trees, squash=True)
+    assert block == (1, 0, 1, last.trees, b"whole")
+    with pytest.raises(forkwood.StaleBaseError):
+        client.commit_proposal(first.id)
+    assert client.at(execute(view).commit().number).values(MAP, [LARGE]) == [LARGE + 4]
+
+
 def test_events_resume_from_a_cursor(client):
     tips, fork = client.tips(), client.fork()
     assert next(tips).number == 0

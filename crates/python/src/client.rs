@@ -271,18 +271,22 @@ impl Client {
         self.call(py, |client| async move { client.release_proposal(id.0).await })
     }
 
-    #[pyo3(signature = (id, metadata = &[][..], *, roots = None))]
+    #[pyo3(signature = (id, metadata = &[][..], *, roots = None, squash = false))]
     fn commit_proposal(
         &self,
         py: Python,
         id: Arg<ProposalId>,
         metadata: &[u8],
         roots: Option<&Bound<PyAny>>,
+        squash: bool,
     ) -> Returned {
-        let (metadata, roots) =
-            (metadata.into(), arguments::expected_roots(roots, &self.context.genesis)?);
+        let roots = arguments::expected_roots(roots, &self.context.genesis)?;
+        let metadata = metadata.into();
         self.call(py, |client| async move {
-            client.commit_proposal_expecting(id.0, metadata, roots).await
+            match squash {
+                true => client.commit_squashed_expecting(id.0, metadata, roots).await,
+                false => client.commit_proposal_expecting(id.0, metadata, roots).await,
+            }
         })
     }
 }

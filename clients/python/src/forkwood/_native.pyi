@@ -189,9 +189,12 @@ class Client(Generic[_Mode]):
         """Ends this identity's lease on a proposal."""
     @_waits
     def commit_proposal(
-        self, id: str, metadata: bytes = b"", *, roots: Roots | None = None
+        self, id: str, metadata: bytes = b"", *, roots: Roots | None = None, squash: bool = False
     ) -> Header:
-        """Makes a proposal the next block, if its parent is the tip and it has the given roots."""
+        """Makes a proposal the next block, if its parent is the tip and it has the given roots.
+
+        With `squash`, it and its uncommitted ancestors become one block on the oldest's parent.
+        """
 
 @final
 class Stream(Generic[_Mode, _T]):
