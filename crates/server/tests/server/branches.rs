@@ -292,3 +292,18 @@ async fn neither_a_false_header_nor_a_dry_run_gives_a_branch_that_works() {
     };
     view.dry_run(&[()], branch).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_is_branched_outside_the_runtime_while_its_list_of_servers_is_old() {
+    let mut cluster = Cluster::configured(1, 1, |_| {}).await;
+    // The voter then knows nothing of the follower's load, and such a list lasts only a second.
+    cluster.stop(2).await;
+    cluster.stop(1).await;
+    cluster.start(1);
+    let config = cluster.client_config("builder", Access::Committer);
+    until(async || async { Client::connect(&config).await?.fork(None).await }.await.is_ok()).await;
+    let view = ExecutorView::open(&Client::connect(&config).await.unwrap(), None).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    let branch = std::thread::spawn(move || view.branch()).join().unwrap().unwrap();
+    assert_eq!(branch.commit(Vec::new()).await.unwrap().number, BlockNumber(1));
+}

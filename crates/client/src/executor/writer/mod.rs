@@ -62,6 +62,8 @@ impl Writer {
 
     /// A writer that goes on from this one's jobs so far.
     pub fn branch(&self, client: &Client) -> Self {
+        // Any thread may call this, and the client may start a task.
+        let _runtime = self.runtime.enter();
         let (reply, replied) = oneshot::channel();
         let first_unheard = self.progress.refusals.first_unheard();
         self.send(Job::Branch { first_unheard, reply });
