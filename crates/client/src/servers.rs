@@ -75,20 +75,25 @@ impl Link {
     }
 
     pub async fn connection(&self, timeout_factor: u32) -> Result<Connection, Failure> {
-        let asked = Instant::now();
-        let mut dialled = self.dialled.clone().lock_owned().await;
-        match &*dialled {
-            Some((_, Ok(connection))) if connection.is_open() => return Ok(connection.clone()),
-            Some((ended, Err(failure))) if *ended > asked => return Err(failure.clone()),
-            _ => {}
+        if let Ok(Some((_, Ok(connection)))) = self.dialled.try_lock().as_deref()
+            && connection.is_open()
+        {
+            return Ok(connection.clone());
         }
+        let (asked, dialled) = (Instant::now(), self.dialled.clone());
         let (dialer, health) = (self.dialer.clone(), self.health.clone());
         let address = self.server.address.clone();
         // A configured address has no id.
         let id = Some(self.server.id).filter(|id| *id != 0);
         // Callers with short deadlines would otherwise never finish a dial, nor learn that it
-        // fails.
+        // fails. And the lock would pass to a caller that is not being polled, and stay there.
         run_to_end(async move {
+            let mut dialled = dialled.lock().await;
+            match &*dialled {
+                Some((_, Ok(connection))) if connection.is_open() => return Ok(connection.clone()),
+                Some((ended, Err(failure))) if *ended > asked => return Err(failure.clone()),
+                _ => {}
+            }
             let result = dialer.dial(&address, id, timeout_factor, health).await;
             *dialled = Some((Instant::now(), result.clone()));
             result

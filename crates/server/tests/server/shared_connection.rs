@@ -61,3 +61,15 @@ async fn forks_that_are_lost_in_mid_pipeline() {
     }
     assert_undisturbed(&client, &bystander).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_that_are_started_and_set_aside_hold_up_no_other() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let mut set_aside = [(); 3].map(|()| Box::pin(client.tip()));
+    for call in &mut set_aside {
+        let _waits_for_the_dial = futures::poll!(call);
+    }
+    let tip = tokio::time::timeout(std::time::Duration::from_secs(30), client.tip()).await;
+    assert_eq!(tip.expect("it hangs").unwrap().number, BlockNumber(0));
+}
