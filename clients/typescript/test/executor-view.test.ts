@@ -139,6 +139,11 @@ test('a list that is loaded behind a seal, before the fork is open, undoes no wr
   assert.deepEqual([values, view.fetches.keys], [[field(7), field(0)], 2]);
 });
 
+test('an append-only tree has no low leaf', async () => {
+  await using view = ExecutorView.at(client, await client.tip());
+  await assert.rejects(view.trees.lowLeaf('notes', field(1)), { code: 'invalid_argument' });
+});
+
 test('a view at a false header gives no roots and makes no block', async () => {
   const tip = await client.tip();
   assert.throws(() => ExecutorView.at(client, { ...tip, trees: {} }), { code: 'invalid_argument' });

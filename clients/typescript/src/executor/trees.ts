@@ -50,6 +50,8 @@ export class ViewTrees {
   /** It also fetches that leaf and its path. */
   async lowLeaf(tree: string, key: Field): Promise<types.LowLeaf> {
     return this.#remembered(tree, `low ${toPacked(key)}`, async (fork, { answers }) => {
+      // The fork refuses it for such a tree, which would answer a `get`.
+      if (this.genesis.tree(tree).kind === 'append_only') return fork.lowLeaf(tree, key);
       const [entry] = await fork.get(tree, [key], { paths: true });
       const { index, present, leaf, path } = entry as types.Entry;
       answers

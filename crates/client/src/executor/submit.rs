@@ -146,7 +146,10 @@ impl ExecutorView {
         }
         self.writer()?;
         let (op, source) = match op {
-            Op::Read(Read::LowLeaf { tree, key }) => {
+            // The fork refuses it for any other tree, which would answer a `Get`.
+            Op::Read(Read::LowLeaf { tree, key })
+                if self.0.base.kind(tree).is_ok_and(|it| it.is_indexed()) =>
+            {
                 (Read::Get { tree, keys: vec![key], paths: false }.into(), Source::EntryIn(tree))
             }
             op => (op, Source::Fork),

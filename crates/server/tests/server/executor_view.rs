@@ -244,6 +244,8 @@ async fn a_call_on_the_wrong_kind_of_tree_or_after_the_commit_changes_nothing() 
     let (view, key) = (ExecutorView::open(&cluster.admin().await, None).await.unwrap(), 500.into());
     let mut refused = vec![view.put(SET, key, key), view.insert(MAP, key), view.append(SET, key)];
     refused.push(view.get(TreeId::NOTES, key).await.map(drop));
+    let low_leaf = Read::LowLeaf { tree: TreeId::NOTES, key };
+    refused.push(view.submit(vec![low_leaf.into()]).await.remove(0).map(drop));
     let block = view.commit(Vec::new()).await.unwrap();
     refused.push(view.put(MAP, key, key));
     assert!(refused.into_iter().all(|it| it.unwrap_err().code == Code::InvalidArgument));
