@@ -48,6 +48,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [who-has-a-proposal](who-has-a-proposal.md) | How the log, and not a search, decides that a proposal is lost |
 | | [proving-commits](proving-commits.md) | How one server's bad disk is kept out of the chain |
 | | [witnesses](witnesses.md) | How a block is checked with no trust in a server, and where the order of its writes is kept |
+| | [wallet-calls](wallet-calls.md) | How a wallet gets its proofs, and finds its block |
 | | [commit-path](commit-path.md) | Why a commit sends no steps, and what it still waits for |
 | | [scheduling](scheduling.md) | How bulk work gives way to reads |
 | | [memory-budgets](memory-budgets.md), [one-account](one-account.md) | How no client can run a server out of memory, or hold up another |
