@@ -52,3 +52,4 @@ Five tests keep "mend" in their names, which entries here cite.
 ## The cost
 
 Code no longer inlines across the new borders without link-time optimisation. Release builds have it.
+`forkwood timings --leaves 300000 --txs 1000 --repeats 1 operations` took 26.4, 27.9 and 27.2 s of CPU before, and 26.8, 27.6 and 28.0 s after, run alternately at a load of about 200. That is within the noise. The later build also had half an hour of other changes.
