@@ -34,7 +34,8 @@ A checker that shares no code with the product or with `forkwood chaos` replays 
 | The record, with proposals in the log and four clients of 0.3.0 | Just before 95d233b9 | None in 116,000 |
 | The record, with the wallets' calls | Just before 6a802f9e | The crash below, and no wrong answer in 39,000 |
 | The record, with squashes | Just before 315d7f98 | None in 78,000, but only 11 squashes won. The second script compared 260 |
-| Branches | As they landed | No wrong answer in 10,000 of TypeScript's and 33,000 of Python's, and the panic below |
+| The record, with all three, on holders and archives | With every feature landed | None in 201,000, with 47 squashes |
+| Branches | As they landed, and with squashes | No wrong answer in 25,000 of TypeScript's and 49,000 of Python's, and the panic below |
 
 The checker needed mending first: it counted through the cursors, which now have 53 bits, and knew no holders, shortcuts or squashes. It once blamed the product for refusing an absorbed proposal after a rewind, which is the rule.
 
@@ -56,7 +57,7 @@ One cost breaks no promise. A fork server that the holders have folded past is n
 
 ## The scripts of earlier bugs
 
-They ran on a0824fd9. Of 159, 128 passed at once. Three more passed in a second run: their first had met a load of 950, or had not built up its backlog. Apart from the first find, none of the others shows a bug that stands.
+They ran on a0824fd9. Of 159, 128 passed at once. Five more passed later on a quieter machine. Three of those had run out of time, one had not built up its backlog, and `describe-large-genesis` had waited 12 s against its 6, [as it has before](bugs/describe-large-genesis.md). Apart from the first find, none of the others shows a bug that stands.
 
 | Scripts | Why they do not pass | The repository's test |
 |---|---|---|
@@ -73,8 +74,6 @@ They ran on a0824fd9. Of 159, 128 passed at once. Three more passed in a second 
 | `new-machine-founds-second-chain`, `lone-voters-old-disk`, `first-voter-forgets-the-others`, `two-first-voters-old-disks` | The growth that they set up is refused | `replica::former_voters`, `cli::former_voters` |
 | `known-6-remove-leader`, `known-17-layers-pile-up`, `old-client-admin-twice` | Their fixes refuse their set-up, as in 0.3.0 | `replica::lag`, `cli::spread::commits_are_refused_…`, `server::misread_input` |
 | `rewind-old-verdict` | It needs a checkout's release libraries, and was not run | The rewinds in `call-rules.txt` |
-| `describe-large-genesis` | Its memory holds. Its read waited 12 s, as [its own interpreter](bugs/describe-large-genesis.md) has made it before | `all_who_connect_share_one_text_…` |
-| `hung-leader-outgrows-memory` | Out of time after 120 of 320 blocks, with memory flat at 150 MiB | `replica::hangs::a_leader_takes_only_so_much_…` |
 
 ## Are the changed tests as strict?
 
