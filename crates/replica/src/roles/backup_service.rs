@@ -5,7 +5,10 @@ use crate::{
     durable::backup::{BackupRequest, Batch, Decided},
     raft::Host,
     roles::feed,
-    schema::{codec, consensus},
+    schema::{
+        codec,
+        consensus::{self, Action, Entry},
+    },
     state::node::blocking,
 };
 use bytes::Bytes;
@@ -63,20 +66,31 @@ async fn batch(
     let purged = || Code::BlockPruned.because(format!("its log no longer has entry {from}"));
     let mut entries = Vec::new();
     for mut entry in feed.entries.ok_or_else(purged)? {
-        let candidate = consensus::submission(&entry).and_then(|it| it.action.candidate());
-        let mut block = None;
-        if let Some(attempt) = candidate.map(|candidate| candidate.attempt) {
-            let decided = node.applier.verdict_after(attempt, entry.log_id.index + 1);
-            let verdict = node.within(APPLY_TIMEOUT, decided).await?;
-            match verdict.ok_or_else(|| Code::Unavailable.because("a commit has no verdict"))? {
-                Ok(header) => block = Some(header.number),
-                Err(_refusal) => consensus::drop_steps(&mut entry),
-            }
+        let block = node.within(APPLY_TIMEOUT, block_won_by(node, &entry)).await?;
+        if block.is_none() {
+            consensus::drop_steps(&mut entry);
         }
         entries.push(Decided { founding: founding.clone(), entry, block });
     }
     let is_current = confirmed.is_some_and(|count| from + entries.len() as u64 >= count);
     Ok(Batch { entries, keeps_up: confirmed.is_some(), is_current })
+}
+
+async fn block_won_by(node: &Host, entry: &Entry) -> Result<Option<BlockNumber>> {
+    let action = consensus::submission(entry).map(|it| &it.action);
+    let Some(Action::Chain(command)) = action else { return Ok(None) };
+    let Some(candidate) = command.candidate() else { return Ok(None) };
+    let count = entry.log_id.index + 1;
+    let verdict = node.applier.verdict_after(candidate.attempt, count).await?;
+    // A squash that an ancestor's commit has overtaken leaves its attempt open, so any verdict is
+    // that of another entry.
+    for &ancestor in command.absorbed() {
+        if node.applier.store_with(count)?.block_of(ancestor).await?.is_some() {
+            return Ok(None);
+        }
+    }
+    let verdict = verdict.ok_or_else(|| Code::Unavailable.because("a commit has no verdict"))?;
+    Ok(verdict.ok().map(|header| header.number))
 }
 
 /// Refuses a backup unless the first `count` entries have made its newest block here too.

@@ -225,8 +225,11 @@ impl Survivors {
         let mut replay = Replay { store, position: self.position().clone(), progress };
         for segment in self.logged().into_iter().flat_map(LoggedBlocks::read) {
             for Decided { entry, block, .. } in segment? {
+                let next = store.chain().next_number;
                 let made = replay.apply(&entry).await?.ok().map(|header| header.number);
-                if offers_a_block(&entry) && made != block {
+                // A loser may be told of the block that an earlier entry of its attempt has made.
+                let fits = made == block || (block.is_none() && made < Some(next));
+                if offers_a_block(&entry) && !fits {
                     return Err(Code::Corrupt.because(format!(
                         "entry {} of the backup's log does not fit its copy of the state",
                         entry.log_id.index
