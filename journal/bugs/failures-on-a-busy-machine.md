@@ -22,3 +22,14 @@ At loads of 160 to 580, these failed once each:
 |---|---|
 | `cli::last_copies::an_archive_that_has_become_a_voter_…` | From reading, **the test was wrong.** It ran `admin add-voter` as soon as it had spawned the server, and the leader gives a newcomer 5 s to listen. It now waits until the server listens |
 | TypeScript's `forks spread over the servers` | From reading, **the test was wrong.** It expected three forks on three servers, but a client avoids one that was silent for 750 ms, is slow, or whose cores it has not heard of yet. It now waits until its client uses all three, and then asserts the same |
+
+## Later ones, on the way to 0.4.0
+
+Each failed once, at a load of 150 to 580.
+
+| Test | What is known |
+|---|---|
+| `stale::a_write_that_a_fold_loses_…` | The lost write was one of the chain's index, whose thread writes when it likes. The store rightly refused a header as `corrupt`, which the test took for a wrong answer. It now also requires that the index is built again, and then compares every header as before |
+| `handover::a_leader_has_a_successor_…` | Neither other voter called itself leader once the old one had stopped. Not traced, and it then passed 129 runs with 16 at a time on four cores |
+| `large_blocks::the_leader_stays_…` | The term rose, at a load of 240. Not traced |
+| Two `random_faults`, and `two_archives_that_missed_…` | Not traced |

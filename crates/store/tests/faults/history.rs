@@ -161,7 +161,7 @@ impl History {
     }
 
     /// The numbers of all its blocks, in order.
-    fn numbers(&self) -> impl Iterator<Item = BlockNumber> {
+    pub fn numbers(&self) -> impl Iterator<Item = BlockNumber> {
         let mut last = 0;
         let commits = self.commands.iter().filter_map(move |command| {
             if let Command::SkipNumbers { count } = command {

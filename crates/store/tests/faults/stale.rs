@@ -76,6 +76,13 @@ async fn a_write_that_a_fold_loses_is_not_served_nor_made_good_by_later_folds() 
         history.check(&store, 11).await;
 
         simulator.drop_cache().unwrap();
+        // The write may have been to the chain's index, which must then be built again by itself.
+        eventually("every header can be read", async || {
+            let blocks = history.numbers().take_while(|it| *it < store.chain().next_number);
+            let mut refusals = blocks.filter_map(|block| store.header(block).err());
+            refusals.next().inspect(|it| assert_eq!(it.code, Code::Corrupt)).is_none()
+        })
+        .await;
         refused += usize::from(is_refused(history, &store).await);
         // Commits and folds may meet the damage, and stop.
         while history.step_with(&store, history).await == Ok(true) && store.prune().await.is_ok() {}
