@@ -132,7 +132,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | Measuring | [load-generator](load-generator.md) | How to load a cluster and check its answers |
 | | [live-servers](live-servers.md) | Whether a slot waits for a server that is still copying |
 | | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md), [figures-before-0.4.0](figures-before-0.4.0.md) | What the first version did, and the releases |
-| | [slot-on-separate-machines](slot-on-separate-machines.md), [scaling-out](scaling-out.md), [its figures](figures-of-the-strided-base.md), [rehearsals](rehearsals.md), [large-run](large-run.md) | Where a slot's time goes on five machines, and on many |
+| | [slot-on-separate-machines](slot-on-separate-machines.md), [scaling-out](scaling-out.md), [its figures](figures-of-the-strided-base.md), [rehearsals](rehearsals.md), [large-run](large-run.md), [cost-of-the-last-features](cost-of-the-last-features.md) | Where a slot's time goes on five machines, and on many |
 | | [ways-in](ways-in.md) | What the same work costs through each client, and beside Aztec |
 | | [overload](overload.md) | What slows the slots during and after a fault or an overrun |
 | Bugs | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.3.0 cost the default slot |

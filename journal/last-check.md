@@ -36,6 +36,11 @@ A checker that shares no code with the product or with `forkwood chaos` replays 
 | The record, with squashes | Just before 315d7f98 | None in 78,000, but only 11 squashes won. The second script compared 260 |
 | The record, with all three, on holders and archives | With every feature landed | None in 201,000, with 47 squashes |
 | Branches | As they landed, and with squashes | No wrong answer in 25,000 of TypeScript's and 49,000 of Python's, and the panic below |
+| The record, on four layouts, with all features | c21e7f65 | None in 694,000 answers, under 59 faults and with 171 squashes. The checker once took a full page of events for the last, and was mended |
+| `forkwood chaos`, three new seeds | c21e7f65 | None in 2.35 million answers |
+| Six upgrades, and twelve restores | c21e7f65 | Every acknowledged block was there |
+
+One fix came after that, so this check has not seen it: [an overtaken squash broke a followed backup](bugs/overtaken-squash-breaks-a-backup.md). The test suite found that.
 
 The checker needed mending first: it counted through the cursors, which now have 53 bits, and knew no holders, shortcuts or squashes. It once blamed the product for refusing an absorbed proposal after a rewind, which is the rule.
 
