@@ -111,17 +111,21 @@ async fn a_committer_whose_share_is_full_is_refused_a_publish_and_can_still_comm
         fork.seal().await
     };
     let mut proposals = Vec::new();
-    while let Ok(proposal) = seal(1 + 2000 * proposals.len() as u64).await {
-        proposals.push(proposal.id);
-    }
-    assert!(!proposals.is_empty());
+    // About 14 fit. An earlier refusal is for closed forks that are still counted.
+    until(async || {
+        while let Ok(proposal) = seal(1 + 2000 * proposals.len() as u64).await {
+            proposals.push(proposal.id);
+        }
+        proposals.len() >= 10
+    })
+    .await;
     // Their layers take as much again as their writes, which have filled the share.
     let start = std::time::Instant::now();
     for id in proposals.iter().cycle() {
         if client.publish_proposal(*id).await.is_err_and(|it| it.code == Code::Overloaded) {
             break;
         }
-        assert!(start.elapsed().as_secs() < 60, "no publish was refused");
+        assert!(start.elapsed().as_secs() < 60, "none of {} was refused", proposals.len());
     }
     client.commit_proposal(proposals[0], Vec::new()).await.unwrap();
 }
