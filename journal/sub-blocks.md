@@ -70,6 +70,8 @@ With `squash`, a wallet had its answer after 0.7 to 1.7 s (each run's median). S
 |---|---|---|---|
 | 170 ms | 267 ms | 351 ms | 461 ms |
 
+A later run on a quiet machine, with 400 transactions, gave nearly the same: 178, 274, 357 and 513 ms. So the one round trip below is all that stands between it and both targets.
+
 The wrong guess was that a write and its seal share a round trip, which would put the floor at 160 ms to publish and 240 ms for a wallet's answer. The Rust client
 holds a seal until the writes before it are answered, and the next write until the seal is. So a sub-block keeps its fork for 160 ms plus its look-ups and hashing, and
 the builder falls behind once those take over 40 ms. The program also waits for the wallets before it commits, which adds 80 ms to the last column.
