@@ -38,3 +38,7 @@ host: its cores waited for 3 to 6% of their CPU time, against 0.03% above.
   no fault, so this run says little of the loss itself. The earlier one, with 2 missed, had IFMA.
 - The slots with 10,000 validators: 1645, 1710, 1585, 1619, 1165, 1249, 1358, 1916, 1660, 1758. No
   validator was late, and the servers took 25 s of CPU a slot.
+
+`loss 12` was then repeated at `c21e7f65` on a quiet machine with IFMA. Healing took 10.1 s and 44 s of
+the spare's CPU, and the median slot 3.8 s. Slots 15 to 22 were missed, at 6.2 to 13.7 s. We did not
+trace why.
