@@ -40,7 +40,7 @@ A checker that shares no code with the product or with `forkwood chaos` replays 
 | `forkwood chaos`, three new seeds | c21e7f65 | None in 2.35 million answers |
 | Six upgrades, and twelve restores | c21e7f65 | Every acknowledged block was there |
 
-One fix came after that, so this check has not seen it: [an overtaken squash broke a followed backup](bugs/overtaken-squash-breaks-a-backup.md). The test suite found that.
+Two fixes came after that, so this check has not seen them: [an overtaken squash broke a followed backup](bugs/overtaken-squash-breaks-a-backup.md), and [`restore` refused a restored voter](bugs/restored-voter-without-layers.md). The test suite found both.
 
 The checker needed mending first: it counted through the cursors, which now have 53 bits, and knew no holders, shortcuts or squashes. It once blamed the product for refusing an absorbed proposal after a rewind, which is the rule.
 

@@ -137,3 +137,21 @@ fn a_missing_foreign_or_damaged_share_is_refused_and_named() {
     mv(&shell, "b/share-1-of-3", "new/node-1/data");
     shell.fails("found --config new/node-1/server.toml", &["forkwood restore"]);
 }
+
+#[test]
+fn a_restored_voter_that_kept_no_layers_may_be_named_beside_its_backup() {
+    let shell = Shell::with_cluster("--voters 1 --holders 3 --leaves 500 --history-blocks 2");
+    let _follower = Running::start(&shell, &format!("{} --follow", writer("b", 1, 2)));
+    shell.ok(&writer("b", 2, 2));
+    shell.commit_blocks(CLUSTER, 1..=1);
+    until_covered(&shell, "b/share-1-of-2", 1);
+    // Their layers would be larger than the state.
+    shell.commit_blocks(CLUSTER, 2..=60);
+    until_covered(&shell, "b/share-1-of-2", 60);
+
+    init(&shell, "new", 1, 1, "--copies 1");
+    shell.ok(&restore("b --block 60", "new", 1));
+    shell.ok(&restore("new/node-1/data b --block 60", "new", 2));
+    let _servers = found_and_serve(&shell, "new", 1..=2);
+    assert_eq!(answers(&shell, NEW), answers(&shell, CLUSTER));
+}

@@ -56,7 +56,7 @@ impl Donors {
         );
         let busy = progress::spinner("Reading logs");
         let mut survivors = Survivors::read(&stamps)?;
-        // A fork server's layers do not reach back to a backup's leaves. A restored one's do.
+        // A fork server's layers do not reach back to a backup's leaves. A restored one's may.
         let has_run = Inspected::of(stamps[survivors.furthest].0)?.is_a_servers();
         if has_run && stores[survivors.furthest].is_top_only() {
             survivors.start_from_a_backup(&Vec::from_iter(stamps.iter().map(|(dir, _)| *dir)));
@@ -80,6 +80,14 @@ impl Donors {
             let holders = Vec::from_iter(holders.into_iter().flatten().chain(kept));
             level = holders.first().filter(|_| has_shares).map_or(level, Holder::level);
             let found = SurvivingLeaves::find(&holders, level, &stores[0]);
+            let is_other = |it: &&Source| it.is_a_share() || it.dir != stamps[survivors.furthest].0;
+            let others = Vec::from_iter(sources.iter().filter(is_other).cloned());
+            let is_restored = !has_run && others.len() < sources.len();
+            if found.is_err() && has_shares && is_restored && block.is_some() {
+                // Its layers do not reach back to the shares, whose own log leads to the block too.
+                drop((stores, holders));
+                return Box::pin(Self::open(&others, block, None, scratch)).await;
+            }
             leaves = Some(found.inspect(|leaves| leaves.lend_to(&stores[0])));
         }
         Ok(Self {
