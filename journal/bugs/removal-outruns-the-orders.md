@@ -8,4 +8,4 @@
 
 **Its cost.** A round ends at a block that never had an order only when every peer has said that it lacks it. So on a restored or upgraded chain, a silent fork server holds the removal up if the staying archive has started since.
 
-**Left open.** The flag does not cover an order that the scrub has removed since, until the next hourly round.
+**Left open.** The flag does not cover an order that the scrub has removed since, until the next hourly round. [It missed more than that](archive-vouches-for-lost-orders.md), and has been replaced.

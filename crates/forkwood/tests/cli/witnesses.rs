@@ -1,5 +1,6 @@
 //! `forkwood witness` saves a block's witness, and checks it with no server.
 
+use crate::last_copies::until_archived;
 use crate::support::{CLUSTER, Shell, eventually};
 use serde_json::{Value, json};
 
@@ -67,19 +68,61 @@ fn old_blocks_keep_their_witnesses_when_their_archive_is_replaced() {
     }
 }
 
+/// A link to nowhere keeps server 3 from saving any order.
+fn break_orders(shell: &Shell) {
+    shell.sh("c/node-3/data/archive", "rm -rf orders; ln -s nowhere orders");
+}
+
+fn assert_archive_2_stays_until_orders_are_mended(shell: &Shell) {
+    until_archived(shell, 3, 8);
+    shell.fails(&format!("admin remove 2 {CLUSTER}"), &["witnesses", "--drop-history"]);
+    shell.sh("c/node-3/data/archive", "rm orders");
+    assert_witness_outlives(shell, 2);
+}
+
+fn assert_witness_outlives(shell: &Shell, archive: u64) {
+    let remove = format!("admin remove {archive} {CLUSTER}");
+    eventually("it may go", || shell.output(&remove, b"").status.success());
+    shell.ok(&format!("witness get {CLUSTER} --block 1 --to w"));
+}
+
 #[test]
 fn an_archive_is_removed_only_once_another_has_the_orders_of_its_blocks() {
     let shell = Shell::with_cluster("--voters 1 --archives 2 --history-blocks 2");
     shell.commit_blocks(CLUSTER, 1..=8);
     shell.kill("c/node-3/pid");
-    // A link to nowhere keeps it from saving any.
-    shell.sh("c/node-3/data/archive", "rm -rf orders; ln -s nowhere orders");
+    break_orders(&shell);
     let mut other = shell.serve("c/node-3");
-    crate::last_copies::until_archived(&shell, 3, 8);
-    let remove = format!("admin remove 2 {CLUSTER}");
-    shell.fails(&remove, &["witnesses", "--drop-history"]);
-    shell.sh("c/node-3/data/archive", "rm orders");
-    eventually("it may go", || shell.output(&remove, b"").status.success());
-    shell.ok(&format!("witness get {CLUSTER} --block 1 --to w"));
+    assert_archive_2_stays_until_orders_are_mended(&shell);
     other.wait().unwrap();
+}
+
+#[test]
+fn an_archive_that_could_not_save_new_orders_does_not_vouch_for_them() {
+    let shell = Shell::with_cluster("--voters 1 --archives 2 --history-blocks 2");
+    let has_all = || shell.read("c/node-3/log").contains("writes after height 0");
+    eventually("its first round has ended", has_all);
+    break_orders(&shell);
+    shell.commit_blocks(CLUSTER, 1..=8);
+    assert_archive_2_stays_until_orders_are_mended(&shell);
+}
+
+#[test]
+fn an_archive_gets_orders_from_one_that_joined_while_it_was_down() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=1);
+    until_archived(&shell, 2, 1);
+    shell.ok("cluster down --dir c");
+    let mut voter = shell.serve("c/node-1");
+    shell.ok("cluster add --dir c --archive");
+    let has_it = |id| shell.path(format!("c/node-{id}/data/archive/orders/1")).exists();
+    eventually("the new archive has the order", || has_it(3));
+    shell.commit_blocks(CLUSTER, 2..=4);
+    shell.sh("c", "rm -f node-1/data/orders/1 node-2/data/archive/orders/1");
+    let mut old = shell.serve("c/node-2");
+    eventually("the old archive has the order", || has_it(2));
+    assert_witness_outlives(&shell, 3);
+    for server in [&mut voter, &mut old] {
+        server.kill().and_then(|()| server.wait()).unwrap();
+    }
 }

@@ -3,6 +3,7 @@
 mod backfill;
 mod feed;
 
+use crate::history::orders::Gathering;
 use crate::{Blocks, Inner, Store};
 use arc_swap::ArcSwapOption;
 use forkwood_forks::block::{Block, Past};
@@ -38,17 +39,15 @@ pub(crate) struct Archived {
     pub(crate) changing_spans: Mutex<()>,
     /// New blocks wait for that lock, so backfill ends its round.
     pub(crate) awaits_spans: AtomicBool,
-    /// Whether a round of gathering the blocks' orders has ended since the store was opened.
-    pub(crate) has_orders: AtomicBool,
+    pub(crate) gathering: Gathering,
 }
 
 impl Archived {
     pub(crate) fn new(archive: Archive, opened_at: BlockNumber) -> Self {
-        let (present, open, unmended, backfill_error, changing_spans, awaits_spans) =
+        let (present, open, unmended, backfill_error, changing_spans, awaits_spans, gathering) =
             Default::default();
-        let (archive, has_orders) = (Arc::new(archive), false.into());
         Self {
-            archive,
+            archive: Arc::new(archive),
             opened_at,
             present,
             open,
@@ -56,7 +55,7 @@ impl Archived {
             backfill_error,
             changing_spans,
             awaits_spans,
-            has_orders,
+            gathering,
         }
     }
 
@@ -110,7 +109,7 @@ impl Store {
             disk_bytes: archived.archive.held().iter().map(Held::disk_bytes).sum(),
             fault,
             damage: archived.archive.damage(),
-            has_orders: archived.has_orders.load(Relaxed),
+            has_orders: self.inner.has_all_orders(),
         })
     }
 

@@ -4,6 +4,7 @@ mod chain_file;
 mod changes;
 mod events;
 mod indexing;
+pub(crate) mod orders;
 mod witnesses;
 
 pub use chain_file::ChainCheck;
