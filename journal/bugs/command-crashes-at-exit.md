@@ -9,6 +9,7 @@ Every command ended with tokio's `shutdown_background`, which tells all workers 
 
 **Fix.** The command leaves its runtime to the end of the process. Nothing could rely on the shutdown, which was never waited for.
 
-**Test.** `cli::logs_and_signals::a_command_that_has_succeeded_does_not_crash_as_its_threads_end`, with a `pthread_detach` that always loses the race.
+**Test.** `cli::logs_and_signals::neither_a_command_nor_a_server_crashes_as_its_threads_end`, with a `pthread_detach` that always loses the race.
 
-**What stands.** A server that stops still ends its few threads for Raft and control in that way, after its store is synced. We have seen no crash there.
+**Servers too.** One that stopped ended its threads for Raft and control in the same way, after its store was synced, and so did every test that drops a replica. We saw no such crash by chance, but five in five with the test's `pthread_detach`.
+Those runtimes must really end, and may be dropped on their own threads, so they can be neither leaked nor joined. `Workers` instead keeps its threads from ending until all are detached.

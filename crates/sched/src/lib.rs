@@ -9,6 +9,7 @@
 //! | `parallel`, `task`, `single_flight` | Spreading work over the cores, and sharing its result |
 //! | `threads`, `give_way`, `discard` | Background threads, which yield to requests |
 //! | `syncs`, `hang` | Waiting for the disk |
+//! | `workers` | Runtimes for the tasks that must not queue behind requests |
 
 mod discard;
 mod give_way;
@@ -20,6 +21,7 @@ mod syncs;
 mod task;
 mod threads;
 mod work;
+mod workers;
 
 pub use discard::{discard, discard_in_pieces};
 pub use give_way::{give_way, pages_at_once};
@@ -31,6 +33,7 @@ pub use task::Background;
 pub use threads::{Threads, rest};
 pub use work::Share;
 pub use work::timeline::{HolderRounds, Phase, TimeSplit, Timeline, enter, wait_for_pages};
+pub use workers::Workers;
 
 use forkwood_trees::HashKernel;
 use std::sync::{LazyLock, OnceLock};

@@ -47,7 +47,7 @@ pub use forkwood_forks::witness::{Making, Transition};
 pub use forkwood_holder::{
     BackupShare, Condition, ExtentReport, Fit, Holder, HolderStats, VerifiedHolder,
 };
-pub use forkwood_sched::{HolderRounds, Share, TimeSlice, TimeSplit, Timeline, use_cores};
+pub use forkwood_sched::{HolderRounds, Share, TimeSlice, TimeSplit, Timeline, Workers, use_cores};
 pub use forkwood_state::archive::ArchiveSummary;
 pub use forkwood_state::base::Floor;
 pub use forkwood_state::budgets::{Budgets, Revision};

@@ -2,12 +2,16 @@
 
 use crate::support::{CLUSTER, Shell, eventually};
 use rustix::process::{Pid, Signal, kill_process};
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 fn serve_again(shell: &Shell, log: impl Into<Stdio>) -> Child {
+    serve_again_with(shell, |command| command.env("FORKWOOD_LOG", "debug").stderr(log))
+}
+
+fn serve_again_with(shell: &Shell, edit: impl FnOnce(&mut Command) -> &mut Command) -> Child {
     shell.ok("cluster down --dir c");
     let mut command = shell.command("serve --config c/node-1/server.toml --stop-with-stdin");
-    let server = command.env("FORKWOOD_LOG", "debug").stderr(log).spawn().unwrap();
+    let server = edit(&mut command).spawn().unwrap();
     eventually("it serves", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
     server
 }
@@ -88,17 +92,24 @@ const UNLUCKY_DETACH: &str = "
     #include <stdlib.h>
     #include <unistd.h>
     int pthread_detach(pthread_t thread) {
+        if (getenv(\"SOME_HAVE_ENDED\") && pthread_tryjoin_np(thread, NULL) == 0) return 0;
         usleep(100000);
         if (pthread_tryjoin_np(thread, NULL) == 0) abort();
         return 0;
     }";
 
 #[test]
-fn a_command_that_has_succeeded_does_not_crash_as_its_threads_end() {
+fn neither_a_command_nor_a_server_crashes_as_its_threads_end() {
     let shell = Shell::with_cluster("--voters 1");
     shell.write("detach.c", UNLUCKY_DETACH);
     shell.sh(".", "cc -D_GNU_SOURCE -shared -fPIC -o detach.so detach.c");
     let mut tip = shell.command(&format!("tip {CLUSTER}"));
     let status = tip.env("LD_PRELOAD", shell.path("detach.so")).output().unwrap().status;
     assert!(status.success(), "{status}");
+
+    // A server's idle threads end long before it does, which is harmless.
+    let server = serve_again_with(&shell, |command| {
+        command.env("LD_PRELOAD", shell.path("detach.so")).env("SOME_HAVE_ENDED", "1")
+    });
+    assert_serves_and_stops(&shell, server);
 }

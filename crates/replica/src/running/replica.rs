@@ -17,17 +17,14 @@ use crate::{
 };
 use forkwood_control::{Custody, Entry, Fate, Health, Map};
 use forkwood_proto::proto::{ClusterOverview, ServerStatus};
-use forkwood_store::{Claim, Command, Store, Verdict};
+use forkwood_store::{Claim, Command, Store, Verdict, Workers};
 use forkwood_trees::{
     AttemptId, BlockNumber, ChainMarks, Code, Denials, Error, HeadHold, ProposalId, Result,
     ServerId,
 };
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::{
-    runtime::{Handle, Runtime},
-    sync::watch,
-};
+use tokio::{runtime::Handle, sync::watch};
 use tokio_util::task::AbortOnDropHandle;
 
 /// How long a read waits for a leader: several elections' worth.
@@ -48,7 +45,7 @@ struct Owner {
     node: Arc<Host>,
     roles: Option<Arc<Roles>>,
     holding: Mutex<Option<Holding>>,
-    runtimes: Vec<Runtime>,
+    runtimes: Vec<Workers>,
     /// Held from before the first look at the directory until nothing more is done there.
     claim: Mutex<Option<Arc<Claim>>>,
 }
@@ -59,7 +56,7 @@ impl Drop for Owner {
         self.node.replace_run(None).inspect(|run| run.log.abandon());
         self.node.applier.discard();
         self.holding.get_mut().take();
-        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
+        self.runtimes.clear();
     }
 }
 
@@ -71,11 +68,7 @@ impl Replica {
         let unclaimed = config.clone();
         let claim = Mutex::new(Some(config.store.claim(&config.data_dir)?));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let start = |name, fewest| {
-            let mut builder = tokio::runtime::Builder::new_multi_thread();
-            builder.worker_threads((cores / 2).clamp(fewest, 4));
-            builder.thread_name(name).enable_all().build()
-        };
+        let start = |name, fewest| Workers::start(name, (cores / 2).clamp(fewest, 4));
         let (raft, reads) = (start("replica", 2)?, start("reads", 1)?);
         let mut node = Node::new(config, raft.handle().clone())?;
         node.links.reads_runtime = reads.handle().clone();

@@ -3,22 +3,22 @@
 use crate::harness::{Cluster, HISTORY_BLOCKS, copy_dir, member, sample};
 use forkwood_control::{Entry, Map, Setting, Site, Stage};
 use forkwood_replica::{AdminCommand, HolderConfig, HolderServer, Losses, ReplicaConfig, Role};
+use forkwood_store::Workers;
 use forkwood_trees::{AttemptId, ExtentLevel, Header, ServerId};
 use std::{
     collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::runtime::Runtime;
 
 const FIRST: ServerId = ServerId(1);
 
 /// A holder with a runtime of its own. Dropping it kills it.
-pub struct Running(Option<(HolderServer, Runtime)>);
+pub struct Running(Option<(HolderServer, Workers)>);
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.0.take().unwrap().1.shutdown_background();
+        drop(self.0.take().unwrap().1);
     }
 }
 
@@ -31,21 +31,12 @@ async fn try_start(cluster: &Cluster, id: u64) -> forkwood_trees::Result<Running
         process: <_>::default(),
     };
     let config = ReplicaConfig { holder: Some(own), ..cluster.config(id.into()) };
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
-    let runtime = runtime.unwrap();
-    match runtime.spawn(HolderServer::start(config)).await.unwrap() {
-        Ok(server) => {
-            let entered = runtime.enter();
-            cluster.listen(id.into(), server.peer_service());
-            drop(entered);
-            Ok(Running(Some((server, runtime))))
-        }
-        Err(error) => {
-            runtime.shutdown_background();
-            Err(error)
-        }
-    }
+    let workers = Workers::start("holder", 1).unwrap();
+    let server = workers.handle().spawn(HolderServer::start(config)).await.unwrap()?;
+    let entered = workers.handle().enter();
+    cluster.listen(id.into(), server.peer_service());
+    drop(entered);
+    Ok(Running(Some((server, workers))))
 }
 
 async fn start(cluster: &Cluster, id: u64) -> Running {

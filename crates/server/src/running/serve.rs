@@ -10,7 +10,7 @@ use crate::{
         forks::LiveFork,
         limiting::Limiter,
         node::Node,
-        tasks::{ControlThreads, Tasks},
+        tasks::{Tasks, control_threads},
     },
     transport::gate::Gate,
 };
@@ -95,7 +95,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
         () = &mut shutdown => return Ok(()),
         never = monitor.run_while_starting(&tasks) => match never {},
     };
-    let control = ControlThreads::start()?;
+    let control = control_threads()?;
     let probe = crate::gauges::probe::Probe::start(&config.data_dir)?;
     let node = Node::new(
         config,

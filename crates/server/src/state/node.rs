@@ -35,7 +35,7 @@ pub(crate) struct Node {
     pub gate: Option<Arc<Gate>>,
     /// The runtime for clients' work. Peers' work runs on the replica's.
     pub runtime: Handle,
-    /// The runtime of the [`crate::state::tasks::ControlThreads`].
+    /// The runtime of the [`crate::state::tasks::control_threads`].
     pub control: Handle,
     pub admission: Arc<Admission>,
     pub forks: Forks,

@@ -1,36 +1,16 @@
 //! A server's tasks, which all end with it.
 
+use forkwood_store::Workers;
 use parking_lot::Mutex;
 use std::sync::Arc;
-use tokio::{
-    runtime::{Builder, Handle, Runtime},
-    task::JoinSet,
-};
+use tokio::{runtime::Handle, task::JoinSet};
 
 const CONTROL_THREADS: usize = 2;
 
 /// Threads for operators' calls and the monitor, whose cost grows with the state or the settings.
 /// However many such calls come, they take no more than these threads from the forks.
-pub(crate) struct ControlThreads(Option<Runtime>);
-
-impl ControlThreads {
-    pub fn start() -> std::io::Result<Self> {
-        let mut builder = Builder::new_multi_thread();
-        let builder = builder.worker_threads(CONTROL_THREADS).thread_name("control");
-        Ok(Self(Some(builder.enable_all().build()?)))
-    }
-
-    pub fn handle(&self) -> &Handle {
-        self.0.as_ref().expect("it is taken only when dropped").handle()
-    }
-}
-
-impl Drop for ControlThreads {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
-    }
+pub(crate) fn control_threads() -> std::io::Result<Workers> {
+    Workers::start("control", CONTROL_THREADS)
 }
 
 /// A server's tasks, or `None` once they have been ended.
