@@ -11,4 +11,5 @@ We did not prove that the test's hang was this: it left no trace, and did not co
 
 **Test.** `server::shared_connection::calls_that_are_started_and_set_aside_hold_up_no_other`.
 
-**What stands, from reading.** The search for archives holds such a lock while it fetches the list of servers. A read of a pruned block that is set aside just then should hold up other such reads.
+**The search for archives** held such a lock too, while it fetched the list of servers. A read of a pruned block that was set aside just then made the client's other such reads hang. It now runs in a task as well.
+`a_search_for_archives_that_is_set_aside_…` sets a read aside at each of its waits in turn, and hung before that.

@@ -3,7 +3,7 @@
 use crate::{
     Client,
     client::{Freshness, SHORT_LIST_LIFE},
-    connection::Failure,
+    connection::{Failure, run_to_end},
     proto,
     servers::{Link, Purpose},
     turns::{Turn, first_answer},
@@ -101,12 +101,18 @@ impl Client {
 
     /// Looks for archives again, since one may have joined since the list was fetched.
     async fn seek_archives(&self) {
-        let mut sought = self.cluster.sought_archives.lock().await;
-        if sought.is_none_or(|at| at.elapsed() > SHORT_LIST_LIFE) {
-            let _keeps_the_old_list =
-                self.refresh_servers_within(Duration::ZERO, Freshness::InTouch).await;
-            *sought = Some(Instant::now());
-        }
+        let client = self.clone();
+        // On a task, or the lock would stay with a caller that is not being polled.
+        let seeking = run_to_end(async move {
+            let mut sought = client.cluster.sought_archives.lock().await;
+            if sought.is_none_or(|at| at.elapsed() > SHORT_LIST_LIFE) {
+                let _keeps_the_old_list =
+                    client.refresh_servers_within(Duration::ZERO, Freshness::InTouch).await;
+                *sought = Some(Instant::now());
+            }
+            Ok(())
+        });
+        let _unless_the_runtime_ends = seeking.await;
     }
 
     fn archives(&self) -> Vec<Arc<Link>> {

@@ -5,6 +5,7 @@ use forkwood_client::{Client, Fork};
 use forkwood_server::Limits;
 use forkwood_trees::*;
 use futures::future::join_all;
+use std::task::Poll;
 
 async fn assert_undisturbed(client: &Client, bystander: &Fork) {
     bystander.write(notes(1..3)).await.unwrap();
@@ -72,4 +73,27 @@ async fn calls_that_are_started_and_set_aside_hold_up_no_other() {
     }
     let tip = tokio::time::timeout(std::time::Duration::from_secs(30), client.tip()).await;
     assert_eq!(tip.expect("it hangs").unwrap().number, BlockNumber(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_search_for_archives_that_is_set_aside_holds_up_no_other() {
+    let cluster = Cluster::of(1).await;
+    let admin = cluster.admin().await;
+    admin.administer(forkwood_client::AdminCommand::SetHistoryBlocks(1)).await.unwrap();
+    admin.fork(None).await.unwrap().commit(Vec::new()).await.unwrap();
+    // It is set aside at each of its waits in turn, until it has no more.
+    for waits in 1.. {
+        let client = cluster.admin().await;
+        let read = || client.read(BlockNumber(0), vec![Read::Roots]);
+        let (mut set_aside, mut left) = (Box::pin(read()), 1..waits);
+        let has_ended = std::future::poll_fn(|context| match set_aside.as_mut().poll(context) {
+            Poll::Pending if left.next().is_some() => Poll::Pending,
+            polled => Poll::Ready(polled.is_ready()),
+        });
+        if has_ended.await {
+            return;
+        }
+        let answers = tokio::time::timeout(std::time::Duration::from_secs(60), read()).await;
+        assert_eq!(answers.expect("it hangs").remove(0).unwrap_err().code, Code::BlockPruned);
+    }
 }
