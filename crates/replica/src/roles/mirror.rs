@@ -107,11 +107,11 @@ async fn decided_entries(node: &Host, from: u64) -> Result<Feed> {
 /// A verdict follows from the attempt, the base and the links alone, so the mirror reaches the same.
 async fn hide_unless_it_won(store: &Store, entry: &mut Entry) -> Result<()> {
     let Some(candidate) = consensus::candidate_mut(entry) else { return Ok(()) };
-    let undecided = || Code::Unavailable.because("this server's state was just replaced");
-    let verdict = store.verdict(candidate.attempt).await?.ok_or_else(undecided)?;
+    // A squash that was overtaken may never get one.
+    let won = store.verdict(candidate.attempt).await?.and_then(Result::ok);
     // Another entry may have won under the same attempt, or for the same proposal.
     let offered = (&candidate.trees, &candidate.metadata);
-    if !verdict.is_ok_and(|block| (&block.trees, &block.metadata) == offered) {
+    if !won.is_some_and(|block| (&block.trees, &block.metadata) == offered) {
         (candidate.trees, candidate.metadata, candidate.steps) = Default::default();
     }
     Ok(())
