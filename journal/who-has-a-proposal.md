@@ -47,7 +47,7 @@ The rule that a removed server commits no proposal stays too, since its secrets 
 **A failure whose cause was not shown.** `…_behind_refused_connections_is_never_committed` once got `unavailable` from a server that had just returned, for an id that it had already seen given up. That answer needed a verdict of the table at the time.
 It no longer does once the home has answered. The test then passed 13 runs of 13, but it had passed before too.
 
-**Still so.** A sub-block that a squash has absorbed leaves the table with no roll call, so a copy on a server that was out can be read again. Its commit is `stale_base` for good. A server that is cut off serves its copy until it hears of the loss. A copy whose steps are being run just as the last other one dies is in no report yet, so a read may be told `fork_not_found` before it appears. The search had both gaps too, and neither lets a commit through that was refused.
+**Still so.** A server that is cut off serves its copy until it hears of the loss. Absorbed sub-blocks and copies under way were [two further gaps](bugs/lost-proposal-is-read-again.md) at first.
 **New:** a mirror's copy ends when the members have all dropped theirs, and a proposal whose keepers are all out is given up even if nobody asks.
 
 ## The slot, before and after

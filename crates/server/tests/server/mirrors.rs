@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use forkwood_client::{Client, ClientConfig};
+use forkwood_replica::Replica;
 use forkwood_server::{Member, Role, ServerConfig, credentials::Access};
 use forkwood_trees::*;
 use parking_lot::Mutex;
@@ -149,4 +150,58 @@ async fn a_mirror_stops_at_a_block_whose_writes_do_not_give_its_roots() {
     assert_eq!(status().await.tip, 0);
     let end = serving.await.unwrap().unwrap_err();
     assert!(end.message.contains("cannot go on from the blocks that it has proved"), "{end}");
+}
+
+/// Logs a proposal's commit, and then a squash of its child that was made before that.
+async fn overtake_a_squash(replica: &Replica) {
+    until(async || replica.current().await.is_ok()).await;
+    let store = replica.store().unwrap();
+    let mut fork = store.fork(None).unwrap();
+    let mut seal = async |byte| {
+        fork.run_one(write(byte)).await.unwrap();
+        store.proposal(fork.seal().await.unwrap().id).await.unwrap()
+    };
+    let (parent, child) = (seal(1).await, seal(2).await);
+    let squash = child.squash_command(AttemptId(2), Vec::new()).await.unwrap();
+    let commit = parent.commit_command(AttemptId(1), Vec::new()).await.unwrap();
+    for (command, verdict) in [(commit, None), (squash, Some(Code::Unavailable))] {
+        until(async || replica.submit(command.clone()).await.err().map(|it| it.code) == verdict)
+            .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_passes_an_overtaken_squash_that_is_never_offered_again() {
+    let mut cluster = Cluster::of(1).await;
+    let (validator, tap, _serving) = mirror_of(&cluster).await;
+    cluster.stop(1).await;
+    let replica = Replica::start(cluster.configs[0].replica_config().unwrap()).await.unwrap();
+    overtake_a_squash(&replica).await;
+    replica.shutdown().await;
+    drop(replica);
+    cluster.start(1);
+
+    until(async || validator.tip().await.is_ok_and(|tip| tip.number == BlockNumber(1))).await;
+    assert!(tap.has_sent(note(1).as_bytes()) && !tap.has_sent(note(2).as_bytes()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_absorbed_sub_block_that_was_called_lost_is_lost_on_a_mirror_too() {
+    let cluster = Cluster::of(1).await;
+    let (builder, (validator, _tap, _serving)) = (cluster.admin().await, mirror_of(&cluster).await);
+    let fork = builder.fork(None).await.unwrap();
+    let (first, last) = (fork.seal().await.unwrap().id, fork.seal().await.unwrap().id);
+    builder.publish_proposal(last).await.unwrap();
+    let on_last = validator.fork_proposal(last).await.unwrap();
+    let _on_first = validator.fork_proposal(first).await.unwrap();
+    let block = builder.commit_squashed(last, Vec::new()).await.unwrap();
+
+    let refusal = async |client: &Client| client.proposal(first).await.err().map(|it| it.code);
+    builder.release_proposal(first).await.unwrap();
+    until(async || counter(&builder, 1, "proposals").await == 0).await;
+    until(async || refusal(&builder).await == Some(Code::ForkNotFound)).await;
+    assert_eq!(validator.tip().await.unwrap(), block);
+    assert_eq!(refusal(&validator).await, Some(Code::ForkNotFound));
+    assert_eq!(on_last.roots().await.unwrap(), block.trees);
+    assert_eq!(builder.commit_proposal(first, Vec::new()).await.unwrap_err().code, Code::StaleBase);
 }

@@ -51,7 +51,10 @@ impl Chain {
             }
             Command::GiveUp { proposal } => {
                 let attempt = Command::attempt_to_give_up(proposal);
-                self.accept_again(attempt, proposal)?.unwrap_or(Err(Refusal::GivenUp))
+                // One that is absorbed can still be read, so its copies must end like any other's.
+                let decided = self.accept_again(attempt, proposal)?;
+                let committed = decided.filter(|it| !matches!(it, Err(Refusal::Absorbed(_))));
+                committed.unwrap_or(Err(Refusal::GivenUp))
             }
             _ => self.accept(command, self.if_canonical(named)?),
         };

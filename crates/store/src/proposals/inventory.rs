@@ -21,10 +21,9 @@ impl Store {
         }
     }
 
-    /// Whether the chain has the last word on a proposal, so that no commit can change its fate.
+    /// Whether the chain has the last word on a proposal: it is a block, or is given up.
     pub async fn is_settled(&self, id: ProposalId) -> Result<bool> {
         Ok(self.block_of(id).await?.is_some()
-            || self.is_absorbed(id).await?
             || self.verdict(Command::attempt_to_give_up(id)).await?.is_some())
     }
 }

@@ -146,11 +146,8 @@ impl Store {
             return Ok(None);
         }
         // Its commit may have come first.
-        match self.block_of(absence.id).await? {
-            Some(block) => Ok(Some(Found::Committed(block))),
-            None if self.is_absorbed(absence.id).await? => Ok(None),
-            None => Err(undecided(absence.id)),
-        }
+        let block = self.block_of(absence.id).await?.ok_or_else(|| undecided(absence.id))?;
+        Ok(Some(Found::Committed(block)))
     }
 
     /// The block that a proposal became, if this store has applied its commit.

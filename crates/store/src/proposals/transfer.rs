@@ -117,6 +117,8 @@ impl Inner {
             fetches_left -= 1;
             match ask_keepers(link, id).await {
                 Located::Published(holder, proposal, cost) => {
+                    // A roll call must not miss a copy that is under way.
+                    self.owe_word_of(id);
                     // The parent has had its own tries. More would multiply with each generation.
                     let parent = self.published_view(proposal.parent, &owner, &share).await;
                     let parent = parent.map_err(|error| out_of_reach(id, holder, error))?;
@@ -132,6 +134,12 @@ impl Inner {
                 Located::Committed(block) => return Err(lacks(block).into()),
                 Located::Absent(absence) => return self.unless_here(absence).await,
             }
+        }
+    }
+
+    fn owe_word_of(&self, id: ProposalId) {
+        if !self.forest.options.mirror {
+            self.proposals.reporting.add(id);
         }
     }
 
@@ -178,9 +186,7 @@ impl Inner {
         if let Some(drafting) = drafting {
             sealed.keep_layer(drafting, Vec::new());
         }
-        if !self.forest.options.mirror {
-            self.proposals.reporting.add(id);
-        }
+        self.owe_word_of(id);
         let sealed = self.proposals.add(sealed);
         // A commit that came before the line above did not find it.
         if let Some(block) = self.look_up(|chain| chain.block_of(id)).fetch().await? {

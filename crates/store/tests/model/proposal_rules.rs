@@ -330,6 +330,8 @@ async fn a_committers_copy_does_not_wait_with_a_reader_that_has_no_memory() {
     (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
     let for_committer = async {
         reader_waits.notified().await;
+        let report = worlds[1].store().published_proposals();
+        assert_eq!(report.dropped, [id], "a roll call would miss the copy that is under way");
         let forked = fork_as(worlds[1].store(), id, committer("next"));
         tokio::time::timeout(Duration::from_secs(60), forked).await
     };

@@ -161,12 +161,14 @@ async fn the_absorbed_and_their_other_children_are_stale_for_good_and_read_as_be
             assert_eq!(refusal.code, Code::StaleBase);
             pair.read_all().await;
         }
-        let given_up = apply(world.store(), Command::GiveUp { proposal: first }).await;
-        assert_eq!(given_up, Err(Code::StaleBase));
     }
 
     let proposal = world.store().proposal(first).await.unwrap();
     let late = proposal.commit_command(AttemptId(7), vec![]).await.unwrap();
+    let given_up = apply(world.store(), Command::GiveUp { proposal: first }).await;
+    assert_eq!(given_up, Err(Code::ForkNotFound));
+    assert_eq!(world.store().proposal(first).await.err().unwrap().code, Code::ForkNotFound);
+    pair.read_all().await;
     drop((proposal, pair, early, other));
     world.store().prune().await.unwrap();
     world.restart();
