@@ -2,6 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { field } from '../src/index.js';
 import { LocalCluster, until } from './support/cluster.js';
 import { Network } from './support/proxy.js';
@@ -110,4 +111,27 @@ test('a blocked event loop is not blamed on the server', async () => {
   await new Promise(process.nextTick);
   Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2000);
   assert.deepEqual(await roots, fork.base.trees);
+});
+
+test('the end of an upload that is sent again is given as much time as its start', async () => {
+  await using network = await Network.before(cluster);
+  const open = () => network.client.fork({ server: 1, block: 0 });
+  const forks = [await open(), await open()];
+  network.uplinkBytesPerMs = 250;
+  network.down = true;
+  network.loseRequests();
+  // Together they are more than a stream's window, and each alone is less.
+  const notes = new Random('end').fields(8000);
+  const writes = forks.map((fork) => fork.write({ notes }));
+  const isUploading = () => network.uploadedBytes > 32 * notes.length;
+  await until(isUploading);
+  await until(() => !isUploading());
+  network.down = false;
+  await Promise.race(writes);
+  // The other is allowed 2 s with the whole link, and 6 s with a third of it.
+  await cluster.signal(1, 'SIGSTOP');
+  await sleep(3500);
+  await cluster.signal(1, 'SIGCONT');
+  await Promise.all(writes);
+  assert.ok(network.bytesOfClosed < 32 * notes.length, `${network.bytesOfClosed}`);
 });

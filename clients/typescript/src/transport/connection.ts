@@ -259,7 +259,7 @@ export class Connection {
     const { cutUploadBytes, replacements } = this.health;
     const most = Math.max(STREAM_WINDOW_BYTES, cutUploadBytes - this.#arrivedBytes);
     const bytes = Math.min(this.#bytesOnTheirWay(), most);
-    const sharers = bytes > STREAM_WINDOW_BYTES ? this.serverCount : 1;
+    const sharers = cutUploadBytes > STREAM_WINDOW_BYTES ? this.serverCount : 1;
     const slowness = sharers * 2 ** Math.min(replacements, MAX_DOUBLINGS);
     const uploadMs = Math.min((bytes * slowness) / SLOW_UPLINK_BYTES_PER_MS, MAX_UPLOAD_MS);
     const { livenessMs } = this.settings;
@@ -272,8 +272,7 @@ export class Connection {
     this.#session.ping((error, roundTripMs) => {
       if (error) return;
       this.#arrivedBytes = sentBytes;
-      if (this.health.cutUploadBytes - sentBytes <= STREAM_WINDOW_BYTES)
-        this.health.cutUploadBytes = 0;
+      if (sentBytes >= this.health.cutUploadBytes) this.health.cutUploadBytes = 0;
       this.#roundTripMs = Math.min(this.#roundTripMs, roundTripMs);
       if (!isGreeting && roundTripMs < this.settings.livenessMs / TICKS)
         this.health.replacements = 0;

@@ -14,7 +14,7 @@ export class Health {
    * slower than assumed, so each doubles the time that an upload is given.
    */
   replacements = 0;
-  /** What was on its way when a silent connection was ended, until about as much has arrived. */
+  /** What was on its way when a silent connection was ended, until as much has arrived. */
   cutUploadBytes = 0;
   #shunnedUntilMs = 0;
 
