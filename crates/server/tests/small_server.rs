@@ -8,7 +8,7 @@ mod proxy;
 mod support;
 
 use forkwood_client::{
-    ExecutorView, ReplayableFork,
+    Client, ClientConfig, ExecutorView, ReplayableFork,
     proto::{self, forkwood_client::ForkwoodClient},
 };
 use forkwood_server::{Limits, credentials::Access};
@@ -100,11 +100,22 @@ async fn forks_that_fill_a_share_are_resumed_beside_their_old_connection_and_oth
     }
 }
 
+/// Other clients repeat a refused call for 30 s, which is half of a proposal's lease.
+async fn impatient_admin(cluster: &Cluster) -> Client {
+    let config = ClientConfig { retry_ms: 0, ..cluster.client_config("admin", Access::Admin) };
+    Client::connect(&config).await.unwrap()
+}
+
+fn assert_share_is_full(refusal: &Error) {
+    assert_eq!(refusal.code, Code::Overloaded, "{refusal}");
+    assert!(refusal.message.contains("release some of its proposals"), "{refusal}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_committer_whose_share_is_full_is_refused_a_publish_and_can_still_commit() {
     let share = Limits { client_share_percent: Some(1), ..Limits::default() };
     let cluster = Cluster::with_limits(1, Limits { memory_bytes: Some(2 << 30), ..share }).await;
-    let client = cluster.admin().await;
+    let (client, patient) = (impatient_admin(&cluster).await, cluster.admin().await);
     let seal = async |first: u64| {
         let fork = client.fork(None).await?;
         fork.write(notes(first..first + 2000)).await?;
@@ -120,21 +131,20 @@ async fn a_committer_whose_share_is_full_is_refused_a_publish_and_can_still_comm
     })
     .await;
     // Their layers take as much again as their writes, which have filled the share.
-    let start = std::time::Instant::now();
-    for id in proposals.iter().cycle() {
-        if client.publish_proposal(*id).await.is_err_and(|it| it.code == Code::Overloaded) {
-            break;
-        }
-        assert!(start.elapsed().as_secs() < 60, "none of {} was refused", proposals.len());
-    }
-    client.commit_proposal(proposals[0], Vec::new()).await.unwrap();
+    let mut in_turn = proposals.iter().cycle();
+    until(async || {
+        let refusal = client.publish_proposal(*in_turn.next().unwrap()).await.err();
+        refusal.inspect(assert_share_is_full).is_some()
+    })
+    .await;
+    patient.commit_proposal(proposals[0], Vec::new()).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pipeline_whose_layers_would_pass_the_share_is_refused_a_publish_and_stays() {
     let share = Limits { client_share_percent: Some(1), ..Limits::default() };
     let cluster = Cluster::with_limits(1, Limits { memory_bytes: Some(12 << 30), ..share }).await;
-    let client = cluster.admin().await;
+    let (client, impatient) = (cluster.admin().await, impatient_admin(&cluster).await);
     let (fork, mut pipeline) = (client.fork(None).await.unwrap(), Vec::new());
     // Four fifths of the share. The layers take half as much again.
     let most_bytes = gauge(&cluster, "fork_limit_bytes").await / 100 * 4 / 5;
@@ -144,8 +154,7 @@ async fn a_pipeline_whose_layers_would_pass_the_share_is_refused_a_publish_and_s
         pipeline.push(fork.seal().await.unwrap().id);
     }
     until(async || gauge(&cluster, "clients_bytes").await >= most_bytes).await;
-    let refusal = client.publish_proposal(*pipeline.last().unwrap()).await.unwrap_err();
-    assert_eq!(refusal.code, Code::Overloaded, "{refusal}");
+    assert_share_is_full(&impatient.publish_proposal(*pipeline.last().unwrap()).await.unwrap_err());
     for id in pipeline {
         client.publish_proposal(id).await.unwrap();
         client.commit_proposal(id, Vec::new()).await.unwrap();
