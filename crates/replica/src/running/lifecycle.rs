@@ -91,7 +91,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
 pub async fn shut_down(node: &Host) {
     node.progress.lock().leaving = true;
     if node.leader_id() == Some(node.me.id)
-        && let Err(error) = node.unless_stopped(voter::hand_over(node)).await
+        && let Err(error) = node.unless_stopped(voter::hand_over_for_good(node)).await
     {
         tracing::info!(%error, "stopping without handing over the leadership");
     }

@@ -1,6 +1,9 @@
 //! Leadership moves on request and on shutdown, while commits go on.
 
-use crate::{disks::simulate, harness::Cluster};
+use crate::{
+    disks::{simulate, simulated},
+    harness::Cluster,
+};
 use forkwood_replica::AdminCommand;
 use forkwood_trees::{Code, ServerId};
 use std::time::Duration;
@@ -32,6 +35,16 @@ async fn any_server_hands_the_leadership_to_any_voter_under_load() {
     cluster.assert_all_at(&header).await;
 }
 
+/// A status may lag behind Raft. The two are cut apart meanwhile, so no later election counts.
+async fn assert_one_is_elected(cluster: &Cluster, two: &[ServerId]) {
+    let one_leads = || two.iter().any(|id| cluster.status(*id).leader == Some(*id));
+    if !one_leads() {
+        cluster.wire.cut(&two[..1], &two[1..]);
+        cluster.until("a successor leads", one_leads).await;
+        cluster.wire.heal();
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_has_a_successor_by_the_time_it_has_shut_down() {
     let cluster = Cluster::of(3).await;
@@ -39,13 +52,29 @@ async fn a_leader_has_a_successor_by_the_time_it_has_shut_down() {
         let (leader, others) = cluster.leader().await;
         let restart = async {
             cluster.shut_down(leader).await;
-            let named = |id: &ServerId| cluster.status(*id).leader == Some(*id);
-            assert!(others.iter().any(named));
+            assert_one_is_elected(&cluster, &others).await;
             cluster.start_all([leader]).await;
         };
         let header = cluster.under_load(others[0], restart).await;
         cluster.assert_all_at(&header).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopping_leader_that_is_elected_again_hands_over_again() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    let (_fork, command) = cluster.propose(leader, 1).await;
+    let hang = |id: &ServerId| disks[id.0 as usize - 1].hang_under(&cluster.data_dir(*id));
+    let stalls = Vec::from_iter(others.iter().map(hang));
+    // A successor must have saved this entry, and Raft waits at most 500 ms for that.
+    let _ = timeout(Duration::from_millis(100), cluster.replica(leader).submit(command)).await;
+    let disks_go_on = async {
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        drop(stalls);
+    };
+    tokio::join!(cluster.shut_down(leader), disks_go_on);
+    assert_one_is_elected(&cluster, &others).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

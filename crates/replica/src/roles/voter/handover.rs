@@ -11,10 +11,24 @@ use openraft::LogIdOptionExt;
 use std::time::Duration;
 
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
+const TRIES_BEFORE_STOPPING: u32 = 3;
 
 /// Returns once another voter leads.
 pub async fn hand_over(node: &Host) -> Result<ServerId> {
     hand_over_to(node, |_| true).await
+}
+
+/// For a leader that stops. If its successor is slow to save the last entries, Raft has this leader
+/// campaign, and it is likely to win. If no voter is fit it does not wait, since all may be stopping.
+pub async fn hand_over_for_good(node: &Host) -> Result<ServerId> {
+    for _ in 1..TRIES_BEFORE_STOPPING {
+        match (hand_over(node).await, node.leader_id()) {
+            (_, Some(id)) if id != node.me.id => return Ok(id),
+            (Err(error), _) if error.code == Code::Unavailable => {}
+            (outcome, _) => return outcome,
+        }
+    }
+    hand_over(node).await
 }
 
 /// Asks the first fit voter that is `eligible` to take over, and returns whichever then leads.

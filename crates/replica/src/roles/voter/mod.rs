@@ -10,7 +10,7 @@ mod reconfigure;
 mod upkeep;
 
 pub use admin::administer;
-pub use handover::hand_over;
+pub use handover::hand_over_for_good;
 pub use last_copies::Holdings;
 pub use later_voters::{give_way_to_later_voters, has_had};
 

@@ -1,7 +1,10 @@
 //! What a running voter does besides answering: it follows Raft's state, finishes catching up,
 //! records the voters, trims the log, and gives up the leadership when it cannot do a leader's work.
 
-use super::{hand_over, handover::hand_over_to, hang, reconfigure};
+use super::{
+    handover::{hand_over, hand_over_to},
+    hang, reconfigure,
+};
 use crate::{
     raft::{
         CLOSE_BEHIND_ENTRIES, Floor, Host, Incarnation, Raft, probe, stopped, tail,
