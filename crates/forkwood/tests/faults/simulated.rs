@@ -18,6 +18,9 @@ pub struct Simulated {
 impl Simulated {
     /// `prepare` arms the disk before the server opens it.
     pub async fn start(rig: &Rig, id: ServerId, prepare: impl FnOnce(&Simulator)) -> Result<Self> {
+        // Such a server has no log file, so its log goes to the test's output.
+        let log = tracing_subscriber::fmt().with_env_filter("forkwood=info").with_ansi(false);
+        let _unless_set = log.with_test_writer().try_init();
         rig.cluster.stop(id).await?;
         rig.cluster.note_failing_disk(id);
         let mut config = rig.cluster.config(id)?;
