@@ -30,8 +30,8 @@ Each failed once, most at a load of 150 to 580.
 | Test | What is known |
 |---|---|
 | `stale::a_write_that_a_fold_loses_…` | The lost write was one of the chain's index, whose thread writes when it likes. The store rightly refused a header as `corrupt`, which the test took for a wrong answer. It now also requires that the index is built again, and then compares every header as before |
-| `handover::a_leader_has_a_successor_…` | Neither other voter called itself leader once the old one had stopped. Not traced, and it then passed 129 runs with 16 at a time on four cores |
+| `handover::a_leader_has_a_successor_…` | Neither other voter called itself leader once the old one had stopped. [A bug](stopping-leader-elected-again.md), which 129 runs with 16 at a time on four cores had not shown |
 | `large_blocks::the_leader_stays_…` | The term rose, at a load of 240. Not traced |
-| `a_committer_whose_share_is_full_…` | No publish was refused. It then passed 150 runs, in which 14 to 16 proposals filled the share. We suppose that sealing was refused early, for closed forks that were still counted, since seven or fewer would leave room for all their layers. It now seals at least ten |
-| TypeScript's "so are those whose server has only its share…" | In a run with slow syncs every write was answered, but 2.5 MB were sent on connections that were then ended, against a limit of 1.2. Not traced |
+| `a_committer_whose_share_is_full_…` | No publish was refused. [The test was wrong](refusal-outlasts-a-lease.md) |
+| TypeScript's "so are those whose server has only its share…" | In a run with slow syncs every write was answered, but 2.5 MB were sent on connections that were then ended, against a limit of 1.2. [A bug](ts-upload-cut-near-its-end.md) |
 | Two `random_faults`, and `two_archives_that_missed_…` | Not traced |
