@@ -47,6 +47,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [silence-of-a-proposals-server](silence-of-a-proposals-server.md) | Who judges that a proposal's server is waited for no longer |
 | | [who-has-a-proposal](who-has-a-proposal.md) | How the log, and not a search, decides that a proposal is lost |
 | | [sub-blocks](sub-blocks.md) | How proposals are squashed into one block, and a fork is published again in part |
+| | [early-seals](early-seals.md) | A sub-block's round trips, and how a seal shares that of its writes |
 | | [proving-commits](proving-commits.md) | How one server's bad disk is kept out of the chain |
 | | [witnesses](witnesses.md) | How a block is checked with no trust in a server, and where the order of its writes is kept |
 | | [wallet-calls](wallet-calls.md) | How a wallet gets its proofs, and finds its block |

@@ -62,7 +62,7 @@ good for comparing rows.
 
 Half of a squash's bytes are its log entry, which is not abridged, since no one publication has its steps.
 
-## The target is missed, and not only for the load
+## The target was missed, and not only for the load
 
 With `squash`, a wallet had its answer after 0.7 to 1.7 s (each run's median). Sub-blocks of 10 transactions take almost no CPU, and show the round trips alone:
 
@@ -73,11 +73,10 @@ With `squash`, a wallet had its answer after 0.7 to 1.7 s (each run's median). S
 A later run on a quiet machine, with 400 transactions, gave nearly the same: 178, 274, 357 and 513 ms. So the one round trip below is all that stands between it and both targets.
 
 The wrong guess was that a write and its seal share a round trip, which would put the floor at 160 ms to publish and 240 ms for a wallet's answer. The Rust client
-holds a seal until the writes before it are answered, and the next write until the seal is. So a sub-block keeps its fork for 160 ms plus its look-ups and hashing, and
-the builder falls behind once those take over 40 ms. The program also waits for the wallets before it commits, which adds 80 ms to the last column.
+held a seal until the writes before it were answered, and the next write until the seal was. So a sub-block kept its fork for 160 ms plus its look-ups and hashing, and
+the builder fell behind once those took over 40 ms. The program also waits for the wallets before it commits, which adds 80 ms to the last column.
 
-The next step is to send the seal right behind the writes. The server already refuses one whose `acked` is behind a refusal. The client must then keep that `acked` when
-it sends the seal again after a resume or a missed digest, and still wait for `seal_despite_refusals`. It was not built.
+A seal now goes [right behind its writes](early-seals.md).
 
 ## What went wrong on the way
 

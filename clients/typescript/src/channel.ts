@@ -64,9 +64,14 @@ export class Commit extends Deferred<proto.Header> {
   }
 }
 
-/** Like a commit, it is sent alone, and nothing starts behind it until it is answered. */
+/** It goes right behind the requests before it, and nothing starts until it is answered. */
 export class Seal extends Deferred<proto.Proposal> implements Change {
   refusal: Error | undefined;
+  /**
+   * The last answer that had come when it started. The server refuses it behind any later refusal,
+   * so every copy must say the same.
+   */
+  acked = 0;
 
   constructor(
     /** The changes that its caller could not yet know to be refused. */

@@ -154,6 +154,7 @@ export class Pipeline implements Channel {
       this.#queue.shift();
       if (job instanceof Commit && this.#refuse(job)) continue;
       if (job instanceof Seal && this.#refuseSeal(job)) continue;
+      if (job instanceof Seal) job.acked = this.#acked;
       if (job instanceof Request) this.#unansweredBytes += job.bytes;
       this.#send(job, this.#acked + this.#unanswered.push(job));
       if (job instanceof Commit) void this.#giveUpIfCutOff(job);
@@ -177,8 +178,12 @@ export class Pipeline implements Channel {
     return true;
   }
 
+  #refusalOf(seal: Seal): ForkwoodError | undefined {
+    return this.link.refusalOfProposals ?? unheardRefusal('seal', seal.trustsIn);
+  }
+
   #refuseSeal(seal: Seal): boolean {
-    const refusal = this.link.refusalOfProposals ?? unheardRefusal('seal', seal.trustsIn);
+    const refusal = this.#refusalOf(seal);
     if (refusal) seal.refuse(refusal);
     return refusal !== undefined;
   }
@@ -187,9 +192,12 @@ export class Pipeline implements Channel {
     if (job === 'close') return this.#unanswered.length === 0 && !this.#closing;
     // Were a commit to win while the answers before it are lost with the fork, writes that the
     // block holds would have to be reported as failed.
-    if (!(job instanceof Request)) return this.#unanswered.length === 0;
+    if (job instanceof Commit) return this.#unanswered.length === 0;
+    // A seal that is refused here must not end before the calls that it follows.
+    if (job instanceof Seal && this.#refusalOf(job)) return this.#unanswered.length === 0;
+    const last = this.#unanswered.at(-1);
     return (
-      (this.#unanswered.at(-1) ?? job) instanceof Request &&
+      (!last || last instanceof Request) &&
       this.#unanswered.length < WINDOW_REQUESTS &&
       this.#unansweredBytes < WINDOW_BYTES
     );
@@ -199,7 +207,7 @@ export class Pipeline implements Channel {
     const head = { seq, acked: this.#acked };
     if (job instanceof Request) this.#call?.send([encode(proto.ForkRequest, head), ...job.parts]);
     else if (job instanceof Seal)
-      this.#call?.send([encode(proto.ForkRequest, { ...head, seal: {} })]);
+      this.#call?.send([encode(proto.ForkRequest, { seq, acked: job.acked, seal: {} })]);
     else
       this.#call?.send([
         encode(proto.ForkRequest, {
@@ -251,11 +259,7 @@ export class Pipeline implements Channel {
       this.#unansweredBytes -= job.bytes;
     } else if (job instanceof Seal) {
       if (!sealed) throw misfit();
-      if (sealed.$case === 'error') job.refuse(errorFromWire(sealed.value));
-      else {
-        this.proposal = sealed.value;
-        job.resolve(sealed.value);
-      }
+      this.#takeSealed(job, sealed);
     } else {
       if (!verdict) throw misfit();
       this.#takeVerdict(job, verdict);
@@ -266,6 +270,16 @@ export class Pipeline implements Channel {
     if (message.length > LARGE_RESPONSE_BYTES)
       this.#call?.send([encode(proto.ForkRequest, { acked: seq })]);
     return this.#won && `it became block ${this.#won.number}`;
+  }
+
+  #takeSealed(seal: Seal, sealed: NonNullable<proto.Sealed['sealed']>): void {
+    if (sealed.$case !== 'error') {
+      this.proposal = sealed.value;
+      seal.resolve(sealed.value);
+    } else if (sealed.value.code === proto.ErrorCode.INVALID_ARGUMENT && seal.acked < this.#acked) {
+      // It begins again behind all the answers, and so ends as if it had waited for them.
+      this.#queue.unshift(seal);
+    } else seal.refuse(errorFromWire(sealed.value));
   }
 
   #takeVerdict(commit: Commit, verdict: NonNullable<proto.Verdict['verdict']>): void {

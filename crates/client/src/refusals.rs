@@ -39,6 +39,11 @@ impl Refusals {
         ledger.unheard.first().copied().unwrap_or(ledger.count)
     }
 
+    /// Whether the refusal with this number has happened.
+    pub fn has_any_from(&self, number: u64) -> bool {
+        self.0.lock().count > number
+    }
+
     /// The refusal of a commit that was called when [`Self::first_unheard`] gave this, if
     /// it needs one. Ask once all ops before the commit are answered.
     pub fn refuse_commit<T>(&self, first_unheard: u64) -> Option<Report<Result<T>>> {

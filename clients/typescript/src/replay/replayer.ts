@@ -49,9 +49,9 @@ export class Replayer implements Channel {
   #loss: ForkwoodError | undefined;
   /** It starts again at each seal. */
   #record: Record;
-  /** Operations, or one seal, that `#current` has and has not answered. A set keeps its order. */
+  /** What `#current` has and has not answered, with any seal last. A set keeps its order. */
   readonly #forwarded = new Set<PendingOp | Seal>();
-  /** A job that is no operation, which waits for all before it, and then what came after it. */
+  /** A job that is no operation, and what came after it. Only a seal waits for no answer. */
   readonly #held: Job[] = [];
   #kinds: readonly Tree['kind'][] = [];
   /** It doubles with each miss, so a block that was not published costs few of them. */
@@ -186,7 +186,13 @@ export class Replayer implements Channel {
 
   /** A proposal that an abandoned fork has sealed is known to nobody, and ends with its lease. */
   async #sendSeal(seal: Seal, counts: () => boolean, lose: (why: unknown) => void): Promise<void> {
-    const attempt = new Seal(seal.trustsIn);
+    // The answers of a fork that was given up are ignored, and a refusal may be among them.
+    const ignored: Change = {
+      get refusal() {
+        return counts() ? undefined : new Error('its fork was given up');
+      },
+    };
+    const attempt = new Seal([...seal.trustsIn, ignored]);
     this.#current.seal(attempt);
     const sealed = await attempt.promise.catch((error: ForkwoodError) => error);
     if (hasCode(sealed, 'fork_not_found')) lose(sealed);
@@ -217,7 +223,7 @@ export class Replayer implements Channel {
 
   #startHeld(): void {
     const [job] = this.#held;
-    if (!job || this.#isBusy || this.#forwarded.size > 0) return;
+    if (!job || this.#isBusy || (this.#forwarded.size > 0 && !(job instanceof Seal))) return;
     this.#isBusy = true;
     void this.#run(job).then(() => {
       this.#held.shift();

@@ -37,7 +37,7 @@ impl ExecutorView {
             let noted = writer.note_refusal(refusal.clone()).map(Report::deliver);
             return Ok(noted.map(|()| Err(refusal)).left_future());
         }
-        writer.stream(local.overlay.take_queue());
-        Ok(writer.seal(self.0.base.move_onto(local.overlay.take_written())).right_future())
+        let changes = local.overlay.take_queue();
+        Ok(writer.seal(changes, self.0.base.move_onto(local.overlay.take_written())).right_future())
     }
 }

@@ -27,5 +27,6 @@ impl Pipeline {
         for at in 0..self.unanswered.len() {
             self.send(at).await;
         }
+        self.send_seal();
     }
 }

@@ -24,6 +24,7 @@ use forkwood_trees::{
 };
 use parking_lot::Mutex;
 use recovery::{Stall, until_cut_off};
+use seal::SentSeal;
 use smallvec::{SmallVec, smallvec};
 use std::{
     collections::VecDeque,
@@ -89,13 +90,14 @@ pub(crate) struct Pipeline {
     jobs: mpsc::UnboundedReceiver<Job>,
     /// Taken from `jobs`, but not able to share the last request.
     next_job: Option<Job>,
-    /// The last request that was answered. `unanswered` holds those after it, then `commit`.
+    /// The last request that was answered. `unanswered` holds those after it, and behind them
+    /// comes `commit` or `seal`.
     acked: u64,
     unanswered: VecDeque<Unanswered>,
     unanswered_bytes: usize,
-    /// No job is started behind a commit until it is answered.
+    /// No job is started behind a commit or a seal until it is answered.
     commit: Option<Commit>,
-    seal: Option<Seal>,
+    seal: Option<SentSeal>,
     proposal: Arc<Mutex<Option<Proposal>>>,
     attempt: Arc<Mutex<AttemptId>>,
     attempt_in_doubt: bool,
@@ -218,11 +220,8 @@ impl Pipeline {
     async fn step(&mut self) -> Result<Option<End>, Failure> {
         let is_barred = self.commit.is_some() || self.seal.is_some();
         let waiting = !self.unanswered.is_empty() || is_barred;
-        // Were a commit to win while the answers before it are lost with the fork, writes that the
-        // block holds would have to be reported as failed.
-        let commit_waits = waiting && matches!(self.next_job, Some(Job::Commit(_) | Job::Seal(_)));
         let has_room = !is_barred
-            && !commit_waits
+            && !self.next_job.as_ref().is_some_and(|job| self.waits_for_answers(job))
             && self.unanswered.len() < WINDOW_REQUESTS
             && self.unanswered_bytes < WINDOW_BYTES;
         self.call.unanswered_bytes = self.unanswered.iter().map(|it| it.sent_bytes).sum();
@@ -239,7 +238,7 @@ impl Pipeline {
         };
         match job {
             Some(Job::Ops { ops, weight, reply }) => self.start(ops, weight, reply).await,
-            Some(Job::Commit(_) | Job::Seal(_)) if waiting => self.next_job = job,
+            Some(job) if self.waits_for_answers(&job) => self.next_job = Some(job),
             Some(Job::Seal(seal)) => self.start_seal(seal),
             Some(Job::Commit(commit)) => self.start_commit(commit),
             Some(Job::ExpectKnownWrites) => self.expect_known_writes(),
@@ -254,6 +253,17 @@ impl Pipeline {
             }
         }
         Ok(None)
+    }
+
+    fn waits_for_answers(&self, job: &Job) -> bool {
+        !self.unanswered.is_empty()
+            && match job {
+                // Were it to win while the answers before it are lost with the fork, writes that
+                // the block holds would have to be reported as failed.
+                Job::Commit(_) => true,
+                Job::Seal(seal) => self.is_doomed(seal),
+                _ => false,
+            }
     }
 
     async fn close(&mut self) -> Result<Option<End>, Failure> {

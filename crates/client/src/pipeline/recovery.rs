@@ -128,7 +128,7 @@ impl Pipeline {
         }
         let attempt = *attempt.lock();
         let mut in_doubt = self.attempt_in_doubt || commit.is_some();
-        let mut sent = commit.map(Job::Commit).or(seal.map(Job::Seal));
+        let mut sent = commit.map(Job::Commit).or(seal.map(|sent| Job::Seal(sent.seal)));
         loop {
             let job = match sent.take().or_else(|| next_job.take()) {
                 Some(job) => Some(job),

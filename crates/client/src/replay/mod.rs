@@ -7,6 +7,7 @@ mod record;
 mod seal;
 
 pub(crate) use recipe::Recipe;
+pub(crate) use seal::SealAhead;
 
 use crate::{Client, Fork, pipeline::became};
 use forkwood_proto::wire::CommitTerms;
@@ -65,6 +66,13 @@ enum Standing {
 
 /// The answers to ops that were sent before their call.
 pub(crate) struct SentAhead(MaybeDone<BoxFuture<'static, Vec<Result<Answer>>>>);
+
+impl SentAhead {
+    /// Whether its fork takes the refusals among these answers as heard.
+    pub fn is_answered(&self) -> bool {
+        matches!(self.0, MaybeDone::Done(_))
+    }
+}
 
 pub(crate) async fn output_of<T>(mut future: MaybeDone<BoxFuture<'static, T>>) -> T {
     (&mut future).await;
@@ -140,9 +148,7 @@ impl ReplayableFork {
     /// Sends the ops of a later call now. Make those calls in the same order, with no other between
     /// them, and drop what was sent ahead of a rebuild.
     pub(crate) fn send_ahead(&self, ops: Vec<Op>) -> Option<SentAhead> {
-        let takes_ops = matches!(self.standing, Standing::InStep)
-            && self.loss.is_none()
-            && !self.will_try_match(&ops);
+        let takes_ops = self.is_in_step() && !self.will_try_match(&ops);
         takes_ops.then(|| SentAhead(maybe_done(self.fork.submit(ops).boxed())))
     }
 
@@ -230,7 +236,7 @@ impl ReplayableFork {
     ) -> impl Future<Output = Result<Header>> + Send {
         self.start_call(false);
         let follows_dropped = matches!(self.standing, Standing::Committing(..)) && !self.is_owed;
-        if matches!(self.standing, Standing::InStep) && self.loss.is_none() {
+        if self.is_in_step() {
             self.start_attempt(&terms);
         }
         async move {
@@ -258,6 +264,11 @@ impl ReplayableFork {
     /// Whether a commit has won or still may, so that the next only asks for its verdict.
     pub(crate) fn may_have_won(&self) -> bool {
         !matches!(self.standing, Standing::InStep | Standing::Abandoned)
+    }
+
+    /// Whether the present fork has every change, and can take more.
+    fn is_in_step(&self) -> bool {
+        matches!(self.standing, Standing::InStep) && self.loss.is_none()
     }
 
     pub(crate) fn is_lost(&self) -> bool {

@@ -3,7 +3,7 @@
 //! A second fork is made on another server while the first goes on answering. It takes over between
 //! two calls, once it lacks only the changes that were made meanwhile.
 
-use super::{ReplayableFork, Standing, record::apply};
+use super::{ReplayableFork, record::apply};
 use crate::Fork;
 use forkwood_trees::Op;
 use parking_lot::Mutex;
@@ -53,7 +53,7 @@ impl ReplayableFork {
         if ops.iter().any(|op| matches!(op, Op::Publish)) {
             self.moving = Moving { tries: MOST_TRIES, standby: None };
         }
-        if are_sent || !matches!(self.standing, Standing::InStep) || self.loss.is_some() {
+        if are_sent || !self.is_in_step() {
             return;
         }
         let Some(standby) = &self.moving.standby else { return self.start_standby() };

@@ -4,7 +4,11 @@
 use super::{Moving, Record, ReplayableFork, Standing, is_lost};
 use crate::{Client, Fork};
 use forkwood_trees::{Code, Proposal, ProposalId, Result};
+use futures::future::{BoxFuture, FutureExt};
 use std::future::pending;
+
+/// The answer to a seal that was sent before its call.
+pub(crate) type SealAhead = BoxFuture<'static, Result<Proposal>>;
 
 impl ReplayableFork {
     /// Forks a proposal, as [`Client::fork_proposal`] does.
@@ -22,16 +26,28 @@ impl ReplayableFork {
     ///
     /// To drop its future loses the fork, as with [`submit`](Self::submit).
     pub fn seal(&mut self) -> impl Future<Output = Result<Proposal>> + Send {
+        self.seal_unless_sent(None)
+    }
+
+    /// Like [`Self::send_ahead`]. It is refused behind any refusal that has yet to be taken.
+    pub(crate) fn seal_ahead(&self) -> Option<SealAhead> {
+        self.is_in_step().then(|| self.fork.seal().boxed())
+    }
+
+    pub(crate) fn seal_unless_sent(
+        &mut self,
+        sent: Option<SealAhead>,
+    ) -> impl Future<Output = Result<Proposal>> + Send {
         self.start_call(true);
         async move {
-            let sealed = self.seal_somewhere().await;
+            let sealed = self.seal_somewhere(sent).await;
             self.is_changing = false;
             self.note_if_lost(&sealed);
             sealed
         }
     }
 
-    async fn seal_somewhere(&mut self) -> Result<Proposal> {
+    async fn seal_somewhere(&mut self, sent: Option<SealAhead>) -> Result<Proposal> {
         if let Standing::Committing(..) | Standing::InDoubt = self.standing {
             return Err(Code::Unavailable.because("commit again first: it may have won"));
         }
@@ -43,9 +59,10 @@ impl ReplayableFork {
                 Err(_) => pending().await,
             }
         };
+        let own = sent.unwrap_or_else(|| self.fork.seal().boxed());
         let mut sealed = tokio::select! {
             biased;
-            sealed = self.fork.seal() => sealed.map(|proposal| (proposal, None)),
+            sealed = own => sealed.map(|proposal| (proposal, None)),
             sealed = elsewhere => Ok(sealed),
         };
         if self.rebuilds_when_lost && is_lost(&sealed) {

@@ -6,6 +6,7 @@ mod chain;
 mod commit_outcome;
 mod digests;
 mod draining;
+mod early_seals;
 mod equal_calls;
 mod events;
 mod executor_view;

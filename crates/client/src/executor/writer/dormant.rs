@@ -23,7 +23,7 @@ impl Dormant<'_> {
         let mut empty = recipe.await?;
         self.progress.proposal.lock().clone_from(&empty.proposal);
         let ops = std::mem::take(&mut empty.changes);
-        self.held.push(Job::Ops(Ops { ops, awaited: Vec::new(), reply: None }));
+        self.held.push(Job::Ops(Ops::unawaited(ops)));
         while let Some(job) = queue.recv().await {
             if let Some(for_fork) = self.serve(job, &empty).await {
                 self.held.push(for_fork);

@@ -45,6 +45,8 @@ pub(super) enum Job {
         reply: oneshot::Sender<Result<Recipe>>,
     },
     Seal {
+        /// The last ones before it. In a job of their own they might be sent and waited for alone.
+        changes: Ops,
         parent: PendingParent,
         first_unheard: u64,
         reply: oneshot::Sender<Report<Result<Proposal>>>,
@@ -64,6 +66,12 @@ pub(super) struct Ops {
     /// others as done.
     pub awaited: Vec<usize>,
     pub reply: Option<oneshot::Sender<Report<Vec<Result<Answer>>>>>,
+}
+
+impl Ops {
+    pub fn unawaited(ops: Vec<Op>) -> Self {
+        Self { ops, awaited: Vec::new(), reply: None }
+    }
 }
 
 impl Progress {

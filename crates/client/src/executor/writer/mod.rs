@@ -174,7 +174,11 @@ impl Writer {
 
     /// Sends changes that nobody waits for.
     pub fn stream(&self, ops: Vec<Op>) {
-        self.send(Job::Ops(Ops { ops, awaited: Vec::new(), reply: None }));
+        self.send_beside_execution(Job::Ops(Ops::unawaited(ops)));
+    }
+
+    fn send_beside_execution(&self, job: Job) {
+        self.send(job);
         // Tokio keeps the task that was woken last for this thread, where no idle one can take it.
         self.runtime.spawn(async {});
         self.check_for_starvation();
@@ -236,10 +240,16 @@ impl Writer {
         self.interest.in_answer(async { replied.await.unwrap_or_else(|_| ().into()) })
     }
 
-    pub fn seal(&self, parent: PendingParent) -> impl Future<Output = Result<Proposal>> + use<> {
+    /// Sends `changes` as [`Self::stream`] does, and the seal with them.
+    pub fn seal(
+        &self,
+        changes: Vec<Op>,
+        parent: PendingParent,
+    ) -> impl Future<Output = Result<Proposal>> + use<> {
         let (reply, replied) = oneshot::channel();
         let first_unheard = self.progress.refusals.first_unheard();
-        self.send(Job::Seal { parent, first_unheard, reply });
+        let changes = Ops::unawaited(changes);
+        self.send_beside_execution(Job::Seal { changes, parent, first_unheard, reply });
         self.send(Job::Finish(self.interest.clone()));
         self.interest.in_answer(async {
             replied.await.map_or_else(|_| Err(stopped(Code::ForkNotFound)), Report::deliver)

@@ -4,9 +4,10 @@ use super::job::{Job, Ops, Progress, Queue};
 use crate::ReplayableFork;
 use crate::executor::base::{PendingParent, Unanswered};
 use crate::refusals::{Refusals, Report};
-use crate::replay::SentAhead;
+use crate::replay::{SealAhead, SentAhead};
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{Answer, Error, Header, Op, Proposal, Result};
+use futures::future::OptionFuture;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot::error::TryRecvError;
@@ -74,9 +75,11 @@ impl Task {
                         let is_whole = self.progress.check_branch(first_unheard);
                         _ = reply.send(is_whole.map(|()| self.fork.recipe()));
                     }
-                    Job::Seal { parent, first_unheard, reply } => {
-                        self.submit(std::mem::take(&mut together)).await;
-                        _ = reply.send(self.seal(parent, first_unheard).await);
+                    Job::Seal { changes, parent, first_unheard, reply } => {
+                        limit = MAX_JOBS_PER_REQUEST;
+                        together.push(changes);
+                        let before = std::mem::take(&mut together);
+                        _ = reply.send(self.seal(before, parent, first_unheard).await);
                     }
                     Job::Commit { terms, serial, first_unheard, reply } => {
                         self.submit(std::mem::take(&mut together)).await;
@@ -142,10 +145,14 @@ impl Task {
     async fn send_behind_in_flight(&mut self, jobs: &[Ops]) -> Option<SentAhead> {
         let rebuilds = self.fork.rebuilds();
         let sent = self.ops_to_send(jobs).and_then(|ops| self.fork.send_ahead(ops));
+        self.settle_in_flight().await;
+        sent.filter(|_| self.fork.rebuilds() == rebuilds)
+    }
+
+    async fn settle_in_flight(&mut self) {
         if let Some((changes, sent)) = self.in_flight.take() {
             self.settle(changes, Some(sent)).await;
         }
-        sent.filter(|_| self.fork.rebuilds() == rebuilds)
     }
 
     fn ops_to_send(&self, jobs: &[Ops]) -> Option<Vec<Op>> {
@@ -171,15 +178,36 @@ impl Task {
         misses.answer(answers);
     }
 
+    /// Like [`Self::submit`], with a seal right behind `jobs` if nothing is known against it. Gives
+    /// that seal if the present fork has it.
+    async fn submit_with_seal(&mut self, jobs: Vec<Ops>, first_unheard: u64) -> Option<SealAhead> {
+        if self.in_flight.as_ref().is_some_and(|(_, sent)| sent.is_answered()) {
+            self.settle_in_flight().await;
+        }
+        let rebuilds = self.fork.rebuilds();
+        let sent = self.ops_to_send(&jobs).map(|ops| self.fork.send_ahead(ops));
+        let may_seal = !matches!(sent, Some(None))
+            && self.progress.failure.get().is_none()
+            && !self.progress.refusals.has_any_from(first_unheard);
+        let seal = may_seal.then(|| self.fork.seal_ahead()).flatten();
+        self.settle_in_flight().await;
+        self.settle(jobs, sent.flatten().filter(|_| self.fork.rebuilds() == rebuilds)).await;
+        seal.filter(|_| self.fork.rebuilds() == rebuilds)
+    }
+
     async fn seal(
         &mut self,
+        before: Vec<Ops>,
         parent: PendingParent,
         first_unheard: u64,
     ) -> Report<Result<Proposal>> {
+        let sent = self.submit_with_seal(before, first_unheard).await;
         if let Some(refusal) = self.refuse_block(|it| it.refuse_seal(first_unheard)) {
+            // The fork refuses it too, and would hold that against the next until it is heard.
+            OptionFuture::from(sent).await;
             return refusal;
         }
-        let sealed = self.fork.seal().await;
+        let sealed = self.fork.seal_unless_sent(sent).await;
         self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
         match &sealed {
             Ok(proposal) => {
