@@ -39,8 +39,18 @@ fn integer<'a, 'py>(object: &'a Object<'py>) -> PyResult<&'a Bound<'py, PyInt>> 
     object.cast().map_err(|_| mistyped(object, "an int"))
 }
 
+/// It compares first, since a conversion that fails makes an exception.
+fn as_small(object: &Object) -> Option<u64> {
+    static MOST: PyOnceLock<Py<PyInt>> = PyOnceLock::new();
+    let most = MOST.get_or_init(object.py(), || PyInt::new(object.py(), u64::MAX).unbind());
+    object.cast_exact::<PyInt>().ok()?.le(most).ok()?.then(|| object.extract().ok())?
+}
+
 impl FromPython for Field {
     fn read(object: &Object) -> PyResult<Self> {
+        if let Some(small) = as_small(object) {
+            return Ok(small.into());
+        }
         // The stable ABI has no cheaper way to a wide integer's digits.
         static TO_BYTES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let py = object.py();

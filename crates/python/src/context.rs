@@ -30,14 +30,13 @@ impl Context {
         self.waiter.wait(py, future, move |py, value| value.into_python(py, &context))
     }
 
-    /// Like [`Self::wait`], but runs the future up to its first wait now, even under asyncio. A
-    /// view's reads so take their place among its calls, and most need no waiting at all.
+    /// Like [`Self::wait`], but looks now whether the value is at hand, even under asyncio. For
+    /// most of a view's reads it is.
     pub fn start<T: IntoPython>(
         &self,
         py: Python,
-        future: impl Future<Output = Result<T>> + Send + 'static,
+        mut future: impl Future<Output = Result<T>> + Send + Unpin + 'static,
     ) -> Returned {
-        let mut future = Box::pin(future);
         match (&mut future).now_or_never() {
             Some(Ok(value)) => self.waiter.give(py, value.into_python(py, self)?),
             Some(failure) => self.wait(py, std::future::ready(failure)),

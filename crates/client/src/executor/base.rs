@@ -231,12 +231,12 @@ impl BaseReader {
 
     /// Reads a key that is not cached, as of this call. Hold the view's lock. `stand_by` keeps
     /// the fork at this place, for a new batch.
-    pub fn miss<'a>(
-        self: &'a Arc<Self>,
+    pub fn miss(
+        self: &Arc<Self>,
         key: Key,
         runtime: &Handle,
         stand_by: &dyn Fn() -> oneshot::Sender<Unanswered>,
-    ) -> impl Future<Output = Result<Option<Field>>> + Send + use<'a> {
+    ) -> impl Future<Output = Result<Option<Field>>> + Send + use<> {
         let mut state = self.state.lock();
         state.fetches.misses += 1;
         let parent = state.parent.clone();
@@ -248,9 +248,10 @@ impl BaseReader {
         let (batch, mut keys) = (batch.clone(), batch.keys.lock());
         let place = keys.len();
         keys.push(key);
+        let base = self.clone();
         async move {
             let value = batch.values.wait().await.as_ref().map_err(Clone::clone)?[place];
-            self.read_cached(&key);
+            base.read_cached(&key);
             Ok(value)
         }
     }

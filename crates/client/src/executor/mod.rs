@@ -86,9 +86,9 @@ struct Local {
 }
 
 /// Where a `get` has its value from.
-enum Got<'a> {
+enum Got {
     Here(Option<Field>),
-    Later(BoxFuture<'a, Result<Option<Field>>>),
+    Later(BoxFuture<'static, Result<Option<Field>>>),
 }
 
 enum Mode {
@@ -170,21 +170,23 @@ impl ExecutorView {
         &self,
         tree: TreeId,
         key: Field,
-    ) -> impl Future<Output = Result<Option<Field>>> + Send {
-        let writer = if let Mode::Real { writer, .. } = &self.0.mode { Some(writer) } else { None };
+    ) -> impl Future<Output = Result<Option<Field>>> + Send + Unpin + use<> {
+        let is_starved =
+            || matches!(&self.0.mode, Mode::Real { writer, .. } if writer.is_starved());
         let later = match self.start_get(tree, key) {
-            Ok(Got::Here(value)) if !writer.is_some_and(Writer::is_starved) => {
+            Ok(Got::Here(value)) if !is_starved() => {
                 return ready(Ok(value)).left_future();
             }
             Ok(Got::Here(value)) => tokio::task::yield_now().map(move |()| Ok(value)).boxed(),
             Ok(Got::Later(value)) => value,
             Err(error) => return ready(Err(error)).left_future(),
         };
-        later.inspect(move |_| writer.into_iter().for_each(Writer::note_wait)).right_future()
+        let view = self.clone();
+        later.inspect(move |_| view.writer().into_iter().for_each(Writer::note_wait)).right_future()
     }
 
     #[inline]
-    fn start_get(&self, tree: TreeId, key: Field) -> Result<Got<'_>> {
+    fn start_get(&self, tree: TreeId, key: Field) -> Result<Got> {
         self.check_sound()?;
         let base = &self.0.base;
         base.check_kind(tree, &[TreeKind::IndexedSet, TreeKind::IndexedMap])?;

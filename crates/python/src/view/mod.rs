@@ -8,10 +8,12 @@ use crate::state::{Open, Writable, Writer};
 use forkwood_client::ExecutorView;
 use forkwood_trees::{Field, Result};
 use futures::future::{FutureExt, TryFutureExt, try_join_all};
+use keys::Key;
 use pyo3::prelude::*;
 use std::sync::Arc;
 
 mod dry_run;
+mod keys;
 
 #[pyclass(frozen, extends = Writer, module = "forkwood")]
 pub struct View {
@@ -39,25 +41,25 @@ impl View {
 
 #[pymethods]
 impl View {
-    fn get(&self, py: Python, tree: &str, key: Arg<Field>) -> Returned {
-        let (tree, view) = (self.context.tree(tree)?, self.with(Clone::clone)?);
-        self.context.start(py, async move { view.get(tree, key.0).await })
+    fn get(&self, py: Python, tree: &str, key: Arg<Key>) -> Returned {
+        let tree = self.context.tree(tree)?;
+        self.context.start(py, self.with(|view| view.get(tree, key.0.0))?)
     }
 
     fn get_many(&self, py: Python, tree: &str, keys: Arg<Vec<Field>>) -> Returned {
-        let (tree, view) = (self.context.tree(tree)?, self.with(Clone::clone)?);
-        let all = async move { try_join_all(keys.0.iter().map(|key| view.get(tree, *key))).await };
+        let tree = self.context.tree(tree)?;
+        let all = self.with(|view| try_join_all(keys.0.iter().map(|key| view.get(tree, *key))))?;
         self.context.start(py, all)
     }
 
-    fn put(&self, tree: &str, key: Arg<Field>, value: Arg<Field>) -> PyResult<()> {
+    fn put(&self, tree: &str, key: Arg<Key>, value: Arg<Field>) -> PyResult<()> {
         let tree = self.context.tree(tree)?;
-        self.change(|view| view.put(tree, key.0, value.0))
+        self.change(|view| view.put(tree, key.0.0, value.0))
     }
 
-    fn insert(&self, tree: &str, key: Arg<Field>) -> PyResult<()> {
+    fn insert(&self, tree: &str, key: Arg<Key>) -> PyResult<()> {
         let tree = self.context.tree(tree)?;
-        self.change(|view| view.insert(tree, key.0))
+        self.change(|view| view.insert(tree, key.0.0))
     }
 
     fn append(&self, tree: &str, leaf: Arg<Field>) -> PyResult<()> {
