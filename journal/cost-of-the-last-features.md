@@ -23,7 +23,7 @@ skew, on a whole state or a spread one.
 New over old, by the medians and in the table's order, the slot takes 1.02, 1.03, 1.02 and 0.98, each
 inside the old range. The CPU is 1.02, 1.04, 0.99 and 1.00. That of transfers lies just above the old
 range in all three runs, so a cost of about 4% is not ruled out. The largest server needs 4 to 5% more
-memory with the default, also in every run. Neither was traced. No run gave a wrong answer or lost a
+memory with the default, also in every run. [Neither came back](#looking-for-the-4) in smaller runs. No run gave a wrong answer or lost a
 fork. With 24 holders both commits missed every slot, and on a whole state neither missed any.
 
 The manual's other figures for one machine are of `6a802f9e` alone, on a machine of the same kind with a busier
@@ -42,3 +42,26 @@ host: its cores waited for 3 to 6% of their CPU time, against 0.03% above.
 `loss 12` was then repeated at `c21e7f65` on a quiet machine with IFMA. Healing took 10.1 s and 44 s of
 the spare's CPU, and the median slot 3.8 s. Slots 15 to 22 were missed, at 6.2 to 13.7 s. We did not
 trace why.
+
+## Looking for the 4%
+
+The suspects were the branches and the old leaf hashes that a layer keeps for [squashes](sub-blocks.md). Runs in turn see different moments of the host, so `a0824fd9` and `c21e7f65` now ran *at the same time*, each on three
+voters with a million leaves, on a machine with IFMA at a load of 75 to 156. Each run is `forkwood bench` with `pace=flat hold_share=0 history_depth=2 finalize_lag=2` and the settings below. Memory is the largest server's `VmHWM`.
+
+| | | Server CPU, s a slot | Largest server, MiB |
+|---|---|---|---|
+| `execution=transfers key_skew=1 builders=3 validators=40 slots=8` | Old | 4.92; 5.34; 5.11 | 2546; 2210; 2296 |
+| | New | 4.79; 5.32; 5.10 | 2504; 2520; 2213 |
+| All 430 forks: `txs_per_block=500 slots=6` | Old | 3.97; 3.83; 3.85 | 1489; 1447; 1489 |
+| | New | 3.98; 3.76; 3.90 | 1519; 1534; 1528 |
+| Whole blocks: `builders=3 validators=12 slots=6`, with `MIMALLOC_PURGE_DELAY=0 MIMALLOC_ALLOW_THP=0` | Old | 12.14; 11.24; 11.02; 11.39; 9.29 | 867; 808; 884; 822; 894 |
+| | New | 11.39; 11.33; 11.09; 11.22; 9.41 | 865; 824; 833; 870; 851 |
+
+**The CPU did not differ.** For transfers, new over old is 0.97, 1.00 and 1.00. In `perf`'s 90,000 samples of each, the hash kernel's rounds, which did not change, have 50.7% and 50.8%, so nothing beside them has grown.
+The old commit's own three runs above had spread over 4%.
+
+**Nor did the memory in use.** A server keeps freed memory for 30 s, and the peak is then mostly what the allocator happens to keep: one build's runs differ by 14%. In the second row the largest server is again 2 to 6% larger
+in every run, but the three together take 4,394 MiB against 4,391. In the third, where freed memory goes back at once, the means are 855 and 849.
+
+Two real costs are too small to see. The program's resident pages grew from 38 to 42 MiB. The old leaf hashes take 128 bytes for each changed group of a map, so a few MB for a block of 8,000 transfers. Branches are the
+client's alone, and cannot cost a server anything. So nothing was removed. The full load was not repeated, and a cost that only shows there is not ruled out.
