@@ -30,6 +30,19 @@ A blocking call looks for signals every 50 ms. A child of `os.fork` lacks tokio'
 
 `dry_run` calls back into Python, perhaps into an `async def`. Rust still decides on the passes: it runs with one dummy transaction, whose execution hands the scratch view to Python for a whole pass.
 
+## The replayable fork
+
+In Rust its calls borrow it mutably, so they cannot overlap. Python has no compiler to say so.
+
+| Option | Why not |
+|---|---|
+| A task owns the fork and runs the calls in order | The task would hear each refusal at once, so the binding would need its own ledger of unheard ones |
+| A second call waits for a lock | In `gather(write, commit)` the commit would start after the write's refusal, and pass it |
+| **A second call is refused as it is made** | Chosen. It is the Rust rule, checked later |
+
+The Rust method is called at once and its future polled only by whoever waits, so a dropped commit goes on and a dropped change loses the fork, as there. The table's cases for `replayable`
+and `rebuilding` run in Python, but for one that restarts a server: a new process may seem silent on a busy machine, and the fork then rightly moves.
+
 ## Values
 
 A field is an `int`, since executors do arithmetic on it. Records are named tuples, so they compare and pickle, and a proposal goes through JSON.
@@ -68,4 +81,20 @@ The worst gap is the cost of each call that needs no server, which a builder pay
 **The roofline** for executing is about 23 ms: the same Python code on a class around a `dict` takes 8 to 14, and the Rust view 11 or more. The stable ABI of 3.11 has no direct way to an integer's digits, so each field still costs a call of `to_bytes`.
 
 I had guessed that key lists would be the worst gap. They are by ratio, but cost only 5 ms to make and 6 ms to load. Packed bytes would save that, and would no longer go through JSON, so they stay lists of `int`.
-I did not find out why the validator's execution takes longer than the builder's in Python.
+
+### The validator
+
+Its execution seemed to take twice the builder's. That was mostly the load: alone, its thread takes about 40 ms of CPU. `perf` put a third of that in `int.to_bytes` and the tuple and `bytes` of each such call.
+A transfer made eight: three keys twice each, and two small balances. These are callgrind's instructions for executing 8,000 transfers after `load`, and the thread's CPU time as the medians of 31, in three alternating runs
+at a load of 74 to 85. Neither side had LTO.
+
+| | Million instructions | ms |
+|---|---|---|
+| Before | 160 | 40, 40, 43 |
+| An `int` below 2^64 is compared and read directly | 155 | 37, 34, 28 |
+| And the last 61 keys are remembered by their objects' addresses, so a `put` finds the key of its `get` | 124 | 33, 38, 31 |
+| And a view's `get` borrows nothing, so a hit needs no box and no clone of the view | 115 | 32, 31, 31 |
+| The same code on a Python class around a `dict`, with no view | 66 | 9 to 15 |
+
+The Rust validator took 15 ms at a like load, so the roofline is about 25 to 28. What is left of the conversions is one `to_bytes` for each key, and one more in `load`, which takes 8 ms against Rust's 3.
+Only `_PyLong_AsByteArray` or an integer's own digits would be cheaper, and both are outside the stable ABI. I had expected more from the small values: comparing first costs each wide one most of what it saves.

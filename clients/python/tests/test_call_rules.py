@@ -1,6 +1,6 @@
 """Runs the cases of `crates/client/tests/call-rules.txt`, whose head explains them.
 
-They overlap their calls, so they run under asyncio. The package has plain forks and views.
+They overlap their calls, so they run under asyncio.
 """
 
 import asyncio
@@ -22,9 +22,12 @@ def cases():
     for text in table.split("\ncase ")[1:]:
         head, *steps = text.split("\n\n")[0].splitlines()
         kinds, title = head.split(": ", 1)
-        for kind in sorted({"plain", "view"}.intersection(kinds.split())):
+        for kind in kinds.split():
             # A view's `revert` raises at once, so its refusal cannot go unheard.
             if kind == "view" and {"  needs late_hearing", "  r = revert"} <= set(steps):
+                continue
+            # A new process can be slow enough to seem silent. Rust restarts its server in place.
+            if "  restart" in steps:
                 continue
             yield pytest.param(kind, [step.split() for step in steps], id=f"{kind}: {title}")
 
@@ -115,7 +118,7 @@ class Run:
                 return shown(in_turn([fork.write(items) for _ in range(int(writes))]))
             case ["size"]:
                 return shown(fork.roots(), lambda it: str(it[MAP].size - self.base.trees[MAP].size))
-            case ["checkpoint" | "revert" | "keep" | "commit" as method]:
+            case ["checkpoint" | "revert" | "keep" | "rebuild" | "commit" as method]:
                 return shown(getattr(fork, method)())
             case ["revert_to", depth]:
                 return shown(fork.revert_to(int(depth)))
@@ -211,8 +214,10 @@ async def run_case(cluster, kind, steps, settings):
         await client.on(HOME).tip()
         if kind == "view":
             subject = await client.view(retry_timeout_ms=retry_timeout_ms)
-        else:
+        elif kind == "plain":
             subject = await client.on(HOME).fork()
+        else:
+            subject = await client.replayable_fork(rebuild_when_lost=kind == "rebuilding")
         run = Run(cluster, proxy, client, other, subject)
         for words in steps:
             await run.step(words)

@@ -20,6 +20,14 @@ def test_fields_of_every_size_come_back_as_they_went(client):
     assert fork.values("public_data", range(1000, 1000 + len(values))) == values
 
 
+def test_a_view_tells_keys_apart_that_come_and_go_at_one_address(client):
+    view, numbers = client.view(), range(1, 500)
+    for number in numbers:
+        view.put("public_data", 2**200 + number, number)
+    assert [view.get("public_data", 2**200 + number) for number in numbers] == list(numbers)
+    assert view.values("public_data", [2**200 + number for number in numbers]) == list(numbers)
+
+
 def test_bad_arguments_change_nothing(client):
     view = client.view()
     for error, says, call in [

@@ -63,6 +63,14 @@ fn connect_as(py: Python, mode: Mode, config: ClientConfig) -> Returned {
     })
 }
 
+async fn open_replayable(client: &RustClient, base: Option<Parent>) -> Result<ReplayableFork> {
+    match base {
+        None => ReplayableFork::open(client, None).await,
+        Some(Parent::Block(block)) => ReplayableFork::open(client, Some(block)).await,
+        Some(Parent::Proposal(id)) => ReplayableFork::open_proposal(client, id).await,
+    }
+}
+
 #[pyclass(frozen, generic, module = "forkwood")]
 pub struct Client {
     context: Context,
@@ -121,6 +129,19 @@ impl Client {
         })
     }
 
+    #[pyo3(signature = (base = None, *, rebuild_when_lost = true))]
+    fn replayable_fork(
+        &self,
+        py: Python,
+        base: Option<Arg<Parent>>,
+        rebuild_when_lost: bool,
+    ) -> Returned {
+        self.call(py, |client| async move {
+            let fork = open_replayable(&client, base.map(|base| base.0)).await?;
+            Ok(if rebuild_when_lost { fork.rebuilding_when_lost() } else { fork })
+        })
+    }
+
     #[pyo3(signature = (base = None, *, cached_keys = None, retry_timeout_ms = Arg(0)))]
     fn view(
         &self,
@@ -142,12 +163,7 @@ impl Client {
         }
         let base = base.map(Parent::read).transpose()?;
         self.call(py, |client| async move {
-            let fork = match base {
-                None => ReplayableFork::open(&client, None).await,
-                Some(Parent::Block(block)) => ReplayableFork::open(&client, Some(block)).await,
-                Some(Parent::Proposal(id)) => ReplayableFork::open_proposal(&client, id).await,
-            };
-            Ok(ExecutorView::of(&client, fork?, options))
+            Ok(ExecutorView::of(&client, open_replayable(&client, base).await?, options))
         })
     }
 

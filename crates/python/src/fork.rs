@@ -15,8 +15,8 @@ pub struct Fork {
 
 impl IntoPython for RustFork {
     fn into_python(self, py: Python, context: &Context) -> Returned {
-        let fork = Open::new(self);
-        let base = Writer::base_class(context, Writable::Fork(fork.clone()));
+        let (header, fork) = (self.base().clone(), Open::new(self));
+        let base = Writer::base_class(context, header, Writable::Fork(fork.clone()));
         Ok(Py::new(py, base.add_subclass(Fork { context: context.clone(), fork }))?.into_any())
     }
 }

@@ -7,9 +7,11 @@ mod context;
 mod errors;
 mod fork;
 mod genesis;
+mod replayable;
 mod results;
 mod state;
 mod streams;
+mod turns;
 mod verifier;
 mod view;
 mod waiting;
@@ -21,6 +23,7 @@ mod native {
         client::{Client, connect, connect_async},
         fork::Fork,
         genesis::{Genesis, ProvedLeaves},
+        replayable::ReplayableFork,
         state::{Reader, Writer},
         streams::Stream,
         verifier::{Replay, verify, verify_async},

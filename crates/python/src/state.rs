@@ -3,8 +3,11 @@
 use crate::arguments::{self, Arg};
 use crate::context::{Context, IntoPython, Returned};
 use crate::errors::raise;
+use crate::turns::InTurns;
 use forkwood_client::{Client, ExecutorView, Fork};
-use forkwood_trees::{Answer, Code, Field, LeafIndex, Op, Parent, Read, Result, WitnessKind};
+use forkwood_trees::{
+    Answer, Code, Field, Header, LeafIndex, Op, Parent, Read, Result, WitnessKind,
+};
 use futures::future::{BoxFuture, FutureExt, OptionFuture, ready};
 use parking_lot::RwLock;
 use pyo3::prelude::*;
@@ -26,24 +29,26 @@ impl<T> Open<T> {
 #[derive(Clone)]
 pub enum Writable {
     Fork(Arc<Open<Fork>>),
+    Replayable(Arc<Open<InTurns>>),
     View(Arc<Open<ExecutorView>>),
 }
 
-/// Makes a call that a fork and a view both have.
-macro_rules! on_either {
+/// Makes a call that all kinds of fork have.
+macro_rules! on_any {
     ($writable:expr, $it:ident => $call:expr) => {
         match $writable {
             Writable::Fork(fork) => fork.with(|$it| $call),
+            Writable::Replayable(fork) => fork.with(InTurns::turn).flatten().map(|$it| $call),
             Writable::View(view) => view.with(|$it| $call),
         }
     };
 }
 
 impl Writable {
-    fn run(&self, py: Python, context: &Context, op: Op) -> Returned {
+    pub fn run(&self, py: Python, context: &Context, op: Op) -> Returned {
         let _runtime = context.waiter.enter()?;
         // A verifying view hashes here.
-        let answers = py.detach(|| on_either!(self, it => it.submit(vec![op]).boxed()));
+        let answers = py.detach(|| on_any!(self, it => it.submit(vec![op]).boxed()));
         context.wait(py, only(answers.map_err(raise)?))
     }
 }
@@ -133,13 +138,22 @@ impl Reader {
 #[pyclass(frozen, subclass, extends = Reader, module = "forkwood")]
 pub struct Writer {
     context: Context,
+    base: Header,
     state: Writable,
 }
 
 impl Writer {
-    pub fn base_class(context: &Context, state: Writable) -> PyClassInitializer<Self> {
+    pub fn base_class(
+        context: &Context,
+        base: Header,
+        state: Writable,
+    ) -> PyClassInitializer<Self> {
         let reader = Reader { context: context.clone(), state: Readable::Writable(state.clone()) };
-        PyClassInitializer::from(reader).add_subclass(Self { context: context.clone(), state })
+        PyClassInitializer::from(reader).add_subclass(Self {
+            context: context.clone(),
+            base,
+            state,
+        })
     }
 
     fn insert(
@@ -157,7 +171,10 @@ impl Writer {
     /// Lets go of the fork at once. The future tells when its server has.
     fn start_closing(&self) -> impl Future<Output = Result<()>> + use<> {
         let closed = match &self.state {
-            Writable::Fork(fork) => fork.0.write().take().map(Fork::close),
+            Writable::Fork(fork) => fork.0.write().take().map(|it| it.close().boxed()),
+            Writable::Replayable(fork) => {
+                fork.0.write().take().and_then(InTurns::close).map(FutureExt::boxed)
+            }
             Writable::View(view) => view.0.write().take().and(None),
         };
         OptionFuture::from(closed).map(|_| Ok(()))
@@ -168,13 +185,12 @@ impl Writer {
 impl Writer {
     #[getter]
     fn base(&self, py: Python) -> Returned {
-        let base = on_either!(&self.state, it => it.base().clone());
-        base.map_err(raise)?.into_python(py, &self.context)
+        self.base.clone().into_python(py, &self.context)
     }
 
     #[getter]
     fn proposal(&self, py: Python) -> Returned {
-        on_either!(&self.state, it => it.proposal()).map_err(raise)?.into_python(py, &self.context)
+        on_any!(&self.state, it => it.proposal()).map_err(raise)?.into_python(py, &self.context)
     }
 
     fn write(&self, py: Python, items: &Bound<PyAny>) -> Returned {
@@ -197,15 +213,14 @@ impl Writer {
 
     fn seal(&self, py: Python) -> Returned {
         let _runtime = self.context.waiter.enter()?;
-        self.context.wait(py, on_either!(&self.state, it => it.seal().boxed()).map_err(raise)?)
+        self.context.wait(py, on_any!(&self.state, it => it.seal().boxed()).map_err(raise)?)
     }
 
     #[pyo3(signature = (metadata = &[][..], *, roots = None))]
     fn commit(&self, py: Python, metadata: &[u8], roots: Option<&Bound<PyAny>>) -> Returned {
         let roots = arguments::expected_roots(roots, &self.context.genesis)?;
         let _runtime = self.context.waiter.enter()?;
-        let block =
-            on_either!(&self.state, it => it.commit_expecting(metadata.into(), roots).boxed());
+        let block = on_any!(&self.state, it => it.commit_expecting(metadata.into(), roots).boxed());
         self.context.wait(py, block.map_err(raise)?)
     }
 

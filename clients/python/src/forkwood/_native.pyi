@@ -115,6 +115,14 @@ class Client(Generic[_Mode]):
     def fork(self, base: int | str | None = None) -> Fork[_Mode]:
         """Forks a block, a proposal or the tip."""
     @_waits
+    def replayable_fork(
+        self, base: int | str | None = None, *, rebuild_when_lost: bool = True
+    ) -> ReplayableFork[_Mode]:
+        """Like `fork`, but it moves to another server when its own falls silent.
+
+        With `rebuild_when_lost`, it also does so when its server has died or has ended it.
+        """
+    @_waits
     def view(
         self,
         base: Header | int | str | None = None,
@@ -243,10 +251,10 @@ class Reader(Generic[_Mode]):
         """The block that added each leaf."""
 
 class Writer(Reader[_Mode]):
-    """What a fork and a view share. Use either in `with` or `async with`.
+    """What forks and views share. Use each in `with` or `async with`.
 
     A call takes its place when it is made, not when it is awaited, and cancelling it does not
-    take it back.
+    take it back. A `ReplayableFork` has stricter rules.
     """
 
     @property
@@ -305,6 +313,38 @@ class Fork(Writer[_Mode]):
     @_waits
     def keep_alive(self) -> None:
         """Renews the lease, as any call does."""
+
+@final
+class ReplayableFork(Writer[_Mode]):
+    """A fork that keeps a record of its changes, and so can move to another server.
+
+    It takes one call at a time, and a second raises `InvalidArgumentError` as it is made. If a
+    change or a seal is cancelled, the fork is lost until `rebuild`, which leaves that one out.
+    """
+
+    @property
+    def server(self) -> int:
+        """The server that holds it now."""
+    @property
+    def rebuilds(self) -> int:
+        """How often it has moved to a new fork."""
+    @_waits
+    def checkpoint(self) -> int:
+        """As on a `Fork`, like the next four."""
+    @_waits
+    def revert(self) -> int: ...
+    @_waits
+    def keep(self) -> int: ...
+    @_waits
+    def publish(self) -> None: ...
+    @_waits
+    def keep_alive(self) -> None: ...
+    @_waits
+    def rebuild(self) -> None:
+        """Makes a new fork with every change that has succeeded, and the open checkpoints.
+
+        Once a call has raised `ForkNotFoundError`, all do until this has succeeded.
+        """
 
 @final
 class View(Writer[_Mode]):

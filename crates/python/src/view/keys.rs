@@ -9,8 +9,10 @@ use pyo3::{prelude::*, types::PyInt};
 /// A prime, since addresses are aligned.
 const PLACES: usize = 61;
 
+type Converted = (Py<PyInt>, Field);
+
 /// Each is at the place that its address gives, which no other object can have while it is held.
-static RECENT: Mutex<[Option<(Py<PyInt>, Field)>; PLACES]> = Mutex::new([const { None }; PLACES]);
+static RECENT: Mutex<[Option<Converted>; PLACES]> = Mutex::new([const { None }; PLACES]);
 
 pub struct Key(pub Field);
 

@@ -23,8 +23,8 @@ pub struct View {
 
 impl IntoPython for ExecutorView {
     fn into_python(self, py: Python, context: &Context) -> Returned {
-        let view = Open::new(self);
-        let base = Writer::base_class(context, Writable::View(view.clone()));
+        let (header, view) = (self.base().clone(), Open::new(self));
+        let base = Writer::base_class(context, header, Writable::View(view.clone()));
         Ok(Py::new(py, base.add_subclass(View { context: context.clone(), view }))?.into_any())
     }
 }
