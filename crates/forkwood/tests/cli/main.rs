@@ -31,6 +31,7 @@ mod mirror;
 mod old_data;
 mod one_off;
 mod operating_holders;
+mod restored_voter;
 mod restoring_holders;
 mod scripts;
 mod server_ids;

@@ -178,16 +178,11 @@ fn an_archive_that_is_behind_the_furthest_survivor_gives_the_blocks_of_its_windo
     shell.ok("verify --data gathered");
 }
 
-#[test]
-fn a_restore_from_a_gathered_state_names_the_same_missing_block_as_the_first() {
-    let shell = Shell::with_cluster("--voters 1");
-    shell.commit_blocks(CLUSTER, 1..=2);
-    shell.ok(&format!("backup {CLUSTER} --to old"));
-    shell.commit_blocks(CLUSTER, 3..=3);
+/// Kills voter 1, and leaves its log in `dir` with no word of its last block's fate.
+pub fn kill_in_doubt(shell: &Shell, dir: &str) {
     shell.kill("c/node-1/pid");
-    // As a voter that died with block 3 in its log, and no word of that block's fate.
-    shell.sh(".", "mv c/node-1/data/raft old/");
-    let segments = shell.path("old/raft/log").read_dir().unwrap().flatten();
+    shell.sh(".", &format!("mv c/node-1/data/raft {dir}/"));
+    let segments = shell.path(dir).join("raft/log").read_dir().unwrap().flatten();
     let (newest, disk) = (segments.map(|it| it.path()).max().unwrap(), Disk::default());
     let open = || Journal::open(&disk, &newest, *b"FWRAFLOG", 1).unwrap();
     let mut records = open().1;
@@ -195,6 +190,15 @@ fn a_restore_from_a_gathered_state_names_the_same_missing_block_as_the_first() {
     std::fs::remove_file(&newest).unwrap();
     let mut journal = open().0;
     records.iter().for_each(|record| journal.append(record).unwrap());
+}
+
+#[test]
+fn a_restore_from_a_gathered_state_names_the_same_missing_block_as_the_first() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    shell.ok(&format!("backup {CLUSTER} --to old"));
+    shell.commit_blocks(CLUSTER, 3..=3);
+    kill_in_doubt(&shell, "old");
 
     for line in ["--from old --data gathered", "--from gathered --data again"] {
         let said = shell.ok(&format!("restore {line}"));

@@ -65,7 +65,7 @@ fn check_retires_all(config: &ReplicaConfig, before: &Position) -> Result<()> {
 }
 
 /// A restore says so by leaving the new cluster's first map in the stamp.
-fn keeps_holders(restored: &Position) -> bool {
+pub fn keeps_holders(restored: &Position) -> bool {
     *restored.map == restored.map.refounded()
 }
 

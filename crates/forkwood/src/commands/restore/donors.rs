@@ -31,6 +31,8 @@ pub struct Donors {
     pub renumbered: Option<Renumbered>,
     /// Those holders or a backup's shares, or why the ones among the sources will not do.
     leaves: Option<Result<SurvivingLeaves, Error>>,
+    /// The furthest source, if it is [apart from](apart_from) a backup that leads less far.
+    past_backup: Option<PathBuf>,
     /// Until some copy has applied their log.
     survivors: Option<Survivors>,
     scratch: PathBuf,
@@ -56,11 +58,9 @@ impl Donors {
         );
         let busy = progress::spinner("Reading logs");
         let mut survivors = Survivors::read(&stamps)?;
-        // A fork server's layers do not reach back to a backup's leaves. A restored one's may.
-        let has_run = Inspected::of(stamps[survivors.furthest].0)?.is_a_servers();
-        if has_run && stores[survivors.furthest].is_top_only() {
-            survivors.start_from_a_backup(&Vec::from_iter(stamps.iter().map(|(dir, _)| *dir)));
-        }
+        let dirs = Vec::from_iter(stamps.iter().map(|(dir, _)| *dir));
+        let apart = apart_from(survivors.backup(), &stores, &dirs)?;
+        survivors.pass_over(&apart, &dirs);
         drop(busy);
         if let Some(block) = block {
             survivors.stop_at(block, &stores).await?;
@@ -70,8 +70,10 @@ impl Donors {
         let was_migrating = survivors.map().has_floor() && !Store::have_every_leaf(&stores);
         let lacks_leaves = stores[0].is_top_only() || was_migrating;
         let has_shares = sources.iter().any(Source::is_a_share);
-        let (is_on_holders, mut level) = (lacks_leaves && !has_shares, survivors.map().level);
-        let mut leaves = None;
+        // A server that was restored from a backup has no holders, and its fellows must agree.
+        let has_run = Inspected::of(dirs[survivors.furthest])?.is_a_servers();
+        let is_on_holders = lacks_leaves && !has_shares && (has_run || survivors.keeps_holders());
+        let (mut level, mut leaves) = (survivors.map().level, None);
         if lacks_leaves {
             // A backup's extents have a size of their own, so no holder's can be read beside them.
             let lenders = sources.iter().filter(|source| source.is_a_share() == has_shares);
@@ -80,14 +82,6 @@ impl Donors {
             let holders = Vec::from_iter(holders.into_iter().flatten().chain(kept));
             level = holders.first().filter(|_| has_shares).map_or(level, Holder::level);
             let found = SurvivingLeaves::find(&holders, level, &stores[0]);
-            let is_other = |it: &&Source| it.is_a_share() || it.dir != stamps[survivors.furthest].0;
-            let others = Vec::from_iter(sources.iter().filter(is_other).cloned());
-            let is_restored = !has_run && others.len() < sources.len();
-            if found.is_err() && has_shares && is_restored && block.is_some() {
-                // Its layers do not reach back to the shares, whose own log leads to the block too.
-                drop((stores, holders));
-                return Box::pin(Self::open(&others, block, None, scratch)).await;
-            }
             leaves = Some(found.inspect(|leaves| leaves.lend_to(&stores[0])));
         }
         Ok(Self {
@@ -98,6 +92,9 @@ impl Donors {
             is_on_holders,
             renumbered: survivors.renumbered(),
             leaves,
+            past_backup: apart
+                .contains(&survivors.furthest)
+                .then(|| dirs[survivors.furthest].into()),
             survivors: Some(survivors),
             scratch: scratch.into(),
         })
@@ -124,8 +121,14 @@ impl Donors {
 
     pub fn explain(&self, error: Error) -> anyhow::Error {
         let unit = if self.leaves.is_some() { "extent" } else { "part" };
-        match error.code {
-            Code::Unavailable => {
+        match (error.code, &self.past_backup) {
+            (Code::Unavailable | Code::BlockNotFound, Some(dir)) => anyhow!(
+                "{error}; {} is further than the backup, and its layers may not reach back to it. \
+                 Add a holder of each extent to --from, or a voter whose log leads from the one to \
+                 the other. To give up what came after the backup, leave that directory out",
+                dir.display()
+            ),
+            (Code::Unavailable, None) => {
                 anyhow!("{error}; --from needs a holder of each {unit}, or a whole base")
             }
             _ => error.into(),
@@ -266,4 +269,17 @@ impl Donors {
     fn is_canonical(&self, block: &Header) -> Result<bool> {
         Ok(self.furthest().canonical_at(block.height)?.is_some_and(|it| it.number == block.number))
     }
+}
+
+/// The stores that lack leaves, and cannot count on the backup's: their layers do not reach back to
+/// it, or do so only by the luck of when their server stopped.
+fn apart_from(backup: Option<usize>, stores: &[Store], dirs: &[&Path]) -> Result<Vec<usize>> {
+    let Some(copied_at) = backup.map(|at| stores[at].stats().folded) else { return Ok(Vec::new()) };
+    let mut apart = Vec::new();
+    for (at, store) in stores.iter().enumerate().filter(|(_, store)| store.is_top_only()) {
+        if store.stats().folded > copied_at || Inspected::of(dirs[at])?.is_a_servers() {
+            apart.push(at);
+        }
+    }
+    Ok(apart)
 }

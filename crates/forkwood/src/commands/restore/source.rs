@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// A backup or a stopped server's data, which no server can start on while this lives.
-#[derive(Clone)]
 pub struct Source {
     pub dir: PathBuf,
     reading: Options,

@@ -33,6 +33,8 @@ pub struct Survivors {
     pub furthest: usize,
     /// The state and the log of each.
     all: Vec<(Position, Option<LoggedBlocks>)>,
+    /// Those that are taken only if no other leads as far.
+    passed_over: Vec<usize>,
     /// From a voter's log, after all of those.
     committed: Vec<Entry>,
     in_doubt: Vec<Entry>,
@@ -87,23 +89,37 @@ impl Survivors {
         }
         let count = committed.iter().position(|entry| Some(entry.log_id) == known);
         let in_doubt = committed.split_off(count.map_or(0, |last| last + 1));
-        Ok(Self { furthest, all, committed, in_doubt, newest: None })
+        Ok(Self { furthest, all, passed_over: Vec::new(), committed, in_doubt, newest: None })
     }
 
-    /// Goes on from a followed backup instead, if the log of a voter in `dirs` leads from its end to
-    /// the furthest state. It blocks.
-    pub fn start_from_a_backup(&mut self, dirs: &[&Path]) {
+    /// The followed backup whose log reaches furthest.
+    pub fn backup(&self) -> Option<usize> {
         let backups = (0..self.all.len()).filter(|&at| self.all[at].1.is_some());
-        let Some(backup) = backups.max_by_key(|&at| end(&self.all[at]).last) else { return };
+        backups.max_by_key(|&at| end(&self.all[at]).last)
+    }
+
+    /// Starts from [`Self::backup`] in place of any of these states, if the logs lead as far: its
+    /// own, and then that of a voter in `dirs`. It blocks.
+    pub fn pass_over(&mut self, states: &[usize], dirs: &[&Path]) {
+        self.passed_over = states.into();
+        let Some(backup) = self.backup().filter(|_| states.contains(&self.furthest)) else {
+            return;
+        };
         let (from, to) = (end(&self.all[backup]).last, end(&self.all[self.furthest]).last);
         // A log that is damaged has been refused already, so this one has only been purged.
-        let stretch_in = |dir: &&Path| {
-            let mut entries = Unapplied::read(&dir.join(RAFT).join(RAFT_LOG), from?).ok()?.entries;
+        let log_in = |dir: &&Path| Unapplied::read(&dir.join(RAFT).join(RAFT_LOG), from?).ok();
+        let logs = Vec::from_iter(dirs.iter().filter(|_| from < to).filter_map(log_in));
+        // What an earlier restore has renumbered is as much in doubt as it was then.
+        let certain = self.all.iter().map(end).filter(|it| it.registry.renumbered.is_none());
+        let known = certain.map(|it| it.last).chain(logs.iter().map(|log| log.committed)).max();
+        let stretch_of = |Unapplied { mut entries, .. }| {
             entries.truncate(entries.iter().position(|entry| Some(entry.log_id) == to)? + 1);
             Some(entries)
         };
-        let stretch = (from == to).then(Vec::new).or_else(|| dirs.iter().find_map(stretch_in));
-        if let Some(stretch) = stretch {
+        let stretch = (from == to).then(Vec::new).or_else(|| logs.into_iter().find_map(stretch_of));
+        if let Some(mut stretch) = stretch {
+            let count = stretch.partition_point(|entry| Some(entry.log_id) <= known.flatten());
+            self.in_doubt.splice(..0, stretch.split_off(count));
             self.committed.splice(..0, stretch);
             self.furthest = backup;
         }
@@ -118,7 +134,9 @@ impl Survivors {
             (_, log) => log.as_ref().filter(|_| block >= chains[at].next_number)?.count_for(block),
         };
         let able = (0..self.all.len()).rev().filter_map(|at| Some((at, count_for(at)?)));
-        let Some((nearest, count)) = able.max_by_key(|&(at, _)| self.all[at].0.last) else {
+        let nearness =
+            |&(at, _): &(usize, _)| (!self.passed_over.contains(&at), self.all[at].0.last);
+        let Some((nearest, count)) = able.max_by_key(nearness) else {
             let covered = |((_, log), chain): (&(_, Option<LoggedBlocks>), &ChainSummary)| {
                 log.as_ref().map_or(format!("block {}", chain.tip.number), |it| it.covered(chain))
             };
@@ -183,6 +201,11 @@ impl Survivors {
     /// The lost cluster's map, as of the furthest state.
     pub fn map(&self) -> &Map {
         &self.position().map
+    }
+
+    /// Whether an earlier restore has [marked](Self::mark) the furthest state to keep its holders.
+    pub fn keeps_holders(&self) -> bool {
+        succession::keeps_holders(self.position())
     }
 
     /// Records in a copy whether the cluster that is founded on it takes the old holders over.
