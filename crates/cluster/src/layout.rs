@@ -162,14 +162,20 @@ impl Layout {
         ids.iter().try_for_each(|&id| write(&self.server_dir(id).join(HOLDERS_FILE), &text))
     }
 
-    /// Where one more holder is most use: in the zone that has fewest of the configs here.
-    pub fn emptiest_zone(&self) -> Result<String> {
-        let mut counts = BTreeMap::<String, usize>::new();
+    /// How many of the configs here name each zone.
+    pub fn zones(&self) -> Result<BTreeMap<String, usize>> {
+        let mut counts = BTreeMap::new();
         for id in self.server_ids()? {
             if let Some(holder) = self.server_config(id)?.holder {
                 *counts.entry(holder.zone).or_default() += 1;
             }
         }
+        Ok(counts)
+    }
+
+    /// Where one more holder is most use: in the zone that has fewest of the configs here.
+    pub fn emptiest_zone(&self) -> Result<String> {
+        let mut counts = self.zones()?;
         let unused = (1..).map(|it: u32| it.to_string()).find(|it| !counts.contains_key(it));
         counts.extend(unused.filter(|_| counts.len() < USUAL_ZONES.into()).map(|it| (it, 0)));
         Ok(counts.into_iter().min_by_key(|(_, count)| *count).expect("there is a zone").0)

@@ -27,7 +27,7 @@ mod golden;
 pub use durable::backup;
 pub use durable::survivors::Survivors;
 pub use peer::{ENTRY_BYTES_HEADER, PeerService, RPC_MARK};
-pub use raft::verify_log;
+pub use raft::{verify_log, voters_file::newest_voters};
 pub use roles::holder::{HolderServer, KeptExtents};
 pub use running::founding::{found, found_with};
 pub use running::replica::Replica;

@@ -21,7 +21,7 @@ mod api;
 
 mod running;
 
-pub use forkwood_replica::{Member, Role};
+pub use forkwood_replica::{Member, Role, newest_voters};
 pub use running::serve::{found, found_with, serve};
 pub use settings::authority::authority_name;
 pub use settings::config::{HolderSettings, Limits, Post, ServerConfig};

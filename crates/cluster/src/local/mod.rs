@@ -11,7 +11,8 @@ pub use ports::free_address;
 use crate::layout::{self, CLIENT_FILE, Holding, Layout};
 use anyhow::{Context, Result, bail, ensure};
 use forkwood_client::{Client, ClientConfig, ServerStatus, proto::ClusterOverview, read_settings};
-use forkwood_server::{Member, Role, ServerConfig};
+use forkwood_server::{Member, Role, ServerConfig, newest_voters};
+use forkwood_store::Store;
 use forkwood_trees::ServerId;
 use futures::future::{join_all, select_all, try_join_all};
 use parking_lot::Mutex;
@@ -119,26 +120,48 @@ impl LocalCluster {
     }
 
     /// Starts the servers that are not running, and returns those that serve. That is all of them
-    /// but the voters that are out of the cluster, which stay stopped.
+    /// but the voters and holders that are out of the cluster, which end up stopped.
     pub async fn up(&self) -> Result<Vec<ServerId>> {
-        let ids = self.servers();
-        ids.iter().try_for_each(|&id| self.start(id))?;
-        let serving = |&id: &ServerId| Box::pin(async move { self.serving(id).await.map(|()| id) });
-        let first = select_all(self.fork_servers().iter().map(serving)).await.0?;
+        let mut ids = self.servers();
+        let needed = self.may_be_needed(&ids);
+        needed.iter().try_for_each(|&id| self.start(id))?;
+        let serving = |id: ServerId| Box::pin(async move { self.serving(id).await.map(|()| id) });
+        let fork_servers = needed.iter().copied().filter(|&id| !self.only_holds(id));
+        let first = select_all(fork_servers.map(serving)).await.0?;
         let listed = Client::connect(&self.direct_config(first)?).await?.servers();
-        let mut members = Vec::new();
-        for id in ids {
+        for id in std::mem::take(&mut ids) {
             // All but a voter join by themselves.
             let joins = self.config(id)?.member()?.role != Role::Voter;
             if joins || listed.iter().any(|server| server.id == id.0) {
-                members.push(id);
+                ids.push(id);
             } else {
                 self.stop(id).await?;
             }
         }
-        try_join_all(members.iter().map(|&id| self.serving(id))).await?;
-        self.keep_reachable(&members)?;
-        Ok(members)
+        ids.iter().filter(|id| !needed.contains(id)).try_for_each(|&id| self.start(id))?;
+        try_join_all(ids.iter().map(|&id| self.serving(id))).await?;
+        // The wait for the holders has left it.
+        let overview = self.overview.lock().await.take();
+        let removed = overview.map(|(_, it)| it.removed_holders).unwrap_or_default();
+        for id in
+            Vec::from_iter(ids.extract_if(.., |id| removed.contains(&id.0) && self.only_holds(*id)))
+        {
+            self.stop(id).await?;
+        }
+        self.keep_reachable(&ids)?;
+        Ok(ids)
+    }
+
+    /// Only a running cluster knows for sure who is out, and a voter whose removal was cut short may
+    /// be needed to start it. One that has no data either would only copy the state.
+    fn may_be_needed(&self, ids: &[ServerId]) -> Vec<ServerId> {
+        let voters = newest_voters(ids.iter().filter_map(|&id| self.config(id).ok()?.voters_file));
+        let is_gone = |config: ServerConfig| {
+            let is_a_voter = config.member().is_ok_and(|it| it.role == Role::Voter);
+            let is_out = voters.iter().any(|id| ids.contains(id)) && !voters.contains(&config.id);
+            is_a_voter && is_out && !Store::exists(&config.data_dir)
+        };
+        ids.iter().copied().filter(|&id| !self.config(id).is_ok_and(is_gone)).collect()
     }
 
     /// The client config names the founding voters. Once they are all out, it gets the present

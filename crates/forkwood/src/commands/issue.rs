@@ -46,6 +46,9 @@ pub enum Command {
         reuse_address: bool,
         #[command(flatten)]
         holding: HoldingArgs,
+        /// Accept a --zone that none of the other holders is in
+        #[arg(long, requires = "zone")]
+        new_zone: bool,
         /// The directory that `init` wrote
         #[arg(long)]
         dir: PathBuf,
@@ -121,12 +124,16 @@ impl Command {
                 voter,
                 reuse_address,
                 holding,
+                new_zone,
                 dir,
                 inquiry,
             } => {
                 ensure!(!holding.holder || holding.zone.is_some(), "a holder needs its --zone");
                 let role = holding.role(voter);
                 let layout = Layout::new(&dir)?;
+                if !new_zone && let Some(zone) = &holding.zone {
+                    check_is_known(zone, &layout)?;
+                }
                 if !reuse_address && let Some(id) = layout.server_at(&address)? {
                     bail!(
                         "{address} is server {id}'s. To renew its certificate, use `forkwood issue \
@@ -179,6 +186,16 @@ impl Command {
             }
         }
     }
+}
+
+/// A mistyped zone would pass for one that fails by itself, and so get copies that belong elsewhere.
+fn check_is_known(zone: &String, layout: &Layout) -> Result<()> {
+    let zones = Vec::from_iter(layout.zones()?.into_keys());
+    ensure!(
+        zones.is_empty() || zones.contains(zone),
+        "the holders are in the zones {zones:?}; if {zone:?} is a further one, give --new-zone"
+    );
+    Ok(())
 }
 
 fn client_role(name: &str) -> Result<Access> {

@@ -131,7 +131,8 @@ fn on_real_hosts_a_whole_base_stays_until_every_copy_is_there_and_holders_learn_
     shell.ok(&format!("admin set copies=2 {CLUSTER}"));
     shell.ok(&format!("admin revoke thief {CLUSTER}"));
     for (address, zone) in [(first, "a"), (second, "b")] {
-        let steps = shell.ok(&format!("issue server {address} --holder --zone {zone} --dir c"));
+        let steps =
+            shell.ok(&format!("issue server {address} --holder --zone {zone} --new-zone --dir c"));
         assert!(steps.contains("forkwood serve"), "{steps}");
     }
     let _first = [shell.serve("c/node-2")];

@@ -107,3 +107,15 @@ fn a_new_server_is_given_the_names_that_any_config_revokes() {
     let config = shell.read("c/node-3/server.toml");
     assert!(["other", "thief"].iter().all(|it| said.contains(it) && config.contains(it)));
 }
+
+#[test]
+fn a_zone_that_no_holder_is_in_is_refused_unless_it_is_called_new() {
+    let shell = Shell::new();
+    shell.ok("init --dir c --voters v --holders a,b,c");
+    let issue = |host, options| format!("issue server {host} --holder {options} --dir c");
+    shell.fails(&issue("d", "--zone b"), &[r#"["1", "2", "3"]"#, "--new-zone"]);
+    assert!(!shell.path("c/node-5").exists());
+    assert!(shell.ok(&issue("d", "--zone 2")).contains("node-5"));
+    shell.ok(&issue("e", "--zone b --new-zone"));
+    shell.ok(&issue("f", "--zone b"));
+}

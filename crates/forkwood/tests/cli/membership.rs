@@ -2,6 +2,9 @@
 
 use crate::support::{CLUSTER, Shell, eventually, free_addresses, http_get};
 use forkwood_client::{Client, ClientConfig};
+use forkwood_cluster::local::LocalCluster;
+use forkwood_trees::ServerId;
+use serde_json::Value;
 
 #[test]
 fn voters_are_added_replaced_and_removed_and_the_leader_moved() {
@@ -39,6 +42,41 @@ fn a_local_cluster_comes_up_again_without_a_removed_voter() {
     shell.ok("cluster down --dir c");
     assert!(shell.ok("cluster up --dir c").contains("3 server(s) are up"));
     shell.commit_blocks(CLUSTER, 1..=1);
+}
+
+#[test]
+fn nor_does_it_start_one_whose_data_is_gone_or_leave_a_removed_holder_running() {
+    let shell = Shell::with_cluster("--voters 1 --holders 2 --copies 1");
+    shell.ok(&format!("admin remove 3 {CLUSTER}"));
+    shell.ok("cluster add --dir c --voter --replace 1");
+    shell.ok("cluster down --dir c");
+    shell.sh("c", "rm -r node-1/data node-1/log");
+    let said = shell.ok("cluster up --dir c");
+    assert!(!shell.path("c/node-1/log").exists(), "the removed voter was started");
+    assert!(said.contains("2 server(s) are up"), "{said}");
+    let cluster = LocalCluster::open(&shell.path("c"), "forkwood".as_ref()).unwrap();
+    assert_eq!([2, 3].map(|id| cluster.pid(ServerId(id)).is_some()), [true, false]);
+    shell.commit_blocks(CLUSTER, 1..=1);
+}
+
+#[test]
+fn a_waiting_voter_names_no_removed_one() {
+    let shell = Shell::with_cluster("--voters 2");
+    shell.ok("cluster add --dir c --voter --replace 1");
+    shell.ok("cluster down --dir c");
+    let _voter = [shell.serve("c/node-2")];
+    eventually("it misses both", || {
+        shell.read("c/node-2/log").matches("routing around a peer").count() >= 2
+    });
+    let mut reason = String::new();
+    eventually("it says why it does not hear server 3", || {
+        let status = shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
+        let status: Value = serde_json::from_slice(&status).unwrap_or_default();
+        let rows = status["servers"].as_array().into_iter().flatten();
+        reason = rows.filter_map(|row| row["waiting_for"].as_str()).collect();
+        reason.contains("; server 3")
+    });
+    assert!(!reason.contains("server 1"), "{reason}");
 }
 
 #[test]

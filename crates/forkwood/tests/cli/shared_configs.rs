@@ -45,7 +45,7 @@ fn a_cluster_is_founded_and_grown_with_two_read_only_configs() {
     eventually("the founders serve", || ready_servers(&shell).len() == 2);
     shell.commit_blocks(CLUSTER, 1..=2);
 
-    shell.ok(&format!("issue server {c} --holder --zone zürich/2 --dir c"));
+    shell.ok(&format!("issue server {c} --holder --zone zürich/2 --new-zone --dir c"));
     shell.ok("issue renewal c/node-3/node-3.pem --dir c");
     shell.ok(&format!("issue server {d} --dir c"));
     shell.ok(&format!("issue server {e} --voter --dir c"));
@@ -75,7 +75,7 @@ fn a_shared_config_comes_to_the_same_as_each_servers_own() {
     let shell = Shell::new();
     shell.ok("init --dir c --voters a,b,c --followers d,e,f --parts 2 --open-monitor");
     shell.ok("issue server g --archive --dir c");
-    shell.ok("issue server h --holder --zone 9 --dir c");
+    shell.ok("issue server h --holder --zone 9 --new-zone --dir c");
     for id in 1..=8 {
         let load = || ServerConfig::load(shell.path(format!("c/node-{id}/server.toml"))).unwrap();
         let own = load().to_toml().unwrap();

@@ -125,7 +125,7 @@ pub async fn survey(node: &Node, run: &Incarnation) -> (Floor, Heard) {
     loop {
         let heard = heard(node, run);
         match survey::decide(&heard).or_else(|why| run.floor().ok_or(why)) {
-            Err(why) => report(node, why),
+            Err(why) => report(node, &heard, why),
             Ok(floor) => {
                 tracing::info!(heard = ?heard.keys(), "heard enough to start Raft");
                 node.progress.lock().waiting = None;
@@ -144,7 +144,7 @@ pub fn survey_again(node: &Node, run: &Incarnation, present: Floor) {
     match survey::decide(&heard) {
         Ok(floor) => run.set_floor(floor),
         Err(why) if !node.in_touch() && survey::floor(&heard).last < present.last => {
-            return report(node, why);
+            return report(node, &heard, why);
         }
         Err(_) => {}
     }
@@ -157,9 +157,9 @@ pub fn heard(node: &Node, run: &Incarnation) -> Heard {
     heard
 }
 
-fn report(node: &Node, why: String) {
-    let suspects = node.links.suspects().into_values().map(|why| format!("; {why}"));
-    let why = why + &suspects.collect::<String>();
+fn report(node: &Node, heard: &Heard, why: String) {
+    let suspects = node.links.suspects().into_iter().filter(|it| !survey::has_no_say(it.0, heard));
+    let why = why + &suspects.map(|(_, why)| format!("; {why}")).collect::<String>();
     if node.progress.lock().waiting.replace(why.clone()).as_ref() != Some(&why) {
         tracing::info!("waiting: {why}");
     }

@@ -210,6 +210,11 @@ fn check_are_spared(heard: &Heard, lost: &VoterSet) -> Result<(), String> {
     ))
 }
 
+/// Whether `heard` shows that nobody waits for `id`, though a config may still name it.
+pub fn has_no_say(id: ServerId, heard: &Heard) -> bool {
+    longest(heard).is_ok_and(|it| in_force(it, heard).iter().all(|set| set.get_node(&id).is_none()))
+}
+
 /// A server that is being added may lead already, by a change that none of the others has.
 fn silent_members(memberships: &[&Voters], heard: &Heard) -> VoterSet {
     let members = memberships.iter().flat_map(|voters| voters.nodes()).map(|(id, _)| *id);

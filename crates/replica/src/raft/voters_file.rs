@@ -89,6 +89,14 @@ pub fn witness_of_a_run(config: &ReplicaConfig) -> Result<Option<&PathBuf>> {
     Ok(None)
 }
 
+/// The newest voters that any of these files has, with the servers that are being added to them.
+/// Empty if none can be read. It blocks.
+pub fn newest_voters(places: impl IntoIterator<Item = PathBuf>) -> Vec<ServerId> {
+    let read = |place| Some(decode(&std::fs::read(place).ok()?).ok()?.1);
+    let newest = places.into_iter().filter_map(read).fold(Recorded::default(), Recorded::newest);
+    newest.voters.nodes().map(|(id, _)| *id).collect()
+}
+
 /// Notes in the data directory where the file is, if it is at its place. It blocks.
 pub fn note_place(config: &ReplicaConfig, files: &Files) -> io::Result<()> {
     // With the server's id and as a relative path, so that no copy of the data leads to this file.
