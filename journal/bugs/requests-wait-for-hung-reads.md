@@ -16,4 +16,7 @@ No server has been tried on a real disk whose reads hang.
 
 **Cost.** A timer for each request that does not end in its first slice. While one read of the process hangs, every request that has lasted 8 s fails, whatever it waits for.
 
-**Left.** A request whose page is evicted after its prefetch holds its thread in the fault, so nothing can answer for it unless that is a bulk thread. A call that looks up an old header, opens an archived block or copies a proposal is not under the rule.
+**The other calls.** Looking up an old header or event, opening an archived block and finding or copying a proposal came under the rule later. Their reads ran on threads that nothing timed, so a deadline alone would not have fired: they now count as reads too.
+The test is `calls_about_old_blocks_whose_reads_hang_…`. The look-up of a verdict needs no such deadline, since its submission has one.
+
+**Left.** A request whose page is evicted after its prefetch holds its thread in the fault, so nothing can answer for it unless that is a bulk thread. That comes with mapped files, and no test can make a fault hang, so the manual lists it under what is not promised.

@@ -72,7 +72,7 @@ impl Drop for Reader {
 }
 
 /// Runs a batch of reads on one of the runtime's blocking threads.
-pub(crate) fn spawn_batch<T: Send + 'static>(
+pub fn spawn_batch<T: Send + 'static>(
     runtime: &Handle,
     read: impl FnOnce(&Reader) -> T + Send + 'static,
 ) -> JoinHandle<T> {

@@ -127,6 +127,13 @@ pub fn off_thread<T: Send + 'static>(
     joined(tokio::task::spawn_blocking(work))
 }
 
+/// [`off_thread`] for a few reads of the disk, which count as hung if they last.
+pub fn read_off_thread<T: Send + 'static>(
+    read: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> {
+    joined(forkwood_disk::spawn_batch(&tokio::runtime::Handle::current(), |_| read()))
+}
+
 /// Runs work on `items` things that cannot be sliced: in place if it fits in a slice or so, and
 /// in the queue for bulk work if in a few. Threads of their own would each hold a core for as long
 /// as the kernel lets them, one after another.

@@ -255,6 +255,16 @@ impl Store {
         forks
     }
 
+    /// Makes a call that may read a little of the disk, such as [`Store::header`], off the runtime's
+    /// threads. It fails as `unavailable` if the disk hangs.
+    pub async fn look_up<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> Result<T> {
+        let store = self.clone();
+        sched::unless_reads_hang(sched::read_off_thread(move || call(&store))).await
+    }
+
     /// A block's layer as a peer can pull it, until it is folded or deleted.
     pub fn layer_bytes(&self, block: BlockNumber) -> Option<Bytes> {
         let layer_set = self.inner.forest.layer_set.load();

@@ -29,12 +29,19 @@ fn make_cold(path: &Path, may_be_dirty: bool) {
 /// Runs `test` on a store that has just opened, with a write that needs its base. The base's pages
 /// are cold and their reads hang from a call of the last argument, until its result is dropped.
 fn on_a_store(test: impl AsyncFnOnce(Store, Write, &dyn Fn() -> mpsc::Sender<()>)) {
+    on_a_store_with(Options::default(), test);
+}
+
+fn on_a_store_with(
+    options: Options,
+    test: impl AsyncFnOnce(Store, Write, &dyn Fn() -> mpsc::Sender<()>),
+) {
     static TURN: Mutex<()> = Mutex::new(());
     let _turn = TURN.lock();
     // The system's temporary directory may be in memory, where no page is cold.
     let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let (disk, base) = (Simulator::new(dir.path()).unwrap().disk(), dir.path().join("base"));
-    let options = Options { disk, hash_cache_bytes: 0, scrub_bytes_per_s: 0, ..Options::default() };
+    let options = Options { disk, hash_cache_bytes: 0, scrub_bytes_per_s: 0, ..options };
     let genesis = Genesis { seed: Some(Seed { seed: 1, leaves: 20_000 }), ..Genesis::default() };
     Store::create(dir.path(), &genesis, 8, &options, &|_| ()).unwrap();
     make_cold(&base, true);
@@ -114,6 +121,30 @@ fn a_seal_and_a_snapshot_whose_cold_reads_hang_are_answered() {
 
         drop(hang);
         assert!(snapshot.read(&reads).await.iter().all(Result::is_ok));
+    });
+}
+
+#[test]
+fn calls_about_old_blocks_whose_reads_hang_are_answered() {
+    let options = Options { archive: true, archive_every_events: 1, ..Options::default() };
+    on_a_store_with(options, async |store, _, hang_reads| {
+        let id = store.fork(None).unwrap().seal().await.unwrap().id;
+        let old = store.proposal(id).await.unwrap().commit(vec![]).await.unwrap().number;
+        for _ in 0..12 {
+            store.commit(&mut store.fork(None).unwrap(), vec![]).await.unwrap();
+        }
+        store.prune().await.unwrap();
+        let refusals = async || {
+            let header = store.look_up(move |store| store.header(old));
+            let (header, loaded, found) = tokio::join!(header, store.load(old), store.proposal(id));
+            [header.flatten().err(), loaded.err(), found.err()].map(|it| Some(it?.code))
+        };
+
+        let hang = hang_reads();
+        let answers = tokio::time::timeout(5 * PATIENCE, refusals()).await;
+        assert_eq!(answers.expect("a call has no deadline"), [Some(Code::Unavailable); 3]);
+        drop(hang);
+        assert_eq!(refusals().await, [None; 3]);
     });
 }
 

@@ -8,7 +8,7 @@ use crate::{
     transport::answers::Room,
 };
 use forkwood_proto::{proto, wire::off_thread_if_large};
-use forkwood_store::{CHANGES_PAGE_LEAVES, EVENTS_PER_PAGE};
+use forkwood_store::{CHANGES_PAGE_LEAVES, EVENTS_PER_PAGE, Store};
 use forkwood_trees::{
     BlockNumber, Code, EventsFrom, LeafIndex, MAX_METADATA_BYTES, Result, TreeId,
 };
@@ -51,14 +51,14 @@ pub(crate) async fn events(
     drop(store);
     let room = Room::for_answer(&caller.connection, count * EVENT_BYTES).await?;
     let store = node.replica.store()?;
-    let make = move || {
+    let make = move |store: &Store| {
         let mut page = store.events(from)?;
         page.events.truncate(count as usize);
         page.next = page.events.last().map_or(page.next, |event| event.cursor);
         tag.put_on(&mut page);
         Ok(room.with(page.into()))
     };
-    off_thread_if_large(usize::MAX, make).await
+    store.look_up(make).await?
 }
 
 pub(crate) async fn changes(

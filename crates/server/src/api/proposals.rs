@@ -88,7 +88,7 @@ impl Node {
                 store.proposal_or_give_up(id, purpose, owner, &caller.cpu, judge, give_up).await;
             drop(store);
             if let Some(block) = found.as_ref().ok().and_then(|found| found.describe().block) {
-                self.replica.store()?.load(block).await;
+                self.replica.store()?.load(block).await?;
             }
             let waits = found.is_err() && is_undecided.into_inner() && deadline.elapsed().is_zero();
             if !waits || timeout_at(deadline, self.replica.custody_after(&seen)).await.is_err() {

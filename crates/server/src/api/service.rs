@@ -179,13 +179,13 @@ impl Forkwood for Service {
         reply(async {
             if request.get_ref().or_next {
                 let store = self.0.current(max_lag(&request)).await?;
-                let next = self.0.off_thread(move |_| store.header_from(block)).await?;
+                let next = store.look_up(move |store| store.header_from(block)).await??;
                 let none =
                     || Code::BlockNotFound.because(format!("there is no block from {block} on"));
                 return Ok((&*next.ok_or_else(none)?).into());
             }
             let store = self.0.with_block(block, max_lag(&request)).await?;
-            Ok((&*self.0.off_thread(move |_| store.header(block)).await?).into())
+            Ok((&*store.look_up(move |store| store.header(block)).await??).into())
         })
         .await
     }
@@ -195,7 +195,7 @@ impl Forkwood for Service {
         let above_tip = || Code::BlockNotFound.because(format!("the tip is below height {height}"));
         reply(async {
             let store = self.0.current(max_lag(&request)).await?;
-            let header = self.0.off_thread(move |_| store.canonical_at(height)).await?;
+            let header = store.look_up(move |store| store.canonical_at(height)).await??;
             Ok((&*header.ok_or_else(above_tip)?).into())
         })
         .await
@@ -206,7 +206,7 @@ impl Forkwood for Service {
         reply(async {
             let key = request.get_ref().clone().try_into()?;
             let store = self.0.current(max_lag(&request)).await?;
-            let header = self.0.off_thread(move |_| store.find_header(&key)).await?;
+            let header = store.look_up(move |store| store.find_header(&key)).await??;
             Ok((&*header.ok_or_else(none)?).into())
         })
         .await

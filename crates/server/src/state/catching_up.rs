@@ -40,7 +40,7 @@ impl Node {
     /// The store, once it has had `block`. If it has already, its lag does not matter.
     pub async fn with_block(&self, block: BlockNumber, max_lag: MaxLag) -> Result<Store> {
         let store = self.wait_within(max_lag, self.replica.with_block(block)).await?;
-        store.load(block).await;
+        store.load(block).await?;
         Ok(store)
     }
 

@@ -49,7 +49,7 @@ impl<T: Send + 'static> Lookup<T> {
     pub async fn fetch(self) -> Result<T> {
         match self {
             Self::Held(answer) => answer,
-            Self::OnDisk(read) => sched::off_thread(read).await,
+            Self::OnDisk(read) => sched::read_off_thread(read).await,
         }
     }
 }

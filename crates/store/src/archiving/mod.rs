@@ -8,7 +8,6 @@ use crate::{Blocks, Inner, Store};
 use arc_swap::ArcSwapOption;
 use forkwood_forks::block::{Block, Past};
 use forkwood_forks::trail::TrailedBlock;
-use forkwood_sched as sched;
 use forkwood_state::archive::{Archive, ArchiveSummary, Held, Keys, Span};
 use forkwood_state::chain::Chain;
 use forkwood_state::layer::Layer;
@@ -115,15 +114,16 @@ impl Store {
 
     /// Opens a block that only the archive has. That reads the disk, which this does off the
     /// runtime's threads, so that a [`Store::snapshot`] or a [`Store::fork`] soon after need not.
-    pub async fn load(&self, block: BlockNumber) {
-        let Some(archived) = &self.inner.archived else { return };
+    /// It fails only if that read hangs.
+    pub async fn load(&self, block: BlockNumber) -> Result<()> {
+        let Some(archived) = &self.inner.archived else { return Ok(()) };
         if !self.inner.blocks.read().readable.contains_key(&block)
             && archived.opened(block).is_none()
         {
-            let inner = self.inner.clone();
             let _the_caller_meets_any_error =
-                sched::off_thread(move || inner.view(Some(block))).await;
+                self.look_up(move |store| store.inner.view(Some(block))).await?;
         }
+        Ok(())
     }
 }
 

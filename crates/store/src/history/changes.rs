@@ -25,9 +25,9 @@ impl Store {
         from: LeafIndex,
     ) -> Result<ChangesPage> {
         self.genesis().tree(tree)?;
-        self.load(block).await;
+        self.load(block).await?;
         let new = self.inner.view(Some(block))?.block;
-        self.load(new.header.parent).await;
+        self.load(new.header.parent).await?;
         let pruned = |error: Error| match error.code {
             Code::BlockPruned => {
                 error.code.because(format!("the parent of block {block} has been pruned"))

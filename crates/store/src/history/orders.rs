@@ -107,7 +107,9 @@ impl Inner {
 
     async fn own_order(self: &Arc<Self>, block: &Arc<Header>) -> Option<Order> {
         let (inner, block) = (self.clone(), block.clone());
-        sched::off_thread(move || inner.orders.read(&block)).await
+        let read = sched::read_off_thread(move || inner.orders.read(&block));
+        // An order that cannot be read is asked of a peer.
+        sched::unless_reads_hang(read).await.ok()?
     }
 
     /// A block's order for a peer, if it is here.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use forkwood_forks::owner::Owner;
 use forkwood_forks::view::View;
 use forkwood_forks::witness::{Transition, Writes};
-use forkwood_sched::Share;
+use forkwood_sched::{self as sched, Share};
 use forkwood_trees::{BlockNumber, Code, Error, Height, Parent, ProposalId, Result};
 use forkwood_trees::{TreeState, WitnessOf, WitnessRequest};
 use std::time::{Duration, Instant};
@@ -37,7 +37,7 @@ impl Store {
             WitnessOf::Block(block) => self.transition_to(*block).await,
             WitnessOf::Proposal(id) => self.transition_to_proposal(*id, owner, share).await,
             WitnessOf::Published { base: Parent::Block(base), trees } => {
-                self.load(*base).await;
+                self.load(*base).await?;
                 self.transition_from(self.inner.view(Some(*base))?, trees).await
             }
             WitnessOf::Published { base: Parent::Proposal(id), trees } => {
@@ -53,9 +53,9 @@ impl Store {
         if block.0 == 0 {
             return Err(Code::InvalidArgument.because("block 0 has no parent, and so no witness"));
         }
-        self.load(block).await;
+        self.load(block).await?;
         let header = self.inner.view(Some(block))?.block.header.clone();
-        self.load(header.parent).await;
+        self.load(header.parent).await?;
         let pruned = |error: Error| match error.code {
             Code::BlockPruned => {
                 error.code.because(format!("the parent of block {block} has been pruned"))
@@ -99,7 +99,8 @@ impl Store {
                     is_public: true,
                 });
             }
-            let child = self.inner.look_up(|chain| chain.canonical_at(height)).fetch().await?;
+            let child = self.inner.look_up(|chain| chain.canonical_at(height)).fetch();
+            let child = sched::unless_reads_hang(child).await??;
             if let Some(child) = child.filter(|child| child.trees == trees) {
                 let committed = self.transition_to(child.number).await?;
                 if committed.parent.block.header.trees == base.block.header.trees {

@@ -15,11 +15,12 @@ use forkwood_forks::fork::Fork;
 use forkwood_forks::owner::Owner;
 use forkwood_forks::proposal::{ProposalLease, Sealed, lost};
 use forkwood_forks::view::{ChangeCounts, Snapshot, View};
-use forkwood_sched::Share;
+use forkwood_sched::{Share, unless_reads_hang};
 use forkwood_state::command::{Command, Verdict};
 use forkwood_trees::{
     AttemptId, BlockNumber, Code, Denials, Error, Header, Proposal, ProposalId, Result,
 };
+use std::pin::pin;
 use std::sync::Arc;
 
 /// A proposal that its caller may use. Holding this keeps the proposal alive.
@@ -129,7 +130,7 @@ impl Store {
 
     async fn has_given_up(&self, absence: &Absence) -> Result<bool> {
         let Some(proposal) = absence.to_give_up() else { return Ok(false) };
-        self.inner.look_up(|chain| chain.is_given_up(proposal)).fetch().await
+        unless_reads_hang(self.inner.look_up(|chain| chain.is_given_up(proposal)).fetch()).await?
     }
 
     /// Has the log decide. `None` if the proposal can never become a block.
@@ -152,7 +153,7 @@ impl Store {
 
     /// The block that a proposal became, if this store has applied its commit.
     pub async fn block_of(&self, id: ProposalId) -> Result<Option<Arc<Header>>> {
-        self.inner.look_up(|chain| chain.block_of(id)).fetch().await
+        unless_reads_hang(self.inner.look_up(|chain| chain.block_of(id)).fetch()).await?
     }
 
     /// Ends `owner`'s lease. The proposal goes unless another has one, or something builds on it.
@@ -292,10 +293,13 @@ impl Inner {
         owner: &Owner,
         share: &Share,
     ) -> Fetched {
-        let found = match self.proposal_here(id, owner).await? {
-            Some(found) => found,
-            None => self.fetch_proposal(id, owner, share).await?,
-        };
+        let search = pin!(async {
+            match self.proposal_here(id, owner).await? {
+                Some(found) => Ok(found),
+                None => self.fetch_proposal(id, owner, share).await,
+            }
+        });
+        let found = unless_reads_hang(search).await??;
         if let Found::Sealed(sealed) = &found {
             self.proposals.renew(sealed, owner);
         }

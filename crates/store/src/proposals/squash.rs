@@ -27,7 +27,8 @@ impl Store {
 
     /// Whether this store has applied a squash of one of the proposal's descendants.
     pub async fn is_absorbed(&self, id: ProposalId) -> Result<bool> {
-        Ok(self.inner.look_up(|chain| chain.absorbed_into(id)).fetch().await?.is_some())
+        let block = self.inner.look_up(|chain| chain.absorbed_into(id)).fetch();
+        Ok(sched::unless_reads_hang(block).await??.is_some())
     }
 }
 
