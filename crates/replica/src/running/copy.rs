@@ -73,6 +73,7 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
         let has_store = store.is_some();
         let is_needed = match (store, &need) {
             (None, _) => *node.applier.wanted.borrow() > 0,
+            (Some(store), Some(need)) if is_passed_over(&node, &store, need) => true,
             _ if needed_since.is_some_and(|since| since.elapsed() > REPAIR_TIMEOUT) => true,
             _ => std::mem::take(&mut node.progress.lock().too_far_behind),
         };
@@ -121,6 +122,15 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
             }
         }
     }
+}
+
+/// Whether the holders have not given the leaves for the next block, and a peer has deleted its layer.
+/// A layer goes only once most holders have folded it, so no wait brings either back.
+fn is_passed_over(node: &Node, store: &Store, need: &NeedsCopy) -> bool {
+    let pruned = node.progress.lock().pruned_by_a_peer;
+    matches!(need, NeedsCopy::NoLayer(Error { code: Code::Unavailable | Code::BlockPruned, .. }))
+        && store.is_top_only()
+        && pruned >= Some(store.chain().next_number)
 }
 
 /// A copy takes its roots on the donor's word. So a cluster that could make a mirror copy again could

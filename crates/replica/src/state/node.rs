@@ -21,7 +21,7 @@ use crate::{
         unsettled::Unsettled,
     },
 };
-use forkwood_trees::{Code, Error, Result, ServerId};
+use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
@@ -84,6 +84,8 @@ pub struct Progress {
     pub cut_off_from_holders: Option<String>,
     /// No voter has the next entry any more.
     pub too_far_behind: bool,
+    /// The newest block whose layer a peer has refused as pruned.
+    pub pruned_by_a_peer: Option<BlockNumber>,
     /// A voter's log has reached its floor.
     pub may_vote: bool,
     /// The store has been current once.
@@ -363,7 +365,9 @@ impl Node {
     }
 
     fn out_of_touch(&self) -> String {
-        let suspects = self.links.suspects().into_values().take(5).map(|why| format!("; {why}"));
+        let mut suspects = self.links.suspects();
+        self.applier.position().removed_voters().for_each(|id| _ = suspects.remove(&id));
+        let suspects = suspects.into_values().take(5).map(|why| format!("; {why}"));
         format!("it is not in touch with a leader{}", suspects.collect::<String>())
     }
 }

@@ -72,7 +72,12 @@ impl Peers {
         let others = relay::upstream(node).into_iter().filter(|id| !links.is_suspect(*id));
         let ask = |peer, wait| async move {
             let request = Request::StoreAfter { block, wait, request: layer_request(block) };
-            links.fetch(peer, Lane::Layers, &request, wait + SLACK).await.map(Incoming::bytes)
+            let begun = links.fetch(peer, Lane::Layers, &request, wait + SLACK).await;
+            if begun.as_ref().is_err_and(|error| error.code == Code::BlockPruned) {
+                let pruned = &mut node.progress.lock().pruned_by_a_peer;
+                *pruned = Some(block).max(*pruned);
+            }
+            begun.map(Incoming::bytes)
         };
         let is_suspect = |peer| links.is_suspect(peer) || node.load_reports.has_fallen_silent(peer);
         first_layer(block, self.before(others), is_suspect, ask).await

@@ -6,7 +6,8 @@ use crate::holders::{Running, spread};
 use forkwood_control::Entry;
 use forkwood_disk::Simulator;
 use forkwood_replica::{AdminCommand, Phase, ReplicaConfig};
-use forkwood_trees::{AttemptId, BlockNumber, ExtentLevel, ServerId};
+use forkwood_store::Command;
+use forkwood_trees::{AttemptId, BlockNumber, ExtentLevel, Field, ServerId, TreeId, Write};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -134,6 +135,38 @@ async fn so_is_a_full_voter() {
     disk.set_full_under(Some(&cluster.data_dir(full)));
     commit(&cluster, 16).await;
     until_folded_but_for(&cluster, 2).await;
+    assert_catches_up(&cluster, &disk).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_was_passed_over_waits_for_no_repair_before_it_copies() {
+    let (cluster, disk, _holders) = founded(|it| it.store.pin_budget_layers = 2).await;
+    // The second block's keys fall between the first's, so it takes those leaves to work it out.
+    let commit_and_fold = async |keys: std::ops::Range<u64>| {
+        let attempt = AttemptId(u128::MAX - u128::from(keys.start));
+        let mut fork = cluster.current(VOTER).await.fork(None).unwrap();
+        let write = Write::default().with(TreeId::NULLIFIERS, keys.map(Field::from_noise));
+        fork.run_one(write).await.unwrap();
+        let block = Command::Commit(fork.propose(attempt, Vec::new()).await.unwrap());
+        cluster.settle(VOTER, block).await.unwrap();
+        drop(fork);
+        commit(&cluster, HISTORY_BLOCKS + 8).await;
+        until_folded_but_for(&cluster, 7).await;
+    };
+    commit_and_fold(1..500).await;
+    cluster.start_all([FOLLOWER]).await;
+    cluster.kill(FOLLOWER).await;
+    commit_and_fold(500..600).await;
+
+    cluster.start(FOLLOWER).await;
+    // Looks are 10 ms apart or more, so a busy machine only makes them fewer.
+    let (mut looks, follower) = (0, cluster.replica(FOLLOWER));
+    let copies = || {
+        looks += u32::from(follower.store().is_ok_and(|it| it.needs_copy().is_some()));
+        follower.status().phase == Phase::Copying || follower.status().copied_bytes > 0
+    };
+    cluster.until("it copies", copies).await;
+    assert!(looks < 1000, "it needed a copy at {looks} looks before it began one");
     assert_catches_up(&cluster, &disk).await;
 }
 
