@@ -65,6 +65,16 @@ fn a_voter_that_is_damaged_at_the_upgrade_heals_once_its_operator_vouches_for_it
     assert!(shell.ok(&format!("verify --data {data}")).contains("up to block 3"));
 }
 
+/// Nothing tells it from another store's of release 0.2.0, and the same goes for its own of then.
+#[test]
+#[should_panic = "its base/ is another store's, or has lost its ties"]
+fn a_server_takes_its_own_volume_that_has_no_ties() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("cluster down --dir c");
+    untie(&shell, "c/node-1/data/base");
+    shell.ok("cluster up --dir c");
+}
+
 #[test]
 fn the_layers_of_a_copy_that_has_gone_on_are_set_aside_at_the_upgrade() {
     let shell = Shell::new();
