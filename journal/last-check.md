@@ -58,7 +58,7 @@ The checker needed mending first: it counted through the cursors, which now have
 
 Rank 1 is lost data or a wrong answer, 2 a crash or a needless loss, and 3 any other broken promise.
 
-One cost breaks no promise. A fork server that the holders have folded past is not ready for about 24 s, since it waits 15 s for a repair in place before it copies the state.
+One cost breaks no promise. A fork server that the holders have folded past was not ready for about 24 s, since it waited 15 s for a repair in place before it copied the state. That was [mended later](bugs/passed-server-waits-for-a-repair.md).
 
 ## The scripts of earlier bugs
 

@@ -44,6 +44,9 @@ Layers of blocks that the chain has not reached are moved to `layers/set-aside/`
 
 **Cost.** A server of 0.1.0 or 0.2.0 that is damaged at its upgrade, or has hollow layers, heals only after one command of the operator's, which its refusal prints. That command makes a tie, so it needs no new state.
 
+**What stands.** A directory that has ties refuses its own volume if that has none. To open the volume read-only first would mend that, but would also pass a stranger's base with the same roots, and then overwrite it.
+A refusal costs one command, so it stays. `a_server_takes_its_own_volume_that_has_no_ties` is expected to fail.
+
 **What cannot be told.** Between two stores that both have no ties, a base with the very same roots passes, such as two at block 0 of one genesis. Data of 0.1.0 can only be checked by converting it, so
 the drafts are written beside it, and are removed again if it does not fit.
 

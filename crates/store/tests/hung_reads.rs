@@ -26,6 +26,12 @@ fn make_cold(path: &Path, may_be_dirty: bool) {
     file.drop_cached_pages();
 }
 
+fn hold_the_blocking_thread() -> mpsc::Sender<()> {
+    let (hang, until_dropped) = mpsc::channel();
+    tokio::task::spawn_blocking(move || until_dropped.recv());
+    hang
+}
+
 /// Runs `test` on a store that has just opened, with a write that needs its base. The base's pages
 /// are cold and their reads hang from a call of the last argument, until its result is dropped.
 fn on_a_store(test: impl AsyncFnOnce(Store, Write, &dyn Fn() -> mpsc::Sender<()>)) {
@@ -48,9 +54,7 @@ fn on_a_store_with(
     let is_first = std::cell::Cell::new(true);
     let hang_reads = || {
         make_cold(&base, is_first.take());
-        let (hang, until_dropped) = mpsc::channel();
-        tokio::task::spawn_blocking(move || until_dropped.recv());
-        hang
+        hold_the_blocking_thread()
     };
     let keys = (0..16).map(|n| Field::from_noise(u64::MAX - n));
     let write = Write::default().with(TreeId::NULLIFIERS, keys);
@@ -127,7 +131,7 @@ fn a_seal_and_a_snapshot_whose_cold_reads_hang_are_answered() {
 #[test]
 fn calls_about_old_blocks_whose_reads_hang_are_answered() {
     let options = Options { archive: true, archive_every_events: 1, ..Options::default() };
-    on_a_store_with(options, async |store, _, hang_reads| {
+    on_a_store_with(options, async |store, _, _| {
         let id = store.fork(None).unwrap().seal().await.unwrap().id;
         let old = store.proposal(id).await.unwrap().commit(vec![]).await.unwrap().number;
         for _ in 0..12 {
@@ -140,7 +144,7 @@ fn calls_about_old_blocks_whose_reads_hang_are_answered() {
             [header.flatten().err(), loaded.err(), found.err()].map(|it| Some(it?.code))
         };
 
-        let hang = hang_reads();
+        let hang = hold_the_blocking_thread();
         let answers = tokio::time::timeout(5 * PATIENCE, refusals()).await;
         assert_eq!(answers.expect("a call has no deadline"), [Some(Code::Unavailable); 3]);
         drop(hang);
