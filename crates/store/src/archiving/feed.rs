@@ -135,9 +135,9 @@ impl Archived {
     /// Whether the growing span, which has refused `due` blocks, is to get no further chance.
     fn is_stuck(&self, due: usize) -> bool {
         let Some(span) = self.archive.growing() else { return false };
-        let is_unmended = !span.is_sound() && self.unmended.lock().is_some();
+        let is_unrepaired = !span.is_sound() && self.unrepaired.lock().is_some();
         span.has_foreign_blocks()
-            || due >= MAX_BLOCKS_AWAITING_REPAIR && (is_unmended || !span.can_grow())
+            || due >= MAX_BLOCKS_AWAITING_REPAIR && (is_unrepaired || !span.can_grow())
     }
 
     /// Starts a span from the store's base, with the blocks up to `last`, and lets it grow.

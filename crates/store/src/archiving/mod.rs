@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 /// This many past blocks are kept open, so that their forks share work.
 const OPEN_BLOCKS: usize = 64;
 /// A round of repairs ends after so many blocks that no peer has.
-const MAX_UNMENDED_BLOCKS: usize = 16;
+const MAX_UNREPAIRED_BLOCKS: usize = 16;
 
 pub(crate) struct Archived {
     pub archive: Arc<Archive>,
@@ -31,7 +31,7 @@ pub(crate) struct Archived {
     /// The least recently opened comes first.
     open: Mutex<VecDeque<Arc<TrailedBlock>>>,
     /// Why a damaged block could not be written again.
-    pub(crate) unmended: Mutex<Option<Error>>,
+    pub(crate) unrepaired: Mutex<Option<Error>>,
     /// Why the last round of backfill failed.
     pub(crate) backfill_error: Mutex<Option<Error>>,
     /// Locked to add, index or replace spans.
@@ -43,14 +43,14 @@ pub(crate) struct Archived {
 
 impl Archived {
     pub(crate) fn new(archive: Archive, opened_at: BlockNumber) -> Self {
-        let (present, open, unmended, backfill_error, changing_spans, awaits_spans, gathering) =
+        let (present, open, unrepaired, backfill_error, changing_spans, awaits_spans, gathering) =
             Default::default();
         Self {
             archive: Arc::new(archive),
             opened_at,
             present,
             open,
-            unmended,
+            unrepaired,
             backfill_error,
             changing_spans,
             awaits_spans,
@@ -97,7 +97,7 @@ impl Store {
     pub fn archive(&self) -> Option<ArchiveSummary> {
         let archived = self.inner.archived.as_ref()?;
         let fault = (self.inner.failures.pruning.lock().clone())
-            .or_else(|| archived.unmended.lock().clone())
+            .or_else(|| archived.unrepaired.lock().clone())
             .or_else(|| archived.archive.lasting_damage())
             .or_else(|| {
                 archived.backfill_error.lock().clone().filter(|it| it.code == Code::Storage)
@@ -173,7 +173,7 @@ impl Inner {
         for span in archived.archive.spans() {
             let mut failed = Vec::new();
             while let Some(serial) = span.next_to_repair(&failed, filled_by)
-                && failed.len() < MAX_UNMENDED_BLOCKS
+                && failed.len() < MAX_UNREPAIRED_BLOCKS
                 && go_on()
             {
                 let block = self.chain.read().number_of(serial);
@@ -185,7 +185,7 @@ impl Inner {
                 }
             }
         }
-        *archived.unmended.lock() = outcome.clone().err();
+        *archived.unrepaired.lock() = outcome.clone().err();
         outcome
     }
 
