@@ -69,22 +69,31 @@ async fn final_state(probe: &Probe) -> Result<(Header, Vec<Vec<Leaf>>)> {
     Ok((fork.base().clone(), leaves))
 }
 
-/// Every server must commit a block, then show every header and every leaf.
+/// Every member must commit a block. Then each, and the mirror, must show every header and leaf.
 pub async fn finish(probe: &Probe, start: &Start) {
     if let Err(error) = eventually(|| probe.client().refresh_servers()).await {
         return probe.stuck(format!("no server lists the others: {error}"));
     }
     let audits = probe.each_server().into_iter().zip(probe.client().servers());
     join_all(audits.map(async |(on, server)| {
-        if let Err(error) = audit(&on, start).await {
+        if let Err(error) = audit(&on, start, eventually(|| on.commit(Vec::new()))).await {
             probe.stuck(format!("server {} did not recover: {error}", server.id));
         }
     }))
     .await;
+    if let Some(mirror) = probe.on_mirror()
+        && let Err(error) = audit(&mirror, start, eventually(|| mirror.tip())).await
+    {
+        probe.stuck(format!("the mirror did not recover: {error}"));
+    }
 }
 
-async fn audit(probe: &Probe, start: &Start) -> Result<()> {
-    let newest = eventually(|| probe.commit(Vec::new())).await?.number;
+async fn audit(
+    probe: &Probe,
+    start: &Start,
+    newest: impl Future<Output = Result<Header>>,
+) -> Result<()> {
+    let newest = newest.await?.number;
     let headers = (0..newest.0).map(|block| eventually(move || probe.header(BlockNumber(block))));
     stream::iter(headers).buffer_unordered(16).try_for_each(async |_| Ok(())).await?;
 

@@ -67,7 +67,7 @@ struct Link {
 
 pub struct Network {
     links: BTreeMap<(Party, ServerId), Link>,
-    _listeners: JoinSet<()>,
+    listeners: JoinSet<()>,
     held_ports: Vec<TcpSocket>,
     disturbances: Arc<Disturbances>,
 }
@@ -78,18 +78,32 @@ impl Network {
         servers: ServerId,
         disturbances: Arc<Disturbances>,
     ) -> io::Result<Self> {
-        let (mut links, mut listeners) = (BTreeMap::new(), JoinSet::new());
+        let (links, listeners, held_ports) = Default::default();
+        let mut network = Self { links, listeners, held_ports, disturbances };
         for from in (1..=servers.0).map(ServerId).map(Party::Server).chain([Party::Clients]) {
             for to in (1..=servers.0).map(ServerId).filter(|&to| from != Party::Server(to)) {
-                let listener = TcpListener::bind("127.0.0.1:0").await?;
-                let (conditions, watched) = watch::channel(Conditions::default());
-                let address = listener.local_addr()?;
-                let bytes = Arc::<AtomicU64>::default();
-                links.insert((from, to), Link { address, conditions, bytes: bytes.clone() });
-                listeners.spawn(accept(listener, watched, bytes));
+                network.add_link(from, to).await?;
             }
         }
-        Ok(Self { links, _listeners: listeners, held_ports: Vec::new(), disturbances })
+        Ok(network)
+    }
+
+    /// Links for a server that calls the others, and that only clients call.
+    pub(crate) async fn add_outsider(&mut self, id: ServerId) -> io::Result<()> {
+        let of_clients = self.links.keys().filter(|(from, _)| *from == Party::Clients);
+        for to in Vec::from_iter(of_clients.map(|&(_, to)| to)) {
+            self.add_link(Party::Server(id), to).await?;
+        }
+        self.add_link(Party::Clients, id).await
+    }
+
+    async fn add_link(&mut self, from: Party, to: ServerId) -> io::Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let (conditions, watched) = watch::channel(Conditions::default());
+        let (address, bytes) = (listener.local_addr()?, Arc::<AtomicU64>::default());
+        self.links.insert((from, to), Link { address, conditions, bytes: bytes.clone() });
+        self.listeners.spawn(accept(listener, watched, bytes));
+        Ok(())
     }
 
     /// What `from` dials to reach `to`.

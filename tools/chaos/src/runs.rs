@@ -46,6 +46,7 @@ pub struct Options {
     /// As in [`Nemesis`], like the next.
     pub longest_ms: u64,
     pub late_holders: u64,
+    pub has_mirror: bool,
 }
 
 /// The sizes that a seed draws, so that different seeds reach different code.
@@ -121,10 +122,11 @@ pub async fn run(
     options: &Options,
     log: &(dyn Fn(&str) + Sync),
 ) -> Result<Report> {
-    let &Options { ref cluster, ref workload, duration, ref faults, longest_ms, late_holders } =
-        options;
+    let &Options {
+        ref cluster, ref workload, duration, ref faults, longest_ms, late_holders, ..
+    } = options;
     let reserve = if options.has_holders() { RESERVE + late_holders } else { 0 };
-    let testbed = Testbed::with_reserve(program, dir, cluster, reserve, |config| {
+    let configure = |config: &mut ServerConfig| {
         config.log_keep_bytes = Some(LOG_KEEP_BYTES);
         if options.has_holders() {
             shorten_leases(config);
@@ -135,8 +137,11 @@ pub async fn run(
         if config.id.0.is_multiple_of(2) {
             config.limits.fold_batch_bytes = Some(FOLD_BATCH_BYTES_PER_TX * workload.txs_per_block);
         }
-    });
-    let mut testbed = testbed.await?;
+    };
+    let mut testbed = Testbed::with_reserve(program, dir, cluster, reserve, configure).await?;
+    if options.has_mirror {
+        testbed.add_mirror(configure).await?;
+    }
     testbed.required_counters = options.required_counters();
     if options.must_merge_keys() {
         let seeded = cluster.genesis.seed.map_or(0, |seed| seed.leaves);

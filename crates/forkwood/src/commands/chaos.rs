@@ -59,6 +59,9 @@ struct Local {
     /// With --trials, each trial damages the history of one of them
     #[arg(long)]
     archives: Option<u64>,
+    /// Run a mirror too, which meets the faults and serves a third of the readers
+    #[arg(long)]
+    mirror: bool,
     /// How many servers share one copy of the state
     #[arg(long)]
     parts: Option<u64>,
@@ -91,6 +94,7 @@ struct Disks {
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..), conflicts_with_all = [
         "cluster", "check", "seconds", "slot_ms", "txs_per_block", "voters", "followers", "parts",
         "history_blocks", "leaves", "faults", "longest_fault_ms", "holders", "late_holders", "copies",
+        "mirror",
     ])]
     trials: Option<u64>,
     /// The kinds of damage to draw from
@@ -207,7 +211,15 @@ impl Args {
         );
         let duration = Duration::from_secs(self.seconds);
         let (faults, longest_ms) = (local.faults.clone(), local.longest_fault_ms);
-        let options = Options { cluster, workload, duration, faults, longest_ms, late_holders };
+        let options = Options {
+            cluster,
+            workload,
+            duration,
+            faults,
+            longest_ms,
+            late_holders,
+            has_mirror: local.mirror,
+        };
         let program = std::env::current_exe()?;
         let run = async |dir: &Path| forkwood_chaos::run(&program, dir, &options, &log).await;
         self.in_directory(run, Report::passed).await

@@ -8,6 +8,7 @@ mod errors;
 mod events;
 mod forks;
 mod losses;
+mod mirrors;
 mod order;
 mod proposals;
 mod report;
@@ -63,6 +64,7 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
     losses::check(events, proposals, disturbances, clock_error_us, violations);
     report.archive_answers = archives::check(order, disturbances, events, violations);
     report.witnesses = witnesses::check(blocks, events, violations);
+    report.mirror_answers = mirrors::check(disturbances, events, violations);
     report.calm_calls = disturbances.calm_calls(events);
 
     report.forks = forks.len() as u64;

@@ -28,6 +28,7 @@ pub enum Promise {
     Events,
     Witnesses,
     Archive,
+    Mirror,
     Recovery,
     NoCrash,
     NoNeedlessErrors,
@@ -64,6 +65,8 @@ pub struct Report {
     pub archive_answers: u64,
     /// Witnesses that were checked with no server, and compared with their blocks' headers.
     pub witnesses: u64,
+    /// Calls that a mirror answered.
+    pub mirror_answers: u64,
     pub blocks: u64,
     pub rewinds: u64,
     pub forks: u64,
@@ -135,6 +138,9 @@ impl fmt::Display for Report {
         }
         if self.witnesses > 0 {
             writeln!(f, "witness  {} were checked with no server", self.witnesses)?;
+        }
+        if self.mirror_answers > 0 {
+            writeln!(f, "mirror   {} calls were answered by it", self.mirror_answers)?;
         }
         if !self.reached.is_empty() {
             writeln!(f, "reached  {}", listed(&self.reached))?;

@@ -207,6 +207,18 @@ pub enum Call {
     },
     /// The event's server has lost its disk, and may come back with an older one.
     Emptied {},
+    /// The event's server is a mirror, and is ready. The counts are those of this process.
+    MirrorReady {
+        pid: u32,
+        pulled: u64,
+        copied_bytes: u64,
+    },
+    /// The event's server is a mirror, and has ended for its owner to empty it.
+    MirrorGaveUp {
+        /// Whether it said that the log had left it behind.
+        is_behind: bool,
+        why: String,
+    },
     /// For the reader of a failed history; the checker only counts these.
     Fault {
         kind: String,
@@ -312,6 +324,8 @@ impl Call {
                 | Self::Releasing { .. }
                 | Self::Archived { .. }
                 | Self::Emptied {}
+                | Self::MirrorReady { .. }
+                | Self::MirrorGaveUp { .. }
                 | Self::Fault { .. }
                 | Self::Calm(_)
                 | Self::Disturbed { .. }

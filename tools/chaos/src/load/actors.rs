@@ -105,7 +105,8 @@ pub async fn use_held_fork(shared: Arc<Shared>) {
 
 /// Asks every server for the tip.
 pub async fn ask_for_tips(shared: Arc<Shared>) {
-    join_all(shared.probe.each_server().iter().map(Probe::tip)).await;
+    let (members, mirror) = (shared.probe.each_server(), shared.probe.on_mirror());
+    join_all(members.iter().chain(&mirror).map(Probe::tip)).await;
 }
 
 /// Builds slowly on a replayable fork, which is rebuilt when it is lost and sometimes before.

@@ -135,11 +135,13 @@ impl Load {
             // Off the slots' beat, so that rewinds land at every moment of a slot.
             load.every(period * slots + period / 7, actors::reorg);
         }
-        for server in probe.each_server() {
+        for server in probe.each_server().into_iter().chain(probe.on_mirror()) {
             load.until_stopped(async move { server.follow_tips().await });
         }
-        let indexer = probe.as_reader(&mut rand::rng());
-        load.until_stopped(async move { indexer.follow_events().await });
+        let reader = probe.as_reader(&mut rand::rng());
+        for indexer in reader.on_mirror().into_iter().chain([reader]) {
+            load.until_stopped(async move { indexer.follow_events().await });
+        }
         load
     }
 

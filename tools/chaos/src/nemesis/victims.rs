@@ -24,7 +24,8 @@ impl Testbed {
             victims.sort_by_key(|&id| Some(id) != leader);
         }
         victims.truncate(count);
-        victims.extend(members.others.into_iter().filter(|_| rng.random_ratio(1, 3)));
+        let others = members.others.into_iter().chain(members.mirror);
+        victims.extend(others.filter(|_| rng.random_ratio(1, 3)));
         if !self.has_holders() {
             return Ok(victims);
         }

@@ -21,7 +21,7 @@ use rand::{Rng, seq::IndexedRandom};
 use std::{
     ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -37,6 +37,8 @@ pub struct Probe {
     identity: Client,
     /// `identity`, tied to `server` if there is one.
     client: Client,
+    /// Whether it does only what a mirror allows too.
+    is_reader: bool,
     caller: Caller,
     shared: Arc<Shared>,
 }
@@ -51,6 +53,8 @@ pub struct Identities {
 
 struct Shared {
     identities: Identities,
+    /// With a reader of its owner's, since it knows none of the cluster's identities.
+    mirror: OnceLock<(ServerId, Client)>,
     newest_seen: AtomicU64,
     rewinds_won: AtomicU64,
 }
@@ -59,10 +63,12 @@ impl Probe {
     /// The probe acts as the admin, until it is told otherwise.
     pub fn new(identities: Identities, recorder: Arc<Recorder>) -> Self {
         let admin = identities.admin.clone();
-        let shared = Shared { identities, newest_seen: 0.into(), rewinds_won: 0.into() };
+        let (mirror, newest_seen, rewinds_won) = Default::default();
+        let shared = Shared { identities, mirror, newest_seen, rewinds_won };
         Self {
             identity: admin.clone(),
             client: admin,
+            is_reader: false,
             caller: Caller { recorder, server: None },
             shared: Arc::new(shared),
         }
@@ -86,7 +92,15 @@ impl Probe {
     }
 
     pub fn as_reader(&self, rng: &mut impl Rng) -> Self {
-        self.as_one_of(&self.shared.identities.readers, rng)
+        Self { is_reader: true, ..self.as_one_of(&self.shared.identities.readers, rng) }
+    }
+
+    pub(crate) fn set_mirror(&self, id: ServerId, reader: Client) {
+        assert!(self.shared.mirror.set((id, reader)).is_ok(), "a run has one mirror at most");
+    }
+
+    pub fn on_mirror(&self) -> Option<Self> {
+        self.shared.mirror.get().map(|(id, _)| self.on(*id))
     }
 
     fn as_one_of(&self, identities: &[Client], rng: &mut impl Rng) -> Self {
@@ -98,6 +112,7 @@ impl Probe {
         Self {
             identity: identity.clone(),
             client: identity.clone(),
+            is_reader: false,
             caller,
             shared: self.shared.clone(),
         }
@@ -114,7 +129,9 @@ impl Probe {
 
     pub fn on(&self, server: ServerId) -> Self {
         let caller = Caller { server: Some(server), ..self.caller.clone() };
-        Self { client: self.identity.on(server.0), caller, ..self.clone() }
+        let mirror = self.shared.mirror.get().filter(|(id, _)| *id == server);
+        let identity = mirror.map_or(&self.identity, |(_, reader)| reader);
+        Self { client: identity.on(server.0), caller, ..self.clone() }
     }
 
     pub fn each_server(&self) -> Vec<Self> {
@@ -122,7 +139,12 @@ impl Probe {
     }
 
     /// Mostly a random server, dead or alive; sometimes the client's own choice, with its retries.
+    /// A reader often goes to the mirror instead.
     pub fn anywhere(&self, rng: &mut impl Rng) -> Self {
+        if let Some(mirror) = self.on_mirror().filter(|_| self.is_reader && rng.random_ratio(1, 3))
+        {
+            return mirror;
+        }
         match self.client.servers().choose(rng) {
             Some(server) if rng.random_ratio(3, 4) => self.on(ServerId(server.id)),
             _ => self.on_any_as(&self.identity),

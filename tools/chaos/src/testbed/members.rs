@@ -10,6 +10,8 @@ pub struct Members {
     pub others: Vec<ServerId>,
     /// The servers that only hold.
     pub holders: Vec<ServerId>,
+    /// It runs with the others, though the cluster does not know of it.
+    pub mirror: Option<ServerId>,
     /// Those of `holders` whose removal has begun.
     pub retiring: Vec<ServerId>,
     /// Former holders, which never come back.
@@ -22,7 +24,7 @@ pub struct Members {
 
 impl Members {
     pub fn all(&self) -> Vec<ServerId> {
-        [&self.voters[..], &self.others, &self.holders].concat()
+        [&self.voters[..], &self.others, &self.holders, self.mirror.as_slice()].concat()
     }
 
     pub fn fork_servers(&self) -> Vec<ServerId> {

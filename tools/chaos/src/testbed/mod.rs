@@ -3,6 +3,7 @@
 mod holders;
 mod limits;
 mod members;
+mod mirror;
 mod servers;
 
 pub use members::Members;
@@ -110,6 +111,7 @@ impl Testbed {
             voters,
             others,
             holders: cluster.servers().into_iter().filter(|&id| cluster.only_holds(id)).collect(),
+            mirror: None,
             retiring: Vec::new(),
             lost: Vec::new(),
             spare: cluster.add(Role::Voter, &Default::default())?.id,
@@ -259,27 +261,32 @@ impl Testbed {
         let faults_before = self.disturbances.count();
         let is_calm = self.network.is_clear() && self.cluster.are_unharmed(&members.all());
         let caught_up = async |id| {
-            self.status_when(id, |status| status.ready).await?;
+            let sent_us = self.probe.recorder().now_us();
+            let status = self.status_when(id, |status| status.ready).await?;
             let server = self.probe.on(id);
             eventually(|| server.tip()).await.with_context(|| format!("asking server {id}"))?;
-            if !self.limits.lock().is_empty() {
+            if members.mirror == Some(id) {
+                self.note_mirror(sent_us, &status);
+            } else if !self.limits.lock().is_empty() {
                 self.check_limits(&self.status_when(id, |status| status.ready).await?);
             }
             Ok(())
         };
-        let fork_servers = try_join_all(members.fork_servers().into_iter().map(caught_up));
+        let serving = Vec::from_iter(members.fork_servers().into_iter().chain(members.mirror));
+        let fork_servers = try_join_all(serving.iter().copied().map(caught_up));
         tokio::select! {
             all = fork_servers.and_then(|_| self.holders_answer()) => all?,
             failure = self.operate() => return failure,
         };
         if is_calm {
-            self.disturbances.end(faults_before, self.calm(members.fork_servers())?);
+            self.disturbances.end(faults_before, self.calm(serving)?);
         }
         Ok(())
     }
 
     /// Does what an operator would: restarts a server that has ended, and empties the disk of a
-    /// damaged archive that has no donor. Returns only if that does not help.
+    /// damaged archive that has no donor, or of a mirror that has given up. Returns only if that
+    /// does not help.
     async fn operate(&self) -> Result<()> {
         let mut exits = 0;
         loop {
@@ -287,18 +294,24 @@ impl Testbed {
                 let has_exited = self.cluster.notice_exit(id);
                 exits += u32::from(has_exited);
                 ensure!(exits < MOST_EXITS, "server {id} exits at every start");
-                if self.is_a_lost_archive(id).await {
-                    self.probe.fault("archive-emptied", format!("server {id}"));
+                if self.cluster.take_giving_up(id) {
+                    self.start_afresh("mirror-emptied", id).await?;
+                } else if self.is_a_lost_archive(id).await {
                     self.archives_emptied.fetch_add(1, Relaxed);
-                    self.empty_disk(id).await?;
-                    self.cluster.note_repair(id);
-                    self.cluster.start(id)?;
+                    self.start_afresh("archive-emptied", id).await?;
                 } else if has_exited {
                     self.cluster.start(id)?;
                 }
             }
             tokio::time::sleep(2 * RETRY_PAUSE).await;
         }
+    }
+
+    async fn start_afresh(&self, why: &str, id: ServerId) -> Result<()> {
+        self.probe.fault(why, format!("server {id}"));
+        self.empty_disk(id).await?;
+        self.cluster.note_repair(id);
+        self.cluster.start(id)
     }
 
     /// How often a damaged archive had no donor, and was emptied.
@@ -420,14 +433,17 @@ impl Testbed {
 
 /// Issues certificates for some identities of one role, and connects as each.
 async fn connect_as(role: Access, dir: &Path, admin: &ClientConfig) -> Result<Vec<Client>> {
-    let authority = Authority::open(&dir.join("authority"))?;
     let mut clients = Vec::new();
     for number in 1..=IDENTITIES_PER_ROLE {
-        let name = format!("{}-{number}", role.name());
-        let home = dir.join(&name);
-        let tls = authority.issue(&home, &name, role, &[], DEFAULT_DAYS)?;
-        let tls = tls.beside(&home.join(CLIENT_FILE));
-        clients.push(Client::connect(&ClientConfig { tls: Some(tls), ..admin.clone() }).await?);
+        let config = config_as(&format!("{}-{number}", role.name()), role, dir, admin)?;
+        clients.push(Client::connect(&config).await?);
     }
     Ok(clients)
+}
+
+/// `admin`, with a new certificate for this name and role.
+fn config_as(name: &str, role: Access, dir: &Path, admin: &ClientConfig) -> Result<ClientConfig> {
+    let (authority, home) = (Authority::open(&dir.join("authority"))?, dir.join(name));
+    let tls = authority.issue(&home, name, role, &[], DEFAULT_DAYS)?;
+    Ok(ClientConfig { tls: Some(tls.beside(&home.join(CLIENT_FILE))), ..admin.clone() })
 }

@@ -45,6 +45,8 @@ struct State {
     ailments: BTreeMap<ServerId, Ailment>,
     /// The servers whose disks may still be damaged.
     damaged: BTreeSet<ServerId>,
+    /// The mirrors that wait for their owner.
+    gave_up: BTreeSet<ServerId>,
 }
 
 impl std::ops::Deref for Servers {
@@ -204,9 +206,19 @@ impl Servers {
 
     fn explain_exit(&self, id: ServerId, status: ExitStatus) {
         let log = std::fs::read_to_string(self.log_path(id)).unwrap_or_default();
-        let last_words = log.lines().last().unwrap_or_default();
-        let what = format!("it ended by itself ({status}), after: {last_words}");
-        self.recorder.record(self.recorder.now_us(), Some(id), Call::Crash { what });
+        let why = log.lines().last().unwrap_or_default().to_string();
+        let call = if why.contains("this mirror cannot go on") && status.code().is_some() {
+            self.state.lock().gave_up.insert(id);
+            Call::MirrorGaveUp { is_behind: why.contains("further behind"), why }
+        } else {
+            Call::Crash { what: format!("it ended by itself ({status}), after: {why}") }
+        };
+        self.recorder.record(self.recorder.now_us(), Some(id), call);
+    }
+
+    /// Whether this is a mirror that has asked to be emptied since the last such call.
+    pub(super) fn take_giving_up(&self, id: ServerId) -> bool {
+        self.state.lock().gave_up.remove(&id)
     }
 
     /// For a disk that is about to refuse calls, and will need no repair.
@@ -230,7 +242,7 @@ impl Servers {
 
     pub(super) fn are_unharmed(&self, ids: &[ServerId]) -> bool {
         let state = self.state.lock();
-        let harmed = [&state.paused, &state.slow, &state.damaged];
+        let harmed = [&state.paused, &state.slow, &state.damaged, &state.gave_up];
         let is_harmed =
             |id| harmed.iter().any(|it| it.contains(id)) || state.ailments.contains_key(id);
         ids.iter().all(|id| state.running.contains(id) && !is_harmed(id))

@@ -4,6 +4,7 @@ mod chain;
 mod excuses;
 mod forks;
 mod history;
+mod mirrors;
 mod proposals;
 mod runs;
 mod story;
