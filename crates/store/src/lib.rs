@@ -69,7 +69,7 @@ pub use forkwood_state::verify::Verified;
 #[doc(hidden)]
 pub use forkwood_state::{base, keys, layer, record};
 pub use forkwood_transfer::copy::{
-    abandon_copy, back_up_chain, back_up_state, copy_archive, copy_state, finish_copy,
+    abandon_copy, back_up_chain, back_up_state, copy_archive, copy_orders, copy_state, finish_copy,
     is_being_copied, lacks_archive, repair_store,
 };
 pub use forkwood_transfer::peers;

@@ -1,7 +1,12 @@
 //! `forkwood witness` saves a block's witness, and checks it with no server.
 
+use crate::followed_backup::{NEW, Running, until_covered};
 use crate::last_copies::until_archived;
+use crate::restoring_holders::{found_and_serve, init, restore};
 use crate::support::{CLUSTER, Shell, eventually};
+use forkwood_store::{Options, Store};
+use forkwood_trees::{BlockNumber, WitnessOf};
+use forkwood_witness::Replay;
 use serde_json::{Value, json};
 
 fn commit(shell: &Shell, n: u64) -> Value {
@@ -124,5 +129,46 @@ fn an_archive_gets_orders_from_one_that_joined_while_it_was_down() {
     assert_witness_outlives(&shell, 3);
     for server in [&mut voter, &mut old] {
         server.kill().and_then(|()| server.wait()).unwrap();
+    }
+}
+
+/// The blocks of a stopped store whose witnesses lead from their parents' roots to their own.
+fn witnessed_blocks(shell: &Shell, data: &str) -> Vec<u64> {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let store = Store::open(&shell.path(data), Options::default()).unwrap();
+    let trees = |block| store.header(BlockNumber(block)).unwrap().trees.clone();
+    let has_witness = |&block: &u64| {
+        let asked = runtime.block_on(store.witness(WitnessOf::Block(BlockNumber(block)).into()));
+        let replay = asked.and_then(|it| Replay::start(&it, store.genesis(), &trees(block - 1)));
+        replay.and_then(Replay::finish) == Ok(trees(block))
+    };
+    (1..=store.tip().number.0).filter(has_witness).collect()
+}
+
+#[test]
+fn restored_blocks_have_their_witnesses_whatever_they_come_from() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 4");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    shell.ok(&format!("backup {CLUSTER} --to history"));
+    shell.ok(&format!("backup {CLUSTER} --to shares --share 1/1"));
+    shell.ok(&format!("backup {CLUSTER} --to b --server 1"));
+    let follower = Running::following(&shell);
+    shell.commit_blocks(CLUSTER, 9..=9);
+    until_covered(&shell, "b", 9);
+    drop(follower);
+    shell.ok("cluster down --dir c");
+    let sources = [("history", 1..=8), ("shares", 6..=8), ("b", 7..=9), ("c/node-1/data", 7..=9)];
+    for (at, (from, blocks)) in sources.into_iter().enumerate() {
+        shell.ok(&format!("restore --from {from} --data {at}"));
+        shell.ok(&format!("verify --data {at}"));
+        assert_eq!(witnessed_blocks(&shell, &at.to_string()), Vec::from_iter(blocks), "{from}");
+    }
+
+    init(&shell, "new", 1, 1, "--copies 1");
+    (1..=2).for_each(|id| _ = shell.ok(&restore("b", "new", id)));
+    let _servers = found_and_serve(&shell, "new", 1..=2);
+    for block in 7..=9 {
+        shell.ok(&format!("witness get {NEW} --block {block} --to w"));
+        shell.ok(&format!("witness check w {NEW} --block {block}"));
     }
 }

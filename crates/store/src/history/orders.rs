@@ -4,9 +4,8 @@ use crate::Inner;
 use bytes::Bytes;
 use forkwood_sched as sched;
 use forkwood_state::orders::Order;
-use forkwood_transfer::peers::{Link, Request};
+use forkwood_transfer::copy::order_from_peers;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, ServerId};
-use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -138,37 +137,4 @@ impl Inner {
         }
         kept.is_ok()
     }
-}
-
-/// It is `BlockPruned` only if every peer says that it has none.
-async fn order_from_peers(link: Option<Link>, block: Arc<Header>) -> Result<Order> {
-    let (number, mut doubt) = (block.number, None);
-    if let Some(link) = &link {
-        let ask =
-            |peer| async move { (peer, link.ask::<bool>(peer, &Request::HasOrder(number)).await) };
-        let mut replies = FuturesUnordered::from_iter(link.peers.ids().into_iter().map(ask));
-        while let Some((peer, has_it)) = replies.next().await {
-            let file = match has_it {
-                Ok(false) => continue,
-                Ok(true) => link.ask_raw(peer, &Request::Order(number)).await,
-                Err(error) => Err(error),
-            };
-            let block = block.clone();
-            let damage = || Code::Corrupt.because("it sent damage");
-            match sched::off_thread(move || Order::checked(&block, file?).ok_or_else(damage)).await
-            {
-                Ok(order) => return Ok(order),
-                Err(error) => doubt = Some(format!("server {peer} may: {}", error.message)),
-            }
-        }
-    }
-    Err(match doubt {
-        Some(doubt) => Code::Unavailable.because(format!(
-            "this server lacks the order of block {number}'s writes, and {doubt}"
-        )),
-        None => Code::BlockPruned.because(format!(
-            "block {number} has no witness, since the order of its writes was not kept: it was \
-             committed by a release before 0.4.0, or came from a backup"
-        )),
-    })
 }

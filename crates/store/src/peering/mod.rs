@@ -124,6 +124,8 @@ impl Store {
             | Request::Suspect(_)
             | Request::RelayPiece { .. }
             | Request::RelaySuspect(..)
+            | Request::HasOrder(_)
+            | Request::Order(_)
             | Request::Layer { .. } => self.answer(request).await,
             _ => Err(Code::PermissionDenied.because("that request is no part of a backup")),
         }

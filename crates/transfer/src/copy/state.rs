@@ -137,9 +137,9 @@ pub async fn restore(
     });
     let summary = restored.await?;
     if options.archive {
-        super::copy_archive(&dir, &options, from, move |bytes| fetched(bytes)).await?;
+        super::copy_archive(&dir, &options, from.clone(), move |bytes| fetched(bytes)).await?;
     }
-    Ok(summary)
+    super::copy_orders(&dir, &options, from).await.map(|()| summary)
 }
 
 fn copy(

@@ -6,7 +6,10 @@ use anyhow::{Context, Result, ensure};
 use forkwood_access::progress;
 use forkwood_access::stopped::{check_has_history, history_of};
 use forkwood_client::Client;
-use forkwood_store::{Options, Store, Work, back_up_state, copy_archive, is_being_copied};
+use forkwood_store::peers::Peers;
+use forkwood_store::{
+    Options, Store, Work, back_up_state, copy_archive, copy_orders, is_being_copied,
+};
 use forkwood_trees::{BlockNumber, ServerId};
 use indicatif::ProgressBar;
 use std::cmp::Reverse;
@@ -50,10 +53,13 @@ pub async fn copy(client: &Client, to: &Path, server: Option<u64>) -> Result<()>
             true => incomplete(),
             false => format!("cannot copy from server {donor}"),
         })?;
+        let donor = Donors::only(client, ServerId(donor));
         if !history.is_empty() {
-            let archive = Donors { client: client.clone(), ids: vec![ServerId(donor)] };
-            copy_history(to, &options, archive, &history, bar).await.with_context(incomplete)?;
+            copy_history(to, &options, donor.clone(), &history, bar)
+                .await
+                .with_context(incomplete)?;
         }
+        copy_orders(to, &options, donor).await.with_context(incomplete)?;
         Ok(copied)
     });
     let tip = copied.await?.tip.number;
@@ -75,12 +81,12 @@ pub async fn copy(client: &Client, to: &Path, server: Option<u64>) -> Result<()>
 async fn copy_history(
     to: &Path,
     options: &Options,
-    archive: Donors,
+    archive: Arc<dyn Peers>,
     history: &[RangeInclusive<BlockNumber>],
     bar: ProgressBar,
 ) -> Result<()> {
     let fetched = move |bytes| bar.inc(bytes);
-    let has_history = copy_archive(to, options, Arc::new(archive), fetched).await?;
+    let has_history = copy_archive(to, options, archive, fetched).await?;
     ensure!(has_history, "the server no longer has an archive");
     check_has_history(Store::open(to, options.clone())?, history)
 }

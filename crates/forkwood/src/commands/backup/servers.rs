@@ -8,7 +8,7 @@ use forkwood_store::peers::{Lane, Peers};
 use forkwood_trees::{Code, ServerId};
 use futures::future::{BoxFuture, FutureExt, join_all};
 use serde::de::DeserializeOwned;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// How often a writer tells the voters of itself, and how long it waits for each.
 pub const REPORT_PERIOD: Duration = Duration::from_secs(1);
@@ -17,6 +17,12 @@ pub const REPORT_PERIOD: Duration = Duration::from_secs(1);
 pub struct Donors {
     pub client: Client,
     pub ids: Vec<ServerId>,
+}
+
+impl Donors {
+    pub fn only(client: &Client, id: ServerId) -> Arc<dyn Peers> {
+        Arc::new(Self { client: client.clone(), ids: vec![id] })
+    }
 }
 
 impl Peers for Donors {

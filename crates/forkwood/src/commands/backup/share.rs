@@ -13,7 +13,9 @@ use forkwood_access::progress;
 use forkwood_client::Client;
 use forkwood_replica::backup::{Notice, Stage};
 use forkwood_store::peers::Peers;
-use forkwood_store::{BackupShare, Claim, EXTENTS, Holder, Options, Work, back_up_chain};
+use forkwood_store::{
+    BackupShare, Claim, EXTENTS, Holder, Options, Work, back_up_chain, copy_orders,
+};
 use forkwood_trees::{BlockNumber, Code, ExtentLevel, ServerId};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -116,10 +118,12 @@ impl Writer<'_> {
             })
             .await
         };
+        let lender = Donors::only(&self.client, donor.1);
         let chain = tokio::select! {
             chain = back_up_chain(&self.dir, &self.options, donor, blocks) => chain?,
             failed = extents => return failed,
         };
+        copy_orders(&self.dir, &self.options, lender).await?;
         let last = self.save(own_block.get().map(|&block| Written { round, block }), true)?;
         self.claim.finish()?;
         Ok((last, format!(" and the chain up to block {}", chain.tip.number)))
