@@ -1,4 +1,4 @@
-//! What a witness of 8,000 transfers costs at any size of state, beside the hashing's roofline.
+//! What a witness of 8,000 transfers costs at any size of state, beside the least that it could.
 //!
 //! `cargo run --release --example costs -- 2000000000`. No such state is stored: the leaves are at
 //! random places, the siblings are random, and the first roots are whatever those hash to.
@@ -9,12 +9,14 @@ use forkwood_trees::{TreeSpec, TreeState};
 use forkwood_witness::{Claim, PartialState, Replay, TreeProof, encode};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::index::sample};
 use std::collections::BTreeSet;
+use std::f64::consts::LOG2_E;
 use std::time::Instant;
 
 /// For each tree: its share of the leaves, and the keys that are read, updated and added. These are
 /// the counts of `bench`'s transfers, of which 2% are dropped and a tenth revert.
 const TREES: [(f64, [usize; 3]); 3] =
     [(0.4, [0, 0, 14_100]), (0.4, [15_800, 0, 15_700]), (0.2, [15_700, 12_700, 1400])];
+const FIELD_BITS: f64 = 253.597;
 
 struct Part {
     before: TreeState,
@@ -60,6 +62,16 @@ fn part(spec: &TreeSpec, size: u64, [read, updated, added]: [usize; 3], rng: &mu
         permutations += indices.len() + changed.len();
     }
     Part { before: TreeState { root: hashes[0], size }, proof, items, permutations }
+}
+
+/// The fewest bytes in which any encoding can give these siblings, and these leaves.
+fn least_bytes(spec: &TreeSpec, Part { before, proof, .. }: &Part) -> [f64; 2] {
+    let (count, index_bits) = (proof.leaves.len() as f64, (before.size as f64).log2());
+    let fields = if spec.kind == TreeKind::IndexedMap { 3.0 } else { 2.0 };
+    // The leaves may come in any order, and a next key is close to its key.
+    let known_bits = count.max(1.0).log2() + index_bits - 2.0 * LOG2_E;
+    let leaf_bits = fields * FIELD_BITS + 2.0 * index_bits - known_bits;
+    [proof.siblings.len() as f64 * FIELD_BITS, count * leaf_bits].map(|bits| bits / 8.0)
 }
 
 /// The best of five, in seconds, since other work only ever adds time.
@@ -117,6 +129,9 @@ fn main() -> Result<()> {
         "{bare_mb:.2} MB, of which {:.2} are siblings; {whole_mb:.2} with writes",
         mb(32 * siblings)
     );
+    let least = genesis.trees.iter().zip(&parts).map(|(spec, part)| least_bytes(spec, part));
+    let [hashes, fields] = least.fold([0.0; 2], |[a, b], [c, d]| [a + c / 1e6, b + d / 1e6]);
+    println!("no encoding takes under {:.2} MB, {hashes:.2} for the siblings", hashes + fields);
     println!("at most {:.0} MB of memory", mb(memory_bytes));
     println!("{permutations} permutations alone: {roofline_s:.3} s");
     println!(
