@@ -82,7 +82,7 @@ impl Network {
         let mut network = Self { links, listeners, held_ports, disturbances };
         for from in (1..=servers.0).map(ServerId).map(Party::Server).chain([Party::Clients]) {
             for to in (1..=servers.0).map(ServerId).filter(|&to| from != Party::Server(to)) {
-                network.add_link(from, to).await?;
+                network.add_link(from, to, None).await?;
             }
         }
         Ok(network)
@@ -92,14 +92,20 @@ impl Network {
     pub(crate) async fn add_outsider(&mut self, id: ServerId) -> io::Result<()> {
         let of_clients = self.links.keys().filter(|(from, _)| *from == Party::Clients);
         for to in Vec::from_iter(of_clients.map(|&(_, to)| to)) {
-            self.add_link(Party::Server(id), to).await?;
+            let target = self.links[&(Party::Clients, to)].conditions.borrow().target;
+            self.add_link(Party::Server(id), to, target).await?;
         }
-        self.add_link(Party::Clients, id).await
+        self.add_link(Party::Clients, id, None).await
     }
 
-    async fn add_link(&mut self, from: Party, to: ServerId) -> io::Result<()> {
+    async fn add_link(
+        &mut self,
+        from: Party,
+        to: ServerId,
+        target: Option<SocketAddr>,
+    ) -> io::Result<()> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
-        let (conditions, watched) = watch::channel(Conditions::default());
+        let (conditions, watched) = watch::channel(Conditions { target, ..Conditions::default() });
         let (address, bytes) = (listener.local_addr()?, Arc::<AtomicU64>::default());
         self.links.insert((from, to), Link { address, conditions, bytes: bytes.clone() });
         self.listeners.spawn(accept(listener, watched, bytes));

@@ -203,7 +203,7 @@ impl Testbed {
     async fn status(&self, id: ServerId) -> forkwood_trees::Result<ServerStatus> {
         let status = match self.members().holders.contains(&id) {
             true => self.holder_status(id).await?,
-            false => self.probe.client().status_of(id.0).await?,
+            false => self.probe.on(id).client().status_of(id.0).await?,
         };
         let mut reached = self.reached.lock();
         for name in COVERAGE_COUNTERS {
