@@ -16,26 +16,27 @@ use std::sync::Arc;
 /// Each is a round trip and two syncs.
 const ORDERS_AT_ONCE: usize = 16;
 
-/// Gives the store in `dir`, which is not open, the orders of its window and of any history. It goes
-/// back from the tip to the first that no peer gives, since the store is whole without them.
+/// Gives the store in `dir`, which is not open, the orders of its window and of any history, newest
+/// first. The store is whole without them, so a peer's failure ends the copy with only a warning.
 pub async fn copy_orders(dir: &Path, options: &Options, peers: Arc<dyn Peers>) -> Result<()> {
     let (dir, options) = (dir.to_owned(), options.clone());
     with_link(peers, move |link| {
         let _lock = options.lock(&dir)?;
         let (store, is_archive) = (OfflineStore::open(&options.disk, &dir)?, Archive::exists(&dir));
         let orders = Orders::new(&options.disk, &dir, is_archive);
+        // Says whether to go on.
         let copy = |height| -> Result<bool> {
             let lookup = store.chain.read().canonical_at(Height(height));
-            let Some(block) = lookup.read()? else { return Ok(false) };
+            let Some(block) = lookup.read()? else { return Ok(true) };
             if orders.has(block.number)? {
                 return Ok(true);
             }
             match link.wait(order_from_peers(Some(link.clone()), block.clone())) {
                 Ok(order) => orders.restore(block.number, &order).map(|()| true),
-                Err(error) if error.code == Code::BlockPruned => Ok(false),
+                Err(error) if error.code == Code::BlockPruned => Ok(true),
                 Err(error) => {
                     link.check_open()?;
-                    tracing::warn!(%error, "the copy has no witness of block {}", block.number);
+                    tracing::warn!(%error, "the copy may lack the witnesses up to block {}", block.number);
                     Ok(false)
                 }
             }
