@@ -159,3 +159,19 @@ A partial round falls from 490 IFMA to 414, and a hash by 10%. Its other vector 
 | The old rounds, with bytes converted in vectors and no product for constant inputs | 0.99 | 0.99 |
 
 None was committed. **Wrong guess:** that the adders' spare time was free. A round then needs all four vector pipes for over nine tenths of its cycles, which the compiled code did not reach.
+
+## On a Xeon, additions are not free
+
+On an Emerald Rapids Xeon, five additions beside twelve IFMA take 1.42 times as long as the IFMA alone, so each costs as much as a product. The kernel was tuned where they cost nothing. Two changes that remove additions took
+turns with it, 1,500 times for batches of 16 and 300 times for the others, in each of two runs:
+
+| Time over the old kernel's | 16 | 8 | Alone | Kept |
+|---|---|---|---|---|
+| No separate low and high sums in the reduction | 0.963 to 0.967 | 0.98 to 0.99 | 1.00 | yes |
+| Each constant product starts from the shared sum, and not from zero | 0.987 | | | no |
+| Both | 0.949 to 0.954 | 1.00 to 1.02 | | no |
+
+On the Zen 5 the split had gained nothing with two vectors and 2% with one. That was not measured again, nor was a lone hash there. The second change lengthens a chain, for too little to risk on a processor that was not at hand.
+
+AMX could do a partial round's constant products as matrices of bytes. On paper a round falls from about 650 vector instructions to 420, and a hash by a quarter before the cost of moving tiles. It was not built: it needs 32 or more
+states in flight, and a permission from Linux that changes the signal stacks of the whole process, also in Node.js and Python.

@@ -52,4 +52,19 @@ The gain is smaller than the tester's, because a validator's view has since come
 **Under faults.** A mirror ran beside two runs of `chaos`, one with holders, whose logs were made long. Through 22 faults, 954 blocks and 92 rewinds it changed its voter several times, pulled no layer and ended at the cluster's tip,
 and `forkwood verify` passed on its disk. No client read from it meanwhile. One of the runs broke `recovery` at a load of about 500, because an archive had not folded in time. That was not looked into.
 
-**Left open.** A winner's steps cross the link twice, as the publication and as the entry. The proposer's key list is not passed on, so the first validator sends it to the mirror. `chaos` runs no mirror.
+**Left open.** A winner's steps cross the link twice, as the publication and as the entry. The proposer's key list is not passed on, so the first validator sends it to the mirror.
+
+## In `chaos`
+
+Those runs judged none of a mirror's answers. Now `chaos --mirror` has one among its servers, with an authority of its own and its own proxies. It meets the faults that a follower does. A third of what readers send anywhere
+goes to it, so validators, old blocks, witnesses and strangers' tries at secrets needed no new actor. It also has an indexer, and the last audit.
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| An honest cluster gives the same answers whether or not the mirror proves anything | Its counters are recorded whenever it is ready. It must have pulled no layer, and copied nothing unless it was emptied | A lying voter would need a second, planted program in every run. `server::mirrors` has that case |
+| It exits by design when the log has left it behind | That is recorded, and it is emptied. Any other reason needs a damaged disk. An exit with no fault shows as needless errors | With a long log, the path that the first runs found broken would never be reached |
+| Should the seed draw it? | No, it is an option. CI has one test of it, with no load | It would change the faults of the seeds that CI runs |
+
+Eleven runs of 30 to 55 s, at a load of 80 to over 230, had it answer 53,000 calls and emptied it five times. None of its answers broke a promise. Three runs broke `no_needless_errors` on a member. In each, the verdict on a released proposal
+took longer than the 3 s that a call waits for it, at a moment when the median commit took 1.1 to 1.6 s. Two of those seconds can go on timers. One also had a proposal whose parent could no longer be copied.
+Six runs without a mirror broke nothing, and their longest such calls took 1.2 to 3.1 s. So the machine is the likely cause, but that was not shown.

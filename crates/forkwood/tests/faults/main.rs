@@ -14,6 +14,7 @@ mod large_blocks;
 mod losing_fork;
 mod lost_holders;
 mod lost_replies;
+mod mirrors;
 mod paused_leader;
 mod pins;
 mod power_cuts;

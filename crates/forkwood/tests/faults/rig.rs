@@ -85,6 +85,10 @@ impl Rig {
         Ok(Self { testbed, dir, _turn })
     }
 
+    pub async fn add_mirror(&mut self) -> Result<ServerId> {
+        self.testbed.add_mirror(|_| ()).await
+    }
+
     pub fn usual_load(&self) -> Load {
         self.load(Workload::default())
     }

@@ -118,7 +118,7 @@ impl Writer<'_> {
             })
             .await
         };
-        let lender = Donors::only(&self.client, donor.1);
+        let lender = Donors::only(self.client, donor.1);
         let chain = tokio::select! {
             chain = back_up_chain(&self.dir, &self.options, donor, blocks) => chain?,
             failed = extents => return failed,
