@@ -23,6 +23,9 @@ pub trait Chain {
     /// single server keeps the floor below it.
     fn overdue(&self) -> BlockNumber;
 
+    /// [`Chain::overdue`] for half of the deadline and of the budget.
+    fn half_due(&self) -> BlockNumber;
+
     /// Each tree's size at a canonical block that is not below the floor.
     fn sizes(&self, block: BlockNumber) -> Vec<u64>;
 

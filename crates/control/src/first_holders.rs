@@ -55,6 +55,10 @@ impl Chain for OneBlock<'_> {
         self.block
     }
 
+    fn half_due(&self) -> BlockNumber {
+        self.block
+    }
+
     fn sizes(&self, _: BlockNumber) -> Vec<u64> {
         self.sizes.into()
     }

@@ -43,6 +43,12 @@ pub struct HolderReport {
     pub extents: BTreeMap<ExtentId, Have>,
 }
 
+impl HolderReport {
+    /// A fold shows its progress only at its end, and a fetch may wait for it. No sound one stands
+    /// still for this long.
+    pub const LONGEST_STEP_MS: u64 = 60_000;
+}
+
 /// The size of a holder's machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capacity {

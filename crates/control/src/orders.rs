@@ -2,7 +2,6 @@
 
 use crate::heartbeat::Have;
 use crate::map::{Floor, Holder, Stage, Version};
-use crate::plan::BATCH_BLOCKS;
 use crate::situation::Situation;
 use forkwood_trees::{ExtentId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -50,16 +49,15 @@ impl Situation<'_> {
     /// The orders of every holder in the map.
     pub fn orders(self) -> BTreeMap<ServerId, Orders> {
         let floor = self.map.floor;
-        let has_slack = self.chain.overdue().0 + BATCH_BLOCKS <= floor.drop_to.0;
-        let blank = |it: &Holder| Orders {
+        let blank = |id, it: &Holder| Orders {
             version: it.version,
             floor,
-            has_slack,
+            has_slack: self.has_slack(id),
             release: vec![],
             fetch: vec![],
         };
         let mut all: BTreeMap<_, _> =
-            self.map.holders.iter().map(|(&id, it)| (id, blank(it))).collect();
+            self.map.holders.iter().map(|(&id, it)| (id, blank(id, it))).collect();
         let (filled, whole_bases) = (self.extents_at(floor.drop_to), self.whole_bases());
         for (extent, holding) in self.map.all_holdings() {
             let orders = all.get_mut(&holding.holder).expect("a holding's holder is in the map");
@@ -76,5 +74,12 @@ impl Situation<'_> {
             }
         }
         all
+    }
+
+    /// It goes by the holder's own extents, so one that is dead or slow hurries no other.
+    fn has_slack(self, holder: ServerId) -> bool {
+        let extents = self.report(holder).into_iter().flat_map(|it| it.extents.values());
+        let reached = extents.filter_map(|have| have.reached()).min();
+        self.chain.half_due() <= reached.unwrap_or(self.map.floor.drop_to)
     }
 }

@@ -14,7 +14,8 @@ pub struct Settings {
     /// Default: the founding holders over the copies, or 1.
     pub width: u16,
     /// How long a holder may be silent or stalled before others are given its extents, from a
-    /// second to a week. Silence counts only from 5 s on. Default: 10 minutes.
+    /// second to a week. Silence counts only from 5 s on, and work that is slow but does not fail
+    /// from a minute on. Default: 10 minutes.
     pub dead_after_ms: u64,
 }
 

@@ -55,13 +55,22 @@ impl Store {
     /// The final block up to which layers must go, if the rest are to fit the budget for pins, and
     /// to take no more than the disk has to spare.
     pub fn over_pin_budget(&self) -> BlockNumber {
+        self.over_share_of_pin_budget(1)
+    }
+
+    /// [`Store::over_pin_budget`] for half of the budget and of the spare room.
+    pub fn over_half_pin_budget(&self) -> BlockNumber {
+        self.over_share_of_pin_budget(2)
+    }
+
+    fn over_share_of_pin_budget(&self, shares: u64) -> BlockNumber {
         let chain = self.inner.chain.read();
         let kept = self.inner.layers_through(&chain, chain.oldest().number);
         drop(chain);
         let from = |block| &kept[kept.partition_point(|layer| layer.number() < block)..];
-        let spare_bytes = self.inner.forest.drafts.spare_bytes.load(Relaxed);
+        let spare_bytes = self.inner.forest.drafts.spare_bytes.load(Relaxed) / shares;
         let is_too_much = |layers: &[Arc<Layer>]| {
-            self.inner.budget_passed_by(layers).is_some()
+            self.inner.budgets_used_by(layers).iter().any(|&(used, most, _)| used > most / shares)
                 || layers.iter().map(|layer| layer.disk_bytes()).sum::<u64>() > spare_bytes
         };
         let over = kept.partition_point(|layer| is_too_much(from(layer.number())));

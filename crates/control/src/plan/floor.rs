@@ -10,7 +10,7 @@ use crate::situation::Situation;
 use forkwood_trees::{BlockNumber, ServerId};
 
 /// Holders pull, sync and fold this many blocks at once.
-pub(crate) const BATCH_BLOCKS: u64 = 8;
+const BATCH_BLOCKS: u64 = 8;
 
 pub(super) fn majority(count: usize) -> usize {
     count / 2 + 1

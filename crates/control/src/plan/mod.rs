@@ -5,7 +5,6 @@ mod moves;
 mod placement;
 mod stages;
 
-pub(crate) use floor::BATCH_BLOCKS;
 pub(crate) use moves::unplaceable;
 
 use crate::chain::Chain;

@@ -34,8 +34,11 @@ pub(super) fn assign(now: Situation) -> Vec<Change> {
     neediest.sort_by_cached_key(|&extent| now.ready(extent).count());
     neediest.into_iter().for_each(|extent| moves.fill_seats(extent));
     let changed: BTreeSet<_> = moves.assigned.iter().map(|(seat, _)| seat.extent).collect();
-    for &extent in wanted.difference(&changed).filter(|&&extent| now.is_settled(extent)) {
-        moves.improve(extent);
+    for &extent in wanted.difference(&changed) {
+        match now.is_settled(extent) {
+            true => moves.improve(extent),
+            false => moves.call_off_fetch(extent),
+        }
     }
     moves.into_changes()
 }
@@ -144,6 +147,21 @@ impl<'a> Moves<'a> {
             if self.try_move(seat, |this| this.better_holder(seat)) {
                 return;
             }
+        }
+    }
+
+    /// Makes at once a move that would follow a fetch, if it is to a holder that has the extent
+    /// still. So one that returns just after it was given up costs no copy there and another back.
+    fn call_off_fetch(&mut self, extent: ExtentId) {
+        let now = self.now;
+        let former = || now.ready(extent).filter(|it| it.copy.is_none()).map(|it| it.holder);
+        if former().next().is_none() {
+            return;
+        }
+        let filling = now.map.holdings(extent).iter().filter(|it| it.stage == Stage::Filling);
+        for seat in filling.filter_map(|it| Some(Seat { extent, copy: it.copy? })) {
+            let has_it = |to: &ServerId| former().any(|holder| holder == *to);
+            self.try_move(seat, |this| this.better_holder(seat).filter(has_it));
         }
     }
 

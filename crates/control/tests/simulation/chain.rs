@@ -90,6 +90,11 @@ impl Chain for SimChain {
         BlockNumber(self.history[0].max(self.oldest.saturating_sub(BUDGET)))
     }
 
+    fn half_due(&self) -> BlockNumber {
+        let midway = self.history.len().saturating_sub((PIN_DEADLINE / STEP / 2) as usize);
+        BlockNumber(self.history[midway].max(self.oldest.saturating_sub(BUDGET / 2)))
+    }
+
     fn sizes(&self, block: BlockNumber) -> Vec<u64> {
         let blocks = self.first_leaves / LEAVES_PER_BLOCK.iter().sum::<u64>() + block.0;
         LEAVES_PER_BLOCK.iter().map(|leaves| leaves * blocks).collect()

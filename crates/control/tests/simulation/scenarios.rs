@@ -2,8 +2,8 @@
 
 use crate::chain::BUDGET;
 use crate::world::{BILLION, GB, HOUR, Layout, MINUTE, World};
-use forkwood_control::{Capacity, Entry, Have, Setting, Settings, Warning, deal};
-use forkwood_trees::ServerId;
+use forkwood_control::{Capacity, Entry, Floor, Have, Setting, Settings, Warning, deal};
+use forkwood_trees::{BlockNumber, ServerId};
 use std::collections::BTreeSet;
 
 fn world() -> World {
@@ -334,4 +334,34 @@ fn a_restore_moves_no_extent_though_the_holders_start_minutes_apart() {
     }
     world.come_to_rest(HOUR);
     assert_eq!((names(&world), world.health().width), (before, 4));
+}
+
+#[test]
+fn holders_take_turns_at_a_chains_first_fold_and_beside_a_dead_twin() {
+    let mut world = world();
+    let used = Vec::from_iter(world.in_use());
+    let has_slack = |world: &World| world.situation().orders()[&used[0]].has_slack;
+    let young = Floor { drop_to: BlockNumber(0), ..world.map.floor };
+    let floor = std::mem::replace(&mut world.map.floor, young);
+    assert!(has_slack(&world));
+    world.map.floor = floor;
+    assert!(world.destroy(used[1]));
+    world.run_until(HOUR, |world| {
+        assert!(has_slack(world));
+        world.is_healed()
+    });
+}
+
+#[test]
+fn holders_that_return_just_after_they_were_given_up_get_their_extents_back() {
+    let mut world = World::new(Layout { level: 23, ..Layout::roomy(12, 4) }, 0);
+    world.has_builders = false;
+    let late = Vec::from_iter(world.in_use().into_iter().skip(3));
+    let given_up: usize = late.iter().map(|id| world.holders[id].disk.extents.len()).sum();
+    let back_at = world.now + world.map.settings.dead_after_ms + MINUTE / 2;
+    late.iter().for_each(|&id| world.holder(id).hung_until = back_at);
+    world.run_until(HOUR, |world| world.health().width == 1);
+    world.come_to_rest(8 * HOUR);
+    assert_eq!((world.health().width, world.most_in_a_zone()), (4, 1));
+    assert!(world.fetched() <= given_up / 10, "{} of {given_up} were fetched", world.fetched());
 }

@@ -21,6 +21,8 @@ pub struct Oversight {
     pub silence: Silence,
     /// The window's oldest block as it was one deadline for pins ago.
     pub expired: BlockNumber,
+    /// The same, half a deadline ago.
+    pub half_expired: BlockNumber,
     /// The newest canonical block that a holder has folded before the window reached it.
     pub folded_early: BlockNumber,
     /// When a server that copies the state last asked for the log to be kept.
@@ -56,6 +58,8 @@ impl Oversight {
         {
             self.expired = block;
         }
+        let aged = self.windows.iter().rfind(|(at, _)| at.elapsed() > pin_deadline / 2);
+        self.half_expired = aged.map_or(self.expired, |(_, block)| *block);
     }
 }
 

@@ -279,15 +279,19 @@ impl Inner {
 
     /// The budget for pins that `layers` pass, if any.
     pub(crate) fn budget_passed_by(&self, layers: &[Arc<Layer>]) -> Option<String> {
+        let passed = self.budgets_used_by(layers).into_iter().find(|(used, most, _)| used > most);
+        passed.map(|(_, budget, unit)| format!("the budget of {budget} {unit}"))
+    }
+
+    /// For each budget for pins: what `layers` use of it, its size and its unit.
+    pub(crate) fn budgets_used_by(&self, layers: &[Arc<Layer>]) -> [(u64, u64, &'static str); 3] {
         let options = &self.forest.options;
         let used = |of: fn(&Layer) -> u64| layers.iter().map(|layer| of(layer)).sum::<u64>();
-        let budgets = [
+        [
             (used(Layer::disk_bytes), options.budgets().pin_budget_bytes, "bytes"),
             (used(Layer::all_keys), options.pin_budget_keys, "keys"),
             (layers.len() as u64, options.pin_budget_layers, "layers"),
-        ];
-        let passed = budgets.into_iter().find(|(used, budget, _)| used > budget);
-        passed.map(|(_, budget, unit)| format!("the budget of {budget} {unit}"))
+        ]
     }
 }
 

@@ -17,15 +17,18 @@ pub async fn consider<T: Send + 'static>(
     let (position, store) = (node.applier.position(), node.applier.store()?);
     let (heartbeats, expired, is_being_copied) = {
         let oversight = node.oversight.lock();
-        (oversight.heartbeats.clone(), oversight.expired, oversight.is_being_copied())
+        let expired = [oversight.expired, oversight.half_expired];
+        (oversight.heartbeats.clone(), expired, oversight.is_being_copied())
     };
     blocking(move || {
         let (store, position) = (&store, &*position);
         // A copy that the deadline passed would be followed by another, which takes as long.
-        let expired = if is_being_copied { BlockNumber(0) } else { expired };
+        let [expired, half_expired] = if is_being_copied { [BlockNumber(0); 2] } else { expired };
         let overdue = expired.max(store.over_pin_budget());
+        let half_due = half_expired.max(store.over_half_pin_budget());
         let (summary, failure) = (store.chain(), OnceCell::new());
-        let chain = Applied { store, position, overdue, is_being_copied, summary, failure };
+        let chain =
+            Applied { store, position, overdue, half_due, is_being_copied, summary, failure };
         let decided =
             decide(Situation { map: &position.map, heartbeats: &heartbeats, chain: &chain });
         chain.failure.into_inner().map_or(Ok(decided), Err)
@@ -38,6 +41,7 @@ struct Applied<'a> {
     position: &'a Position,
     summary: ChainSummary,
     overdue: BlockNumber,
+    half_due: BlockNumber,
     is_being_copied: bool,
     /// A header could not be read, which voids whatever was decided.
     failure: OnceCell<Error>,
@@ -54,6 +58,10 @@ impl Chain for Applied<'_> {
 
     fn overdue(&self) -> BlockNumber {
         self.overdue.min(self.oldest())
+    }
+
+    fn half_due(&self) -> BlockNumber {
+        self.half_due.min(self.oldest())
     }
 
     fn sizes(&self, block: BlockNumber) -> Vec<u64> {

@@ -8,7 +8,7 @@ use crate::{
     state::node::{Node, blocking},
 };
 use bytes::Bytes;
-use forkwood_control::{ExtentState, Health, Situation, ZoneHealth};
+use forkwood_control::{ExtentState, Health, HolderReport, Situation, ZoneHealth};
 use forkwood_proto::proto::{
     self, ClusterOverview, HolderRole, ServerRow, ServerStatus, Spread, tree_extents::State,
 };
@@ -26,8 +26,6 @@ use tokio::time::{sleep, timeout};
 const STATUS_TIMEOUT: Duration = Duration::from_millis(800);
 /// However many readers ask, a server makes overviews at most this often.
 const LEAST_PERIOD: Duration = Duration::from_millis(50);
-/// No sound fold or fetch stands still for this long.
-const SHOWN_STALL_MS: u64 = 60_000;
 
 type Statuses = BTreeMap<ServerId, Result<ServerStatus>>;
 
@@ -167,7 +165,7 @@ fn last_heard(now: Situation, id: ServerId, last: Option<&HolderFigures>) -> Res
     let mut status: ServerStatus = decode(last.ok_or_else(unheard)?.status.clone())?;
     let stalled_ms = report.as_ref().map_or(0, |it| it.stalled_ms);
     if status.waiting_for.is_empty()
-        && stalled_ms >= SHOWN_STALL_MS.min(now.map.settings.dead_after_ms)
+        && stalled_ms >= HolderReport::LONGEST_STEP_MS.min(now.map.settings.dead_after_ms)
     {
         status.waiting_for = format!("it has got nothing done for {} s", stalled_ms / 1000);
     }

@@ -157,8 +157,10 @@ fn report(
         disk_bytes: disk_bytes.min(node.own.disk_bytes.unwrap_or(u64::MAX)),
         extents: (node.own.index_memory_bytes / index_bytes).try_into().unwrap_or(u32::MAX),
     };
-    let folding_ms = node.folding.lock().ms_at(&[own().map(|it| it.block.0).sum()]);
-    let stalled_ms = folding_ms.max(node.fetching.lock().ms_at(&[stats.piece_bytes, extent_bytes]));
+    let now = Instant::now();
+    let folding_ms = node.folding.lock().ms_at(&[own().map(|it| it.block.0).sum()], now);
+    let fetching_ms = node.fetching.lock().ms_at(&[stats.piece_bytes, extent_bytes], now);
+    let stalled_ms = folding_ms.max(fetching_ms);
     let extents = all.iter().map(|it| (it.extent, have(it))).collect();
     Ok(Some(HolderReport { site, version, capacity, stalled_ms, extents }))
 }

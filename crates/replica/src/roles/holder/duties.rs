@@ -69,13 +69,15 @@ async fn fold(node: &HolderNode, fetched: &Notify) {
         let is_urgent = |now: &Orders| !now.has_slack || now.floor.fold_to != fold_to;
         let _or_its_turn_has_come = timeout(wait, orders_where(node, is_urgent)).await;
         let orders = orders_where(node, |_| true).await;
-        node.folding.lock().begin();
+        node.folding.lock().begin(Instant::now());
         if went_well("a fold", async { node.store()?.follow(floor(&orders)).await }.await).await {
             node.folding.lock().end();
             tokio::select! {
                 _ = orders_where(node, |now| now.floor != orders.floor) => {}
                 _ = timeout(IDLE_FOLD_PERIOD, fetched.notified()) => {}
             }
+        } else {
+            node.folding.lock().fail(Instant::now());
         }
     }
 }
@@ -95,7 +97,7 @@ async fn fetch(node: &HolderNode, fetched: &Notify) {
         if last.replace(extent) == Some(extent) {
             sleep(RETRY_PAUSE).await;
         }
-        node.fetching.lock().begin();
+        node.fetching.lock().begin(Instant::now());
         let is_superseded = |now: &Orders| {
             now.fetch != orders.fetch && next_fetch(node, now).is_none_or(|it| it.extent != extent)
         };
@@ -106,6 +108,8 @@ async fn fetch(node: &HolderNode, fetched: &Notify) {
         if went_well("a fetch", taken).await {
             node.fetching.lock().end();
             fetched.notify_one();
+        } else {
+            node.fetching.lock().fail(Instant::now());
         }
     }
 }

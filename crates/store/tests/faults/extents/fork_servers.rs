@@ -282,6 +282,7 @@ async fn layers_are_overdue_past_the_budget_for_pins_or_the_spare_room() {
     site.commit_to(12).await;
     let overdue = |id: u64| site.stores[&id].over_pin_budget().0;
     assert_eq!([overdue(BARE), overdue(WHOLE)], [7, 0]);
+    assert_eq!([BARE, WHOLE].map(|id| site.stores[&id].over_half_pin_budget().0), [9, 0]);
     site.stores[&WHOLE].limit_to_spare_room(1);
     assert_eq!(overdue(WHOLE), 10);
     site.end().await;
