@@ -157,11 +157,8 @@ impl TreeRun {
         Ok(())
     }
 
-    /// [`TreeRun::on_own_base`] from the origin's multiproof, without reading the base.
-    ///
-    /// Forks may follow the steps once every leaf and sibling that those use has been hashed to the
-    /// base's root. They then get what they would have worked out themselves, whatever root was
-    /// announced. Only the layer rests on that.
+    /// [`TreeRun::on_own_base`] from the origin's multiproof, without reading the base. No fork
+    /// here can follow the steps before they have led from the base's root to the announced one.
     async fn on_proof(&self) -> Result<(Cursor, Arc<Groups>)> {
         let Self { ref block, tree, .. } = *self;
         let start = self.start();
@@ -183,10 +180,10 @@ impl TreeRun {
         if end.touched_groups(block).await != proved.groups.positions {
             return Err(unsound("other groups than its steps touch"));
         }
-        end.open_to_all(block);
         if end.state(block).await? != self.state {
             return Err(unsound("steps that do not give its root"));
         }
+        end.open_to_all(block);
         self.finish(&end);
         Ok((end, proved.groups.clone()))
     }
