@@ -59,7 +59,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [shortcuts](shortcuts.md) | How to find a node's layer without following links |
 | | [base-layout](base-layout.md) | How to lay out the base, and fold into it in place |
 | | [folded-key-index](folded-key-index.md), [window-key-index](window-key-index.md) | How to find a low leaf in the base, and in 256 layers |
-| | [fast-chains](fast-chains.md) | What five blocks a second do to folds and memory, and how long the window can be |
+| | [fast-chains](fast-chains.md) | What five blocks a second do to folds and memory, how long the window can be, and how short a slot |
 | | [chain-archive](chain-archive.md) | Where headers and verdicts are kept for good |
 | Replication | [delivering-blocks](delivering-blocks.md) | How a block's hashes reach every server |
 | | [mirrors](mirrors.md) | How another company runs a fork server, with no trust either way |

@@ -71,6 +71,40 @@ and `status` warns past it. `admin history` prices a longer window from the pres
 
 The longest window is now 16,384 blocks, or 55 minutes. Pins keep 8,192 layers in place of 16,384, which is still more than their deadline's worth, so the most mappings stay at 49,152.
 
+## The roofline of a 200 ms slot
+
+Unlike those above, these runs had 32 cores to themselves, but no IFMA. They had 1,000 transfers, 4 builders and 400 validators, on a clock of 300 ms, or 400 when spread. Each column is the mean of 50 slots in the quietest of three runs.
+The three had a p50 of 194, 188 and 181 ms on a whole state, and of 331, 319 and 260 on a spread one.
+
+| ms | Whole | Spread |
+|---|---|---|
+| The proposer opens its fork, reads, executes and uploads | 21 | 37 |
+| Its look-ups, with their rounds | 8 | 33 |
+| Its hashing and waits for a core, beside the other three builders | 57 | 54 |
+| Publishing | 5 | 5 |
+| Until two thirds have validated. Meanwhile every server hashes the block, and on a spread state its proof first | 81 | 120 |
+| The commit, and until all can fork it | 13 | 15 |
+| CPU of the servers and of the generator | 2,550 and 1,100 | 3,940 and 1,040 |
+| **That CPU on 32 cores** | **114** | **156** |
+
+The first three rows overlap by 4 ms. The two long steps are bound by the cores, so running their parts side by side gains nothing. Each of the others needs the answer before it, and they add up to 47 ms on a whole state.
+
+With IFMA, a profile on a busy machine gave the generator 48% of all CPU, and the hash kernel about half of the servers' share. If the generator takes 1.1 s there too, **the roofline is about 70 ms, which is the target for p99,** and the measured p50 of 84 is 1.2 times that.
+So the target needs cheaper validators, or other cores for them. Each takes 2.7 ms, and no function has over 11% of it. Nothing was changed.
+
+### Opening a proved block earlier
+
+On a spread state, forks may follow a published block only once it is hashed. [The large run](large-run.md#what-is-left) suggested opening it as soon as its proof is checked. That is safe: every leaf and sibling has been hashed to the base's root by then,
+so a fork gets what it would have worked out itself. It cannot help a validator on a view, which asks only for the roots. So we timed the default workload, with 2 builders, five voters and 24 holders, in three pairs of five slots.
+
+| | As it is | Opened 0.19 s earlier |
+|---|---|---|
+| Validation p50, ms | 3,127; 3,012; 3,132 | 3,050; 3,091; 3,107 |
+| The servers' CPU a slot, s | 85.2; 81.1; 86.3 | 85.5; 84.4; 84.8 |
+
+It gained nothing, probably because validators that come early already share their work with each other. It is "Let forks follow a proved block before its new roots are hashed", and was removed by "Open a proved block only once it is hashed, as before".
+It was not tried on separate machines.
+
 ## Left as it is
 
 - **A small base folds each layer by itself,** for 22 ms of CPU and 45 syncs at 400 transactions. That is a fifth of an idle server's CPU, and under 2% beside 400 validators. Batches would halve it at best, and make each rarer fold a longer burst.

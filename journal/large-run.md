@@ -127,7 +127,7 @@ Widening the allowance would have weakened the check. So we shifted each host's 
 | Idea | Would give |
 |---|---|
 | Eight cores for a validators' server | Most of the 0.45 s of hashing and waiting for a core, and shorter round trips. It could not be tried, since no machine could be added |
-| Let forks follow a proved block before its new roots are hashed, as on a whole state | They would follow it 0.35 s sooner |
+| Let forks follow a proved block before its new roots are hashed, as on a whole state | They would follow it 0.35 s sooner. [On one machine](fast-chains.md#opening-a-proved-block-earlier) that gained nothing |
 | More copies, or two cores for a holder, where clients are on the servers' machines | There five servers share a copy, and its holders were 60% busy on average. A round was in flight for 4.4 to 5.6 ms, against 3.5 apart |
 | Bulk writers' rounds give way at the holders | Beside eight of them on the servers' machines, a builder waited 2.0 s for holders, against 1.1. Overlapping slots had their part in that |
 | With transfers: 0.3 s pass before a server has the proof, and 0.27 s from the commit until the last server can fork | Up to 0.5 s of 2.5 |
