@@ -69,6 +69,11 @@ impl Orders {
         Ok(self.disk.exists(&self.path(block))?)
     }
 
+    /// The first block that has a file. It blocks.
+    pub fn oldest(&self) -> Result<Option<BlockNumber>> {
+        Ok(self.blocks()?.into_iter().min())
+    }
+
     /// The block's file, if it is here and sound. It blocks.
     pub fn read(&self, block: &Header) -> Option<Order> {
         Order::checked(block, self.map(block.number).ok()?)

@@ -113,6 +113,17 @@ fn an_archive_that_could_not_save_new_orders_does_not_vouch_for_them() {
 }
 
 #[test]
+fn a_new_archive_gets_the_orders_before_one_that_is_lost() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    until_archived(&shell, 2, 8);
+    eventually("the voter has let go", || !shell.path("c/node-1/data/orders/2").exists());
+    shell.sh("c/node-2/data/archive", "rm orders/2");
+    shell.ok("cluster add --dir c --archive");
+    assert_witness_outlives(&shell, 2);
+}
+
+#[test]
 fn an_archive_gets_orders_from_one_that_joined_while_it_was_down() {
     let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
     shell.commit_blocks(CLUSTER, 1..=1);

@@ -27,7 +27,7 @@ pub(crate) struct Gathering {
 /// What a finished round knew when it began. It vouches for nothing that has happened since.
 struct Round {
     losses: u64,
-    /// The peers that it asked, if it ended at an order which none of them had.
+    /// The peers that it asked, if it met an order which none of them had.
     asked_in_vain: Option<Vec<ServerId>>,
 }
 
@@ -51,20 +51,26 @@ impl Inner {
     }
 
     /// Gives an archive the orders that it lacks, so that they outlive the peers that have them. It
-    /// goes back from the tip to the first block of which nobody has one. It blocks.
+    /// goes back from the tip to the oldest that any peer has. It blocks.
     pub(crate) fn gather_orders(&self, open: &AtomicBool) {
         let (Some(link), Some(archived)) = (self.link.get(), &self.archived) else { return };
         let gathering = &archived.gathering;
         let (losses, peers) = (gathering.losses.load(SeqCst), link.peers.ids());
-        let gather = |height| {
+        let mut oldest = None;
+        let mut gather = |height| {
             let lookup = self.chain.read().canonical_at(height);
             let Some(block) = lookup.read()? else { return Ok(()) };
             if self.orders.has(block.number)? {
                 return Ok(());
             }
             archived.check_has_room()?;
-            let order = link.wait(order_from_peers(Some(link.clone()), block.clone()))?;
-            self.orders.restore(block.number, &order)
+            match link.wait(order_from_peers(Some(link.clone()), block.clone())) {
+                Err(lost) if lost.code == Code::BlockPruned => {
+                    let known = oldest.map_or_else(|| link.oldest_order(), Ok)?;
+                    if *oldest.insert(known) < block.number { Ok(()) } else { Err(lost) }
+                }
+                order => self.orders.restore(block.number, &order?),
+            }
         };
         let mut height = self.chain.read().summary().tip.height.0;
         while height > 0 && open.load(Relaxed) {
@@ -75,7 +81,7 @@ impl Inner {
             }
         }
         if open.load(Relaxed) {
-            let round = Round { losses, asked_in_vain: (height > 0).then_some(peers) };
+            let round = Round { losses, asked_in_vain: oldest.map(|_| peers) };
             *gathering.last_round.lock() = Some(Arc::new(round));
             tracing::info!(
                 "the archive has the order of each block's writes after height {height}"
@@ -115,6 +121,11 @@ impl Inner {
     pub(crate) async fn order_to_lend(self: &Arc<Self>, block: BlockNumber) -> Option<Bytes> {
         let block = self.look_up(|chain| chain.header(block)).fetch().await.ok()?;
         Some(self.own_order(&block).await?.0)
+    }
+
+    pub(crate) async fn oldest_order(self: &Arc<Self>) -> Result<Option<BlockNumber>> {
+        let inner = self.clone();
+        sched::off_thread(move || inner.orders.oldest()).await
     }
 
     /// Removes the orders that are damaged, so that they are fetched anew. It blocks.

@@ -88,6 +88,7 @@ impl Store {
             Request::HasOrder(block) => Ok(encode(&inner.order_to_lend(block).await.is_some())),
             Request::Order(block) => (inner.order_to_lend(block).await)
                 .ok_or_else(|| Code::BlockPruned.because("it has no such order")),
+            Request::OldestOrder => Ok(encode(&inner.oldest_order().await?)),
             Request::Offer(id, content) => {
                 Ok(encode(&inner.publications.offer(id, content).await?))
             }

@@ -79,6 +79,8 @@ pub enum Request {
     HasOrder(BlockNumber),
     /// That order's file, as it is.
     Order(BlockNumber),
+    /// The oldest block whose order the receiver has: `Option<BlockNumber>`.
+    OldestOrder,
 }
 
 /// The reply may end before `to`, but has at least one block if there is any.
@@ -114,6 +116,7 @@ impl Request {
             | Self::CutSlice(_)
             | Self::Keys { .. }
             | Self::Order(_)
+            | Self::OldestOrder
             | Self::ProposalSteps(_) => Lane::Bulk,
         }
     }
