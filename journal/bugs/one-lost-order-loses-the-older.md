@@ -13,3 +13,5 @@
 | **At the first gap, ask each peer for its oldest order, and go on to that** | One listing of a directory on each peer |
 
 **Test.** `cli::witnesses::a_new_archive_gets_the_orders_before_one_that_is_lost`.
+
+**A hung disk did the same** for a few commits. Once [its reads had a deadline](requests-wait-for-hung-reads.md), an archive told its peers that it lacked an order which it could not read. That is just when an operator would replace it. It now says `unavailable`, as `calls_about_old_blocks_whose_reads_hang_…` checks.

@@ -3,6 +3,7 @@
 //! have their own, and take turns.
 
 use forkwood_disk::{Disk, Simulator};
+use forkwood_store::peers::{Request, encode};
 use forkwood_store::{Options, Share, Store};
 use forkwood_trees::{AttemptId, Code, Field, Genesis, LeafIndex, Op, Read, Seed, TreeId, Write};
 use parking_lot::Mutex;
@@ -140,15 +141,18 @@ fn calls_about_old_blocks_whose_reads_hang_are_answered() {
         store.prune().await.unwrap();
         let refusals = async || {
             let header = store.look_up(move |store| store.header(old));
-            let (header, loaded, found) = tokio::join!(header, store.load(old), store.proposal(id));
-            [header.flatten().err(), loaded.err(), found.err()].map(|it| Some(it?.code))
+            let order = store.answer(encode(&Request::HasOrder(store.tip().number)));
+            let (header, loaded, found, order) =
+                tokio::join!(header, store.load(old), store.proposal(id), order);
+            [header.flatten().err(), loaded.err(), found.err(), order.err()]
+                .map(|it| Some(it?.code))
         };
 
         let hang = hold_the_blocking_thread();
         let answers = tokio::time::timeout(5 * PATIENCE, refusals()).await;
-        assert_eq!(answers.expect("a call has no deadline"), [Some(Code::Unavailable); 3]);
+        assert_eq!(answers.expect("a call has no deadline"), [Some(Code::Unavailable); 4]);
         drop(hang);
-        assert_eq!(refusals().await, [None; 3]);
+        assert_eq!(refusals().await, [None; 4]);
     });
 }
 

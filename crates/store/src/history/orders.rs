@@ -34,11 +34,11 @@ struct Round {
 impl Inner {
     /// A block's order, from this store's file or else from a peer's, which is then kept here.
     pub(super) async fn order_of(self: &Arc<Self>, block: &Arc<Header>) -> Result<Order> {
-        if let Some(order) = self.own_order(block).await {
+        if let Ok(Some(order)) = self.own_order(block).await {
             return Ok(order);
         }
         let _one_at_a_time = self.fetching_order.lock().await;
-        if let Some(order) = self.own_order(block).await {
+        if let Ok(Some(order)) = self.own_order(block).await {
             return Ok(order);
         }
         let order = order_from_peers(self.link.get().cloned(), block.clone()).await?;
@@ -110,17 +110,21 @@ impl Inner {
         }
     }
 
-    async fn own_order(self: &Arc<Self>, block: &Arc<Header>) -> Option<Order> {
+    /// It fails only if the read hangs.
+    async fn own_order(self: &Arc<Self>, block: &Arc<Header>) -> Result<Option<Order>> {
         let (inner, block) = (self.clone(), block.clone());
-        let read = sched::read_off_thread(move || inner.orders.read(&block));
-        // An order that cannot be read is asked of a peer.
-        sched::unless_reads_hang(read).await.ok()?
+        sched::unless_reads_hang(sched::read_off_thread(move || inner.orders.read(&block))).await
     }
 
-    /// A block's order for a peer, if it is here.
-    pub(crate) async fn order_to_lend(self: &Arc<Self>, block: BlockNumber) -> Option<Bytes> {
-        let block = self.look_up(|chain| chain.header(block)).fetch().await.ok()?;
-        Some(self.own_order(&block).await?.0)
+    /// A block's order for a peer, if it is here. A hung disk must not deny it, or it passes for lost.
+    pub(crate) async fn order_to_lend(
+        self: &Arc<Self>,
+        block: BlockNumber,
+    ) -> Result<Option<Bytes>> {
+        let Ok(block) = self.look_up(|chain| chain.header(block)).fetch().await else {
+            return Ok(None);
+        };
+        Ok(self.own_order(&block).await?.map(|order| order.0))
     }
 
     pub(crate) async fn oldest_order(self: &Arc<Self>) -> Result<Option<BlockNumber>> {

@@ -85,8 +85,8 @@ impl Store {
             Request::Keys { publisher, base, lists } => {
                 Ok(encode(&inner.look_up_passed_keys(publisher, base, lists).await?))
             }
-            Request::HasOrder(block) => Ok(encode(&inner.order_to_lend(block).await.is_some())),
-            Request::Order(block) => (inner.order_to_lend(block).await)
+            Request::HasOrder(block) => Ok(encode(&inner.order_to_lend(block).await?.is_some())),
+            Request::Order(block) => (inner.order_to_lend(block).await?)
                 .ok_or_else(|| Code::BlockPruned.because("it has no such order")),
             Request::OldestOrder => Ok(encode(&inner.oldest_order().await?)),
             Request::Offer(id, content) => {
