@@ -60,6 +60,31 @@ Rank 1 is lost data or a wrong answer, 2 a crash or a needless loss, and 3 any o
 
 One cost breaks no promise. A fork server that the holders have folded past was not ready for about 24 s, since it waited 15 s for a repair in place before it copied the state. That was [mended later](bugs/passed-server-waits-for-a-repair.md).
 
+## A second tester, on what the first left out
+
+Another independent model tester read the later fixes and changes, and searched where the record does not go. The load was 80 to 450. The *mixed build* had all changes up to c468ecf4 as they stood on their branches.
+
+| Search | Build | Result |
+|---|---|---|
+| Racing commits and squashes, rewinds, settings and holders' moves, with two mirrors and a followed backup, all under kills and pauses. An embedded store repeats each block. Wallets' calls on members, archives and mirrors are compared with it, and so are restores at drawn blocks | c21e7f65 | It found the overtaken squash in the backup in both runs, and a lost sub-block that was read again |
+| The same, on archives and on holders | The first four fixes below | Nothing in 392 blocks, 38 faults and 16 restores |
+| The same, with ten new clusters whose later hosts name the first voter's data | Mixed | Nothing in 260 blocks, 17 faults and 16 more restores |
+| Aztec's socket against Aztec's own server, on holders | c21e7f65 | 9,878 equal replies under 38 faults. With a window of 8 blocks the replies that carry a status differed, since they give the oldest block that can be read |
+| The adapter's comparison with Aztec's world state | Mixed | It passed under 31 faults that spared the leader. When leaders died every few seconds, an unwind was `outcome_unknown`, since each new one allows no such rewind for 10 s |
+| Seals right behind writes and refusals, under cuts and lost replies | The clients, just before 6274148e | Nothing in 574 of TypeScript's seals, nor in 4,700 answers of its branches and 7,900 of Python's. Python's met kills and pauses only in a run without seals |
+| The record on four layouts, six upgrades and twelve restores | Mixed | No violation in 70,000 answers under 25 faults, and every block was there |
+| `forkwood chaos`, three seeds | Mixed | No wrong answer in 1.9 million, but **one run had three needless errors** |
+
+That run had eleven servers at a load of about 330, where one entry took up to 1.7 s. Two calls about a proposal that had just ended waited their 3 s for the log's verdict, and were `unavailable`. The third was offered a proposal whose parent was gone by the time that it was asked for, about as their leases ended. Neither is fixed, and either could fail a test of random faults on such a machine.
+
+| Rank | Find | State |
+|---|---|---|
+| 1 | [One lost order took all older witnesses with it](bugs/one-lost-order-loses-the-older.md) when an archive was replaced. A hung disk would have too | Fixed |
+| 2 | [An overtaken squash stopped every mirror for good](bugs/overtaken-squash-stops-mirrors.md) | Fixed |
+| 2 | [A search for archives that was set aside hung other reads](bugs/call-set-aside-blocks-a-link.md) | Fixed |
+| 2 | [A server could crash as it stopped](bugs/command-crashes-at-exit.md) | Fixed |
+| 3 | [A proposal that was called lost could be read again](bugs/lost-proposal-is-read-again.md) | Fixed |
+
 ## The scripts of earlier bugs
 
 They ran on a0824fd9. Of 159, 128 passed at once. Five more passed later on a quieter machine. Three of those had run out of time, one had not built up its backlog, and `describe-large-genesis` had waited 12 s against its 6, [as it has before](bugs/describe-large-genesis.md). Apart from the first find, none of the others shows a bug that stands.
@@ -98,12 +123,21 @@ They ran on a0824fd9. Of 159, 128 passed at once. Five more passed later on a qu
 | The soak's check of its layers | A fixed bound replaces a ratio. It counts files and not bytes. We did not run it |
 | `forks spread over the servers`, `an_archive_that_has_become_a_voter_…` | The same assertions, after a wait for what they assume |
 | `directories.rs`, the checker's tests | Only moved |
+| `stale::a_write_that_a_fold_loses_…` | As strict. A header may be `corrupt` for a while, as the manual allows, and must then be right |
+| `a_committer_whose_share_is_full_…`, `a_pipeline_whose_layers_…` | Stricter: the share must be full, and the refusal must be for that |
+| `handover::a_leader_has_a_successor_…` | As strict. It waits for a status, but with the two voters cut apart, so no later election counts |
+| `an_archive_is_removed_only_once_…`, `a_restore_from_a_gathered_state_…`, `hung_reads.rs` | The same assertions, with steps moved into helpers |
+| Three tests that now give `--new-zone`, and `two_archives_that_missed_…` | The same assertions. The last waits for what it assumes |
+| The harnesses' `stop`, for servers that share a process | Stricter: the server must let go of its directory |
+| Python's call rules | As strict, with more cases. The one that it skips never ran there |
+| `large_blocks::the_leader_stays_…`, and the other tests whose servers share a process | **Weaker.** Those servers never count as slow. So no test shows that a large block does not make its leader seem slow, and hand over |
+| The store's test of absorbed proposals | One assertion is reversed with the rule: such a proposal can be given up. Its commit must still be `stale_base`. The second tester changed this one itself |
 
 ## What it did not cover
 
 - Several machines, real power cuts, cgroups, systemd and Docker.
 - Speed and size: no state had over 50,000 leaves in the record, and no slot was timed. Nor was the promise that forks do not stall each other.
-- Python, the Aztec connectors, mirrors and embedded stores are not in the record. Mirrors met no faults.
+- Python, the Aztec connectors, mirrors and embedded stores are not in the record, and have only the searches above.
 - Changes of voters, and damaged or failing disks, were left to `forkwood chaos`.
-- The tester made its four fixes itself, and nobody else has attacked them.
+- Each tester made its fixes itself, and nobody else has attacked the second one's.
 - Of the scripts of earlier bugs, only the 17 about proposals ran again on the new log of proposals. All passed.
