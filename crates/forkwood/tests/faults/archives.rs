@@ -49,6 +49,10 @@ async fn two_archives_that_missed_different_blocks_close_each_others_gaps() -> R
     rig.cluster.start(first)?;
     until_ranges(&rig, first, |firsts| firsts.len() == 2).await?;
     rig.more_blocks(10).await?;
+    // If the second lagged, both would miss the same blocks.
+    let after_gap = rig.status_when(first, |it| it.archived.len() == 2).await?.archived[1].first;
+    rig.status_when(second, |it| it.archived.first().is_some_and(|it| it.last >= after_gap))
+        .await?;
     rig.cluster.kill(second).await?;
     leave_behind(&rig).await?;
     rig.cluster.start(second)?;
