@@ -190,7 +190,7 @@ impl Applier {
     pub async fn apply(&self, entry: &Entry, peers: &dyn LayerSource) {
         let index = entry.log_id.index;
         let mut timed = None;
-        self.allowance.expect(consensus::weight_bytes(entry));
+        let _applying = self.allowance.hold(consensus::weight_bytes(entry));
         loop {
             self.want(index);
             self.reach(index).await;

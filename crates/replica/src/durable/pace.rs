@@ -17,19 +17,43 @@ pub fn time_for(entry_bytes: u64) -> Duration {
 /// The further time that any job may take while a large entry is on its way, since it may wait
 /// behind that one. Entries do not add up, or a busy server would never be seen to hang.
 #[derive(Default)]
-pub struct Allowance(Mutex<Option<(Instant, Duration)>>);
+pub struct Allowance {
+    expected: Mutex<Option<(Instant, Duration)>>,
+    held: Mutex<Duration>,
+}
+
+/// An entry is being applied until this is dropped.
+pub struct Held<'a> {
+    allowance: &'a Allowance,
+    entry_bytes: u64,
+}
 
 impl Allowance {
     pub fn expect(&self, entry_bytes: u64) {
         let time = time_for(entry_bytes);
         if time >= self.now() {
-            *self.0.lock() = Some((Instant::now(), time));
+            *self.expected.lock() = Some((Instant::now(), time));
         }
     }
 
+    /// Were an entry's time to lapse while it is applied, one that is a moment late would seem to
+    /// have been stuck from its start.
+    pub fn hold(&self, entry_bytes: u64) -> Held<'_> {
+        *self.held.lock() = time_for(entry_bytes);
+        Held { allowance: self, entry_bytes }
+    }
+
     pub fn now(&self) -> Duration {
-        let running = self.0.lock().filter(|(since, time)| since.elapsed() < *time + HANG);
-        running.map_or(Duration::ZERO, |(_, time)| time)
+        let running = self.expected.lock().filter(|(since, time)| since.elapsed() < *time + HANG);
+        running.map_or(Duration::ZERO, |(_, time)| time).max(*self.held.lock())
+    }
+}
+
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        // Its layer has yet to be synced.
+        self.allowance.expect(self.entry_bytes);
+        *self.allowance.held.lock() = Duration::ZERO;
     }
 }
 
@@ -87,4 +111,19 @@ impl Drop for Timed<'_> {
             times.last = self.begun.elapsed();
         }
     }
+}
+
+#[test]
+fn an_entry_keeps_its_time_while_it_is_applied_and_then_synced() {
+    let (allowance, bytes) = (Allowance::default(), 1 << 20);
+    let lapse = || allowance.expected.lock().as_mut().unwrap().0 -= time_for(bytes) + HANG;
+    allowance.expect(bytes);
+    let applying = allowance.hold(bytes);
+    lapse();
+    allowance.expect(1);
+    assert_eq!(allowance.now(), time_for(bytes));
+    drop(applying);
+    assert_eq!(allowance.now(), time_for(bytes));
+    lapse();
+    assert_eq!(allowance.now(), Duration::ZERO);
 }

@@ -48,6 +48,8 @@ pub async fn hand_over_to(node: &Host, eligible: impl Fn(ServerId) -> bool) -> R
             }
         }
     };
+    let (stuck_for, is_slow) = (node.stuck_for(), node.load_reports.is_slow(node.me.id));
+    tracing::info!(successor = successor.0, ?stuck_for, is_slow, "asking a voter to take over");
     run.raft()?.trigger().transfer_leader(successor).await.map_err(stopped)?;
     let next = node.within(HAND_OVER_TIMEOUT, async { Ok(node.leader_other_than(leader).await) });
     match next.await?.node_id {
