@@ -3,7 +3,7 @@
 //! A request goes to every holder of a copy, so each copy keeps to few holders of its own, its
 //! *members*. A key goes only to the holders of its tree, so each member keeps to few trees.
 
-use crate::heartbeat::Capacity;
+use crate::heartbeat::{Capacity, Have};
 use crate::map::{CopyId, Stage};
 use crate::situation::Situation;
 use forkwood_trees::{ExtentId, ServerId, TreeId};
@@ -40,6 +40,8 @@ pub(super) struct Load {
     pub is_going: bool,
     /// Zero unless it can take extents now.
     capacity: Capacity,
+    /// The extents of which it has a [foreign](Have::Foreign) copy, in order.
+    foreign: Vec<ExtentId>,
     /// With its surplus, which takes room until it is released.
     held_bytes: u64,
     held_extents: u32,
@@ -57,8 +59,8 @@ pub(super) struct Placement<'a> {
     /// Places in `loads`, as are the next two.
     seats: BTreeMap<Seat, usize>,
     /// By copy, without the holders that are going.
-    members: Vec<BTreeSet<usize>>,
-    spares: BTreeSet<usize>,
+    members: Vec<Vec<usize>>,
+    spares: Vec<usize>,
     zones: usize,
     copies_per_zone: usize,
     /// What one copy of each tree takes.
@@ -73,7 +75,10 @@ impl<'a> Placement<'a> {
             let is_going = holder.is_retiring || now.has_failed(id);
             let report = now.report(id).filter(|_| !is_going);
             let capacity = report.map(|it| it.capacity).unwrap_or_default();
-            Load { id, zone: zones[&holder.site.zone], is_going, capacity, ..Load::default() }
+            let haves = report.into_iter().flat_map(|it| &it.extents);
+            let foreign = haves.filter(|it| *it.1 == Have::Foreign).map(|it| *it.0).collect();
+            let zone = zones[&holder.site.zone];
+            Load { id, zone, is_going, capacity, foreign, ..Load::default() }
         });
         // A zone that is down still counts, so that its share goes back to it when it returns.
         let staying = now.map.holders.values().filter(|it| !it.is_retiring);
@@ -83,8 +88,8 @@ impl<'a> Placement<'a> {
             now,
             loads: loads.collect(),
             seats: BTreeMap::new(),
-            members: vec![BTreeSet::new(); copies],
-            spares: BTreeSet::new(),
+            members: vec![Vec::new(); copies],
+            spares: Vec::new(),
             zones: zones.len(),
             copies_per_zone: copies.div_ceil(staying_zones.max(1)),
             tree_bytes: BTreeMap::new(),
@@ -134,7 +139,12 @@ impl<'a> Placement<'a> {
             self.hold(seat.extent, at);
         }
         let before = self.seat(seat, at);
-        before.into_iter().chain([at]).for_each(|at| self.enrol(at));
+        for at in before.into_iter().chain([at]) {
+            for places in self.members.iter_mut().chain([&mut self.spares]) {
+                places.retain(|&it| it != at);
+            }
+            self.enrol(at);
+        }
     }
 
     /// Of a seat where it is.
@@ -151,7 +161,11 @@ impl<'a> Placement<'a> {
         candidates: impl Iterator<Item = &'l Load>,
     ) -> Option<(Flaws, &'l Load)> {
         let Seat { extent, copy } = seat;
-        let (bytes, holdings) = (self.now.extent_bytes(extent.tree), self.now.map.holdings(extent));
+        let bytes = self.now.extent_bytes(extent.tree);
+        let seated = Vec::from_iter(self.seated(extent).map(|(_, load)| load.id));
+        let unseated =
+            self.now.map.holdings(extent).iter().filter(|it| !seated.contains(&it.holder));
+        let holdings = Vec::from_iter(unseated);
         let stage =
             |load: &Load| holdings.iter().find(|it| it.holder == load.id).map(|it| it.stage);
         let fits = |load: &Load, percent| {
@@ -161,22 +175,22 @@ impl<'a> Placement<'a> {
         };
         let mut candidates = candidates.filter(|load| fits(load, percent)).peekable();
         candidates.peek()?;
-        let seated = Vec::from_iter(self.seated(extent).map(|(_, load)| load.id));
         let others = self.others_by_zone(seat);
         let members = self.count_by_zone(self.members(copy));
         let is_free = |load: &&Load| {
             !seated.contains(&load.id)
                 && stage(load) != Some(Stage::Leaving)
-                && !self.now.is_foreign(extent, load.id)
+                && load.foreign.binary_search(&extent).is_err()
         };
         let judged = candidates.filter(is_free).map(|load| {
             let is_overfull = !fits(load, Capacity::PACKED_PERCENT);
             (self.flaws_with(seat, load, others[load.zone], is_overfull), load)
         });
-        let share_bytes = self.share_bytes();
+        let (share_bytes, tree_bytes) = (self.share_bytes(), self.tree_bytes[&extent.tree]);
         judged.min_by_key(|&(flaws, load)| {
             let must_fetch = stage(load) != Some(Stage::Serving);
-            let rank = self.rank(seat, load, load.assigned_bytes + bytes / 2 <= share_bytes);
+            let is_under_share = load.assigned_bytes + bytes / 2 <= share_bytes;
+            let rank = self.rank(seat, load, is_under_share, tree_bytes);
             let by_zone = (Reverse(members[load.zone]), others[load.zone]);
             let by_size = (load.assigned_bytes, Reverse(load.capacity.disk_bytes));
             (flaws, must_fetch, rank, by_zone, by_size, load.id)
@@ -184,13 +198,17 @@ impl<'a> Placement<'a> {
     }
 
     /// How well a holder suits a seat, from 0 for the best.
-    fn rank(&self, Seat { extent, copy }: Seat, load: &Load, is_under_share: bool) -> u8 {
+    fn rank(
+        &self,
+        Seat { extent, copy }: Seat,
+        load: &Load,
+        is_under_share: bool,
+        tree_bytes: u64,
+    ) -> u8 {
         let is_narrow = self.width(copy) < self.now.map.settings.width.into();
         // A tree that can fill a holder gets its own, unless another copy may need that spare.
-        let is_worth_a_spare = || {
-            self.spares.len() >= self.members.len()
-                && self.tree_bytes[&extent.tree] >= load.capacity.disk_bytes
-        };
+        let is_worth_a_spare =
+            || self.spares.len() >= self.members.len() && tree_bytes >= load.capacity.disk_bytes;
         match load.member_of {
             Some(_) if is_under_share && load.assigned.contains_key(&(copy, extent.tree)) => 0,
             None if is_narrow => 1,
@@ -249,13 +267,9 @@ impl<'a> Placement<'a> {
         Some(before)
     }
 
-    /// Works out again whose member a holder is.
+    /// Works out whose member a holder is, and lists it there.
     fn enrol(&mut self, at: usize) {
         let load = &mut self.loads[at];
-        match load.member_of {
-            Some(copy) => self.members[usize::from(copy.0)].remove(&at),
-            None => self.spares.remove(&at),
-        };
         let mut by_copy: BTreeMap<CopyId, u64> = BTreeMap::new();
         load.assigned
             .iter()
@@ -263,8 +277,8 @@ impl<'a> Placement<'a> {
         load.assigned_bytes = by_copy.values().sum();
         load.member_of = by_copy.into_iter().max_by_key(|&(_, bytes)| bytes).map(|(copy, _)| copy);
         match load.member_of {
-            Some(copy) if !load.is_going => _ = self.members[usize::from(copy.0)].insert(at),
-            None if load.capacity.extents > 0 => _ = self.spares.insert(at),
+            Some(copy) if !load.is_going => self.members[usize::from(copy.0)].push(at),
+            None if load.capacity.extents > 0 => self.spares.push(at),
             _ => {}
         }
     }
