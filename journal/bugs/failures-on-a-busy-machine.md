@@ -31,7 +31,9 @@ Each failed once, most at a load of 150 to 580.
 |---|---|
 | `stale::a_write_that_a_fold_loses_…` | The lost write was one of the chain's index, whose thread writes when it likes. The store rightly refused a header as `corrupt`, which the test took for a wrong answer. It now also requires that the index is built again, and then compares every header as before |
 | `handover::a_leader_has_a_successor_…` | Neither other voter called itself leader once the old one had stopped. [A bug](stopping-leader-elected-again.md), which 129 runs with 16 at a time on four cores had not shown |
-| `large_blocks::the_leader_stays_…` | The term rose, at a load of 240. Not traced |
+| `large_blocks::the_leader_stays_…` | The term rose, at a load of 240. [Two causes](large-block-outlasts-its-allowance.md) |
 | `a_committer_whose_share_is_full_…` | No publish was refused. [The test was wrong](refusal-outlasts-a-lease.md) |
 | TypeScript's "so are those whose server has only its share…" | In a run with slow syncs every write was answered, but 2.5 MB were sent on connections that were then ended, against a limit of 1.2. [A bug](ts-upload-cut-near-its-end.md) |
-| Two `random_faults`, and `two_archives_that_missed_…` | Not traced |
+| Two `random_faults` | Not traced. The one with five voters passed 5 of 5 runs at loads of 220 to 400 |
+| `two_archives_that_missed_…` | Not traced, and it passed 8 of 8 runs with slow syncs at loads of 130 to 400. From reading, an archive that lagged could be killed before it had the other's gap, so the test now waits for that |
+| `a_thousand_servers_…` | It passed the limit of ten minutes. Half of its time went into ranking holders, for each seat in each plan. That now uses no heartbeat and fewer trees, and the test takes 131 s of CPU time instead of 222, run side by side. Leaving out the holders with as many flaws gained nothing, nor did one codegen unit |
