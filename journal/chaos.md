@@ -74,6 +74,22 @@ A review called the move from 1,000 to 1,500 a loosening, since it followed a fa
 compilers on the others: 762, 863, 896 and 914 MiB without the hash cache, 68, 93, 95 and 98 MiB of layers, and 1.6 KiB a block at the end. That passes. The layers still depend
 on the machine's speed, through the lease. The review's other two points stand: the log is not counted, and held forks close.
 
+### With a bound on the layers
+
+The soak now counts the layers beyond those that the load can pin. It ran once to its end on 8656fe47, with its usual settings and no LTO. Its 15,000 blocks took 51 minutes, and the checker 10 more and 15 GB.
+Compilers and tests shared the 32 cores, at a load of 70 to 450 and 207 on average. **It failed two of its checks.**
+
+| Check | Result |
+|---|---|
+| Right answers | Passed, in 17.4 million |
+| Live forks | Passed, with 1,431 |
+| Layers | Passed, with 226 fewer than the load can pin. They took 58, 52, 68 and 55 MiB by quarter |
+| No needless errors | **Failed** for 177 of 7.1 million calls. The three that it printed are `fork_proposal`s that got `unavailable`, since not every server had told the leader of its proposals in time. Fault tests failed in the same way at a load of 300 |
+| Flat memory | **Failed:** 2,443, 2,675, 3,200 and 3,322 MiB by quarter, or 24% from the second to the last |
+
+The memory rose in steps. Each server stayed near 880 MiB from block 1,000 to 7,000, rose to 1,080 by block 9,000, stayed there until 13,000, and ended at 1,160. Both rises came at about times when the load passed 300, though an earlier such time caused none.
+That looks more like memory which is kept after a backlog than like a leak for each block, but it was not traced. Neither failure was fixed, and the soak needs a run on a quiet machine.
+
 ## Review of the tests that were changed after they failed
 
 By someone who wrote neither the tests nor the changes. No restored check failed.
