@@ -68,3 +68,6 @@ goes to it, so validators, old blocks, witnesses and strangers' tries at secrets
 Eleven runs of 30 to 55 s, at a load of 80 to over 230, had it answer 53,000 calls and emptied it five times. None of its answers broke a promise. Three runs broke `no_needless_errors` on a member. In each, the verdict on a released proposal
 took longer than the 3 s that a call waits for it, at a moment when the median commit took 1.1 to 1.6 s. Two of those seconds can go on timers. One also had a proposal whose parent could no longer be copied.
 Six runs without a mirror broke nothing, and their longest such calls took 1.2 to 3.1 s. So the machine is the likely cause, but that was not shown.
+
+Three bugs were planted, in one build. `mirror-own-tip` gave 170 stale answers in 15 s. `mirror-copies-again` was missed in 90 s of `pause`, which never held the mirror for long enough, and was caught in both runs of `lose-zone`,
+which is always long. The third had the mirror ask for layers as a follower does. It had no effect, since a member refuses that request, and was removed. So only a test of the checker shows that a pulled layer is reported.
