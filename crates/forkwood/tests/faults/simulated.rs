@@ -44,8 +44,12 @@ impl Simulated {
 
     pub async fn stop(self) -> Result<()> {
         drop(self.stop);
-        let ended = tokio::task::spawn_blocking(|| self.thread.join()).await?;
-        ended.map_err(|_| anyhow::anyhow!("the server panicked"))
+        let wait = || {
+            self.thread.join().map_err(|_| anyhow::anyhow!("the server panicked"))?;
+            // Its last thread frees the directory.
+            Ok(std::fs::File::open(self.data_dir)?.lock()?)
+        };
+        tokio::task::spawn_blocking(wait).await?
     }
 
     /// Leaves in the data directory only what a power cut now could: unsynced writes, lengths and

@@ -63,6 +63,9 @@ fn checked(config: &ServerConfig) -> Result<ReplicaConfig> {
 }
 
 /// Runs a server until `shutdown` is ready, or until its replica can go on no longer.
+///
+/// It does not wait for its threads, since a disk may hang one for good. A thread that is still at
+/// work keeps the data directory locked until it has finished, or the process ends.
 pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
     let mut replica_config = checked(&config)?;
     let revocations = replica_config.revocations.clone();

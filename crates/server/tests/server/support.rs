@@ -112,6 +112,7 @@ impl Cluster {
         let (stop, stopped) = oneshot::channel();
         let config = self.configs[id as usize - 1].clone();
         let serving = forkwood_server::serve(config, async { stopped.await.unwrap_or_default() });
+        let serving = async move { serving.await.inspect_err(|it| eprintln!("server {id}: {it}")) };
         self.running[id as usize - 1] = Some((stop, tokio::spawn(serving)));
     }
 
@@ -119,6 +120,8 @@ impl Cluster {
         let (stop, serving) = self.running[id as usize - 1].take().unwrap();
         drop(stop);
         serving.await.unwrap().unwrap();
+        let dir = &self.configs[id as usize - 1].data_dir;
+        until(async || fs::File::open(dir).unwrap().try_lock().is_ok()).await;
     }
 
     pub fn proxy(&self, id: u64) -> &Proxy {
