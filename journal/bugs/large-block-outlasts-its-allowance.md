@@ -11,5 +11,5 @@ We had no log of the reason. A profile showed that the election began about 68 s
 
 **Cost.** A leader that truly hangs in such a block says so as early as before. It hands over once it is late by twice the time that its peers took.
 
-**The test's second cause.** Of three runs with the fix, one failed because the leader's probe found its machine slow, so that it rightly handed over. The three servers share one process, and only the scheduler's luck set them apart. Servers in a fault test's own process now never count as slow.
-So this test no longer shows that a large block by itself makes no leader look slow. The probe's unit tests do.
+**The test's second cause.** Of three runs with the fix, one failed because the leader's probe found its machine slow, so that it rightly handed over. The three servers share one process, and only the scheduler's luck set them apart.
+2861234b had such servers never count as slow. An independent model tester judged that weaker, since the test would no longer show that a large block by itself makes no leader look slow. So it was taken back, and the test can still fail in this way at a load of several hundred.

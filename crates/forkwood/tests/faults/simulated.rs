@@ -26,7 +26,7 @@ impl Simulated {
         let mut config = rig.cluster.config(id)?;
         let (data_dir, disk) = (config.data_dir.clone(), Simulator::new(&config.data_dir)?);
         prepare(&disk);
-        (config.disk, config.pid_file, config.is_never_slow) = (disk.disk(), None, true);
+        (config.disk, config.pid_file) = (disk.disk(), None);
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let (stop, stopped) = oneshot::channel();

@@ -98,9 +98,6 @@ pub struct ServerConfig {
     /// For tests in which idle forks must go on counting as at work.
     #[serde(skip)]
     pub busy_span: Option<Duration>,
-    /// For tests whose servers share a process, and so have no machines to compare.
-    #[serde(skip)]
-    pub is_never_slow: bool,
     /// Has the program's allocator give its free memory back to the system.
     #[serde(skip)]
     pub release_memory: Option<fn()>,
@@ -148,7 +145,6 @@ impl ServerConfig {
             limits: Limits::default(),
             disk: Disk::default(),
             busy_span: None,
-            is_never_slow: false,
             release_memory: None,
             build: None,
         }
