@@ -66,9 +66,19 @@ impl Roll {
     /// follows from it, which should then not wait for its usual time.
     pub fn hear(&mut self, server: ServerId, inventory: Inventory) -> bool {
         let gist = |it: &Inventory| (it.run, it.answers, it.is_in_use);
-        let now = gist(&inventory);
         self.refusing.remove(&server);
-        self.inventories.insert(server, inventory).is_none_or(|before| gist(&before) != now)
+        let before = self.inventories.insert(server, inventory);
+        let now = &self.inventories[&server];
+        before.is_none_or(|it| gist(&it) != gist(now) || self.has_lost_a_last_copy(&it, now))
+    }
+
+    fn has_lost_a_last_copy(&self, before: &Inventory, now: &Inventory) -> bool {
+        let mut gone = BTreeSet::from_iter(&now.dropped);
+        before.dropped.iter().for_each(|id| _ = gone.remove(id));
+        gone.extend(&before.kept);
+        // Its own come first, since they nearly always settle it.
+        let mut kept = now.kept.iter().chain(self.inventories.values().flat_map(|it| &it.kept));
+        !gone.is_empty() && !kept.any(|id| gone.remove(id) && gone.is_empty())
     }
 
     /// Notes that nothing listens at a server's address. Returns whether that is news.
@@ -187,5 +197,26 @@ impl Roll {
             || self.inventories.iter().any(|(&server, it)| counts(server) && it.may_be_shortened());
         rows.extend(reporters.into_iter().take(room).map(|(id, all)| (id, row_of(all, &[]))));
         (rows, is_partial)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_end_of_a_proposals_last_copy_is_news_once() {
+        let mut roll = Roll::default();
+        let mut is_news = |server, kept: &[u128], dropped: &[u128]| {
+            let [kept, dropped] =
+                [kept, dropped].map(|ids| ids.iter().copied().map(ProposalId).collect());
+            roll.hear(ServerId(server), Inventory { kept, dropped, ..Inventory::default() })
+        };
+        assert!(is_news(1, &[7], &[]) && is_news(2, &[7], &[]));
+        assert!(!is_news(1, &[8], &[]), "the other has it still");
+        assert!(is_news(2, &[], &[]));
+        assert!(!is_news(2, &[], &[]));
+        assert!(is_news(1, &[8], &[9]), "it came and went between two heartbeats");
+        assert!(!is_news(1, &[8], &[9]));
     }
 }

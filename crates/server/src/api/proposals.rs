@@ -17,8 +17,9 @@ use std::{
 };
 use tokio::time::timeout_at;
 
-/// How long a call waits for the log to catch up with the servers: a heartbeat, a plan and a roll call.
-const VERDICT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a call waits for the log to catch up with the servers: a heartbeat, and a roll call's
+/// two entries. Clients give up on a server after 5 s.
+const VERDICT_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Caller {
     /// The owner of this caller's forks and proposals.
