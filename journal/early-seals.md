@@ -60,3 +60,6 @@ only the last run comes near the floor. Each figure is a run's median, in ms.
 | Now | 137; 173; 107 | 540; 640; 347 | 1,400; 1,000; 601 |
 
 With 400 transactions at a load of 90 to 130, both fell behind: a wallet had read after 0.9 to 1.4 s before, and 0.9 to 1.0 s now.
+
+On the quiet machine, with release builds, 8 million leaves and 400 transactions, three runs gave medians of 289, 286 and 278 ms until a wallet had read, where one run had given 357.
+The commit came 489, 474 and 455 ms after the last, where it had taken 513. We had predicted 277 and 433, so the commit gained only about half of a round trip. We did not trace why.

@@ -40,7 +40,7 @@ A checker that shares no code with the product or with `forkwood chaos` replays 
 | `forkwood chaos`, three new seeds | c21e7f65 | None in 2.35 million answers |
 | Six upgrades, and twelve restores | c21e7f65 | Every acknowledged block was there |
 
-Two fixes came after that, so this check has not seen them: [an overtaken squash broke a followed backup](bugs/overtaken-squash-breaks-a-backup.md), and [`restore` refused a restored voter](bugs/restored-voter-without-layers.md). The test suite found both.
+Two fixes came straight after that: [an overtaken squash broke a followed backup](bugs/overtaken-squash-breaks-a-backup.md), and [`restore` refused a restored voter](bugs/restored-voter-without-layers.md). The test suite found both.
 
 The checker needed mending first: it counted through the cursors, which now have 53 bits, and knew no holders, shortcuts or squashes. It once blamed the product for refusing an absorbed proposal after a rewind, which is the rule.
 
@@ -130,7 +130,7 @@ They ran on a0824fd9. Of 159, 128 passed at once. Five more passed later on a qu
 | Three tests that now give `--new-zone`, and `two_archives_that_missed_…` | The same assertions. The last waits for what it assumes |
 | The harnesses' `stop`, for servers that share a process | Stricter: the server must let go of its directory |
 | Python's call rules | As strict, with more cases. The one that it skips never ran there |
-| `large_blocks::the_leader_stays_…`, and the other tests whose servers share a process | **Weaker.** Those servers never count as slow. So no test shows that a large block does not make its leader seem slow, and hand over |
+| `large_blocks::the_leader_stays_…`, and the other tests whose servers share a process | **Weaker.** Those servers never count as slow. So no test shows that a large block does not make its leader seem slow, and hand over. The change was taken back |
 | The store's test of absorbed proposals | One assertion is reversed with the rule: such a proposal can be given up. Its commit must still be `stale_base`. The second tester changed this one itself |
 
 ## What it did not cover

@@ -46,3 +46,6 @@ With IFMA two fifths of its CPU go to admitting the extents, much of it because 
 
 **Wrong guesses.** We suspected the routes after the loss, a cost that grows with the layers, and a machine at its limit. We also took a burst of 10 GB of writes for the fold's, which wrote 2.4 GB: it was another program's.
 No control without the loss was run, since `status` named the cause.
+
+**At the full peak it is still missed.** One run of f2946b89, on 32 quiet cores with IFMA, missed 6 of 22 slots. The first eight took 4.8 to 5.3 s. The next four took 6.2 to 7.0, while and after the spare used 66 s of CPU in 14 s.
+Slots 13 to 20 took 5.2 to 5.8 s, and the last two 6.1 and 6.2. We did not trace those two.

@@ -37,3 +37,14 @@ Each failed once, most at a load of 150 to 580.
 | Two `random_faults` | Not traced. The one with five voters passed 5 of 5 runs at loads of 220 to 400 |
 | `two_archives_that_missed_…` | Not traced, and it passed 8 of 8 runs with slow syncs at loads of 130 to 400. From reading, an archive that lagged could be killed before it had the other's gap, so the test now waits for that |
 | `a_thousand_servers_…` | It passed the limit of ten minutes. Half of its time went into ranking holders, for each seat in each plan. That now uses no heartbeat and fewer trees, and the test takes 131 s of CPU time instead of 222, run side by side. Leaving out the holders with as many flaws gained nothing, nor did one codegen unit |
+
+## Three more runs of the suite, beside other work
+
+At loads of 100 to 330 two passed, one of them with slow syncs. These failed in the third, or in other runs at loads over 200.
+
+| Test | What is known |
+|---|---|
+| `own_authority::a_client_that_is_locked_out_…` | [The test was wrong](restart-in-one-process.md). `clients_pass_over_a_server_…`, which also restarts servers, failed once before that fix |
+| Several with the usual load, by `no_needless_errors` | [A bug](verdict-outlasts-its-wait.md) |
+| `growth::a_whole_base_is_spread_…` and `joining::all_holders_of_some_parts_…` | Their two clusters stood still for the same minute, at a load of over 600, and servers said that their disks or a lost leader held them up. The first also timed out in another run, as did the replica's `a_whole_base_is_spread_under_load_…`. Those two were not traced |
+| `holders_that_are_overloaded_are_asked_for_nothing_twice` | It counted 357 rounds for 256. Not traced. A holder counts as down after 250 ms of silence, so a pause of the process could do that |
