@@ -85,6 +85,23 @@ That run had eleven servers at a load of about 330, where one entry took up to 1
 | 2 | [A server could crash as it stopped](bugs/command-crashes-at-exit.md) | Fixed |
 | 3 | [A proposal that was called lost could be read again](bugs/lost-proposal-is-read-again.md) | Fixed |
 
+## After the last fix
+
+A third independent model tester repeated the check on f2946b89. No code of the product has changed since.
+
+| Run | Result |
+|---|---|
+| The record, on four layouts | No violation in 263,000 answers, under 27 faults and with 80 squashes |
+| `forkwood chaos` | None in 1.5 million answers |
+| Six upgrades, twelve restores, and nine scripts of the second tester | All passed |
+| The scripts of earlier bugs | 113 of 135 passed, two of them only when run by hand. The others failed as they did before, and are listed below. The 24 that compile something were not run |
+
+It found one bug of rank 3, which stands. On a mirror, a fork of a proposal ends once no member keeps that proposal, even while the fork is read, and its error blames servers that cannot be reached.
+That was so before, and now also holds for absorbed sub-blocks, since those are given up too. A mirror may not write to the log, so it cannot keep a proposal alive. It would have to let open forks read on, and refuse only new ones.
+
+It judged the store's test of absorbed proposals a little weaker, since nothing checked the other forks after the proposal was given up. The test now requires that they cannot commit then.
+It also found one more restart that did not [wait for the lock](bugs/restart-in-one-process.md). TypeScript's tests keep their assertions, but a file of them may now take ten minutes in place of three.
+
 ## The scripts of earlier bugs
 
 They ran on a0824fd9. Of 159, 128 passed at once. Five more passed later on a quieter machine. Three of those had run out of time, one had not built up its backlog, and `describe-large-genesis` had waited 12 s against its 6, [as it has before](bugs/describe-large-genesis.md). Apart from the first find, none of the others shows a bug that stands.
@@ -126,7 +143,7 @@ They ran on a0824fd9. Of 159, 128 passed at once. Five more passed later on a qu
 | `stale::a_write_that_a_fold_loses_…` | As strict. A header may be `corrupt` for a while, as the manual allows, and must then be right |
 | `a_committer_whose_share_is_full_…`, `a_pipeline_whose_layers_…` | Stricter: the share must be full, and the refusal must be for that |
 | `handover::a_leader_has_a_successor_…` | As strict. It waits for a status, but with the two voters cut apart, so no later election counts |
-| `an_archive_is_removed_only_once_…`, `a_restore_from_a_gathered_state_…`, `hung_reads.rs` | The same assertions, with steps moved into helpers |
+| `an_archive_is_removed_only_once_…`, `a_restore_from_a_gathered_state_…`, `hung_reads.rs` | The same assertions, with steps moved into functions |
 | Three tests that now give `--new-zone`, and `two_archives_that_missed_…` | The same assertions. The last waits for what it assumes |
 | The harnesses' `stop`, for servers that share a process | Stricter: the server must let go of its directory |
 | Python's call rules | As strict, with more cases. The one that it skips never ran there |

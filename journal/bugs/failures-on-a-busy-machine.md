@@ -48,3 +48,6 @@ At loads of 100 to 330 two passed, one of them with slow syncs. These failed in 
 | Several with the usual load, by `no_needless_errors` | [A bug](verdict-outlasts-its-wait.md) |
 | `growth::a_whole_base_is_spread_…` and `joining::all_holders_of_some_parts_…` | Their two clusters stood still for the same minute, at a load of over 600, and servers said that their disks or a lost leader held them up. The first also timed out in another run, as did the replica's `a_whole_base_is_spread_under_load_…`. Those two were not traced |
 | `holders_that_are_overloaded_are_asked_for_nothing_twice` | It counted 357 rounds for 256. Not traced. A holder counts as down after 250 ms of silence, so a pause of the process could do that |
+
+`former_voters::one_voter_grows_to_three_…` failed once with slow syncs, at a load of about 100. Its restored voter never served, and left no log. It then passed 57 runs, 40 at a time, and 200 restored voters all served.
+Another cluster may have taken its port while it was stopped, but that is a guess. The test now prints the client's error and the server's last line.

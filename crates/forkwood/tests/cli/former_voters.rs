@@ -44,7 +44,11 @@ fn one_voter_grows_to_three_and_its_restored_machine_refuses_only_clients_that_k
 
     let mut restored = shell.serve("earlier");
     let serves_others = || connect().and_then(|client| tip(&client)) == Ok(0);
-    eventually("it serves a client that knows nothing later", serves_others);
+    eventually("it serves a client that knows nothing later", || {
+        let tip = connect().and_then(|client| tip(&client));
+        println!("{tip:?}, and its log ends: {:?}", shell.read("earlier/log").lines().last());
+        tip == Ok(0)
+    });
     let listed = runtime.block_on(knowing.refresh_servers());
     assert_eq!(tip(&knowing).unwrap_err().code, Code::Unavailable);
     assert_eq!(listed.unwrap_err().code, Code::Unavailable);

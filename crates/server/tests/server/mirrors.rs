@@ -179,6 +179,7 @@ async fn a_mirror_passes_an_overtaken_squash_that_is_never_offered_again() {
     overtake_a_squash(&replica).await;
     replica.shutdown().await;
     drop(replica);
+    cluster.until_unlocked(1).await;
     cluster.start(1);
 
     until(async || validator.tip().await.is_ok_and(|tip| tip.number == BlockNumber(1))).await;
@@ -204,4 +205,24 @@ async fn an_absorbed_sub_block_that_was_called_lost_is_lost_on_a_mirror_too() {
     assert_eq!(refusal(&validator).await, Some(Code::ForkNotFound));
     assert_eq!(on_last.roots().await.unwrap(), block.trees);
     assert_eq!(builder.commit_proposal(first, Vec::new()).await.unwrap_err().code, Code::StaleBase);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "the fork ended with its proposal"]
+async fn a_fork_in_use_on_a_mirror_outlives_the_members_copies_of_its_proposal() {
+    let cluster = Cluster::of(1).await;
+    let (builder, (validator, _tap, _serving)) = (cluster.admin().await, mirror_of(&cluster).await);
+    let fork = builder.fork(None).await.unwrap();
+    let id = fork.seal().await.unwrap().id;
+    builder.publish_proposal(id).await.unwrap();
+    let in_use = validator.fork_proposal(id).await.unwrap();
+    drop(fork);
+    builder.release_proposal(id).await.unwrap();
+    until(async || counter(&builder, 1, "proposals").await == 0).await;
+    until(async || builder.proposal(id).await.is_err_and(|it| it.code == Code::ForkNotFound)).await;
+    validator.tip().await.unwrap();
+    for _ in 0..100 {
+        in_use.roots().await.expect("the fork ended with its proposal");
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
 }

@@ -120,6 +120,10 @@ impl Cluster {
         let (stop, serving) = self.running[id as usize - 1].take().unwrap();
         drop(stop);
         serving.await.unwrap().unwrap();
+        self.until_unlocked(id).await;
+    }
+
+    pub async fn until_unlocked(&self, id: u64) {
         let dir = &self.configs[id as usize - 1].data_dir;
         until(async || fs::File::open(dir).unwrap().try_lock().is_ok()).await;
     }

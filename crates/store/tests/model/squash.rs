@@ -169,6 +169,10 @@ async fn the_absorbed_and_their_other_children_are_stale_for_good_and_read_as_be
     assert_eq!(given_up, Err(Code::ForkNotFound));
     assert_eq!(world.store().proposal(first).await.err().unwrap().code, Code::ForkNotFound);
     pair.read_all().await;
+    assert!(commit(world.store(), sibling).await.is_err());
+    for pair in [&mut early, &mut other] {
+        world.store().commit(&mut pair.fork, vec![]).await.unwrap_err();
+    }
     drop((proposal, pair, early, other));
     world.store().prune().await.unwrap();
     world.restart();
