@@ -18,6 +18,8 @@ const GROUPS_PER_JOB: usize = 1024;
 
 impl View {
     /// Moves the cursors to where local forks have reached `states`. Returns whether all did.
+    ///
+    /// They then have the hashes for a layer. Their steps are anybody's, and must never be shown.
     pub fn find_content(&mut self, states: &[TreeState]) -> bool {
         let block = &self.block;
         self.cursors.iter_mut().zip(states).all(|(cursor, &state)| {

@@ -1,6 +1,5 @@
 //! The layers of blocks that have no verdict yet, finished or still being made.
 
-use bytes::Bytes;
 use forkwood_sched::{self as sched, Background};
 use forkwood_state::keys::PreparedKeys;
 use forkwood_state::layer::digest::LayerDigest;
@@ -22,15 +21,14 @@ const COMMIT_TIME: Duration = Duration::from_secs(1);
 /// Each holds an open file. A draft that finds no place is written when it wins.
 const MAX_STAGED: usize = 64;
 
-/// The body of a layer whose block has no number yet.
+/// The body of a layer whose block has no number yet. All forks with its roots share it, so it says
+/// nothing of their steps.
 pub struct Draft {
     pub bodies: Vec<TreeBody>,
     pub digest: LayerDigest,
     /// Whether the body was proved here. If not, it rests on this server's disk, and counts only if
     /// a proved one has its digest.
     pub is_proved: bool,
-    /// [`forkwood_state::command::Candidate::steps`], if a publication here has encoded them.
-    pub(crate) logged_steps: Option<Bytes>,
     pub staged: Mutex<Option<Staged>>,
 }
 
@@ -46,7 +44,7 @@ impl Draft {
         let groups = bodies.iter().map(|body| body.positions.len()).sum();
         let finish = || {
             let digest = LayerDigest::of_bodies(&bodies);
-            Self { bodies, digest, is_proved: false, logged_steps: None, staged: Mutex::default() }
+            Self { bodies, digest, is_proved: false, staged: Mutex::default() }
         };
         sched::run_by_cost(groups, finish).await
     }

@@ -203,8 +203,8 @@ impl Fork {
         let proving = async {
             let (trees, draft) = state.prove().await?;
             let View { block, cursors, .. } = &state.view;
-            let steps = match draft.logged_steps.clone() {
-                Some(steps) => steps,
+            let steps = match state.published_steps() {
+                Some(steps) => [&draft.digest.preamble()[..], &steps].concat().into(),
                 None => encode_steps(block, cursors, draft.digest.preamble()).await,
             };
             let parent = if let Parent::Proposal(id) = block.name() { Some(id) } else { None };

@@ -23,7 +23,7 @@ impl Fork {
         let (view, parent) = sealed.writes()?;
         let fork = Self::new(view, parent, proposals, publications);
         if let Ok(mut state) = fork.watcher.take() {
-            state.drafting = sealed.drafting().as_ref().map(Arc::downgrade).unwrap_or_default();
+            state.take_work_of(sealed);
             state.owner = owner;
             fork.watcher.put_back(state);
         }

@@ -9,6 +9,7 @@ use crate::proposal::{Proposals, Sealed};
 use crate::publish::Publications;
 use crate::trail::{Cursor, Holding, UndoneHashes};
 use crate::view::{Deferred, LookAhead, MAX_CHANGES, View};
+use bytes::Bytes;
 use forkwood_sched::{Background, Share, TimeSlice};
 use forkwood_state::base::fetched::Retained;
 use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState};
@@ -304,6 +305,19 @@ impl State {
             self.is_published = true;
         }
         Ok(())
+    }
+
+    /// Takes over what has been published and proved of `sealed`, whose writes the view has.
+    pub fn take_work_of(&mut self, sealed: &Sealed) {
+        self.drafting = sealed.drafting().as_ref().map(Arc::downgrade).unwrap_or_default();
+        self.published = sealed.published_ends();
+        self.is_published = !self.published.is_empty();
+    }
+
+    /// The fork's steps, if it has made or retraced a publication that has encoded them.
+    pub fn published_steps(&self) -> Option<Bytes> {
+        let ends = if self.is_published { &self.published } else { &self.view.cursors };
+        self.publications.steps_ending_at(ends)
     }
 
     /// The fork's roots and its layer, once they are proved.

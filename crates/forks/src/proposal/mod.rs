@@ -24,9 +24,12 @@ use crate::view::View;
 use arc_swap::ArcSwap;
 use content::{Content, Source};
 use forkwood_sched::{self as sched, Background, Share};
-use forkwood_trees::{Code, Error, Height, Parent, Proposal, ProposalId, Result, TreeState};
+use forkwood_trees::{
+    Code, Error, Height, Parent, Proposal, ProposalId, Result, TreeDigest, TreeState,
+};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use tokio::sync::OnceCell;
 
 /// What a proposal is charged besides its writes, which also bounds their number.
 const PROPOSAL_BYTES: u64 = 32 << 10;
@@ -39,6 +42,7 @@ pub struct Sealed {
     /// The only identity that may use the proposal. `None` from when it is published.
     maker: Mutex<Option<Owner>>,
     layer: Mutex<Option<KeptLayer>>,
+    digests: OnceCell<Vec<TreeDigest>>,
     charge: Charge,
 }
 
@@ -73,6 +77,7 @@ impl Sealed {
             parent: beneath.name(),
             maker: Mutex::new(maker),
             layer: Mutex::default(),
+            digests: OnceCell::new(),
             charge: beneath.forest.charge(PROPOSAL_BYTES),
         })
     }
@@ -115,6 +120,15 @@ impl Sealed {
             Source::Sealed { view, parent } => Some((view.clone(), parent.clone())),
             Source::Committed(_) => None,
         }
+    }
+
+    /// What names its steps in each tree. `None` if it is committed, or has too many for a digest.
+    pub async fn digests(&self) -> Option<Vec<TreeDigest>> {
+        let (view, _) = self.writes()?;
+        let hash = async move { view.digests().await };
+        let digests = self.digests.get_or_init(async || Background::start(None, hash).wait().await);
+        let digests = digests.await;
+        digests.iter().all(|it| it.steps < TreeDigest::MAX_STEPS).then(|| digests.clone())
     }
 
     pub fn is_committed(&self) -> bool {
@@ -202,6 +216,11 @@ impl Sealed {
 
     pub fn drafting(&self) -> Option<Arc<Drafting>> {
         self.layer.lock().as_ref().map(|layer| layer.drafting.clone())
+    }
+
+    /// One for each tree if it was published from this server, and otherwise none.
+    pub(crate) fn published_ends(&self) -> Vec<Cursor> {
+        self.layer.lock().as_ref().map(|layer| layer.ends.clone()).unwrap_or_default()
     }
 
     /// Stages the proposal's layer once its parent is the tip, when the layer can first be linked.

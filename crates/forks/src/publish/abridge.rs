@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct PublicationId(u128);
 
 impl Publication {
-    fn steps_at_hand(&self) -> Option<Bytes> {
+    pub(super) fn steps_at_hand(&self) -> Option<Bytes> {
         self.steps.as_ref()?.finished()?.ok()
     }
 }

@@ -1,17 +1,41 @@
-//! Finding a published block by its roots, for its witness.
+//! Finding the writes of a published block.
 
 use super::{Publications, Source};
+use crate::trail::Cursor;
 use crate::view::View;
 use crate::witness::Writes;
-use forkwood_trees::TreeState;
+use bytes::Bytes;
+use forkwood_trees::{Parent, TreeState};
 
 impl Publications {
-    /// The writes of the newest publication that leads from the block of `base` to `trees`. No fork
-    /// that is a secret is ever looked at.
-    pub async fn writes_to(&self, base: &View, trees: &[TreeState]) -> Option<Writes> {
+    /// The encoded steps of a publication whose segments end at these very `cursors`.
+    pub(crate) fn steps_ending_at(&self, cursors: &[Cursor]) -> Option<Bytes> {
+        let live = self.live.lock().clone();
+        let same = live.iter().find(|it| {
+            let ends = it.ends.borrow();
+            cursors.iter().all(|cursor| ends.iter().any(|end| end.has_steps_of(cursor)))
+        });
+        same?.steps_at_hand()
+    }
+
+    /// What the publications that lead to `trees` call their bases.
+    pub fn bases_of(&self, trees: &[TreeState]) -> Vec<Parent> {
+        let live = self.live.lock();
+        let announced = live.iter().map(|it| &it.announcement);
+        announced.filter(|it| it.trees == trees).map(|it| it.base).collect()
+    }
+
+    /// The writes of the newest publication that leads to `trees` from the block of `base`, under
+    /// any of its `names`. No fork that is a secret is ever looked at.
+    pub async fn writes_to(
+        &self,
+        base: &View,
+        names: &[Parent],
+        trees: &[TreeState],
+    ) -> Option<Writes> {
         let publication = {
-            let (live, name) = (self.live.lock(), base.block.name());
-            let mut on_base = live.iter().filter(|it| it.announcement.base == name);
+            let live = self.live.lock();
+            let mut on_base = live.iter().filter(|it| names.contains(&it.announcement.base));
             on_base.rfind(|it| it.announcement.trees == trees)?.clone()
         };
         if let Some(steps) = &publication.steps {

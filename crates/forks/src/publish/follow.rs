@@ -5,7 +5,7 @@ use super::{LIFETIME, Publication, Publications};
 use crate::trail::Cursor;
 use crate::view::View;
 use forkwood_sched as sched;
-use forkwood_trees::{TreeDigest, TreeId, Write};
+use forkwood_trees::{TreeDigest, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -66,7 +66,7 @@ impl Publications {
 
     async fn run_on_demand(&self, view: &View, publication: &Arc<Publication>, waits: bool) {
         self.runs_in_demand.store(RUNS_PER_DEMAND, Relaxed);
-        if has_all_trees(view, publication, &publication.ends.borrow()) {
+        if has_all_trees(view, &publication.ends.borrow()) {
             return;
         }
         let running = self.run(&view.on(view.block.clone()), publication);
@@ -74,7 +74,7 @@ impl Publications {
         let mut ends = publication.ends.subscribe();
         let mut opened = Box::pin(async {
             tokio::select! {
-                _ = ends.wait_for(|ends| has_all_trees(view, publication, ends)) => {}
+                _ = ends.wait_for(|ends| has_all_trees(view, ends)) => {}
                 _has_failed = running.job.wait() => {}
             }
         });
@@ -121,11 +121,6 @@ fn is_coming(publication: &Publication) -> bool {
     age < ORIGIN_TIMEOUT || (age < LIFETIME && is_supplied())
 }
 
-/// Whether `ends` has every tree that the publication changes.
-fn has_all_trees(view: &View, publication: &Publication, ends: &[Cursor]) -> bool {
-    let is_there = |tree: TreeId| {
-        publication.announcement.trees[tree.at()] == view.block.header.trees[tree.at()]
-            || ends.iter().any(|end| end.tree == tree)
-    };
-    view.block.forest.trees().all(is_there)
+fn has_all_trees(view: &View, ends: &[Cursor]) -> bool {
+    view.block.forest.trees().all(|tree| ends.iter().any(|end| end.tree == tree))
 }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use forkwood_sched::{self as sched, Background, Share};
 use forkwood_state::layer::write;
 use forkwood_transfer::peers::{Link, Request};
-use forkwood_trees::{BlockNumber, Result, ServerId, TreeDigest, TreeId, TreeState};
+use forkwood_trees::{BlockNumber, Result, ServerId, TreeId, TreeState};
 use futures::FutureExt;
 use futures::future::{OptionFuture, join_all, maybe_done, try_join_all};
 use std::collections::HashMap;
@@ -64,7 +64,7 @@ impl Publications {
             bytes: counts.proof_bytes,
             segments_bytes: view.bytes(),
             sketch: sketch::of(view).await,
-            digests: if peers.is_empty() { Vec::new() } else { digests(view).await },
+            digests: if peers.is_empty() { Vec::new() } else { view.digests().await },
             relays: choose_relays(&peers, |it| link.is_some_and(|(_, to)| to.peers.is_unwell(it))),
         };
         let (has_made, layer) = oneshot::channel();
@@ -77,7 +77,7 @@ impl Publications {
             announcement.clone(),
             share.clone(),
             source,
-            steps.clone(),
+            steps,
             timing.clone(),
         );
         let _it_was_empty = new_steps.map(|new_steps| publication.new_steps.set(new_steps));
@@ -94,21 +94,12 @@ impl Publications {
         let mut copy = view.clone();
         copy.cursors.clone_from(&ends);
         let is_checked = publication.is_checked.clone();
-        let proving = prove(copy, trees.clone(), proofs, steps, has_made, is_checked, timing);
+        let proving = prove(copy, trees.clone(), proofs, has_made, is_checked, timing);
         let job = self.start(view, share, proving);
         let drafting = forest.drafts.add(Drafting { base, trees, job });
         *publication.running.lock() = Arc::downgrade(&drafting);
         Some((drafting, ends))
     }
-}
-
-async fn digests(view: &View) -> Vec<TreeDigest> {
-    let of_tree = |cursor: &Cursor| {
-        let (block, cursor) = (view.block.clone(), cursor.clone());
-        async move { Ok::<_, Infallible>(cursor.digest(&block).await) }
-    };
-    let Ok(digests) = sched::in_parallel(view.cursors.iter().map(of_tree).collect()).await;
-    digests
 }
 
 fn start_encoding_steps(view: &View, share: &Share) -> Encoded {
@@ -174,7 +165,6 @@ async fn prove(
     copy: View,
     trees: Vec<TreeState>,
     proofs: Vec<Background<Result<TrailProof>>>,
-    steps: Option<Encoded>,
     layer: oneshot::Sender<Vec<Bytes>>,
     is_checked: watch::Sender<bool>,
     timing: Arc<Timing>,
@@ -196,13 +186,9 @@ async fn prove(
     }
     let staging = async {
         making.as_mut().await;
-        let mut draft = making.take_output().expect("it has ended");
+        let draft = making.take_output().expect("it has ended");
         copy.stage(&draft, &trees).await;
         timing.ended(Step::LayerStaged);
-        if let Some(steps) = steps {
-            let steps = steps.wait().await?;
-            draft.logged_steps = Some([&draft.digest.preamble()[..], &steps].concat().into());
-        }
         Ok(draft)
     };
     let checking = copy.check_against(&proofs).inspect(|checked| {

@@ -99,8 +99,10 @@ impl TreeRun {
         }
     }
 
-    fn is_unchanged(&self) -> bool {
+    /// Steps can also lead back to the base's state.
+    async fn has_no_steps(&self) -> bool {
         self.state == self.block.header.trees[self.tree.at()]
+            && self.steps.clone().await.is_ok_and(|steps| steps[self.tree.at()].len() == 0)
     }
 
     /// Takes the steps on a whole base, lets forks follow them, and gives their end.
@@ -108,7 +110,7 @@ impl TreeRun {
     /// It takes nothing but the steps from the origin, so forks that follow get what they would
     /// have worked out themselves from this disk, and need not wait for the root.
     async fn open_on_own_base(&self) -> Option<Cursor> {
-        if self.is_unchanged() || !self.block.forest.base.searches_alone() {
+        if !self.block.forest.base.searches_alone() || self.has_no_steps().await {
             return None;
         }
         let steps = self.steps.clone().await.ok()?;
@@ -121,8 +123,10 @@ impl TreeRun {
     /// The tree's part of the layer, and whether all its old records were proved against a root.
     async fn body(self, opened: Option<Cursor>) -> Result<(TreeBody, bool)> {
         let Self { ref block, tree, state, .. } = self;
-        let ((end, old), is_proved) = if self.is_unchanged() {
-            ((Cursor::start(block, tree), Arc::default()), true)
+        let ((end, old), is_proved) = if self.has_no_steps().await {
+            let end = Cursor::start(block, tree);
+            self.publication.ends.send_modify(|ends| ends.push(end.clone()));
+            ((end, Arc::default()), true)
         } else if let Some(end) = opened
             && let Ok(run) = self.on_own_base(end).await
         {

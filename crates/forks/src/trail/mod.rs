@@ -259,6 +259,11 @@ impl Cursor {
         (self.count - hashed).min(self.change_count())
     }
 
+    /// Whether they have taken the same steps, as far as their places show that.
+    pub(crate) fn has_steps_of(&self, other: &Self) -> bool {
+        self.tree == other.tree && ((self.count, other.count) == (0, 0) || self.is_at(other))
+    }
+
     fn is_at(&self, other: &Self) -> bool {
         self.count == other.count && self.shares_segment_with(other)
     }

@@ -11,6 +11,7 @@ use forkwood_trees::{Code, Field, Genesis, Item, Result, TreeDigest, TreeId, Tre
 use forkwood_witness::steps::{MAX_STEPS, Step, StepReader};
 use futures::future::try_join_all;
 use smallvec::SmallVec;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -88,8 +89,18 @@ impl View {
         true
     }
 
+    /// For each tree, the digest of its steps, or of as many as a digest can have.
+    pub(crate) async fn digests(&self) -> Vec<TreeDigest> {
+        let of_tree = |cursor: &Cursor| {
+            let (block, cursor) = (self.block.clone(), cursor.clone());
+            async move { Ok::<_, Infallible>(cursor.digest(&block).await) }
+        };
+        let Ok(digests) = sched::in_parallel(self.cursors.iter().map(of_tree).collect()).await;
+        digests
+    }
+
     /// Moves each tree to where published steps have its digest, or else changes nothing.
-    pub(crate) async fn follow_digests(&mut self, digests: &[TreeDigest]) -> bool {
+    pub async fn follow_digests(&mut self, digests: &[TreeDigest]) -> bool {
         let mut cursors = self.cursors.clone();
         for digest in digests {
             let Some(cursor) = cursors.get_mut(digest.tree.at()) else { return false };

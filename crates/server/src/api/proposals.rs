@@ -62,6 +62,21 @@ impl Node {
         self.proposal_to(ProposalUse::Look, id, caller, max_lag).await
     }
 
+    /// [`Node::proposal`] for an answer that its commit changes. It is the block if that commit was
+    /// acknowledged before this call.
+    pub async fn current_proposal(
+        &self,
+        id: ProposalId,
+        caller: &Caller,
+        max_lag: MaxLag,
+    ) -> Result<ProposalHandle> {
+        // The first look renews the lease, even while there is no leader.
+        if self.proposal(id, caller, max_lag).await?.describe().block.is_none() {
+            drop(self.current(max_lag).await?);
+        }
+        self.proposal(id, caller, max_lag).await
+    }
+
     async fn proposal_to(
         &self,
         purpose: ProposalUse,

@@ -9,7 +9,7 @@ use crate::{
     transport::stream::{self, Stream, refusal},
 };
 use forkwood_proto::wire::{self, Request, RequestBody, Response, ResponseBody};
-use forkwood_trees::{BlockNumber, Code, Op, Parent, Result};
+use forkwood_trees::{BlockNumber, Code, Op, Parent, Read, Result};
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
@@ -100,6 +100,9 @@ async fn answer(
     let memory = stream.unless_broken(place.reserve_work(batch.answers_bytes(), 0, 0)).await?;
     let snapshot = match at {
         Parent::Block(block) => node.replica.store()?.snapshot(block)?,
+        Parent::Proposal(id) if reads.iter().any(|it| matches!(it, Read::LeafBlock { .. })) => {
+            Box::pin(node.current_proposal(id, caller, max_lag)).await?.snapshot()?
+        }
         Parent::Proposal(id) => node.proposal(id, caller, max_lag).await?.snapshot()?,
     };
     if publishes_keys {

@@ -15,7 +15,7 @@ use forkwood_proto::{
     wire::{PROTOCOL_REVISION, id_from_bytes, to_status},
 };
 use forkwood_replica::{AdminCommand, Losses, Member, Role};
-use forkwood_store::{Command, ProposalHandle, Setting, Store};
+use forkwood_store::{Command, Setting, Store};
 use forkwood_trees::{
     AttemptId, BlockNumber, ChainVersion, Code, HeadHold, Height, ProposalId, Result, ServerId,
     TreeKind,
@@ -59,10 +59,6 @@ fn attempt_of(bytes: &[u8]) -> Result<AttemptId> {
 impl Service {
     async fn submit<T>(&self, command: Command, request: &Request<T>) -> Result<proto::Header> {
         Ok((&*self.0.submit(command, caller(request), max_lag(request)).await?).into())
-    }
-
-    async fn proposal(&self, request: &Request<proto::ProposalId>) -> Result<ProposalHandle> {
-        self.0.proposal(request.get_ref().try_into()?, caller(request), max_lag(request)).await
     }
 
     async fn administer(&self, request: proto::AdminRequest, caller: &Caller) -> Result<()> {
@@ -228,13 +224,19 @@ impl Forkwood for Service {
     }
 
     async fn get_proposal(&self, request: Request<proto::ProposalId>) -> Reply<proto::Proposal> {
-        reply(async { Ok((&self.proposal(&request).await?.describe()).into()) }).await
+        reply(async {
+            let id = request.get_ref().try_into()?;
+            let proposal = self.0.current_proposal(id, caller(&request), max_lag(&request)).await?;
+            Ok((&proposal.describe()).into())
+        })
+        .await
     }
 
     async fn publish_proposal(&self, request: Request<proto::ProposalId>) -> Reply<Empty> {
         let caller = caller(&request);
         reply(async {
-            let proposal = self.proposal(&request).await?;
+            let id = request.get_ref().try_into()?;
+            let proposal = self.0.proposal(id, caller, max_lag(&request)).await?;
             // A layer takes as much memory again as its writes. This admits what publishing the
             // ancestors one by one would, so no block is too large to be published by itself.
             caller.account.check_may_grow(proposal.secret_ancestors_layer_bytes())?;

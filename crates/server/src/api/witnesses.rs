@@ -94,10 +94,10 @@ async fn find_or_start(
     request: WitnessRequest<SharedKeys>,
 ) -> Result<Option<Making>> {
     // After a squash, the block that an id names has more than the proposal had.
-    if let (WitnessOf::Proposal(id), Ok(store)) = (&name.of, node.replica.store())
-        && let Some(block) = store.block_of(*id).await?
+    if let WitnessOf::Proposal(id) = name.of
+        && let Some(block) = node.current_proposal(id, caller, max_lag).await?.describe().block
     {
-        name.of = WitnessOf::Block(block.number);
+        name.of = WitnessOf::Block(block);
     }
     // Only those of public blocks are here, and a name gives the same bytes for ever.
     if let Some(making) = node.witnesses.find(&name) {

@@ -1,7 +1,7 @@
 //! Sub-blocks become one block on every server, and stay so under a new leader and after restarts.
 
 use crate::support::*;
-use forkwood_client::Client;
+use forkwood_client::{Client, ClientConfig};
 use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::*;
 use forkwood_witness::Replay;
@@ -124,4 +124,24 @@ async fn the_sum_of_the_sub_blocks_must_fit_the_budget_for_a_commit() {
     for (id, height) in [(ids[1], 1), (ids[2], 2)] {
         assert_eq!(client.commit_squashed(id, vec![]).await.unwrap().height, Height(height));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_may_have_missed_a_squash_gives_no_answer_that_one_would_change() {
+    let mut cluster = Cluster::configured(1, 1, |_| ()).await;
+    let builder = cluster.client("builder", Access::Proposer).await;
+    let fork = builder.on(1).fork(None).await.unwrap();
+    fork.write(sub_block(0)).await.unwrap();
+    let proposal = fork.seal().await.unwrap();
+    builder.publish_proposal(proposal.id).await.unwrap();
+    let config = ClientConfig { retry_ms: 1000, ..cluster.client_config("prover", Access::Reader) };
+    let (patient, id) = (cluster.client("wallet", Access::Reader).await.on(2), proposal.id);
+    assert_eq!(witnessed(&patient, id, &fork.base().trees).await, proposal.trees);
+    let prover = Client::connect(&config).await.unwrap().on(2);
+
+    cluster.stop(1).await;
+    let request = WitnessOf::Proposal(id).into();
+    let (witness, described) = tokio::join!(prover.witness(&request), prover.proposal(id));
+    let codes = [witness.err(), described.err()].map(|error| error.map(|it| it.code));
+    assert_eq!(codes, [Some(Code::Unavailable); 2]);
 }

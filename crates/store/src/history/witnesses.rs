@@ -90,7 +90,8 @@ impl Store {
     async fn transition_from(&self, base: View, trees: &[TreeState]) -> Result<Transition> {
         let (started, height) = (Instant::now(), Height(base.block.header.height.0 + 1));
         while started.elapsed() < ANNOUNCEMENT_TIMEOUT {
-            let published = self.inner.publications.writes_to(&base, trees);
+            let names = self.names_of(&base, self.inner.publications.bases_of(trees)).await?;
+            let published = self.inner.publications.writes_to(&base, &names, trees);
             if let Ok(Some(writes)) = tokio::time::timeout(STEPS_TIMEOUT, published).await {
                 return Ok(Transition {
                     parent: base,

@@ -6,6 +6,7 @@ use forkwood_state::command::Command;
 use forkwood_transfer::peers::{Link, Request};
 use forkwood_trees::{
     AttemptId, BlockNumber, Code, Denial, Denials, Error, Proposal, ProposalId, RunId, ServerId,
+    TreeDigest,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
@@ -14,15 +15,24 @@ use serde::{Deserialize, Serialize};
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Whereabouts {
     Denied(Denial),
-    Published(Proposal, Cost),
+    Published(Offered),
     Committed(BlockNumber),
     /// No client but this maker may be able to tell it from [`Denial::Lacks`], not even by how long
     /// the answer takes.
     Secret(Owner, RunId),
 }
 
+/// A published proposal, and what it takes to copy it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Offered {
+    pub proposal: Proposal,
+    pub cost: Cost,
+    /// Of each tree's steps. Without them the steps must be fetched.
+    pub digests: Option<Vec<TreeDigest>>,
+}
+
 pub(crate) enum Located {
-    Published(ServerId, Proposal, Cost),
+    Published(ServerId, Offered),
     Committed(BlockNumber),
     Absent(Absence),
 }
@@ -53,7 +63,7 @@ impl Absence {
                 Denial::Lacks(run)
             }
             Whereabouts::Committed(block) => return Some(Located::Committed(block)),
-            Whereabouts::Published(it, cost) => return Some(Located::Published(server, it, cost)),
+            Whereabouts::Published(it) => return Some(Located::Published(server, it)),
         };
         self.denials.insert(server, denial);
         None

@@ -18,7 +18,7 @@ use forkwood_forks::view::{ChangeCounts, Snapshot, View};
 use forkwood_sched::{Share, unless_reads_hang};
 use forkwood_state::command::{Command, Verdict};
 use forkwood_trees::{
-    AttemptId, BlockNumber, Code, Denials, Error, Header, Proposal, ProposalId, Result,
+    AttemptId, BlockNumber, Code, Denials, Error, Header, Parent, Proposal, ProposalId, Result,
 };
 use std::pin::pin;
 use std::sync::Arc;
@@ -154,6 +154,23 @@ impl Store {
     /// The block that a proposal became, if this store has applied its commit.
     pub async fn block_of(&self, id: ProposalId) -> Result<Option<Arc<Header>>> {
         unless_reads_hang(self.inner.look_up(|chain| chain.block_of(id)).fetch()).await?
+    }
+
+    /// Those of `names` that are the block of `base`. A committed proposal and its block are one.
+    pub(crate) async fn names_of(&self, base: &View, names: Vec<Parent>) -> Result<Vec<Parent>> {
+        let resolve = async |name| match name {
+            Parent::Proposal(id) => {
+                Ok(self.block_of(id).await?.map_or(name, |it| it.number.into()))
+            }
+            Parent::Block(_) => Ok::<_, Error>(name),
+        };
+        let (own, mut same) = (base.block.name(), Vec::new());
+        for name in names {
+            if name == own || resolve(name).await? == resolve(own).await? {
+                same.push(name);
+            }
+        }
+        Ok(same)
     }
 
     /// Ends `owner`'s lease. The proposal goes unless another has one, or something builds on it.

@@ -1,11 +1,11 @@
 //! Getting a published proposal from another server, when a client or a child first needs it.
 //!
-//! Its publication has usually left its content on this server's trails, and then only its
-//! description is fetched. Otherwise its steps are, and they must give its roots here.
+//! Its publication has usually left its steps on this server's trails, where their digests find them.
+//! Otherwise they are fetched. Equal roots would not do, since other steps can lead to those.
 
 use crate::Inner;
 use crate::proposals::Found;
-use crate::proposals::keepers::{Absence, Located, Whereabouts, ask_keepers};
+use crate::proposals::keepers::{Absence, Located, Offered, Whereabouts, ask_keepers};
 use bytes::Bytes;
 use forkwood_forks::fork::Cost;
 use forkwood_forks::owner::Owner;
@@ -14,7 +14,9 @@ use forkwood_forks::view::{Steps, View, decode_steps, encode_steps};
 use forkwood_sched::{self as sched, Background, Share};
 use forkwood_state::options::{CopyClaim, CopyRoom};
 use forkwood_transfer::peers::{Link, Request};
-use forkwood_trees::{BlockNumber, Code, Error, Parent, Proposal, ProposalId, Result, ServerId};
+use forkwood_trees::{
+    BlockNumber, Code, Error, Parent, Proposal, ProposalId, Result, ServerId, TreeDigest,
+};
 use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
@@ -116,14 +118,14 @@ impl Inner {
             };
             fetches_left -= 1;
             match ask_keepers(link, id).await {
-                Located::Published(holder, proposal, cost) => {
+                Located::Published(holder, offered) => {
                     // A roll call must not miss a copy that is under way.
                     self.owe_word_of(id);
                     // The parent has had its own tries. More would multiply with each generation.
-                    let parent = self.published_view(proposal.parent, &owner, &share).await;
+                    let parent = self.published_view(offered.proposal.parent, &owner, &share).await;
                     let parent = parent.map_err(|error| out_of_reach(id, holder, error))?;
-                    let room = self.room_for_copy(&owner, cost);
-                    match self.copy_from(link, holder, proposal, parent, room, &share).await {
+                    let room = self.room_for_copy(&owner, offered.cost);
+                    match self.copy_from(link, holder, offered, parent, room, &share).await {
                         Err(error) if error.code == Code::Unavailable && fetches_left > 0 => {}
                         copied => return Ok(copied?),
                     }
@@ -155,7 +157,7 @@ impl Inner {
         self: &Arc<Self>,
         link: &Link,
         holder: ServerId,
-        Proposal { id, parent, trees, .. }: Proposal,
+        Offered { proposal: Proposal { id, parent, trees, .. }, digests, .. }: Offered,
         (start, sealed_parent): (View, Option<Arc<Sealed>>),
         room: impl Future<Output = Result<CopyRoom>>,
         share: &Share,
@@ -165,11 +167,11 @@ impl Inner {
         let names = [parent, start.block.name()];
         let drafting = names.into_iter().find_map(|name| self.forest.drafts.find(name, &trees));
         let mut view = start.clone();
-        if !view.find_content(&trees) {
+        if !follow_published(&mut view, digests.as_deref()).await {
             if let Some(drafting) = &drafting {
                 let _ = timeout(PUBLICATION_TIMEOUT, drafting.job.wait()).await;
             }
-            if !view.find_content(&trees) {
+            if !follow_published(&mut view, digests.as_deref()).await {
                 let room = room.await?;
                 let steps = link.ask_raw(holder, &Request::ProposalSteps(id));
                 let steps =
@@ -243,7 +245,11 @@ impl Inner {
                     return Ok(Whereabouts::Secret(maker, self.proposals.reporting.run()));
                 }
                 let cost = sealed.writes().map(|(view, _)| Cost::of_copying(&view));
-                Ok(Whereabouts::Published(sealed.describe(), cost.unwrap_or_default()))
+                let (cost, digests) = (cost.unwrap_or_default(), sealed.digests().await);
+                Ok(match sealed.describe() {
+                    Proposal { block: Some(block), .. } => Whereabouts::Committed(block),
+                    proposal => Whereabouts::Published(Offered { proposal, cost, digests }),
+                })
             }
             Err(error) if error.code != Code::ForkNotFound => Err(error),
             Ok(None) | Err(_) => Ok(Whereabouts::Denied(self.proposals.reporting.denial(id))),
@@ -258,6 +264,11 @@ impl Inner {
         let encode = async move { encode_steps(&view.block, &view.cursors, Vec::new()).await };
         Ok(Background::start(None, encode).wait().await)
     }
+}
+
+async fn follow_published(view: &mut View, digests: Option<&[TreeDigest]>) -> bool {
+    let Some(digests) = digests else { return false };
+    view.follow_digests(digests).await
 }
 
 async fn run_steps(mut view: View, steps: Bytes) -> Result<View> {

@@ -13,6 +13,7 @@ mod net;
 mod shapes;
 mod world;
 
+mod equal_roots;
 mod extents;
 mod large_batches;
 mod limits;
