@@ -163,6 +163,7 @@ impl Disk {
     /// Opens an existing file for reading and, unless the disk is read-only, writing.
     pub fn open(&self, path: &Path) -> io::Result<File> {
         self.check_way_to(path)?;
+        at(path, self.simulator.iter().try_for_each(|it| it.check_opens(path)))?;
         let access = if self.is_read_only { OFlags::RDONLY } else { OFlags::RDWR };
         let file = self.place(path).and_then(|place| place.open(access));
         Ok(File::new(self, path, at(path, file)?))

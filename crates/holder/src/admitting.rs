@@ -14,7 +14,7 @@ impl Inner {
     /// Serves each proved copy that is level with those that are served, and not below `fold_to`.
     /// The caller holds `work`, and then widens the indexes.
     pub(crate) fn admit_all(&self, fold_to: BlockNumber) -> Result<()> {
-        for copy in self.copies(|entry| entry.standing == Standing::Good) {
+        for copy in self.copies(|it| it.standing == Standing::Good && it.wrong_stripes.is_empty()) {
             let folding = copy.folding();
             if !self.is_served(copy.extent)
                 && copy.crown.is_some()

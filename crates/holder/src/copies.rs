@@ -39,7 +39,7 @@ pub enum Condition {
     /// Its block is not among the final ones of the fork servers' chain, as after a restore. It is
     /// neither read nor replaced.
     Foreign,
-    /// Only taking it again can help.
+    /// Only taking it again can help, unless the error is one of the disk that passes.
     Unusable(Error),
 }
 
@@ -59,6 +59,8 @@ pub(crate) struct Entry {
     pub copy: Option<ExtentCopy>,
     pub standing: Standing,
     pub damage: Option<Error>,
+    /// The copy's stripes that contradict its crown. It is not served while there are any.
+    pub wrong_stripes: Vec<u64>,
     /// Whether a newer copy is being fetched.
     pub is_partial: bool,
     /// The last block in its spool, from the start of a fetch until that copy is proved.

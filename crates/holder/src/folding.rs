@@ -6,7 +6,7 @@ use crate::files::{Crowns, Journal};
 use forkwood_state::layer::Layer;
 use forkwood_transfer::peers::Link;
 use forkwood_transfer::slice::{Checked, Crown, Slice, layer_of};
-use forkwood_trees::Result;
+use forkwood_trees::{Code, Result};
 use std::sync::Arc;
 
 impl Journal {
@@ -50,7 +50,10 @@ impl Inner {
         let layer = Arc::new(journal.layer()?);
         let mut may_repair = true;
         while let Err(error) = self.fold(journal, &layer) {
-            let Some(link) = link else { return Err(error) };
+            // Any other error may pass, and is no reason to give anything up.
+            let Some(link) = link.filter(|_| error.code == Code::Corrupt) else {
+                return Err(error);
+            };
             if !self.clear_the_way(link, &layer, std::mem::take(&mut may_repair))? {
                 return Err(error);
             }
@@ -65,12 +68,17 @@ impl Inner {
         let mut copies = self.copies(|entry| !matches!(entry.standing, Standing::Unusable(_)));
         copies.retain(|copy| journal.crown_for(copy).is_some());
         let _no_lending = self.folding.write();
-        self.here.fold_into(&Vec::from_iter(copies.iter().map(|copy| copy.part.clone())), layer)?;
-        for copy in copies {
+        let parts = Vec::from_iter(copies.iter().map(|copy| copy.part.clone()));
+        let outcome = self.here.fold_into(&parts, layer);
+        // A part and its crown change together, and some parts finish in a fold that fails.
+        let has_finished = |copy: &ExtentCopy| {
+            copy.folding().folded == layer.number() && copy.part.manifest().state.is_some()
+        };
+        for copy in copies.into_iter().filter(has_finished) {
             let crown = journal.crown_for(&copy).cloned().map(Arc::new);
             self.update(copy.extent, |entry| entry.copy = Some(ExtentCopy { crown, ..copy }));
         }
-        Ok(())
+        outcome
     }
 
     /// Gets the damage that may have stopped a fold out of its way, at the cost of the one index or

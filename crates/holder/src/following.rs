@@ -16,6 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 impl Inner {
     pub(crate) fn follow(&self, link: &Link, floor: Floor) -> Result<()> {
         let journal = &mut self.work.lock();
+        self.reopen_the_refused()?;
         let spooled = self.spool_slices(link, floor);
         self.confirm(link, floor)?;
         self.give_up_on_the_missing()?;
@@ -36,6 +37,7 @@ impl Inner {
                 followed.and(self.advance(link, journal, extents, Floor { fold_to, ..floor }));
         }
         if journal.is_none() {
+            self.repair_the_wrong(link);
             followed = followed.and(self.admit_all(floor.fold_to));
         }
         followed.and(self.repair_indexes())

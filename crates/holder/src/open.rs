@@ -143,6 +143,22 @@ impl Inner {
         Some(Entry { pulled: fetched_at.map(|block| self.spooled_to(extent, block)), ..entry })
     }
 
+    /// Tries again each extent that is unusable only because the disk refused a call, since its
+    /// twins' disks may have done the same. The caller holds `work`.
+    pub(crate) fn reopen_the_refused(&self) -> Result<()> {
+        let was_refused = |it: &Entry| matches!(&it.standing, Standing::Unusable(why) if why.code == Code::Storage);
+        let mut entries = self.entries.lock().clone();
+        entries.retain(|_, entry| was_refused(entry));
+        for extent in entries.into_keys() {
+            let Ok(_alone) = self.occupy(extent) else { continue };
+            let Some(entry) = self.find_entry(extent, &self.crowns()) else { continue };
+            let copies = Vec::from_iter(entry.copy.clone());
+            self.entries.lock().insert(extent, entry);
+            self.set_aside_the_wrong(copies)?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn open_copy(&self, extent: ExtentId, place: Place) -> Result<ExtentCopy> {
         let dir = self.files.path(extent, place);
         let part = Part::open(&self.files.disk, &dir, extent.into(), &self.here.genesis)?;
@@ -156,7 +172,9 @@ impl Inner {
 
     /// Finishes the fold and the deletions that were under way.
     fn recover(&self) -> Result<()> {
-        self.finish_fold(&mut self.work.lock(), None)?;
+        let mut work = self.work.lock();
+        let folded = self.finish_fold(&mut work, None);
+        folded.and(self.set_aside_the_wrong(self.copies(|_| true)))?;
         self.files.repair(&self.crowns())?;
         for extent in self.files.extents()? {
             self.files.clear(extent, Place::Leaving)?;

@@ -1,7 +1,7 @@
 //! Finding damage in a holder's extents and indexes, and repairing it while they are served.
 
-use crate::Inner;
-use crate::copies::ExtentCopy;
+use crate::copies::{ExtentCopy, Standing};
+use crate::{Holder, Inner};
 use forkwood_sched::rest;
 use forkwood_state::base::PartId;
 use forkwood_state::base::damage::Suspect;
@@ -16,6 +16,7 @@ use forkwood_transfer::donors::Donors;
 use forkwood_transfer::peers::Link;
 use forkwood_transfer::repair::PIECES_PER_ROUND;
 use forkwood_trees::{BlockNumber, Code, Result, TreeState};
+use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
@@ -26,6 +27,16 @@ const PAUSE_BYTES: u64 = 512 << 20;
 
 /// The block that is being folded, and its trees.
 pub(crate) type Coming<'a> = Option<(BlockNumber, &'a [TreeState])>;
+
+impl Holder {
+    /// Does at once one turn of what its threads do: the scrub, the audit and the repairs. It blocks.
+    pub fn scrub(&self) {
+        let open = &AtomicBool::new(true);
+        self.inner.scrub(open);
+        self.inner.audit(open);
+        self.inner.keep_repairing(open);
+    }
+}
 
 impl Inner {
     /// Whoever may have the same leaves: the twins, and fork servers that keep a base.
@@ -59,6 +70,7 @@ impl Inner {
             Some(proved) => proved,
             None => donors.ok_or_else(alone)?.fetch((piece, folded), hasher, own, &is_usable)?,
         };
+        assert!(proved.block >= folded, "a repair would put {piece} back to an older block");
         if let Some((block, trees)) = coming.filter(|_| proved.block > folded) {
             copy.part.start_at(block, StateDigest::of(trees.iter().copied()))?;
         }
@@ -117,6 +129,37 @@ impl Inner {
         repaired
     }
 
+    /// Sets aside each extent with stripes that are wrong under sound checksums, since no read would
+    /// refuse those. The caller holds `work`.
+    pub(crate) fn set_aside_the_wrong(&self, copies: Vec<ExtentCopy>) -> Result<()> {
+        let check = |copy: ExtentCopy| {
+            let crown = copy.crown.as_ref().filter(|_| !copy.folding().is_under_way())?;
+            let stripes = crown.contradicted(&self.here, &copy.part);
+            (!stripes.is_empty()).then_some((copy.extent, stripes))
+        };
+        let set_aside = |(extent, stripes)| {
+            tracing::error!(%extent, ?stripes, "an extent has wrong stripes, and waits for a twin's");
+            self.update(extent, |entry| entry.wrong_stripes = stripes);
+            self.set_aside(extent, self.entry(extent).standing)
+        };
+        let wrong: Vec<_> = copies.into_par_iter().filter_map(check).collect();
+        wrong.into_iter().map(set_aside).fold(Ok(()), Result::and)
+    }
+
+    /// Repairs those stripes, as far as twins have them. The caller holds `work`.
+    pub(crate) fn repair_the_wrong(&self, link: &Link) {
+        for copy in self.copies(|it| it.standing == Standing::Good && !it.wrong_stripes.is_empty())
+        {
+            let (mut left, mut damage) = (self.entry(copy.extent).wrong_stripes, None);
+            let twins = self.twins(link);
+            left.retain(|&stripe| {
+                let repaired = self.repair_stripe(&copy, stripe, Some(&twins), None);
+                repaired.map_err(|error| damage = Some(error)).is_err()
+            });
+            self.update(copy.extent, |entry| (entry.wrong_stripes, entry.damage) = (left, damage));
+        }
+    }
+
     /// Builds each damaged index again, and widens each that lacks an extent. The caller holds
     /// `work`.
     pub(crate) fn repair_indexes(&self) -> Result<()> {
@@ -143,6 +186,10 @@ impl Inner {
             && (!self.here.damage.lock().is_empty() || !self.here.unindexed_trees().is_empty())
         {
             let (work, began) = (self.work.lock(), Instant::now());
+            if work.is_some() {
+                // Half-folded stripes fit no crown. The fold itself repairs what is in its way.
+                return;
+            }
             let repaired = self.repair_suspects(self.link.get(), None);
             let indexed = self.repair_indexes();
             drop(work);
@@ -187,7 +234,8 @@ impl Inner {
         let _ends_when_closed = self.pace(PAUSE_BYTES, open).and_then(|()| {
             self.here.pieces_from_anywhere(|_| true).into_iter().try_for_each(|(layout, piece)| {
                 let no_fold = self.folding.read();
-                let Ok(copy) = self.lendable(piece) else { return Ok(()) };
+                let copy = self.lendable(piece).ok().filter(|it| !it.folding().is_under_way());
+                let Some(copy) = copy else { return Ok(()) };
                 let own = self.content(&copy, piece);
                 let proved = own.and_then(|own| own.prove(&self.here.hashers[layout.tree.at()]));
                 if proved.is_none_or(|proved| !self.faults(&copy, &proved, |_| true).is_empty()) {

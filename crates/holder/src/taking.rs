@@ -79,6 +79,7 @@ impl Inner {
         let copy = self.open_copy(extent, Place::Incoming)?;
         self.update(extent, |entry| {
             (entry.copy, entry.damage, entry.is_partial) = (Some(copy), None, false);
+            entry.wrong_stripes.clear();
         });
         self.set_aside(extent, Standing::Good)?;
         Ok(disk.remove(&self.progress_path(extent))?)

@@ -51,6 +51,9 @@ struct State {
     failing_call: Option<u64>,
     /// The syncs of files to let through before one fails.
     failing_sync: Option<u64>,
+    /// The changes and opens to let through before a path breaks.
+    breaking_call: Option<u64>,
+    broken_path: Option<PathBuf>,
     /// Nothing under this path can grow.
     full_under: Option<PathBuf>,
     /// Nothing can grow, but into room that a reserve has just given.
@@ -86,6 +89,8 @@ impl Simulator {
             power_cut_at: u64::MAX,
             failing_call: None,
             failing_sync: None,
+            breaking_call: None,
+            broken_path: None,
             full_under: None,
             is_room_taken: false,
             volumes: Vec::new(),
@@ -116,6 +121,26 @@ impl Simulator {
     pub fn fail_after(&self, calls: u64) {
         let mut state = self.0.lock();
         state.failing_call = Some(state.calls + calls);
+    }
+
+    /// Lets `calls` more changes and opens through. The next one fails, and so does each later one
+    /// of the same path, until [`Simulator::mend_path`].
+    pub fn break_path_after(&self, calls: u64) {
+        self.0.lock().breaking_call = Some(calls);
+    }
+
+    /// Returns the path that was broken, if it came to that.
+    pub fn mend_path(&self) -> Option<PathBuf> {
+        let mut state = self.0.lock();
+        state.breaking_call = None;
+        state.broken_path.take()
+    }
+
+    pub(crate) fn check_opens(&self, path: &Path) -> io::Result<()> {
+        match self.0.lock().is_broken(path) {
+            true => Err(io::Error::from_raw_os_error(libc::EMFILE)),
+            false => Ok(()),
+        }
     }
 
     /// Fails the next sync of a file, as Linux does: readers go on seeing its unsynced writes, but
@@ -323,13 +348,21 @@ impl State {
         due.map(|(_, fault)| fault)
     }
 
+    /// Counts one call.
+    fn is_broken(&mut self, path: &Path) -> bool {
+        if is_due(&mut self.breaking_call) {
+            self.broken_path = Some(path.into());
+        }
+        self.broken_path.as_deref() == Some(path)
+    }
+
     fn admit(&mut self, path: &Path, change: Change, was_given_room: bool) -> io::Result<()> {
         let call = self.calls;
         self.calls += 1;
         if call >= self.power_cut_at {
             return Err(io::Error::other("simulated power cut"));
         }
-        let mut fails = self.failing_call == Some(call);
+        let mut fails = self.is_broken(path) || self.failing_call == Some(call);
         let grows = match change {
             Change::Create | Change::CreateDir => true,
             Change::Write { inode: Some(inode), offset, bytes } => {

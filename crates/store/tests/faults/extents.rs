@@ -7,6 +7,7 @@ mod fork_servers;
 mod look_ahead;
 mod migrating;
 mod moves;
+mod passing_faults;
 mod pins;
 mod publishing;
 mod reads;

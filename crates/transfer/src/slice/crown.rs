@@ -1,6 +1,7 @@
 //! An extent's crown: what a holder keeps in place of the top.
 
 use forkwood_state::base::layout::STRIPE_LEVEL;
+use forkwood_state::base::{HeldParts, part::Part};
 use forkwood_state::load::subtree::{climb, climb_path};
 use forkwood_state::record::{NodeAt, top_level};
 use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, Field, TreeHasher, TreeState};
@@ -60,6 +61,28 @@ impl Crown {
             nodes
         });
         nodes.get(&at).copied().unwrap_or(hasher.zero(at.level))
+    }
+
+    /// The stripes whose topmost stored nodes are readable, and give another root than this has.
+    /// `part` must be at the crown's block. It reads a page for each stripe, and blocks.
+    pub fn contradicted(&self, here: &HeldParts, part: &Part) -> Vec<u64> {
+        let tree = self.extent.tree.at();
+        let (layout, top) = (&here.layouts[tree], top_level(self.state.size));
+        // A stripe's own root is stored only in a tree that is smaller than one.
+        let (level, width) = if top < STRIPE_LEVEL { (top, 1) } else { (STRIPE_LEVEL - 1, 2) };
+        let stripes = Vec::from_iter(layout.stripes_in(part.id, self.state.size));
+        let places = stripes.iter().flat_map(|stripe| stripe * width..(stripe + 1) * width);
+        let places = Vec::from_iter(places.map(|position| NodeAt { level, position }));
+        let stored = places.partition_point(|at| at.first_leaf() < self.state.size);
+        let mut nodes = part.read_nodes(layout, &places[..stored]);
+        nodes.resize(places.len(), Some(here.hashers[tree].zero(level)));
+        let is_wrong = |nodes: &[Option<Field>], root: Field| match *nodes {
+            [Some(own)] => own != root,
+            [Some(left), Some(right)] => here.hashers[tree].nodes(&[[left, right]]) != [root],
+            _ => false,
+        };
+        let all = stripes.into_iter().zip(nodes.chunks(width as usize).zip(&self.roots));
+        all.filter(|(_, (nodes, root))| is_wrong(nodes, **root)).map(|(stripe, _)| stripe).collect()
     }
 
     /// The tree's root, if the extent has leaves.
