@@ -138,7 +138,8 @@ impl Claim {
         Parts::of(bytes).map(|parts| parts.claim)
     }
 
-    /// The genesis that the witness says it is of, as far as a verifier needs one.
+    /// The genesis that the witness says it is of, as far as a verifier needs one. A check against
+    /// it proves nothing, since a forger chooses it.
     pub fn genesis(&self) -> Genesis {
         Genesis { name: String::new(), trees: self.trees.clone(), seed: None }
     }

@@ -134,7 +134,7 @@ impl Whole {
     }
 }
 
-/// Checks the witness against its own claim, as `forkwood witness check` does.
+/// Checks the witness against its own claim.
 fn check_within_its_memory(witness: &[u8]) -> Option<Vec<TreeState>> {
     let (claim, peak_bytes) = peak_bytes_of(|| Claim::read(witness));
     assert!(peak_bytes <= witness.len() as u64 + (16 << 10));

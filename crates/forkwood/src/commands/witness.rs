@@ -52,13 +52,17 @@ pub struct Check {
     /// The cluster whose headers you trust
     #[arg(long, value_name = "CLIENT.TOML", requires = "block")]
     cluster: Option<PathBuf>,
-    /// Without these, the witness says how its trees are hashed
+    /// The trees that you trust, unless `--cluster` has them
     #[command(flatten)]
     genesis: GenesisArgs,
 }
 
 #[derive(Serialize)]
 struct Checked {
+    /// The name of the trees by whose rules it is valid.
+    genesis: String,
+    /// The block whose headers it was checked against. Without one, the roots are its own claim.
+    block: Option<u64>,
     before: Trees,
     after: Trees,
     bytes: usize,
@@ -111,20 +115,36 @@ impl Check {
         let claim = Claim::read(&witness).with_context(name)?;
         let (genesis, [before, after]) = self.trusted(&claim).await?;
         let replayed = Replay::start(&witness, &genesis, &before).and_then(Replay::finish);
-        ensure!(replayed.with_context(name)? == after, "{} leads to another block's roots", name());
+        let by_rules = || format!("{}, by the trees of {:?}", name(), genesis.name);
+        ensure!(
+            replayed.with_context(by_rules)? == after,
+            "{} leads to another block's roots",
+            name()
+        );
 
         let Claim { leaves, siblings, .. } = claim;
         let (bytes, items) = (witness.len(), claim.items.unwrap_or(0));
         if self.json {
             let [before, after] = [before, after].map(|states| Trees::new(&states, &genesis));
-            return output::json(&Checked { before, after, bytes, leaves, siblings, items });
+            let (genesis, block) = (genesis.name, self.block);
+            return output::json(&Checked {
+                genesis,
+                block,
+                before,
+                after,
+                bytes,
+                leaves,
+                siblings,
+                items,
+            });
         }
         let compared = match self.block {
             Some(block) => format!("They are those of block {block} and its parent"),
-            None => "Compare them with headers that you trust".into(),
+            None => "They are its own claim, so compare them with headers that you trust".into(),
         };
         output::line(format_args!(
-            "Valid: its {items} writes lead between these roots. {compared}."
+            "Valid: in the trees of {:?}, its {items} writes lead between these roots. {compared}.",
+            genesis.name
         ))?;
         let rows = genesis.iter().flat_map(|(tree, spec)| {
             [("before", before[tree.at()]), ("after", after[tree.at()])].map(|(when, state)| {
@@ -134,10 +154,11 @@ impl Check {
         output::table(&["TREE", "", "ROOT", "SIZE"], rows)
     }
 
-    /// The trees and the two states to check against. What the user names none for is the claim's.
+    /// The trees and the two states to check against. The states may be the claim's, since they are
+    /// shown. The trees never are: by other rules, other writes are valid between the same roots.
     async fn trusted(&self, claim: &Claim) -> Result<(Genesis, [Vec<TreeState>; 2])> {
         let Some((config, block)) = self.cluster.as_ref().zip(self.block) else {
-            let genesis = self.genesis.given()?.unwrap_or_else(|| claim.genesis());
+            let genesis = self.genesis.or_default()?;
             return Ok((genesis, [claim.before.clone(), claim.after.clone()]));
         };
         let client = connect(config).await?;

@@ -97,7 +97,9 @@ struct Object<'a> {
 impl<'a> Object<'a> {
     fn meant_for(&self) -> MeantFor {
         match self.get::<String>("op") {
-            Ok(op) if UNCHANGING_OPS.split(' ').any(|it| it == op) => MeantFor::NoFork,
+            Ok(op) if UNCHANGING_OPS.split(' ').any(|it| it == op) && !self.has("leaves") => {
+                MeantFor::NoFork
+            }
             _ => self
                 .get("fork")
                 .or_else(|_| self.get("name"))
@@ -221,7 +223,15 @@ impl<'a> Object<'a> {
         if let Some(roots) = self.optional::<Object>("roots")? {
             for (name, _) in &roots.entries {
                 let tree = genesis.tree_named(name).map_err(|e| invalid("roots", e.message))?;
-                expected.0.push(ExpectedRoot { tree, root: roots.get(name)?, size: None });
+                let (root, size) = match roots.get::<Object>(name) {
+                    Ok(state) => {
+                        let (root, Integer(size)) = (state.get("root")?, state.get("size")?);
+                        state.refuse_unasked_keys(name)?;
+                        (root, Some(size))
+                    }
+                    Err(_) => (roots.get(name)?, None),
+                };
+                expected.0.push(ExpectedRoot { tree, root, size });
             }
         }
         Ok(expected)

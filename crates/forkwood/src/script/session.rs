@@ -95,8 +95,10 @@ impl Session {
     fn note_refusal(&self, meant_for: MeantFor, line: u64, error: &Error) {
         let forks = match meant_for {
             MeantFor::NoFork => Vec::new(),
-            MeantFor::Fork(fork) => vec![fork],
-            MeantFor::AnyFork => self.forks.names(),
+            MeantFor::Fork(it) if self.forks.get(&it).is_ok() || self.refusals.is_unmade(&it) => {
+                vec![it]
+            }
+            MeantFor::Fork(_) | MeantFor::AnyFork => self.forks.names(),
         };
         forks.iter().for_each(|fork| self.refusals.note(fork, line, error));
     }
@@ -107,9 +109,8 @@ impl Session {
         let answers = match self.forks.get(name) {
             Ok(fork) => fork.submit(ops.into_iter().map(|(_, op)| op).collect()).await,
             Err(error) => {
-                let astray = changes.iter().flatten().next();
-                if let Some(line) = astray.filter(|_| !self.refusals.is_unmade(name)) {
-                    self.note_refusal(MeantFor::AnyFork, *line, &error);
+                if let Some(line) = changes.iter().flatten().next() {
+                    self.note_refusal(MeantFor::Fork(name.into()), *line, &error);
                 }
                 ready(vec![Err(error); ops.len()]).boxed()
             }

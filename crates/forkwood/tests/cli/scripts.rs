@@ -267,6 +267,34 @@ fn a_change_of_a_misspelt_fork_holds_all_back_but_not_one_of_a_fork_that_was_ref
 }
 
 #[test]
+fn a_change_that_is_both_astray_and_unreadable_holds_all_back() {
+    let shell = Shell::new();
+    for astray in [
+        r#"{"op":"insert","fork":"nullifiers","tree":"a","leaves":["0x7"],"witness":"sequential"}"#,
+        r#"{"op":"write","fork":"A","leaves":{"nullifiers":[777]}}"#,
+        r#"{"op":"publish","fork":"a","leaves":{"nullifiers":["0x777"]}}"#,
+    ] {
+        shell.write("s", format!("{SCRIPT}{astray}\n{COMMIT}"));
+        assert_eq!(outcomes(&shell, "run --data d s", &[]).0, 1, "{astray}");
+        assert_eq!(shell.script("--data d", &[json!({"op": "tip"})])[0]["block"], 0);
+    }
+}
+
+#[test]
+fn a_commit_takes_roots_with_their_sizes_as_a_script_prints_them() {
+    let shell = Shell::new();
+    let run = |notes: &[&str], last| {
+        let write = json!({"op": "write", "fork": "a", "leaves": {"notes": notes}});
+        shell.script("--data d", &[json!({"op": "fork", "name": "a"}), write, last]).remove(2)
+    };
+    let voted_for = run(&["0x1"], json!({"op": "roots", "fork": "a"}))["trees"].take();
+    let commit = json!({"op": "commit", "fork": "a", "roots": voted_for});
+    let padded = run(&["0x1", "0x0"], commit.clone());
+    assert!(padded["message"].as_str().unwrap().contains("size of tree 0"), "{padded}");
+    assert_eq!(run(&["0x1"], commit)["block"], 1);
+}
+
+#[test]
 fn keep_going_commits_behind_a_refused_change() {
     let shell = Shell::with_cluster("--voters 1");
     shell.write("s", format!("{SCRIPT}{DOUBLE_SPEND}\n{COMMIT}"));

@@ -45,12 +45,16 @@ fn a_saved_witness_shows_its_roots_with_no_server_and_a_bad_one_exits_1() {
     assert!(!shell.path("none").exists());
     shell.ok("cluster down --dir c");
 
-    let [checked, more] =
-        ["w", "more"].map(|file| shell.json(&format!("witness check {file} --json")));
+    let [checked, more] = ["w", "more"]
+        .map(|file| shell.json(&format!("witness check {file} --profile aztec --json")));
     assert_eq!([&checked["before"], &checked["after"]], [&roots[0], &roots[1]]);
     assert_eq!((&checked["items"], &more["after"]), (&4.into(), &roots[1]));
     assert!(more["leaves"].as_u64() > checked["leaves"].as_u64());
-    assert!(shell.ok("witness check w --profile aztec").starts_with("Valid"));
+    let said = shell.ok("witness check w --profile aztec");
+    assert!(said.starts_with("Valid") && said.contains("\"aztec\""), "{said}");
+    assert_eq!((&checked["genesis"], &checked["block"]), (&"aztec".into(), &Value::Null));
+    // A witness does not choose the rules by which it is checked.
+    assert_exits_1(&shell, "witness check w", "other trees");
     assert_exits_1(&shell, "witness check w --profile ledgerline", "other trees");
     let mut bytes = std::fs::read(shell.path("w")).unwrap();
     bytes[700] ^= 1;
