@@ -1,5 +1,6 @@
 //! What the planner needs to know of the chain.
 
+use crate::settings::Chosen;
 use forkwood_trees::{BlockNumber, ServerId, TreeId, TreeKind};
 
 /// The disk that a leaf takes on a holder, with its nodes and its index entry.
@@ -39,6 +40,11 @@ pub trait Chain {
     /// of all the blocks that come meanwhile.
     fn is_being_copied(&self) -> bool {
         false
+    }
+
+    /// What the operator set before the base was spread.
+    fn chosen(&self) -> Chosen {
+        Chosen::default()
     }
 
     /// The voters: one set, or two while they change.

@@ -1,4 +1,4 @@
-//! Whether the operator may stop or retire a holder.
+//! Whether the operator may stop or retire a server that has leaves.
 
 use crate::entry::Entry;
 use crate::plan::unplaceable;
@@ -22,6 +22,29 @@ impl Situation<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Refuses if some part of a strided base would have no copy without this fork server and those
+    /// that are `stopping` too.
+    pub fn check_parts_outlast(self, id: ServerId, stopping: &BTreeSet<ServerId>) -> Result<()> {
+        if self.may_have_parts(id) && self.copies_in_bases(&(stopping | &[id].into())) == 0 {
+            return self.refuse(format!(
+                "without server {id}, some part of the base has no copy that is ready; start or \
+                 undrain the others, or wait until the holders have taken the base over"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Refuses to let a fork server go with a copy of such a part.
+    pub fn check_has_no_parts(self, id: ServerId) -> Result<()> {
+        if !self.may_have_parts(id) {
+            return Ok(());
+        }
+        self.refuse(format!(
+            "server {id} may have parts of the base that the holders have yet to take over; wait \
+             until they have, or give those up with --drop-copies"
+        ))
     }
 
     /// Refuses a retirement that could not end, or that takes the room which another one needs. A

@@ -35,7 +35,7 @@ impl Health {
     pub fn lacking_bytes(&self) -> u64 {
         let lacking = |warning: &Warning| match *warning {
             Warning::LowOnRoom { lacking_bytes } => lacking_bytes,
-            Warning::Wide | Warning::Foreign { .. } | Warning::Migrating { .. } => 0,
+            _ => 0,
         };
         self.warnings.iter().map(lacking).sum()
     }
@@ -108,6 +108,11 @@ pub enum Warning {
         /// Those that they need.
         total: usize,
     },
+    /// Until the holders have taken a strided base over, one of its parts has too few copies.
+    FewParts {
+        /// On the fork servers that answer.
+        copies: usize,
+    },
 }
 
 impl fmt::Display for Warning {
@@ -123,6 +128,11 @@ impl fmt::Display for Warning {
                 f,
                 "the base is being migrated, and no layer goes until that ends: the holders have \
                  {done} of {total} copies of its extents"
+            ),
+            Self::FewParts { copies } => write!(
+                f,
+                "a part of the base that is being migrated has {copies} copies on the servers that \
+                 answer: start the others, and empty none"
             ),
             Self::Foreign { copies, holder } => write!(
                 f,
@@ -140,10 +150,10 @@ impl fmt::Display for Warning {
 }
 
 impl Situation<'_> {
-    /// Sums the holders up. With none, there is nothing to tell.
+    /// Sums the holders up, and any parts that they have yet to take over.
     pub fn health(self) -> Health {
         if !self.map.is_in_use() {
-            return Health::default();
+            return Health { warnings: self.warnings_of_a_migration(), ..Health::default() };
         }
         let mut health =
             Health { width: self.width(), stranded: self.stranded(), ..Health::default() };
@@ -166,16 +176,26 @@ impl Situation<'_> {
         }));
         let warn = |&holder| Warning::Foreign { copies: foreign.len(), holder };
         health.warnings.extend(foreign.first().map(warn));
-        if self.migration().is_some() {
-            let extents = self.extents_at(self.map.floor.fold_to);
-            let done = extents.iter().map(|&extent| self.ready(extent).count()).sum();
-            let total = extents.len() * usize::from(self.map.settings.copies);
-            health.warnings.push(Warning::Migrating { done, total });
-        }
+        health.warnings.extend(self.warnings_of_a_migration());
         health
     }
 
+    fn warnings_of_a_migration(self) -> Vec<Warning> {
+        if self.migration().is_none() && !self.is_in_parts() {
+            return Vec::new();
+        }
+        let wanted = self.migration().map_or(self.map.settings.copies, |it| it.copies.get());
+        let extents = self.extents_at(self.map.floor.fold_to);
+        let done = extents.iter().map(|&extent| self.ready(extent).count()).sum();
+        let migrating = Warning::Migrating { done, total: extents.len() * usize::from(wanted) };
+        let copies = self.copies_in_bases(&BTreeSet::new());
+        let is_short =
+            self.is_in_parts() && self.heartbeats.is_complete() && copies < wanted.into();
+        [migrating].into_iter().chain(is_short.then_some(Warning::FewParts { copies })).collect()
+    }
+
     fn sum_up_extents(self, health: &mut Health) {
+        let needs_holders = self.map.is_spread() || self.is_in_parts() && !self.bases_have_all();
         for extent in self.extents_at(self.map.floor.fold_to) {
             let ready = self.ready(extent).count();
             let mut changing = self.map.holdings(extent).iter().filter(|it| match it.stage {
@@ -183,7 +203,7 @@ impl Situation<'_> {
                 stage => stage == Stage::Leaving,
             });
             let is_short = ready < self.map.settings.copies.into();
-            let is_unreadable = ready == 0 && self.map.is_spread();
+            let is_unreadable = ready == 0 && needs_holders;
             let is_moving = changing.any(|it| self.report(it.holder).is_some());
             health.extents.total += 1;
             health.extents.short += usize::from(is_short);

@@ -1,7 +1,7 @@
 //! What each server tells the leader once a second, and the leader's table of it.
 
 use crate::map::{Site, Version};
-use crate::migration::Migration;
+use crate::migration::{Migration, Share};
 use forkwood_trees::{BlockNumber, ExtentId, ServerId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +24,8 @@ pub struct ForkServerReport {
     pub synced: BlockNumber,
     /// Whether it still has a base of its own, or parts of one, from which holders can fetch.
     pub has_base: bool,
+    /// Which parts those are, if it lacks others.
+    pub share: Option<Share>,
     /// From its config.
     pub migration: Option<Migration>,
 }

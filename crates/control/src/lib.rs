@@ -15,10 +15,11 @@
 #![warn(missing_docs)]
 
 // Lowest first.
-mod chain;
 mod limit;
-mod migration;
 mod settings;
+
+mod chain;
+mod migration;
 
 mod map;
 
@@ -26,6 +27,7 @@ mod entry;
 mod heartbeat;
 mod situation;
 
+mod old_parts;
 mod orders;
 mod plan;
 
@@ -44,8 +46,8 @@ pub use heartbeat::{
 };
 pub use limit::{Limit, LimitValues};
 pub use map::{CopyId, Floor, Holder, Holding, Map, Site, Stage, Version};
-pub use migration::Migration;
+pub use migration::{Migration, Share};
 pub use orders::{Fetch, Orders};
 pub use plan::deal;
-pub use settings::{Setting, Settings};
+pub use settings::{Chosen, Setting, Settings};
 pub use situation::Situation;

@@ -58,14 +58,15 @@ impl Situation<'_> {
         };
         let mut all: BTreeMap<_, _> =
             self.map.holders.iter().map(|(&id, it)| (id, blank(id, it))).collect();
-        let (filled, whole_bases) = (self.extents_at(floor.drop_to), self.whole_bases());
+        let filled = self.extents_at(floor.drop_to);
+        let bases = Vec::from_iter(self.bases().map(|(id, _)| id));
         for (extent, holding) in self.map.all_holdings() {
             let orders = all.get_mut(&holding.holder).expect("a holding's holder is in the map");
             if holding.stage == Stage::Leaving {
                 orders.release.push(extent);
             } else if holding.stage == Stage::Filling && holding.copy.is_some() {
                 let holders = self.ready(extent).map(|it| it.holder);
-                let donors: Vec<_> = holders.chain(whole_bases.iter().copied()).collect();
+                let donors: Vec<_> = holders.chain(bases.iter().copied()).collect();
                 if !filled.contains(&extent) {
                     orders.fetch.push(Fetch { extent, donors: Vec::new() });
                 } else if !donors.is_empty() {

@@ -43,6 +43,26 @@ impl Settings {
     }
 }
 
+/// Which the operator has set, of the settings that a migration would otherwise bring.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chosen {
+    pub(crate) copies: bool,
+    pub(crate) width: bool,
+}
+
+impl Chosen {
+    /// Notes an operator's changes.
+    pub fn note(&mut self, settings: &[Setting]) {
+        self.copies |= settings.iter().any(|it| matches!(it, Setting::Copies(_)));
+        self.width |= settings.iter().any(|it| matches!(it, Setting::Width(_)));
+    }
+
+    /// Whether neither is set.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// A new value for one of the [`Settings`], or for a limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setting {

@@ -85,22 +85,10 @@ impl<'a> Situation<'a> {
     }
 
     /// While holders have yet to take a strided base over.
-    pub(crate) fn migration(self) -> Option<Migration> {
+    pub fn migration(self) -> Option<Migration> {
         let of = |id| self.heartbeats.last(id)?.fork_server?.migration;
-        self.chain.fork_servers().into_iter().find_map(of).filter(|_| !self.map.is_spread())
-    }
-
-    /// The fork servers that can lend any extent, each alone or else between them.
-    pub(crate) fn whole_bases(self) -> Vec<ServerId> {
-        let report = |id| self.heartbeats.fresh(id)?.fork_server;
-        let mut servers = self.chain.fork_servers();
-        servers.retain(|&id| !self.map.is_spread() && report(id).is_some_and(|it| it.has_base));
-        servers
-    }
-
-    /// Whether a holder retires while the fork servers still have all that it has.
-    pub(crate) fn may_just_leave(self, holder: ServerId) -> bool {
-        self.map.holders[&holder].is_retiring && !self.whole_bases().is_empty()
+        let found = self.chain.fork_servers().into_iter().find_map(of)?;
+        (!self.map.is_spread()).then(|| found.yielding_to(self.map.settings, self.chain.chosen()))
     }
 
     /// The extents that have leaves at a block.

@@ -79,7 +79,8 @@ pub struct Options {
     /// The floor until `Store::set_floor` is called. A store deletes layers from the moment
     /// that it opens, so a server that may have holders must open it with the default floor.
     pub floor: Option<Floor>,
-    /// Whether the store may be one share of a strided base. Otherwise a missing part is damage.
+    /// Whether the server is known to have had one share of a strided base. It then goes on without
+    /// a damaged part, and if it is emptied, it copies no whole base.
     pub migrates: bool,
     /// For a server that shares its memory out among its clients.
     pub admit_copy: Option<AdmitCopy>,

@@ -43,6 +43,13 @@ impl Store {
         format_1::upgrade(&lock.disk, dir, progress)
     }
 
+    /// If it has only some parts of a strided base: how many there are in all, and its own.
+    pub fn share(&self) -> Option<(u16, Vec<u16>)> {
+        let base = &self.inner.forest.base;
+        let own = || base.held_parts().iter().map(|id| id.0 as u16).collect();
+        base.is_a_share().then(|| (base.cut().parts(), own()))
+    }
+
     /// Asks `servers` what their bases have, and reads from them, in that order, until the next
     /// call of this or [`Store::set_routes`]. It does nothing in a store that has every leaf.
     ///

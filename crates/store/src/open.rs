@@ -161,7 +161,8 @@ impl Store {
         let floor = options.floor.filter(|_| !is_archive);
         // With no floor it would delete layers that others have yet to fold. A fork server that is
         // made an archive has to get the leaves, as if it had lost them.
-        let lacks_leaves = base.cut() == Cut::TopOnly || options.migrates && base.is_a_share();
+        let is_a_share = base.was_dealt_a_share() || options.migrates && base.is_a_share();
+        let lacks_leaves = base.cut() == Cut::TopOnly || is_a_share;
         match options.top_only || floor.is_some() && lacks_leaves {
             true => base.read_from(reader.clone()),
             false => base.check_is_complete(is_archive)?,

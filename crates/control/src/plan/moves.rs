@@ -87,7 +87,7 @@ impl<'a> Moves<'a> {
             now,
             placement: Placement::new(now, wanted),
             filled,
-            has_whole_base: !now.whole_bases().is_empty(),
+            has_whole_base: now.bases().next().is_some(),
             takers: Default::default(),
             most_takers: FEWEST_TAKERS.max(BTreeSet::from_iter(serving).len() / SERVING_PER_TAKER),
             waiting: BTreeSet::new(),

@@ -37,8 +37,13 @@ pub struct ForkServer {
 impl SimChain {
     pub fn new(first_leaves: u64, fork_servers: usize) -> Self {
         let genesis = BlockNumber(0);
-        let report =
-            ForkServerReport { pinned: genesis, synced: genesis, has_base: true, migration: None };
+        let report = ForkServerReport {
+            pinned: genesis,
+            synced: genesis,
+            has_base: true,
+            share: None,
+            migration: None,
+        };
         let server = ForkServer { report, down_until: 0, hung_until: 0, pinned_until: 0 };
         let servers = vec![server; fork_servers];
         Self { first_leaves, tip: WINDOW, oldest: 0, history: [0].into(), servers }

@@ -226,8 +226,10 @@ fn takes_forks(client: &Client, id: u64) -> bool {
 async fn drain(client: &Client, id: u64, no_wait: bool, force: bool) -> Result<String> {
     let overview = client.overview().await;
     let row = overview.server(id).with_context(|| format!("server {id} is not a member"))?;
+    // Until the holders have taken the base over, any fork server may have parts of it.
+    let may_have_parts = overview.spread.iter().any(|it| it.floor.unwrap_or_default().quorum == 0);
     let prepare = async || {
-        if force || !row.voter && row.holder.is_none() {
+        if force || !row.voter && row.holder.is_none() && !may_have_parts {
             return Ok(());
         }
         let prepared = async {

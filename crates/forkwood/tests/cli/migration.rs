@@ -67,6 +67,13 @@ impl Old {
         old
     }
 
+    fn delete_the_table_of(&self, id: usize) {
+        let file = format!("spread/node-{id}/server.toml");
+        let mut config: toml::Table = self.shell.read(&file).parse().unwrap();
+        config.remove("migration");
+        self.shell.write(&file, config.to_string());
+    }
+
     fn assert_reads(&self, target: &str) {
         let reads = ..crate::old_data::first_change(self.release);
         assert_released_answers(self.release, &self.shell, target, reads);
@@ -200,6 +207,71 @@ fn a_server_that_joins_meanwhile_keeps_the_layers_that_the_old_parts_need() {
     let layers =
         |id| shell.path(format!("spread/node-{id}/data/layers")).read_dir().unwrap().count();
     assert!(layers(6) > 24);
+}
+
+#[test]
+fn a_leader_that_has_joined_meanwhile_lets_no_server_go_with_its_parts() {
+    let mut old = Old::stalled();
+    old.stop();
+    old.delete_the_table_of(1);
+    std::fs::remove_dir_all(old.shell.path("spread/node-1/data")).unwrap();
+    old.start();
+    eventually("all serve", || ready_servers(&old.shell, "client.toml") == 6);
+    old.shell.ok(&format!("admin hand-over 1 {CLIENT}"));
+    old.shell.fails(&format!("admin remove 2 {CLIENT}"), &["server 2 may have parts"]);
+    old.shell.ok(&format!("admin remove 2 --drop-copies {CLIENT}"));
+    old.shell.fails(&format!("admin remove 3 --drop-copies {CLIENT}"), &["has no copy"]);
+    old.until_status_says("has 1 copies on the servers that answer");
+}
+
+#[test]
+fn the_last_server_with_some_part_is_not_drained() {
+    let mut old = Old::stalled();
+    eventually("all serve", || ready_servers(&old.shell, "client.toml") == 6);
+    old.servers[5].kill().unwrap();
+    old.shell.ok(&format!("admin drain 5 {CLIENT}"));
+    old.shell.fails(&format!("admin drain 4 {CLIENT}"), &["without server 4", "has no copy"]);
+    old.servers[3..5].iter_mut().for_each(|server| server.kill().unwrap());
+    old.until_status_says("has 0 copies on the servers that answer");
+    let status = old.shell.output(&format!("status {CLIENT}"), b"").stdout;
+    assert!(!String::from_utf8(status).unwrap().contains(" 0 unreadable"));
+}
+
+#[test]
+fn what_is_set_before_the_first_holder_joins_is_not_inherited_over() {
+    let mut old = Old::upgraded(WITH_TIES, "spread", &[]);
+    let files = Vec::from_iter(old.dirs.iter().map(|dir| format!("{dir}/server.toml")));
+    let configs = Vec::from_iter(files.iter().map(|file| old.shell.read(file)));
+    for (file, config) in files.iter().zip(&configs) {
+        let mut config: toml::Table = config.parse().unwrap();
+        config.remove("holder");
+        old.shell.write(file, config.to_string());
+    }
+    old.start();
+    eventually("all serve", || ready_servers(&old.shell, "client.toml") == 6);
+    old.shell.ok(&format!("admin set copies=4 width=1 {CLIENT}"));
+    old.stop();
+    files.iter().zip(configs).for_each(|(file, config)| old.shell.write(file, config));
+    old.start();
+    eventually("no part is left", || old.count("base", "part-") == 0);
+    let settings = &old.shell.json(&format!("status {CLIENT} --json"))["settings"];
+    assert_eq!([&settings["copies"], &settings["width"]], [4, 1]);
+}
+
+#[test]
+fn a_server_that_has_missed_the_end_needs_no_word_of_it_in_its_config() {
+    let mut old = Old::stalled();
+    old.stop();
+    old.upgrade_with(FULL, AMPLE);
+    let late = old.dirs.pop().unwrap();
+    old.start();
+    eventually("the rest serve", || ready_servers(&old.shell, "client.toml") == 5);
+    old.shell.ok(&format!("admin set dead_after_ms=10000 {CLIENT}"));
+    eventually("no part is left", || old.count("base", "part-") == 0);
+    old.delete_the_table_of(6);
+    old.servers.push(old.shell.serve(&late));
+    old.dirs.push(late);
+    old.assert_migrates_to(3);
 }
 
 #[test]

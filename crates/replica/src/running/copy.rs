@@ -227,9 +227,9 @@ impl Copier {
         // The donor may lack parts of the base, which then come from holders that do not vote.
         learn_members(&node, [donor]).await;
         let peers = StorePeers::new(&node);
-        let had_a_share = config.migration.is_some() && config.holder.is_some();
-        let top_only = had_a_share || node.roster.is_spread(&node.applier.position());
-        let options = Options { top_only, ..config.store.clone() };
+        let migrates = config.migration.is_some() && config.holder.is_some();
+        let top_only = node.roster.is_spread(&node.applier.position());
+        let options = Options { top_only, migrates, ..config.store.clone() };
         let copied = copy_state(&config.data_dir, &options, peers, donor, fetched).await;
         self.had_donor_at = Instant::now();
         copied?;

@@ -236,6 +236,9 @@ impl Position {
             Some(&Action::Control { attempt, ref entry }) => {
                 if let (forkwood_control::Entry::Set(settings), false) = (entry, is_repeat) {
                     forkwood_control::Setting::apply_to_limits(settings, &mut next.registry.limits);
+                    if !self.map.is_spread() {
+                        next.registry.chosen.note(settings);
+                    }
                 }
                 Cow::Owned(match attempt {
                     Some(attempt) => Command::Administer { attempt, setting: Setting::Members },

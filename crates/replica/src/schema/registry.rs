@@ -1,7 +1,7 @@
 //! What the log has decided about the cluster, beyond who its members are.
 
 use crate::schema::{revoked::Revocations, voter_sets::VoterSets};
-use forkwood_control::LimitValues;
+use forkwood_control::{Chosen, LimitValues};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -22,6 +22,9 @@ pub struct Registry {
     pub renumbered: Option<Renumbered>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub limits: LimitValues,
+    /// What the operator set before the base was spread.
+    #[serde(skip_serializing_if = "Chosen::is_empty")]
+    pub chosen: Chosen,
 }
 
 /// Blocks that the old cluster may or may not have acknowledged.

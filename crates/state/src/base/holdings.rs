@@ -15,6 +15,15 @@ impl Base {
         let indexes = self.layouts.iter().filter_map(|layout| self.index(layout.tree));
         indexes.flat_map(|index| index.keys.scope().parts.clone()).map(PartId).collect()
     }
+
+    /// Whether it was given only some of the parts, as opposed to having had all and lost one.
+    pub fn was_dealt_a_share(&self) -> bool {
+        let indexed = self.parts_ever_indexed();
+        let had_all = indexed.len() == self.cut().parts().into();
+        self.is_a_share()
+            && self.cut().ids().any(|id| !self.part_dir(id).exists())
+            && (!had_all || check(self.dir(), None, indexed).is_ok())
+    }
 }
 
 /// Refuses the base in `dir` if it lacks a part that it should have, and has not handed over. Which

@@ -19,6 +19,7 @@ mod holders;
 pub mod holdings;
 pub mod index;
 mod index_build;
+pub mod kept;
 pub mod layout;
 pub mod manifest;
 mod ownership;
@@ -86,6 +87,14 @@ impl Base {
     pub fn open(disk: &Disk, dir: &Path, genesis: &Genesis) -> Result<Self> {
         let top_dir = dir.join(PartId::TOP.to_string());
         let top = Arc::new(Part::open(disk, &top_dir, PartId::TOP, genesis)?);
+        if top.manifest().cut == Cut::TopOnly
+            && let Some(cut) = kept::unread_stride(disk, dir, top.folding())?
+        {
+            match disk.is_read_only() {
+                true => top.assume_cut(cut),
+                false => top.set_cut(cut)?,
+            }
+        }
         let manifest::Manifest { cut, salt, folding, written_to, .. } = top.manifest();
         let here = HeldParts::new(disk, dir, genesis, cut, salt.of_base());
         here.set_part(PartId::TOP, Some(top.clone()));

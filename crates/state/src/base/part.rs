@@ -275,6 +275,12 @@ impl Part {
         self.save(|manifest| manifest.cut = cut).map(|saved| self.show(saved))
     }
 
+    /// [`Part::set_cut`] for a disk that is only read.
+    pub(super) fn assume_cut(&self, cut: Cut) {
+        assert_eq!(self.id, PartId::TOP);
+        self.show(Manifest { cut, ..self.manifest() });
+    }
+
     pub fn sync(&self) -> Result<()> {
         Ok(self.files.iter().filter(|c| !c.is_empty()).try_for_each(|column| column.file.sync())?)
     }

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use forkwood_disk::PAGE_BYTES;
 use forkwood_sched as sched;
 use forkwood_state::archive::Span;
+use forkwood_state::base::Cut;
 use forkwood_state::disk_state::DiskState;
 use forkwood_state::layer::Layer;
 use forkwood_state::layer::set::LayerSet;
@@ -41,7 +42,7 @@ impl Inner {
                     parts: self.forest.base.cut().parts(),
                     donor: match self.archived {
                         Some(_) => DonorKind::Archive,
-                        None if self.forest.base.is_a_share() => DonorKind::Share,
+                        None if self.reads_old_parts() => DonorKind::Share,
                         None => DonorKind::Other,
                     },
                 })
@@ -81,6 +82,12 @@ impl Inner {
                 encode(&())
             }
         })
+    }
+
+    /// Whether it lacks leaves, and not because it has left them to holders.
+    fn reads_old_parts(&self) -> bool {
+        let base = &self.forest.base;
+        base.is_a_share() || base.cut() == Cut::TopOnly && self.reader.holdings().is_empty()
     }
 
     /// The chain file, the oldest readable block and the layers, as of one moment between two

@@ -8,6 +8,7 @@ use crate::peers::copy::{CopyRequest, DonorKind, LentFile, Rest, SessionId, Star
 use crate::peers::{Link, Peers, with_link};
 use crate::repair::check_repairing;
 use forkwood_state::archive::Archive;
+use forkwood_state::base::kept::KeptPart;
 use forkwood_state::base::manifest::{self, Manifest};
 use forkwood_state::base::{Cut, Floor, PartId};
 use forkwood_state::chain::ChainSummary;
@@ -177,6 +178,12 @@ fn copy(
     copy.run(saved, purpose)
 }
 
+/// Every leaf, cut as the donor's are if it has any.
+fn all_of(donors_parts: u16) -> (Cut, Vec<PartId>) {
+    let cut = Cut::dealt(donors_parts.max(1));
+    (cut, cut.ids().collect())
+}
+
 struct StateCopy<'a> {
     options: &'a Options,
     /// Whether only the top is copied, if the options or the donor say that holders have the leaves.
@@ -245,20 +252,12 @@ impl StateCopy<'_> {
         let session = self.borrower.session;
         let Start { genesis, folded, parts: donors_parts, donor } =
             self.borrower.ask(CopyRequest::Start(session))?;
-        let is_a_share = matches!(donor, DonorKind::Share);
-        let dealt = Cut::dealt(donors_parts.max(1));
-        let (cut, held) = match (purpose, donor) {
-            _ if !self.takes_only_top(donors_parts == 0 || is_a_share) => {
-                (dealt, dealt.ids().collect())
+        let (cut, held) = match purpose {
+            Purpose::Join if self.may_lack_leaves => {
+                self.cut_of_a_member(donors_parts, donor, folded.number)?
             }
-            (Purpose::Join, DonorKind::Share) if self.options.migrates => {
-                (dealt, self.parts_of_format_1(dealt))
-            }
-            (Purpose::Join, DonorKind::Archive) => {
-                let why = "the donor is an archive, which keeps no layers for the holders";
-                return Err(Code::Unavailable.because(why));
-            }
-            _ => (Cut::TopOnly, Vec::new()),
+            _ if self.may_lack_leaves => (Cut::TopOnly, Vec::new()),
+            _ => all_of(donors_parts),
         };
         self.staging.start_afresh()?;
         let ids = [PartId::TOP].into_iter().chain(held);
@@ -276,14 +275,42 @@ impl StateCopy<'_> {
         Ok(progress)
     }
 
-    /// The holder's parts that an upgrade has left as they were. Beside a new top no release could
-    /// read them, so the copy takes the old store's place only together with their replacements.
-    fn parts_of_format_1(&self, cut: Cut) -> Vec<PartId> {
-        let is_old = |id: &PartId| {
-            let dir = self.staging.old.base.join(id.to_string());
-            manifest::has_format_1(&self.options.disk, &dir, *id)
+    /// How a member's copy is cut, and the parts to fetch. Until holders have the leaves, it keeps
+    /// what its own disk has, whoever the donor is.
+    fn cut_of_a_member(
+        &self,
+        donors_parts: u16,
+        donor: DonorKind,
+        folded: BlockNumber,
+    ) -> Result<(Cut, Vec<PartId>)> {
+        let own = KeptPart::all_in(&self.options.disk, &self.staging.old.base)?;
+        let own_cut = own.iter().find_map(KeptPart::cut);
+        let is_a_share = matches!(donor, DonorKind::Share);
+        let is_spread = self.options.top_only || donors_parts == 0 && !is_a_share;
+        let takes_all = match own_cut {
+            Some(cut) if own.len() == cut.parts().into() => true,
+            // Among whole bases that are strided, a missing part is damage.
+            Some(cut) if cut.parts() != donors_parts => false,
+            _ => !is_a_share && !self.options.migrates,
         };
-        cut.ids().filter(is_old).collect()
+        let refuse = |why: &str| Err(Code::Unavailable.because(format!("the donor {why}")));
+        if takes_all && !is_spread {
+            return Ok(all_of(donors_parts));
+        }
+        if matches!(donor, DonorKind::Archive) {
+            return refuse("is an archive, which keeps no layers for the holders");
+        }
+        if is_spread || own.is_empty() {
+            return Ok((Cut::TopOnly, Vec::new()));
+        }
+        let Some(cut) = own_cut.or((donors_parts > 1).then(|| Cut::dealt(donors_parts))) else {
+            return refuse("cannot tell how this server's parts are cut");
+        };
+        // The new top could not read these, so the copy takes the old store's place only together
+        // with their replacements.
+        let is_too_old =
+            |part: &&KeptPart| part.manifest.as_ref().is_none_or(|it| it.folding.folded < folded);
+        Ok((cut, own.iter().filter(is_too_old).map(|part| part.id).collect()))
     }
 
     fn fetch(&self, progress: Progress, purpose: Purpose) -> Result<Progress> {

@@ -113,7 +113,7 @@ fn print_spread(spread: &Spread) -> Result<()> {
     }
     let Floor { fold_to, drop_to, quorum } = spread.floor.unwrap_or_default();
     let needs = match quorum {
-        0 => "The fork servers keep the whole state until no extent is short",
+        0 => "The fork servers keep the leaves that they have until no extent is short",
         _ => &format!("The chain needs {quorum} holder(s) of each extent"),
     };
     output::line(format_args!(

@@ -4,7 +4,7 @@ use crate::{
     schema::position::Position,
     state::node::{Node, blocking},
 };
-use forkwood_control::{Chain, Situation};
+use forkwood_control::{Chain, Chosen, Situation};
 use forkwood_store::{ChainSummary, Store};
 use forkwood_trees::{BlockNumber, Error, Result, ServerId, TreeId};
 use std::cell::OnceCell;
@@ -79,6 +79,10 @@ impl Chain for Applied<'_> {
 
     fn is_being_copied(&self) -> bool {
         self.is_being_copied
+    }
+
+    fn chosen(&self) -> Chosen {
+        self.position.registry.chosen
     }
 
     fn voter_sets(&self) -> Vec<Vec<ServerId>> {

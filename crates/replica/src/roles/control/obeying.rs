@@ -9,7 +9,7 @@ use crate::{
     state::node::Node,
     upkeep::relay,
 };
-use forkwood_control::{ForkServerReport, Heartbeat, RollCall};
+use forkwood_control::{ForkServerReport, Heartbeat, RollCall, Share};
 use forkwood_store::{Floor, FloorNeeds};
 use forkwood_trees::{Result, ServerId};
 use futures::FutureExt;
@@ -97,7 +97,8 @@ fn report(node: &Node) -> Result<ForkServerReport> {
     let oldest = store.chain().oldest.number;
     node.oversight.lock().note_window(oldest, node.config.store.budgets().pin_deadline);
     let FloorNeeds { pinned, synced, has_base } = store.floor_needs();
-    Ok(ForkServerReport { pinned, synced, has_base, migration: node.config.migration })
+    let share = store.share().map(|(of, parts)| Share::new(of, &parts));
+    Ok(ForkServerReport { pinned, synced, has_base, share, migration: node.config.migration })
 }
 
 async fn follow_map(node: &Node, mut silent: watch::Receiver<BTreeSet<ServerId>>) {

@@ -127,6 +127,9 @@ async fn with_holders(node: &Node, mut overview: ClusterOverview) -> Result<Clus
             add_health(spread, health, store.genesis());
             let sizes = figures.into_values().flat_map(|it| it.extent_bytes);
             spread.copy_bytes = bytes_of_one_copy(sizes);
+        } else if !health.warnings.is_empty() {
+            let warnings = health.warnings.iter().map(ToString::to_string).collect();
+            overview.spread = Some(Spread { warnings, ..Spread::default() });
         }
         overview
     })

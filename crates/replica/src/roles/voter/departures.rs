@@ -15,10 +15,12 @@ use std::collections::BTreeSet;
 pub async fn check_entry(node: &Node, entry: Entry, accepted: Losses) -> Result<()> {
     consider(node, move |now| match entry {
         Entry::Set(settings) if !accepted.copies => {
-            let has = now.map.settings.copies;
+            let migration = now.migration();
+            let has = migration.map_or(now.map.settings.copies, |it| it.copies.get());
+            let has_copies = now.map.is_in_use() || migration.is_some();
             // The first holders to start take the place of the voters' whole bases.
             let voters = now.chain.voter_sets().into_iter().flatten().unique().count();
-            let sheds = |to| to < has && (now.map.is_in_use() || usize::from(to) < voters);
+            let sheds = |to| to < has && (has_copies || usize::from(to) < voters);
             let lowers = settings.iter().any(|it| matches!(*it, Setting::Copies(to) if sheds(to)));
             let why = format!("is {has}, and a lower value deletes copies; that must be confirmed");
             Ok(BadSetting::unless(!lowers, "copies", why)?)
@@ -32,8 +34,9 @@ pub async fn check_entry(node: &Node, entry: Entry, accepted: Losses) -> Result<
     .await?
 }
 
-/// Fails if the leaver has extents, unless their loss is accepted and the chain can go on.
+/// Fails if the leaver has parts or extents, unless their loss is accepted and the chain can go on.
 pub async fn check_is_emptied(node: &Node, leaver: ServerId, accepted: Losses) -> Result<()> {
+    check_parts(node, leaver, accepted.copies).await?;
     if !node.applier.position().map.counts_on(leaver) {
         return Ok(());
     }
@@ -65,7 +68,26 @@ pub async fn check_may_stop(node: &Node, id: ServerId) -> Result<()> {
             )));
         }
     }
+    check_parts(node, id, true).await?;
     check_holder_may_stop(node, id, BTreeSet::new()).await
+}
+
+/// Fails if the server has the last copy of a strided base's part, or unless it `may_shed` one, any.
+async fn check_parts(node: &Node, id: ServerId, may_shed: bool) -> Result<()> {
+    let (position, store) = (node.applier.position(), node.applier.store()?);
+    if !consider(node, |now| now.is_in_parts()).await? {
+        let lacks_leaves = store.is_top_only() || store.share().is_some();
+        return match lacks_leaves && !position.map.is_spread() {
+            true => Err(Code::Unavailable.because("the leader has yet to hear who has the base")),
+            false => Ok(()),
+        };
+    }
+    if !may_shed {
+        return consider(node, move |now| now.check_has_no_parts(id)).await?;
+    }
+    let mut stopping = unready(node, position.fork_servers().collect()).await;
+    stopping.extend(position.fork_servers().filter(|&other| !position.keeps(other)));
+    consider(node, move |now| now.check_parts_outlast(id, &stopping)).await?
 }
 
 /// It asks the other holders of those extents, since a heartbeat counts for seconds after a crash.

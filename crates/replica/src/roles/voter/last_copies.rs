@@ -15,8 +15,6 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// What a server stores that not every other does.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Holdings {
-    /// Whether it has parts of a strided base that holders have yet to take over.
-    has_parts: bool,
     archived: Vec<RangeInclusive<BlockNumber>>,
     is_archive_damaged: bool,
     has_orders: bool,
@@ -29,12 +27,8 @@ impl Holdings {
             (own.archived, own.is_archive_damaged) = (archive.blocks, archive.damage.is_some());
             own.has_orders = archive.has_orders;
         }
-        Ok(Self { has_parts: is_migrating(node) && store.floor_needs().has_base, ..own })
+        Ok(own)
     }
-}
-
-fn is_migrating(node: &Node) -> bool {
-    node.config.migration.is_some() && !node.applier.position().map.is_spread()
 }
 
 /// Fails unless the `staying` have all that `leaver` has, but for the `accepted` losses.
@@ -48,7 +42,7 @@ pub async fn check(
     // A follower is listed before it has said whether it is an archive.
     let may_archive =
         position.followers.contains_key(&leaver) || position.archives.contains(&leaver);
-    if !is_migrating(node) && !may_archive {
+    if !may_archive {
         return Ok(());
     }
     let ask = async |id| match id == node.me.id {
@@ -81,11 +75,6 @@ pub async fn check(
     if has_old_blocks && !accepted.history && !staying.iter().any(|it| it.has_orders) {
         let why = "may be the last that can give old blocks' witnesses; wait until another archive \
                    has fetched what those need, or give them up for good with --drop-history";
-        return refuse(why.into());
-    }
-    if !accepted.copies && answer.map_or(is_migrating(node), |it| it.has_parts) {
-        let why = "may have parts of the base that the holders have yet to take over; wait until \
-                   they have, or give those up with --drop-copies";
         return refuse(why.into());
     }
     Ok(())

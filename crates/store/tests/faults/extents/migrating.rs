@@ -33,6 +33,30 @@ impl Site {
         Options { migrates: true, ..self.options(id) }
     }
 
+    /// Replaces a server's state, if it has one, with a copy. No config speaks of a migration.
+    async fn copy_member(&mut self, id: u64, donor: u64, top_only: bool) {
+        if self.stores.contains_key(&id) {
+            self.stop(id).await;
+        }
+        self.dirs.entry(id).or_insert_with(|| tempdir().unwrap());
+        let peers = self.fleet.net.peers_of(ServerId(id));
+        let options = Options { top_only, ..self.options(id) };
+        copy_state(self.dirs[&id].path(), &options, peers, ServerId(donor), |_| ()).await.unwrap();
+        self.start_with(id, self.options(id));
+        self.read_from_shares().await;
+    }
+
+    /// Servers 1 and 2 have the only copy between them, and 3 has joined since.
+    async fn with_a_newcomer(seed: u64) -> Self {
+        let mut site = Site::of(growing(seed, 24).await, 12, []);
+        site.start_share(1, &[1, 3, 5, 7], 4).await;
+        site.start_share(2, &[2, 4, 6, 8], 4).await;
+        site.commit_to(16).await;
+        site.copy_member(3, 1, false).await;
+        assert!(site.stores[&3].is_top_only());
+        site
+    }
+
     async fn read_from_shares(&self) {
         let ids = Vec::from_iter(self.stores.keys().copied().map(ServerId));
         for store in self.stores.values() {
@@ -93,4 +117,41 @@ async fn the_first_share_of_a_growth_reads_from_the_whole_base() {
     site.read_from_shares().await;
     site.check_all().await;
     site.migrate_and_end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_share_that_copies_the_state_from_a_newcomer_keeps_its_parts() {
+    let mut site = Site::with_a_newcomer(82).await;
+    site.copy_member(2, 3, false).await;
+    assert_eq!(site.stores[&2].stats().parts, [2, 4, 6, 8]);
+    site.check_all().await;
+    site.migrate_and_end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn parts_that_were_left_beside_a_top_alone_are_used_again() {
+    let mut site = Site::with_a_newcomer(83).await;
+    // As release 0.4.0 copied from a newcomer.
+    site.copy_member(2, 3, true).await;
+    assert_eq!(site.stores[&2].stats().parts, [2, 4, 6, 8]);
+    site.check_all().await;
+    site.migrate_and_end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_whole_base_and_a_share_that_copy_from_each_other_keep_their_leaves() {
+    let mut site = Site::of(growing(84, 24).await, 12, [(1, false)]);
+    site.run_to(16).await;
+    site.stores[&1].set_floor(None);
+    site.stores[&1].prune().await.unwrap();
+    // Its parts are older than any layer that the whole base has left.
+    site.start_share(2, &[2, 4], 0).await;
+    site.copy_member(2, 1, false).await;
+    assert_eq!(site.stores[&2].stats().parts, [2, 4]);
+    site.start_share(3, &[1, 3, 5, 6, 7, 8], 0).await;
+    site.copy_member(3, 1, false).await;
+    site.copy_member(1, 2, false).await;
+    assert_eq!(site.stores[&1].stats().parts, [1, 2, 3, 4, 5, 6, 7, 8]);
+    site.check_all().await;
+    site.end().await;
 }
