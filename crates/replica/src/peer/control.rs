@@ -15,7 +15,7 @@ pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ToLeader {
     /// [`Briefing`]. A fork server adds its inventory of proposals.
-    Heartbeat(ServerId, Heartbeat, Option<HolderFigures>, Option<Box<Inventory>>),
+    Heartbeat(ServerId, Box<Heartbeat>, Option<HolderFigures>, Option<Box<Inventory>>),
     /// The leader's table, for a voter that may succeed it: `Heartbeats`.
     Heartbeats,
     /// [`Charter`].

@@ -110,7 +110,7 @@ pub async fn answer(node: &Node, question: ToLeader, leader_only: bool) -> Resul
 async fn answer_as_leader(node: &Node, question: ToLeader) -> Result<Vec<u8>> {
     Ok(match question {
         ToLeader::Heartbeat(from, heartbeat, figures, inventory) => {
-            encode(&hear(node, from, heartbeat, figures, inventory)?)
+            encode(&hear(node, from, *heartbeat, figures, inventory)?)
         }
         ToLeader::Heartbeats => encode(&node.oversight.lock().heartbeats),
         ToLeader::Folded(block) => encode(&note_folded(node, block).await?),

@@ -69,7 +69,7 @@ async fn beat(
             (heartbeat.holder, figures) = (report.unwrap_or(None), Some(own));
         }
         let inventory = Some(custody::inventory(node, answered).into());
-        let question = ToLeader::Heartbeat(node.me.id, heartbeat, figures, inventory);
+        let question = ToLeader::Heartbeat(node.me.id, Box::new(heartbeat), figures, inventory);
         let Ok(briefing) = ask_leader::<Briefing>(node, question).await else { continue };
         called = briefing.called;
         let (leader, now) = (briefing.leader, briefing.silence.after(&silent.borrow()));

@@ -44,7 +44,8 @@ pub async fn run(node: Arc<HolderNode>) {
 async fn beat(node: &Arc<HolderNode>, via: ServerId) -> Result<()> {
     let (report, figures) = take_stock(node).await?;
     let heartbeat = Heartbeat { fork_server: None, holder: report? };
-    let question = to_leader(ToLeader::Heartbeat(node.config.id, heartbeat, Some(figures), None));
+    let question =
+        to_leader(ToLeader::Heartbeat(node.config.id, Box::new(heartbeat), Some(figures), None));
     obey(node, via, ask(node, via, question).await?).await
 }
 
