@@ -18,6 +18,7 @@ type Load<T> = Box<dyn Fn() -> Result<T> + Send + Sync>;
 pub struct Reloading<T> {
     paths: Vec<PathBuf>,
     load: Load<T>,
+    check_change: Load<()>,
     on_failure: fn(Error),
     current: Mutex<Arc<T>>,
     checked: Mutex<Checked>,
@@ -41,9 +42,15 @@ impl<T> Reloading<T> {
             current: Mutex::new(Arc::new(load()?)),
             paths,
             load: Box::new(load),
+            check_change: Box::new(|| Ok(())),
             on_failure: drop,
             checked,
         })
+    }
+
+    /// Changed files must also pass `check` before they replace a value.
+    pub fn checking(self, check: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
+        Self { check_change: Box::new(check), ..self }
     }
 
     /// `on_failure` is told once of each change that cannot be loaded.
@@ -59,7 +66,7 @@ impl<T> Reloading<T> {
         {
             let earlier = std::mem::replace(&mut *checked, Checked::now(&self.paths));
             if earlier.contents != checked.contents {
-                match (self.load)() {
+                match (self.check_change)().and_then(|()| (self.load)()) {
                     Ok(value) => *self.current.lock() = Arc::new(value),
                     Err(error) => (self.on_failure)(error),
                 }

@@ -8,14 +8,18 @@ use std::{
     sync::Arc,
 };
 use tokio_rustls::rustls::{
-    self, DigitallySignedStruct, RootCertStore, SignatureScheme,
+    self,
+    CertificateError::{Expired, ExpiredContext},
+    DigitallySignedStruct,
+    Error::InvalidCertificate,
+    RootCertStore, SignatureScheme,
     client::{
         ResolvesClientCert, WebPkiServerVerifier,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
-    server::WebPkiClientVerifier,
+    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
     sign::CertifiedKey,
 };
 
@@ -43,10 +47,37 @@ impl TlsFiles {
         vec![self.ca.clone(), self.cert.clone(), self.key.clone()]
     }
 
+    /// What `load` makes of the files, now and whenever they change. An expired certificate takes
+    /// the place of no other.
+    pub fn follow<T>(
+        &self,
+        load: impl Fn(&Self) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<Reloading<T>> {
+        let (loaded, checked) = (self.clone(), self.clone());
+        let followed = Reloading::new(self.paths(), move || load(&loaded))?;
+        Ok(followed.checking(move || checked.check_has_not_expired()))
+    }
+
+    /// Any other fault is for the other end to judge, which may trust other authorities.
+    fn check_has_not_expired(&self) -> Result<()> {
+        let chain = certificates(&self.cert)?;
+        match self.verifier()?.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()) {
+            Err(why @ InvalidCertificate(Expired | ExpiredContext { .. })) => {
+                Err(in_file(&self.cert)(why))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// What judges a caller's chain of certificates by `ca`, which is read once.
+    pub fn verifier(&self) -> Result<Arc<dyn ClientCertVerifier>> {
+        let builder = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider());
+        builder.build().map_err(in_file(&self.ca))
+    }
+
     /// Each handshake uses the files as they then are, so they can be renewed while it is in use.
     pub fn for_client(&self) -> Result<rustls::ClientConfig> {
-        let files = self.clone();
-        let caller = Arc::new(Caller(Reloading::new(self.paths(), move || files.load_caller())?));
+        let caller = Arc::new(Caller(self.follow(Self::load_caller)?));
         let mut config = rustls::ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(in_file(&self.cert))?
@@ -61,11 +92,9 @@ impl TlsFiles {
 
     /// The settings of a listener that demands a certificate from `ca`. The files are read once.
     pub fn for_server(&self) -> Result<rustls::ServerConfig> {
-        let roots = self.roots()?;
+        let clients = self.verifier()?;
         let chain = certificates(&self.cert)?;
         let key = self.private_key()?;
-        let clients = WebPkiClientVerifier::builder_with_provider(roots, provider()).build();
-        let clients = clients.map_err(in_file(&self.ca))?;
         let mut config = rustls::ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|b| b.with_client_cert_verifier(clients).with_single_cert(chain, key))

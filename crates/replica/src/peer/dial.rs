@@ -46,20 +46,19 @@ impl Dialer {
         let handshake = TlsConnector::from(tls).connect(name, tcp);
         let socket = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let Some(admit) = self.admit else { return Ok(Box::new(socket)) };
-        let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let expulsion = Ok(admit(certificate.ok_or(io::ErrorKind::InvalidData)?)?);
+        let expulsion = Ok(admit(socket.get_ref().1.peer_certificates().unwrap_or_default())?);
         Ok(Box::new(Admitted { socket, expulsion }))
     }
 
     /// Hangs up once the peer has shown its certificate.
     pub async fn certificate(self) -> Option<Vec<u8>> {
         let (show, shown) = std::sync::mpsc::channel();
-        let admit: AdmitPeer = Arc::new(move |certificate| {
-            show.send(certificate.to_vec()).map_err(io::Error::other)?;
+        let admit: AdmitPeer = Arc::new(move |chain| {
+            show.send(chain.first().map(|own| own.to_vec())).map_err(io::Error::other)?;
             Err(io::ErrorKind::ConnectionAborted.into())
         });
         drop(Self { admit: Some(admit), ..self }.connect().await);
-        shown.try_recv().ok()
+        shown.try_recv().ok()?
     }
 
     /// It connects when it is first used, and again after a break, on the current runtime.

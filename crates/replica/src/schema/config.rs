@@ -46,9 +46,13 @@ pub struct Member {
     pub role: Role,
 }
 
-/// Is shown the certificate of a peer that was dialled. It refuses the connection, or gives a
+/// Is shown the certificates of a peer that was dialled. It refuses the connection, or gives a
 /// future that says when, and why, the connection must end.
-pub type AdmitPeer = Arc<dyn Fn(&[u8]) -> std::io::Result<Expulsion> + Send + Sync>;
+pub type AdmitPeer = Arc<
+    dyn Fn(&[rustls::pki_types::CertificateDer<'static>]) -> std::io::Result<Expulsion>
+        + Send
+        + Sync,
+>;
 pub type Expulsion = futures::future::BoxFuture<'static, &'static str>;
 
 /// Gives what only a server's process knows of it, such as its CPU time. It may block.

@@ -11,6 +11,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::{sync::watch, time::sleep};
+use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime};
+use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
@@ -30,6 +32,7 @@ pub(crate) struct Gate {
 
 struct Tls {
     acceptor: TlsAcceptor,
+    verifier: Arc<dyn ClientCertVerifier>,
     own: Identity,
 }
 
@@ -40,11 +43,15 @@ impl Gate {
         protocol: &'static str,
         revocations: watch::Receiver<KnownRevocations>,
     ) -> Result<Option<Arc<Self>>> {
-        let Some(files) = config.tls.clone() else { return Ok(None) };
-        let tls = Reloading::new(files.paths(), move || {
+        let Some(files) = &config.tls else { return Ok(None) };
+        let tls = files.follow(move |files| {
             let mut tls = files.for_server()?;
             tls.alpn_protocols = vec![protocol.into()];
-            Ok(Tls { acceptor: Arc::new(tls).into(), own: Identity::from_file(&files.cert)? })
+            Ok(Tls {
+                acceptor: Arc::new(tls).into(),
+                verifier: files.verifier()?,
+                own: Identity::from_file(&files.cert)?,
+            })
         })?;
         let warn = |error| tracing::warn!("the earlier credentials stay in use: {error}");
         Ok(Some(Arc::new(Self { tls: tls.reporting(warn), revocations })))
@@ -57,32 +64,40 @@ impl Gate {
     ) -> io::Result<(Identity, Pass, TlsStream<S>)> {
         let tls = self.tls.current();
         let socket = tls.acceptor.accept(socket).await?;
-        let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let mut identity =
-            Identity::from_certificate(certificate.ok_or(io::ErrorKind::InvalidData)?);
+        let chain = socket.get_ref().1.peer_certificates().unwrap_or_default();
+        let mut identity = Identity::from_chain(chain).ok_or(io::ErrorKind::InvalidData)?;
         if self.is_revoked(&identity.name) {
             (identity.roles, identity.is_revoked) = (Vec::new(), true);
         }
-        let pass = self.pass(&tls, &identity);
+        let pass = self.pass(&tls, &identity, chain);
         Ok((identity, pass, socket))
     }
 
     /// The same test for the peers that this server dials, since the leader dials its voters.
     pub fn for_dialling(self: Arc<Self>) -> AdmitPeer {
-        Arc::new(move |certificate| {
-            let identity = Identity::from_certificate(certificate);
+        Arc::new(move |chain| {
+            let identity = Identity::from_chain(chain).ok_or(io::ErrorKind::InvalidData)?;
             if self.is_revoked(&identity.name) {
                 return Err(io::Error::other(format!("{:?} is revoked", identity.name)));
             }
-            Ok(Box::pin(self.pass(&self.tls.current(), &identity).until_void()))
+            // The dialler follows the files by itself, and may have had older ones.
+            let pass =
+                Pass { verified_by: None, ..self.pass(&self.tls.current(), &identity, chain) };
+            Ok(Box::pin(pass.until_void()))
         })
     }
 
-    fn pass(self: &Arc<Self>, tls: &Tls, other: &Identity) -> Pass {
+    fn pass(
+        self: &Arc<Self>,
+        tls: &Arc<Tls>,
+        other: &Identity,
+        chain: &[CertificateDer<'static>],
+    ) -> Pass {
         let expires = tls.own.expires.into_iter().chain(other.expires).min();
         let own_end = tls.own.expires.filter(|_| other.roles.contains(&Access::Peer));
         let (name, was_revoked) = (other.name.clone(), other.is_revoked);
-        Pass { gate: self.clone(), name, was_revoked, expires, own_end }
+        let (chain, verified_by) = (chain.to_vec(), Some(tls.clone()));
+        Pass { gate: self.clone(), chain, verified_by, name, was_revoked, expires, own_end }
     }
 
     pub fn revoked(&self) -> Vec<String> {
@@ -97,10 +112,13 @@ impl Gate {
 /// What keeps a connection open.
 pub(crate) struct Pass {
     gate: Arc<Gate>,
+    /// The other end's certificate, and any between that and its authority.
+    chain: Vec<CertificateDer<'static>>,
+    verified_by: Option<Arc<Tls>>,
     name: String,
     /// It was let in only to be told so.
     was_revoked: bool,
-    /// When the first of the connection's two certificates runs out.
+    /// When the first of the connection's certificates runs out.
     expires: Option<SystemTime>,
     /// On a link to a peer, when the certificate runs out that this server showed.
     own_end: Option<SystemTime>,
@@ -126,15 +144,27 @@ impl Pass {
     }
 
     async fn until_outdated(&self) -> &'static str {
+        let mut verified_by = self.verified_by.clone();
         // Timers follow neither a clock that is set nor a machine that is suspended.
         while self.expires.is_none_or(|expiry| SystemTime::now() <= expiry) {
             sleep(CHECK_PERIOD).await;
+            if self.has_lost_its_authority(&mut verified_by) {
+                return "its authority is no longer trusted";
+            }
             if self.is_time_to_relink() {
                 return "this server has a new certificate";
             }
         }
         sleep(EXPIRY_GRACE).await;
         "a certificate has expired"
+    }
+
+    /// The chain is verified again whenever the files have changed. A server is a caller too, so
+    /// that test serves for both directions.
+    fn has_lost_its_authority(&self, verified_by: &mut Option<Arc<Tls>>) -> bool {
+        let (tls, now) = (self.gate.tls.current(), UnixTime::now());
+        verified_by.replace(tls.clone()).is_none_or(|earlier| !Arc::ptr_eq(&earlier, &tls))
+            && tls.verifier.verify_client_cert(&self.chain[0], &self.chain[1..], now).is_err()
     }
 
     /// Each check is as likely as any other to say so, up to one that is well before the end.

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use forkwood_client::{Client, ClientConfig, TlsFiles};
-use forkwood_server::ServerConfig;
+use forkwood_server::{ServerConfig, credentials::Access};
 use forkwood_trees::*;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType,
@@ -37,13 +37,15 @@ fn named(name: &str, hosts: &[String]) -> CertificateParams {
 }
 
 impl Company {
-    fn new(dir: PathBuf) -> Self {
+    /// `life` is that of the intermediate certificate.
+    fn new(dir: PathBuf, life: Duration) -> Self {
         let authority = |name| {
             let mut params = named(name, &[]);
             params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
             (params, KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap())
         };
-        let ((root, root_key), (params, key)) = (authority("Root"), authority("Databases"));
+        let ((root, root_key), (mut params, key)) = (authority("Root"), authority("Databases"));
+        params.not_after = (SystemTime::now() + life).into();
         let root = CertifiedIssuer::self_signed(root, root_key).unwrap();
         fs::create_dir(&dir).unwrap();
         fs::write(dir.join("root.crt"), root.pem()).unwrap();
@@ -71,14 +73,14 @@ async fn cluster_of_a_company(servers: u64) -> (Cluster, Company, ClientConfig) 
 
 async fn move_to_a_company(mut cluster: Cluster) -> (Cluster, Company, ClientConfig) {
     let servers = cluster.configs.len() as u64;
-    let company = Company::new(cluster.dir.path().join("company"));
+    let company = Company::new(cluster.dir.path().join("company"), DAY * 365);
     for id in 1..=servers {
         cluster.stop(id).await;
         let config = &mut cluster.configs[id as usize - 1];
         config.tls = Some(company.issue(&format!("db {id}"), "peer", &[host_of(config)], DAY));
     }
     (1..=servers).for_each(|id| cluster.start(id));
-    let old = cluster.client_config("old", forkwood_server::credentials::Access::Admin);
+    let old = cluster.client_config("old", Access::Admin);
     (cluster, company, old)
 }
 
@@ -218,6 +220,65 @@ async fn a_connection_ends_after_the_certificate_of_either_end() {
     });
     let open = open.await;
     until(async || open.is_finished()).await;
+}
+
+/// Has the first server trust one more authority, and connects as an identity of that.
+async fn guest_of(
+    cluster: &Cluster,
+    role: &str,
+    life: Duration,
+) -> Option<tokio::task::JoinHandle<()>> {
+    let end = SystemTime::now() + life;
+    let other = Company::new(cluster.dir.path().join(format!("{role} {life:?}")), life);
+    let (server, ca) = (&cluster.configs[0], cluster.configs[0].tls.clone().unwrap().ca);
+    let both = [&ca, &other.dir.join("root.crt")].map(|file| fs::read(file).unwrap());
+    fs::write(&ca, both.concat()).unwrap();
+    let (tls, mut open) = (TlsFiles { ca, ..other.issue("Guest", role, &[], DAY) }, None);
+    until(async || {
+        open = stay_connected(&server.members[0].address, tls.clone()).await;
+        open.is_some() || SystemTime::now() > end
+    })
+    .await;
+    open
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_ends_when_its_authority_is_no_longer_trusted() {
+    let cluster = Cluster::of(1).await;
+    let ca = cluster.configs[0].tls.clone().unwrap().ca;
+    let (own, config) = (fs::read(&ca).unwrap(), cluster.client_config("own", Access::Admin));
+    let stays = stay_connected(&config.servers[0], config.tls.unwrap()).await.unwrap();
+    for role in ["admin", "peer"] {
+        let open = guest_of(&cluster, role, DAY).await.unwrap();
+        fs::write(&ca, &own).unwrap();
+        until(async || open.is_finished()).await;
+    }
+    assert!(!stays.is_finished());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_ends_after_its_intermediate_certificate() {
+    let cluster = Cluster::of(1).await;
+    let open = with_a_short_life(async |life| guest_of(&cluster, "admin", life).await).await;
+    until(async || open.is_finished()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expired_file_takes_the_place_of_no_good_certificate() {
+    let (cluster, company, config) = cluster_of_a_company(1).await;
+    let reader = company.issue("Explorer", "reader", &[], DAY);
+    connect(&config, reader.clone()).await.unwrap();
+    let tls = Arc::new(reader.for_client().unwrap());
+    let expired = company.issue("Old", "peer", &[host_of(&cluster.configs[0])], Duration::ZERO);
+    // Certificates count whole seconds.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    for files in [reader, cluster.configs[0].tls.clone().unwrap()] {
+        fs::copy(&expired.cert, files.cert).unwrap();
+        fs::copy(&expired.key, files.key).unwrap();
+    }
+    // Twice as long as the files take to be noticed.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert!(greet(&config.servers[0], &tls).await.is_some());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,10 +11,13 @@ use std::{
     fmt::{self, Display},
     path::Path,
     str::FromStr,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 use x509_parser::extensions::GeneralName;
+
+/// Longer than a handshake, during which a certificate may expire.
+const JUST_NOW: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Access {
@@ -121,6 +124,19 @@ impl Identity {
             Some(Self { name, roles, expires, ..Self::local() })
         };
         named().unwrap_or(Self { name: String::new(), roles: Vec::new(), ..Self::local() })
+    }
+
+    /// The same for a whole chain, with which it expires. `None` if that is empty.
+    pub(crate) fn from_chain(chain: &[CertificateDer]) -> Option<Self> {
+        let (own, between) = chain.split_first()?;
+        let end = |der: &CertificateDer| {
+            let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
+            Some(SystemTime::from(certificate.validity().not_after.to_datetime()))
+        };
+        // TLS has done without any that had expired already.
+        let ends = between.iter().filter_map(end).filter(|end| SystemTime::now() < *end + JUST_NOW);
+        let own = Self::from_certificate(own);
+        Some(Self { expires: ends.chain(own.expires).min(), ..own })
     }
 
     /// Reads the first certificate of a PEM file, and does not verify it.
