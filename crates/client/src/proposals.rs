@@ -73,6 +73,8 @@ impl Client {
     ///
     /// A proposal commits once. A later call gives the same block, or `stale_base` if a rewind has
     /// dropped that. After `outcome_unknown`, the same call on this client gives the true outcome.
+    ///
+    /// What was sealed under the role `proposer` takes [`Client::commit_proposal_expecting`].
     pub async fn commit_proposal(&self, id: ProposalId, metadata: Vec<u8>) -> Result<Header> {
         self.commit_proposal_expecting(id, metadata, ExpectedRoots::default()).await
     }
@@ -125,8 +127,7 @@ impl Client {
         id: ProposalId,
         metadata: Vec<u8>,
     ) -> Result<Header> {
-        let call = CommitCall { id, metadata, roots: ExpectedRoots::default(), squash: false };
-        self.attempt_commit(attempt, false, call).await
+        self.commit_expecting_as(attempt, id, metadata, ExpectedRoots::default(), false).await
     }
 
     /// [`Client::commit_squashed`] under an id, as in [`Client::commit_proposal_as`].
@@ -136,8 +137,20 @@ impl Client {
         id: ProposalId,
         metadata: Vec<u8>,
     ) -> Result<Header> {
-        let call = CommitCall { id, metadata, roots: ExpectedRoots::default(), squash: true };
-        self.attempt_commit(attempt, false, call).await
+        self.commit_expecting_as(attempt, id, metadata, ExpectedRoots::default(), true).await
+    }
+
+    /// [`Client::commit_proposal_as`], or with `squash` [`Client::commit_squashed_as`], but refused
+    /// as `invalid_argument` unless the proposal has `roots`.
+    pub async fn commit_expecting_as(
+        &self,
+        attempt: AttemptId,
+        id: ProposalId,
+        metadata: Vec<u8>,
+        roots: ExpectedRoots,
+        squash: bool,
+    ) -> Result<Header> {
+        self.attempt_commit(attempt, false, CommitCall { id, metadata, roots, squash }).await
     }
 
     async fn attempt_commit(

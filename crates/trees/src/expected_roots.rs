@@ -28,6 +28,11 @@ impl ExpectedRoots {
         Self((0..).zip(trees).map(expected).collect())
     }
 
+    /// Whether there is a root and a size for each of so many trees.
+    pub fn are_complete(&self, trees: usize) -> bool {
+        (0..trees).all(|tree| self.0.iter().any(|it| it.tree.at() == tree && it.size.is_some()))
+    }
+
     /// Refuses `trees`, which are in genesis order, unless they have these roots and sizes.
     pub fn check(&self, trees: &[TreeState]) -> Result<()> {
         for &ExpectedRoot { tree: TreeId(tree), root, size } in &self.0 {

@@ -41,6 +41,9 @@ pub struct Fork {
     /// The attempt of a `Store::commit` whose caller has not had its verdict.
     #[doc(hidden)]
     pub unanswered_commit: Option<AttemptId>,
+    /// Whether it was opened without the right to commit. Its proposals say so.
+    #[doc(hidden)]
+    pub is_untrusted: bool,
 }
 
 impl Fork {
@@ -61,6 +64,7 @@ impl Fork {
             proposals,
             proposal: None,
             unanswered_commit: None,
+            is_untrusted: false,
         }
     }
 

@@ -53,7 +53,7 @@ impl Fork {
         self.end_if_commit_is_unanswered();
         let trees = self.roots(share).await.map_err(|error| self.lost().unwrap_or(error))?;
         let mut state = self.watcher.take()?;
-        let sealed = state.seal(trees, &self.proposals);
+        let sealed = state.seal(trees, &self.proposals, self.is_untrusted);
         self.watcher.put_back(state);
         let sealed = self.proposals.add(sealed?);
         self.proposal = Some(sealed.describe());

@@ -122,7 +122,12 @@ impl State {
 
     /// Turns the view, which is hashed and has these `trees`, into a proposal, and starts again on
     /// that.
-    pub fn seal(&mut self, trees: Vec<TreeState>, proposals: &Proposals) -> Result<Arc<Sealed>> {
+    pub fn seal(
+        &mut self,
+        trees: Vec<TreeState>,
+        proposals: &Proposals,
+        is_untrusted: bool,
+    ) -> Result<Arc<Sealed>> {
         if !self.checkpoints.is_empty() {
             return Err(
                 Code::InvalidArgument.because("a fork with an open checkpoint cannot be sealed")
@@ -135,7 +140,8 @@ impl State {
         }
         self.view.block.forest.check_room_for_forks()?;
         let (view, parent, owner) = (self.view.clone(), self.parent.clone(), self.owner.clone());
-        let sealed = Sealed::new(proposals.new_id(), view, parent, trees, Some(owner.clone()));
+        let sealed =
+            Sealed::new(proposals.new_id(), view, parent, trees, Some(owner.clone()), is_untrusted);
         if let Some(drafting) = self.drafting.upgrade().filter(|_| self.is_published) {
             sealed.keep_layer(drafting, self.published.clone());
         }

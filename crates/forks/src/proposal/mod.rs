@@ -37,6 +37,8 @@ const PROPOSAL_BYTES: u64 = 32 << 10;
 pub struct Sealed {
     /// The block that the proposal's forks are on.
     pub block: Arc<TrailedBlock>,
+    /// Whether its maker had no right to commit.
+    pub is_untrusted: bool,
     content: Arc<Content>,
     parent: Parent,
     /// The only identity that may use the proposal. `None` from when it is published.
@@ -64,6 +66,7 @@ impl Sealed {
         parent: Option<Arc<Self>>,
         trees: Vec<TreeState>,
         maker: Option<Owner>,
+        is_untrusted: bool,
     ) -> Arc<Self> {
         assert!(view.cursors.iter().all(Cursor::is_hashed), "a proposal is hashed");
         let beneath = view.block.clone();
@@ -73,6 +76,7 @@ impl Sealed {
         let block = beneath.proposed_child(trees, content.clone());
         Arc::new(Self {
             block: Arc::new(TrailedBlock::of_proposal(block, content.clone())),
+            is_untrusted,
             content,
             parent: beneath.name(),
             maker: Mutex::new(maker),

@@ -135,6 +135,9 @@ impl Node {
         };
         let trees = proposal.describe().trees;
         roots.check(&trees)?;
+        if !roots.are_complete(trees.len()) {
+            self.check_is_trusted(&proposal, request.squash, max_lag).await?;
+        }
         let counts = match request.squash {
             true => proposal.squashed_change_counts(),
             false => proposal.change_counts(),
@@ -151,6 +154,26 @@ impl Node {
         };
         self.timings.commit.observe(started.elapsed());
         Some(block?).filter(|it| it.trees == trees).ok_or_else(reused)
+    }
+
+    /// A proposer chooses the id that it gives out, so only roots tie it to what was voted for.
+    async fn check_is_trusted(
+        &self,
+        proposal: &ProposalHandle,
+        squash: bool,
+        max_lag: MaxLag,
+    ) -> Result<()> {
+        if proposal.has_untrusted_writes(squash) {
+            // They may be a block already.
+            drop(self.current(max_lag).await?);
+        }
+        if !proposal.has_untrusted_writes(squash) {
+            return Ok(());
+        }
+        Err(Code::InvalidArgument.because(
+            "the block would have a proposer's writes, so its commit must name the root and the \
+             size of every tree, as they were voted for",
+        ))
     }
 
     /// The log refuses the commit of an absorbed proposal, whether or not any server still has it.

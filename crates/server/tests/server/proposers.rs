@@ -59,3 +59,29 @@ async fn a_proposer_cannot_take_up_a_fork_that_its_name_opened_as_a_committer() 
     let refusal = RawFork::resume(&demoted, &id, 0).await.next().await;
     assert_eq!(code(refusal), Some(Code::PermissionDenied));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_write_of_a_proposer_is_committed_unless_all_roots_and_sizes_are_named() {
+    let cluster = Cluster::configured(1, 1, |_| {}).await;
+    let proposer = cluster.client("builder", Access::Proposer).await.on(1);
+    let committer = cluster.client("consensus", Access::Committer).await;
+    let fork = proposer.fork(None).await.unwrap();
+    fork.write(notes(1..4)).await.unwrap();
+    let Proposal { id, trees, .. } = fork.seal().await.unwrap();
+    proposer.publish_proposal(id).await.unwrap();
+    let child = committer.fork_proposal(id).await.unwrap().seal().await.unwrap().id;
+    committer.publish_proposal(child).await.unwrap();
+
+    let all = ExpectedRoots::of(&trees);
+    let (mut one_unsized, mut one_twice) = (all.clone(), all.clone());
+    (one_unsized.0[0].size, one_twice.0[0]) = (None, all.0[1]);
+    for roots in [ExpectedRoots::default(), one_unsized, one_twice] {
+        for committer in [committer.on(1), committer.on(2)] {
+            let alone = committer.commit_proposal_expecting(id, vec![], roots.clone()).await;
+            let absorbed = committer.commit_squashed_expecting(child, vec![], roots.clone()).await;
+            assert_eq!([alone, absorbed].map(code), [Some(Code::InvalidArgument); 2]);
+        }
+    }
+    committer.commit_proposal_expecting(id, vec![], all).await.unwrap();
+    assert_eq!(committer.commit_proposal(child, vec![]).await.unwrap().height, Height(2));
+}

@@ -20,13 +20,15 @@ async fn witnessed(client: &Client, id: ProposalId, before: &[TreeState]) -> Vec
 }
 
 /// Asks again while the cluster is between leaders.
-async fn verdict(client: &Client, id: ProposalId, squash: bool) -> Result<Header, Code> {
+async fn verdict(client: &Client, proposal: &Proposal, squash: bool) -> Result<Header, Code> {
     let mut verdict = Err(Code::Unavailable);
     until(async || {
+        let (id, roots) = (proposal.id, ExpectedRoots::of(&proposal.trees));
         verdict = match squash {
-            true => client.commit_squashed(id, vec![]).await.map_err(|error| error.code),
-            false => client.commit_proposal(id, vec![]).await.map_err(|error| error.code),
-        };
+            true => client.commit_squashed_expecting(id, vec![], roots).await,
+            false => client.commit_proposal_expecting(id, vec![], roots).await,
+        }
+        .map_err(|error| error.code);
         !matches!(verdict, Err(Code::Unavailable | Code::OutcomeUnknown))
     })
     .await;
@@ -53,7 +55,9 @@ async fn sub_blocks_add_up(mut cluster: Cluster) {
     let refused = admin.commit_squashed_expecting(last.id, vec![], wrong).await.unwrap_err();
     assert_eq!((denied.code, refused.code), (Code::PermissionDenied, Code::InvalidArgument));
     let attempt = AttemptId(rand::random());
-    let block = admin.on(2).commit_squashed_as(attempt, last.id, vec![7]).await.unwrap();
+    let roots = ExpectedRoots::of(&last.trees);
+    let block =
+        admin.on(2).commit_expecting_as(attempt, last.id, vec![7], roots, true).await.unwrap();
     assert_eq!((block.parent, block.height, &block.trees), (base.number, Height(1), &last.trees));
 
     for server in 1..=3 {
@@ -64,14 +68,14 @@ async fn sub_blocks_add_up(mut cluster: Cluster) {
         for lost in chain.iter().chain([&sibling]) {
             let roots = wallet.read_proposal(lost.id, vec![Read::Roots]).await;
             assert_eq!(roots, [Ok(Answer::Roots(lost.trees.clone()))]);
-            assert_eq!(verdict(&admin.on(server), lost.id, true).await, Err(Code::StaleBase));
+            assert_eq!(verdict(&admin.on(server), lost, true).await, Err(Code::StaleBase));
         }
     }
 
     let verdicts_stand = async |client: Client| {
         for squash in [false, true] {
-            assert_eq!(verdict(&client, last.id, squash).await, Ok(block.clone()));
-            assert_eq!(verdict(&client, chain[0].id, squash).await, Err(Code::StaleBase));
+            assert_eq!(verdict(&client, &last, squash).await, Ok(block.clone()));
+            assert_eq!(verdict(&client, &chain[0], squash).await, Err(Code::StaleBase));
         }
         assert_eq!(client.outcome(attempt).await, Ok(block.clone()));
     };
@@ -83,7 +87,7 @@ async fn sub_blocks_add_up(mut cluster: Cluster) {
     builder.publish_proposal(next.id).await.unwrap();
     let leader = admin.status_of(1).await.unwrap().leader.unwrap();
     cluster.stop(leader).await;
-    assert_eq!(verdict(&admin, next.id, true).await.unwrap().parent, block.number);
+    assert_eq!(verdict(&admin, &next, true).await.unwrap().parent, block.number);
     verdicts_stand(admin.clone()).await;
 
     for server in (1..=3).filter(|server| *server != leader) {

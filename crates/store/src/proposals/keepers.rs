@@ -26,6 +26,7 @@ pub(crate) enum Whereabouts {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Offered {
     pub proposal: Proposal,
+    pub is_untrusted: bool,
     pub cost: Cost,
     /// Of each tree's steps. Without them the steps must be fetched.
     pub digests: Option<Vec<TreeDigest>>,

@@ -261,6 +261,13 @@ impl ProposalHandle {
         secret.filter_map(|it| it.writes()).map(|(view, _)| view.change_counts().proof_bytes).sum()
     }
 
+    /// Whether its commit, or its `squash`, would make a block of writes whose maker had no right
+    /// to commit.
+    pub fn has_untrusted_writes(&self, squash: bool) -> bool {
+        let Found::Sealed(sealed) = &self.found else { return false };
+        sealed.uncommitted().take(if squash { usize::MAX } else { 1 }).any(|it| it.is_untrusted)
+    }
+
     /// How large a block the proposal would make. Nothing, if it is committed.
     pub fn change_counts(&self) -> ChangeCounts {
         let Found::Sealed(sealed) = &self.found else { return ChangeCounts::default() };

@@ -157,11 +157,12 @@ impl Inner {
         self: &Arc<Self>,
         link: &Link,
         holder: ServerId,
-        Offered { proposal: Proposal { id, parent, trees, .. }, digests, .. }: Offered,
+        Offered { proposal, is_untrusted, digests, .. }: Offered,
         (start, sealed_parent): (View, Option<Arc<Sealed>>),
         room: impl Future<Output = Result<CopyRoom>>,
         share: &Share,
     ) -> Result<Found> {
+        let Proposal { id, parent, trees, .. } = proposal;
         let not_here = |error| out_of_reach(id, holder, error);
         self.check_admits_forks()?;
         let names = [parent, start.block.name()];
@@ -184,7 +185,7 @@ impl Inner {
         if view.roots().await.map_err(not_here)? != trees {
             return Err(Code::Corrupt.because(format!("proposal {id} has other roots here")));
         }
-        let sealed = Sealed::new(id, view, sealed_parent, trees, None);
+        let sealed = Sealed::new(id, view, sealed_parent, trees, None, is_untrusted);
         if let Some(drafting) = drafting {
             sealed.keep_layer(drafting, Vec::new());
         }
@@ -248,7 +249,12 @@ impl Inner {
                 let (cost, digests) = (cost.unwrap_or_default(), sealed.digests().await);
                 Ok(match sealed.describe() {
                     Proposal { block: Some(block), .. } => Whereabouts::Committed(block),
-                    proposal => Whereabouts::Published(Offered { proposal, cost, digests }),
+                    proposal => Whereabouts::Published(Offered {
+                        proposal,
+                        is_untrusted: sealed.is_untrusted,
+                        cost,
+                        digests,
+                    }),
                 })
             }
             Err(error) if error.code != Code::ForkNotFound => Err(error),

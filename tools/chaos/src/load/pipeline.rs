@@ -4,6 +4,7 @@
 use super::sealing::{Built, build, validate};
 use super::{Shared, Traffic, slot, sub_blocks};
 use crate::probe::Probe;
+use forkwood_trees::ExpectedRoots;
 use futures::future::{OptionFuture, join_all};
 use rand::Rng;
 use std::{sync::Arc, time::Instant};
@@ -101,8 +102,8 @@ async fn commit_in_turn(
         let rng = &mut shared.traffic().rng;
         let committer =
             maker.cloned().unwrap_or_else(|| shared.probe.as_committer(rng).anywhere(rng));
-        let id = built.proposal.id;
-        async move { committer.commit_proposal(id).await }
+        let (id, roots) = (built.proposal.id, ExpectedRoots::of(&built.proposal.trees));
+        async move { committer.commit_by_id(id, roots, false).await }
     };
     for (at, built) in chain.iter().enumerate() {
         // A second committer of the same proposal, or one of its child that may come too early.

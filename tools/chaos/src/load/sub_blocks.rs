@@ -3,6 +3,7 @@
 use super::sealing::{Built, build, validate};
 use super::{Shared, slot};
 use crate::probe::Probe;
+use forkwood_trees::ExpectedRoots;
 use futures::future::OptionFuture;
 use rand::{Rng, seq::IndexedRandom};
 
@@ -34,8 +35,8 @@ pub async fn run(shared: &Shared) {
     };
     let commit = |built: &Built, squash| {
         let committer = anyone(shared.probe.as_committer(&mut shared.traffic().rng));
-        let id = built.proposal.id;
-        async move { committer.commit_by_id(id, squash).await }
+        let (id, roots) = (built.proposal.id, ExpectedRoots::of(&built.proposal.trees));
+        async move { committer.commit_by_id(id, roots, squash).await }
     };
 
     let any = || chain.choose(&mut shared.traffic().rng).expect("two have been sealed");

@@ -2,7 +2,7 @@
 
 use super::{Probe, RecordedFork};
 use crate::history::{Call, digests, each, metadata_of};
-use forkwood_trees::{AttemptId, Header, ProposalId, Read, Result};
+use forkwood_trees::{AttemptId, ExpectedRoots, Header, ProposalId, Read, Result};
 
 impl Probe {
     /// Whether the load has readers of its own, who are then not the makers of any proposal.
@@ -53,19 +53,20 @@ impl Probe {
 
     /// Asks until the verdict is known.
     pub async fn commit_proposal(&self, proposal: ProposalId) -> Result<Header> {
-        self.commit_by_id(proposal, false).await
+        self.commit_by_id(proposal, ExpectedRoots::default(), false).await
     }
 
     /// With `squash`, the block has the proposal's uncommitted ancestors too.
-    pub async fn commit_by_id(&self, proposal: ProposalId, squash: bool) -> Result<Header> {
+    pub async fn commit_by_id(
+        &self,
+        proposal: ProposalId,
+        roots: ExpectedRoots,
+        squash: bool,
+    ) -> Result<Header> {
         let attempt = self.recorder().label();
         let id = AttemptId(rand::random());
-        let asked = async {
-            match squash {
-                true => self.client.commit_squashed_as(id, proposal, metadata_of(attempt)).await,
-                false => self.client.commit_proposal_as(id, proposal, metadata_of(attempt)).await,
-            }
-        };
+        let asked =
+            self.client.commit_expecting_as(id, proposal, metadata_of(attempt), roots, squash);
         let describe = |got| Call::CommitProposal { attempt, proposal, squash, got };
         self.to_verdict(attempt, id, self.track_header(asked, describe).await).await
     }
