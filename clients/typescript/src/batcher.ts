@@ -10,6 +10,25 @@ export class Deferred<T> {
   });
 }
 
+/** A call whose failure, whatever its cause, can be seen before any caller has heard of it. */
+export class Refusable<T> extends Deferred<T> {
+  refusal: Error | undefined;
+
+  constructor() {
+    super();
+    const { reject } = this;
+    this.reject = (error) => {
+      this.refusal ??= this.toldOf(error as Error);
+      reject(this.refusal);
+    };
+  }
+
+  /** What the caller is told of a failure. */
+  protected toldOf(failure: Error): Error {
+    return failure;
+  }
+}
+
 export class Batcher<Item> {
   #items: Item[] = [];
 

@@ -1,7 +1,7 @@
 // What stands between a fork's handle and its server.
 
 import assert from 'node:assert';
-import { Deferred } from './batcher.js';
+import { Deferred, Refusable } from './batcher.js';
 import type * as proto from './generated/forkwood.js';
 import type { PendingOp } from './request.js';
 import type { Routing } from './transport/cluster.js';
@@ -23,9 +23,10 @@ export interface Channel {
   keepAttempt?(): void;
   /** Until the next seal, the writes are likely to be those of a published block. */
   expectPublished?(kinds: readonly Tree['kind'][]): void;
-  /** Renews the lease if the stream is whole. It waits for nothing, so it cannot lose the fork. */
-  nudge(): void;
-  /** How to make a fork with the changes called so far. Only one that keeps a record can tell. */
+  /**
+   * How to make a fork with the changes called so far, but for those refused for their content.
+   * Only one that keeps a record can tell, and not once it has ended.
+   */
   recipe?(): Promise<Recipe>;
   submit(op: PendingOp): void;
   seal(seal: Seal): void;
@@ -64,9 +65,16 @@ export class Commit extends Deferred<proto.Header> {
   }
 }
 
+/** Ends the commits that were called under a saved id, which has had its verdict. */
+export function refuseCommitsIn(queue: unknown[], verdict: unknown, from = 0): void {
+  for (const job of queue.splice(from)) {
+    if (job instanceof Commit) job.reject(verdict);
+    else queue.push(job);
+  }
+}
+
 /** It goes right behind the requests before it, and nothing starts until it is answered. */
-export class Seal extends Deferred<proto.Proposal> implements Change {
-  refusal: Error | undefined;
+export class Seal extends Refusable<proto.Proposal> implements Change {
   /**
    * The last answer that had come when it started. The server refuses it behind any later refusal,
    * so every copy must say the same.
@@ -78,11 +86,6 @@ export class Seal extends Deferred<proto.Proposal> implements Change {
     readonly trustsIn: Change[],
   ) {
     super();
-  }
-
-  refuse(refusal: Error): void {
-    this.refusal = refusal;
-    this.reject(refusal);
   }
 }
 

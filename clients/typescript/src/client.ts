@@ -4,7 +4,7 @@ import { randomBytes } from 'node:crypto';
 import { isDeepStrictEqual } from 'node:util';
 import { MadeThisTurn } from './batcher.js';
 import type { Channel, Recipe } from './channel.js';
-import { type ClientConfig, loadConfig, withDefaults } from './config.js';
+import { type ClientConfig, LONGEST_TIMER_MS, loadConfig, withDefaults } from './config.js';
 import { Doubts } from './doubts.js';
 import { hasCode } from './errors.js';
 import { type ChainEvent, type Changes, changes, type EventsOptions, events } from './events.js';
@@ -23,6 +23,7 @@ import { watchTip } from './tip-watch.js';
 import { Cluster, type Routing, SERVER_LIST_LIFE_MS } from './transport/cluster.js';
 import { encode } from './transport/codec.js';
 import type { Link } from './transport/link.js';
+import { checkMayDial } from './transport/socket.js';
 import { releasingLosers } from './transport/tries.js';
 import type { ChainSummary, ExpectedRoots, Header, HeaderKey, Proposal } from './types.js';
 import type { View } from './view.js';
@@ -69,6 +70,7 @@ export class Client implements AsyncDisposable {
   /** Takes settings, or the path of a `client.toml`. */
   static async connect(config: ClientConfig | string): Promise<Client> {
     const settings = withDefaults(typeof config === 'string' ? await loadConfig(config) : config);
+    checkMayDial(settings);
     const cluster = new Cluster(settings);
     try {
       return new Client(cluster, Genesis.described(await cluster.describe()));
@@ -91,6 +93,11 @@ export class Client implements AsyncDisposable {
   /** @internal */
   get usesDigests(): boolean {
     return this.#cluster.settings.digests;
+  }
+
+  /** @internal */
+  get mayBuild(): boolean {
+    return this.#cluster.mayBuild;
   }
 
   /** An unwritten fork is also how to pin a snapshot. */
@@ -141,8 +148,7 @@ export class Client implements AsyncDisposable {
 
   /** Looks after a fork until it ends. */
   #keep(fork: Fork, channel: Channel, keepAliveMs?: number): Fork {
-    const renew = () => void fork.sizes().catch(() => {});
-    const timer = keepAliveMs ? setInterval(renew, keepAliveMs).unref() : undefined;
+    const timer = keepAliveMs ? setInterval(() => fork.renew(), Math.min(keepAliveMs, LONGEST_TIMER_MS)).unref() : undefined;
     const stopRefreshing = this.#cluster.keepListFresh(SERVER_LIST_LIFE_MS);
     this.#channels.add(channel);
     void channel.ended.then(() => {
@@ -295,6 +301,9 @@ export class Client implements AsyncDisposable {
 
   /** The tip now, then each different one; a slow caller may miss some. */
   async *watchTip(signal?: AbortSignal): AsyncGenerator<Header, void> {
+    if (signal !== undefined && !(signal instanceof AbortSignal)) {
+      throw invalid('`watchTip` takes an `AbortSignal`');
+    }
     for await (const tip of watchTip(this.#cluster, signal)) yield this.genesis.header(tip);
   }
 

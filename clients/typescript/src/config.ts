@@ -34,6 +34,9 @@ export interface ClientConfig {
   via?: Record<string, string>;
 }
 
+/** Node.js fires a longer timer at once. */
+export const LONGEST_TIMER_MS = 2 ** 31 - 1;
+
 export type Settings = ClientConfig & Required<Omit<ClientConfig, 'cluster' | 'tls' | 'prefer'>>;
 
 export function withDefaults(config: ClientConfig): Settings {
@@ -62,8 +65,9 @@ export function withDefaults(config: ClientConfig): Settings {
     via = {},
   } = config;
   entries('`via`', via);
-  if (!servers?.length || !(livenessMs > 0) || !(retryMs >= 0 && resumeMs >= 0)) {
-    const needs = '`servers`, a liveness above 0 and other times of at least 0';
+  const hasServers = Array.isArray(servers) && servers.length > 0;
+  if (!hasServers || !(livenessMs > 0) || !(retryMs >= 0 && resumeMs >= 0)) {
+    const needs = 'a list of `servers`, a liveness above 0 and other times of at least 0';
     throw new ForkwoodError('invalid_argument', `the client's settings need ${needs}`);
   }
   if (cluster !== undefined && !(isString(cluster) && cluster)) {

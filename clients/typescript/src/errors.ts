@@ -21,6 +21,11 @@ export function hasCode(error: unknown, ...codes: ErrorCode[]): error is Forkwoo
   return error instanceof ForkwoodError && codes.includes(error.code);
 }
 
+/** Whether a change was refused for what it holds, so that its fork goes on without it. */
+export function isAboutContent(error: unknown): boolean {
+  return hasCode(error, 'invalid_argument', 'duplicate_key', 'no_checkpoint', 'tree_full');
+}
+
 /** Of a code from a later version, nothing is known. */
 export function errorNamed(name: string | undefined, reason: string): ForkwoodError {
   const known =

@@ -7,7 +7,7 @@ import type * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
 import { entries, invalid, list, whole } from './input.js';
 import type { Dormant } from './replay/dormant.js';
-import { type Answer, type Op, PendingOp } from './request.js';
+import { type Answer, type Op, PendingOp, Renewal } from './request.js';
 import type {
   BatchWitness,
   ExpectedRoots,
@@ -43,6 +43,7 @@ export class Fork extends View implements AsyncDisposable {
   readonly unheardOutside = new Set<Change>();
   /** @internal */
   lastChange: Change | undefined;
+  #isRenewing = false;
 
   /** @internal */
   constructor(
@@ -106,9 +107,17 @@ export class Fork extends View implements AsyncDisposable {
     return this.branchBy(recipeOf(this.#channel).then(unlessRefused));
   }
 
-  /** @internal */
-  nudge(): void {
-    this.#channel.nudge();
+  /**
+   * Renews the lease. It waits out any outage, so it cannot lose the fork.
+   * @internal
+   */
+  async renew(): Promise<void> {
+    if (this.#isRenewing) return;
+    this.#isRenewing = true;
+    const renewal = new Renewal();
+    this.submit(renewal);
+    await renewal.promise.catch(() => {});
+    this.#isRenewing = false;
   }
 
   /** @internal */

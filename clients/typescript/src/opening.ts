@@ -59,10 +59,6 @@ export class Opening implements Channel {
     this.#inTurn((channel) => channel.expectPublished?.(kinds));
   }
 
-  nudge(): void {
-    this.#channel?.nudge();
-  }
-
   recipe(): Promise<Recipe> {
     return new Promise((resolve, reject) =>
       this.#inTurn((channel) => resolve(recipeOf(channel)), reject),

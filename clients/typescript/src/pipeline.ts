@@ -9,6 +9,7 @@ import {
   Commit,
   type CommitContent,
   type Elsewhere,
+  refuseCommitsIn,
   Seal,
 } from './channel.js';
 import { untilCutOff } from './cut-off.js';
@@ -27,6 +28,8 @@ const WINDOW_BYTES = 4 << 20;
 /** The server keeps a response until it hears of it, so a large one is acknowledged at once. */
 const LARGE_RESPONSE_BYTES = 256 << 10;
 const RESUME_PAUSE_MS = 60;
+/** The same while only a renewal waits, which may be for a whole outage. */
+const IDLE_RESUME_PAUSE_MS = 250;
 /** A fork is lost once it has been resumed this often, over this long, with no answer in between. */
 const MAX_STALLED_RESUMES = 3;
 const MAX_STALL_MS = 30_000;
@@ -54,6 +57,8 @@ export class Pipeline implements Channel {
   attempt: Buffer = randomBytes(16);
   inDoubt = false;
 
+  /** Whether the caller has read `attempt`. */
+  #isAttemptKept = false;
   /** Unset while the stream is broken. */
   #call: Call | undefined;
   readonly #queue: (Job | 'close')[] = [];
@@ -101,8 +106,8 @@ export class Pipeline implements Channel {
     }
   }
 
-  nudge(): void {
-    if (!this.#closing) this.#call?.send([encode(proto.ForkRequest, { acked: this.#acked })]);
+  keepAttempt(): void {
+    this.#isAttemptKept = true;
   }
 
   submit(op: Submission): void {
@@ -173,9 +178,14 @@ export class Pipeline implements Channel {
       (isUnchecked && invalid('servers of release 0.1 would commit without checking the roots'));
     if (!refusal) return false;
     // Its caller may ask about this attempt, which would bar the next.
-    this.attempt = randomBytes(16);
-    commit.reject(refusal);
+    this.#endAttempt(commit, refusal);
     return true;
+  }
+
+  #endAttempt(commit: Commit, refusal: ForkwoodError): void {
+    commit.reject(refusal);
+    if (this.#isAttemptKept) refuseCommitsIn(this.#queue, refusal);
+    [this.attempt, this.#isAttemptKept] = [randomBytes(16), false];
   }
 
   #refusalOf(seal: Seal): ForkwoodError | undefined {
@@ -184,7 +194,7 @@ export class Pipeline implements Channel {
 
   #refuseSeal(seal: Seal): boolean {
     const refusal = this.#refusalOf(seal);
-    if (refusal) seal.refuse(refusal);
+    if (refusal) seal.reject(refusal);
     return refusal !== undefined;
   }
 
@@ -279,7 +289,7 @@ export class Pipeline implements Channel {
     } else if (sealed.value.code === proto.ErrorCode.INVALID_ARGUMENT && seal.acked < this.#acked) {
       // It begins again behind all the answers, and so ends as if it had waited for them.
       this.#queue.unshift(seal);
-    } else seal.refuse(errorFromWire(sealed.value));
+    } else seal.reject(errorFromWire(sealed.value));
   }
 
   #takeVerdict(commit: Commit, verdict: NonNullable<proto.Verdict['verdict']>): void {
@@ -290,8 +300,8 @@ export class Pipeline implements Channel {
     } else {
       const error = errorFromWire(verdict.value);
       this.inDoubt = error.code === 'outcome_unknown';
-      if (!this.inDoubt) this.attempt = randomBytes(16);
-      commit.reject(error);
+      if (this.inDoubt) commit.reject(error);
+      else this.#endAttempt(commit, error);
     }
   }
 
@@ -329,7 +339,7 @@ export class Pipeline implements Channel {
     this.#call?.cancel();
     this.#call = undefined;
     this.#closing = false;
-    if (this.#unanswered.length > 0) {
+    if (!this.#unanswered.every(isRenewal)) {
       this.#stall ??= { sinceMs: performance.now(), resumes: 0 };
       const { sinceMs, resumes } = this.#stall;
       if (resumes >= MAX_STALLED_RESUMES && performance.now() - sinceMs > MAX_STALL_MS) {
@@ -339,14 +349,13 @@ export class Pipeline implements Channel {
     }
     let failure = first;
     const { resumeMs, livenessMs } = this.link.settings;
+    const isIdle = () => this.#unanswered.every(isRenewal) && this.#queue.every(isRenewal);
     for (let waitedMs = 0; waitedMs <= resumeMs && ruleFor(kindOf(failure)).resumes; ) {
       // An idle fork waits for its next use, by when the network may well be back.
       while (this.#unanswered.length + this.#queue.length === 0) {
-        await new Promise<void>((resolve) => {
-          this.#onJob = resolve;
-        });
+        await this.#untilJob();
       }
-      const startedMs = performance.now();
+      const [startedMs, wasIdle] = [performance.now(), isIdle()];
       if (waitedMs > 0) await sleep(RESUME_PAUSE_MS * (0.5 + Math.random()));
       try {
         const resume = {
@@ -360,6 +369,10 @@ export class Pipeline implements Channel {
         }
         return undefined;
       } catch (error) {
+        if (wasIdle && mayPass(error as ForkwoodError)) {
+          if (isIdle()) await this.#untilJob(IDLE_RESUME_PAUSE_MS);
+          continue;
+        }
         failure = error as ForkwoodError;
       }
       // A try that took longer than any dial does was itself paused.
@@ -367,6 +380,13 @@ export class Pipeline implements Channel {
     }
     if (failure instanceof Unreachable) this.link.health.shun(ruleFor(failure.kind).shun);
     return failure.reason ?? String(failure);
+  }
+
+  #untilJob(timeoutMs?: number): Promise<void> {
+    return new Promise((resolve) => {
+      this.#onJob = resolve;
+      if (timeoutMs) setTimeout(resolve, timeoutMs).unref();
+    });
   }
 
   async #verdictWithoutFork(gone: ForkwoodError): Promise<proto.Header> {
@@ -382,6 +402,15 @@ export class Pipeline implements Channel {
       throw hasCode(error, 'not_committed') ? gone : error;
     }
   }
+}
+
+function isRenewal(job: Job | 'close'): boolean {
+  return job instanceof Request && job.ops.every((op) => op.isRenewal);
+}
+
+/** Whether the fork may still be there. A certificate that has expired may be renewed in time. */
+function mayPass(failure: ForkwoodError): boolean {
+  return ruleFor(kindOf(failure)).resumes || kindOf(failure) === 'distrusted';
 }
 
 function unheardRefusal(call: string, trustsIn: Change[]): ForkwoodError | undefined {

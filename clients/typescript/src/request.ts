@@ -1,6 +1,6 @@
 // Operations on their way to a server, and how many of them one request may hold.
 
-import { Deferred } from './batcher.js';
+import { Refusable } from './batcher.js';
 import { errorFromWire, ForkwoodError } from './errors.js';
 import { FIELD_BYTES } from './field.js';
 import * as proto from './generated/forkwood.js';
@@ -23,17 +23,18 @@ const SHARED_REQUEST_BYTES = 32 << 10;
 /** An operation as a pipeline sees it. */
 export interface Submission {
   readonly bytes: Uint8Array;
+  /** The client makes it by itself, so it is no reason to give a fork up. */
+  readonly isRenewal?: boolean;
   settle(answer: proto.Answer): void;
   reject(error: unknown): void;
 }
 
 /** Encoded at once, so that the caller may reuse its buffers. */
-export class PendingOp extends Deferred<Answer> implements Submission {
+export class PendingOp extends Refusable<Answer> implements Submission {
   readonly kind: Op['$case'];
   /** As a repeated field, which both kinds of request number alike: such parts can be joined. */
   readonly bytes: Uint8Array;
-  /** Set as the server's refusal arrives, before any caller can have seen it. */
-  refusal: ForkwoodError | undefined;
+  readonly isRenewal: boolean = false;
 
   constructor(op: Op) {
     super();
@@ -52,12 +53,15 @@ export class PendingOp extends Deferred<Answer> implements Submission {
       return;
     }
     const unknown = () => new ForkwoodError('unavailable', 'an answer of an unknown kind');
-    this.refuse(answer ? errorFromWire(answer.value) : unknown());
+    this.reject(answer ? errorFromWire(answer.value) : unknown());
   }
+}
 
-  refuse(refusal: ForkwoodError): void {
-    this.refusal = refusal;
-    this.reject(refusal);
+export class Renewal extends PendingOp {
+  override readonly isRenewal = true;
+
+  constructor() {
+    super({ $case: 'sizes', value: {} });
   }
 }
 

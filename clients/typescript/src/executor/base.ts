@@ -157,9 +157,9 @@ export class Base {
 
   /**
    * Asks `source`, or else any server. Whatever is wrong with the list or its answers only leaves keys
-   * unloaded.
+   * unloaded. A list that `mayBeSecret` is shared only if it is public already.
    */
-  async load(source: View | undefined, list: KeyList): Promise<void> {
+  async load(source: View | undefined, list: KeyList, mayBeSecret: boolean): Promise<void> {
     try {
       const keys: Key[] = [];
       for (const [tree, { name, kind }] of this.genesis.trees.entries()) {
@@ -170,13 +170,19 @@ export class Base {
       }
       // After a refused seal, the fork would answer for the base before it.
       const state = await this.state;
-      const from = source ?? state;
+      // A fork answers for the base that it has by then, which a seal changes.
+      const ofBase = async <T>(ask: (from: View) => Promise<T>): Promise<T> => {
+        if (!source || this.cache.isReleased) return ask(state);
+        const answer = await ask(source);
+        return this.cache.isReleased ? ask(state) : answer;
+      };
       let isListed = false;
       const read: Read = async (tree, fields) => {
-        const known = await from.knownValues(tree, fields);
+        const known = await ofBase((from) => from.knownValues(tree, fields));
         if (!known && !isListed) this.fetches.roundTrips += 1;
         isListed ||= !known;
-        return known ?? from.sharedValues(tree, fields);
+        if (!known && mayBeSecret) return state.values(tree, fields);
+        return known ?? ofBase((from) => from.sharedValues(tree, fields));
       };
       await this.#fetchBy(read, keys);
     } catch {}

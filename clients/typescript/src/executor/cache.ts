@@ -51,6 +51,11 @@ export class Cache {
     return new Cache(this.generationKeys, this.values, new Set(this.read));
   }
 
+  /** Whether its view has called a seal, or is closed. */
+  get isReleased(): boolean {
+    return this.#isReleased;
+  }
+
   /** Its view starts no more reads. */
   release(): void {
     if (!this.#isReleased) this.values.readers -= 1;

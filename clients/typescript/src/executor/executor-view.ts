@@ -243,14 +243,15 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   /**
    * Fetches the keys of a **public** list, such as a proposal's, in one round trip. It names the list
    * by its digest, and takes a second to send it only if the server lacks it. A list that is
-   * wrong, partial or too long, or that cannot be fetched, costs only time.
+   * wrong, partial or too long, or that cannot be fetched, costs only time. A client that may build
+   * makes no list public by this.
    *
    * The view then expects its writes to be the proposer's: it holds them back, and sends digests.
    */
   load(keys: KeyList): Promise<void> {
     if (this.client.usesDigests) this.#expectPublished();
     const from = this.#writer.isDormant ? undefined : (this.#untilOpen ?? this.fork);
-    return this.#base.load(from, keys);
+    return this.#base.load(from, keys, this.client.mayBuild);
   }
 
   #expectPublished(): void {

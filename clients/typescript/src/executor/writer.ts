@@ -1,6 +1,7 @@
 // Sends a view's changes to its fork, and remembers whether one of them has failed.
 
 import type { Change } from '../channel.js';
+import { LONGEST_TIMER_MS } from '../config.js';
 import { ForkwoodError } from '../errors.js';
 import type { Fork } from '../fork.js';
 import { invalid } from '../input.js';
@@ -8,8 +9,6 @@ import type { Dormant } from '../replay/dormant.js';
 import type { ExpectedRoots, Header } from '../types.js';
 import { isOutOfReach } from './base.js';
 import type { Overlay, Step } from './overlay.js';
-
-const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
 export class Writer {
   /** The changes that nobody waits for, and that the server has yet to answer. */
@@ -52,9 +51,8 @@ export class Writer {
       this.#renew();
       this.mustYield = true;
     } else if (dueInMs <= LONGEST_TIMER_MS) {
-      // This use may be the last, and the lease counts from that. A call in its place would lose
-      // the fork to an outage that may be over by the next use.
-      this.#nextRenewal ??= setTimeout(() => this.fork.nudge(), dueInMs).unref();
+      // This use may be the last, and the lease counts from that.
+      this.#nextRenewal ??= setTimeout(() => this.fork.renew(), dueInMs).unref();
     }
   }
 
@@ -62,7 +60,7 @@ export class Writer {
     clearTimeout(this.#nextRenewal);
     this.#nextRenewal = undefined;
     this.#renewedMs = performance.now();
-    this.fork.sizes().catch(() => {});
+    void this.fork.renew();
   }
 
   checkMayChange(): void {

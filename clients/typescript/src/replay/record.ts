@@ -30,7 +30,7 @@ export class Record {
     if (!answer || answer.$case === 'error') return;
     const { kind, bytes } = op;
     // A rebuild must not depend on the publication.
-    if (op instanceof MatchOp) this.#entries.push(...op.standsFor.map(({ bytes }) => ({ bytes })));
+    if (op instanceof MatchOp) for (const { bytes } of op.standsFor) this.#entries.push({ bytes });
     else if (!isRead(kind)) this.#entries.push({ bytes, publishes: kind === 'publish' });
     if (answer.$case === 'roots' && !this.#entries.at(-1)?.roots) {
       this.#lastRoots = { bytes, roots: answer.value };

@@ -10,12 +10,14 @@ import {
   type CommitContent,
   type Elsewhere,
   type Recipe,
+  refuseCommitsIn,
   Seal,
 } from '../channel.js';
-import { errorFromWire, ForkwoodError, hasCode } from '../errors.js';
+import { errorFromWire, ForkwoodError, hasCode, isAboutContent } from '../errors.js';
 import * as proto from '../generated/forkwood.js';
 import type { Parent, Pipeline } from '../pipeline.js';
-import { PendingOp } from '../request.js';
+import { isRead, PendingOp } from '../request.js';
+import { Unreachable } from '../transport/failure.js';
 import type { Link } from '../transport/link.js';
 import type { Tree } from '../types.js';
 import { Match } from './match.js';
@@ -64,6 +66,7 @@ export class Replayer implements Channel {
   #kept: Buffer | undefined;
   #rebuilding: Promise<void> | undefined;
   #rebuildsInARow = 0;
+  /** Why it runs nothing more. It may still owe the verdict on a commit. */
   #gone: ForkwoodError | undefined;
   #won: proto.Header | undefined;
   readonly #end = new Deferred<void>();
@@ -103,10 +106,6 @@ export class Replayer implements Channel {
     this.#kept ??= this.#loss && !this.inDoubt && !this.#gone ? randomBytes(16) : this.attempt;
   }
 
-  nudge(): void {
-    this.#current.nudge();
-  }
-
   expectPublished(kinds: readonly Tree['kind'][]): void {
     [this.#kinds, this.#minMatchedBytes] = [kinds, MIN_MATCHED_BYTES];
   }
@@ -122,8 +121,8 @@ export class Replayer implements Channel {
   }
 
   recipe(): Promise<Recipe> {
-    return new Promise((resolve) => {
-      this.#held.push(() => resolve(this.#record.recipe()));
+    return new Promise((resolve, reject) => {
+      this.#held.push(() => (this.#gone ? reject(this.#gone) : resolve(this.#record.recipe())));
       this.#startHeld();
     });
   }
@@ -179,9 +178,18 @@ export class Replayer implements Channel {
         found.numbers = found.numbers.map((block) => (block > this.base.number ? -1 : block));
       }
       op.settle(answer);
+      if (op.refusal) this.#endIfLacking(op);
       this.#startHeld();
     };
-    pipeline.submit({ bytes: op.bytes, settle, reject });
+    pipeline.submit({ bytes: op.bytes, isRenewal: op.isRenewal, settle, reject });
+  }
+
+  /** Nothing runs behind a change that has failed for anything but its content. */
+  #endIfLacking({ kind, refusal }: PendingOp): void {
+    if (isRead(kind) || kind === 'publish' || isAboutContent(refusal)) return;
+    this.#gone ??= new ForkwoodError('fork_not_found', `a change failed: ${refusal?.message}`);
+    if (this.inDoubt) this.#rejectForwarded(this.#gone);
+    else void this.#finish(this.#gone);
   }
 
   /** A proposal that an abandoned fork has sealed is known to nobody, and ends with its lease. */
@@ -199,7 +207,7 @@ export class Replayer implements Channel {
     if (!counts()) return;
     this.#forwarded.delete(seal);
     this.#rebuildsInARow = 0;
-    if (sealed instanceof Error) seal.refuse(sealed);
+    if (sealed instanceof Error) seal.reject(sealed);
     else {
       this.#record = new Record(sealed);
       seal.resolve(sealed);
@@ -251,8 +259,11 @@ export class Replayer implements Channel {
         if (hasCode(error, 'fork_not_found')) this.#loss = error;
         const mayRetry =
           hasCode(error, 'fork_not_found') || (hasCode(error, 'not_committed') && !this.#kept);
+        if (this.inDoubt) throw error;
+        if (this.#gone) void this.#finish(this.#gone);
         if (mayRetry && tries < MAX_REBUILDS) continue;
-        if (!this.inDoubt) this.#kept = undefined;
+        if (this.#kept) refuseCommitsIn(this.#held, error, 1);
+        this.#kept = undefined;
         if (hasCode(error, 'fork_not_found')) void this.#finish(error);
         throw error;
       } finally {
@@ -299,16 +310,27 @@ export class Replayer implements Channel {
         this.#rebuilding = undefined;
         this.#take(spare);
       },
-      (why: Error) => {
+      (why: ForkwoodError) => {
         this.#rebuilding = undefined;
         if (!this.#loss || this.inDoubt) return;
         if (this.#rebuildsInARow < MAX_REBUILDS) return void this.#rebuild();
         const { code, reason } = this.#loss;
         const told = why === this.#loss ? reason : `${reason}; a rebuild gave ${why.message}`;
-        void this.#finish(new ForkwoodError(code, told));
+        if (!this.#mayReturnAfter(why)) return void this.#finish(new ForkwoodError(code, told));
+        this.#rebuildsInARow = 0;
+        this.#rejectForwarded(new ForkwoodError(why.code, told));
       },
     );
     return this.#rebuilding;
+  }
+
+  /** The fork is not lost while it has missed only reads, and only for want of a server. */
+  #mayReturnAfter(notRebuilt: ForkwoodError): boolean {
+    return (
+      (notRebuilt instanceof Unreachable || hasCode(notRebuilt, 'unavailable', 'overloaded')) &&
+      !(this.#isBusy && this.#held[0] instanceof Commit) &&
+      [...this.#forwarded].every((op) => op instanceof PendingOp && isRead(op.kind))
+    );
   }
 
   async #makeSpare(): Promise<Spare> {
@@ -342,8 +364,10 @@ export class Replayer implements Channel {
   }
 
   #rejectForwarded(why: ForkwoodError): void {
-    for (const op of this.#forwarded) op.refuse(why);
+    const failed = [...this.#forwarded];
     this.#forwarded.clear();
+    for (const op of failed) op.reject(why);
+    for (const op of failed) if (op instanceof PendingOp && !this.#gone) this.#endIfLacking(op);
     this.#startHeld();
   }
 

@@ -87,6 +87,10 @@ export class Cluster {
     return this.#links.filter((link) => !link.isSlow);
   }
 
+  get mayBuild(): boolean {
+    return this.saidItBuilds ?? this.#mayPublish;
+  }
+
   get isClosed(): boolean {
     return this.#closed;
   }
@@ -260,7 +264,7 @@ export class Cluster {
     const isAllowed = (id: number) => id === (server ?? id) && id !== others?.except;
     const allowed = links.filter((link) => isAllowed(link.server.id));
     if (!forFork) return rank(allowed, toValidators ? 'validate' : 'call');
-    rank(allowed, (this.saidItBuilds ?? this.#mayPublish) ? 'build' : 'validate');
+    rank(allowed, this.mayBuild ? 'build' : 'validate');
     // In the background, so it is later forks that gain.
     for (const { server, distance, isOpen, isDirect } of allowed.slice(0, MEASURED_SERVERS)) {
       if (allowed.length > 1 && isOpen && isDirect) distance.measure(server.address);

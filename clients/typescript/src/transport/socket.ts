@@ -2,19 +2,31 @@
 
 import { BlockList, connect as connectTcp, isIP, type Socket } from 'node:net';
 import { Duplex } from 'node:stream';
-import { checkServerIdentity, connect as connectTls } from 'node:tls';
+import { checkServerIdentity, connect as connectTls, createSecureContext } from 'node:tls';
 import type { Settings } from '../config.js';
 import { ForkwoodError } from '../errors.js';
+import { Unreachable } from './failure.js';
 
 const LOOPBACK = new BlockList();
 LOOPBACK.addSubnet('127.0.0.0', 8);
 LOOPBACK.addAddress('::1', 'ipv6');
 
-export function openSocket(address: string, { tls, via }: Settings): Socket {
-  const dialled = hostAndPort(via[address] ?? address);
-  if (!tls) return connectTcp(dialled);
-  const name = hostAndPort(address).host;
+/** Refuses settings that no dial could use. Many would first be needed when a server fails. */
+export function checkMayDial({ servers, via, tls }: Settings): void {
+  for (const address of [...servers, ...Object.values(via)]) hostAndPort(address);
   try {
+    if (tls) createSecureContext({ ...tls });
+  } catch (error) {
+    throw new ForkwoodError('invalid_argument', `unusable \`tls\`: ${(error as Error).message}`);
+  }
+}
+
+/** Its failure is no server's word, and must not pass for a verdict. */
+export function openSocket(address: string, { tls, via }: Settings): Socket {
+  try {
+    const dialled = hostAndPort(via[address] ?? address);
+    if (!tls) return connectTcp(dialled);
+    const name = hostAndPort(address).host;
     return connectTls({
       ...dialled,
       ...tls,
@@ -26,7 +38,7 @@ export function openSocket(address: string, { tls, via }: Settings): Socket {
       checkServerIdentity: (_, certificate) => checkServerIdentity(name, certificate),
     });
   } catch (error) {
-    throw new ForkwoodError('invalid_argument', `unusable \`tls\`: ${(error as Error).message}`);
+    throw new Unreachable('not_sent', `${address} cannot be dialled: ${(error as Error).message}`);
   }
 }
 
