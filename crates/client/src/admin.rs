@@ -3,6 +3,7 @@
 use crate::{
     AdminCommand, Client, ForkInfo, Server, ServerStatus,
     client::unary,
+    ids::fresh_id,
     proto::{self, ClusterOverview, ServerRow},
     servers::{Link, Purpose},
     turns::{Failed, first_answer},
@@ -196,7 +197,7 @@ impl Client {
         if let AdminCommand::Drain(_) = command {
             self.require_one_server()?;
         }
-        let attempt = rand::random::<[u8; 16]>().into();
+        let attempt = fresh_id().to_be_bytes().into();
         let request =
             proto::AdminRequest { command: Some(command), attempt, accepted_losses: Some(losses) };
         let sent = self.on_first(Purpose::Admin, |turn| unary(turn, "Administer", &request)).await;

@@ -4,6 +4,7 @@ use crate::{
     Client,
     client::{FOLLOWING_LIST_LIFE, path_of},
     connection::Call,
+    ids::fresh_id,
     interest::Interest,
     proto,
     servers::Purpose,
@@ -92,7 +93,7 @@ impl Client {
         to: BlockNumber,
         version: ChainVersion,
     ) -> Result<Header> {
-        self.send_rewind(AttemptId(rand::random()), from, to, Some(version.0)).await
+        self.send_rewind(AttemptId(fresh_id()), from, to, Some(version.0)).await
     }
 
     /// Holds a block and its ancestors for 10 s, so that no [`rewind_if`](Self::rewind_if) drops
@@ -106,7 +107,7 @@ impl Client {
 
     /// Bars every commit and rewind that names a version from before this call.
     pub async fn raise_version(&self) -> Result<()> {
-        let request = proto::Attempt { id: rand::random::<[u8; 16]>().into() };
+        let request = proto::Attempt { id: fresh_id().to_be_bytes().into() };
         let raised = self.send::<proto::Empty>("RaiseVersion", &request).await;
         raised.map(drop).map_err(Failed::for_a_change)
     }
@@ -128,7 +129,7 @@ impl Client {
 
     /// Forbids rewinds to below this block.
     pub async fn finalize(&self, block: BlockNumber) -> Result<()> {
-        let attempt = rand::random::<[u8; 16]>().into();
+        let attempt = fresh_id().to_be_bytes().into();
         let request = proto::FinalizeRequest { number: block.0, attempt };
         self.send::<proto::Empty>("Finalize", &request)
             .await

@@ -3,6 +3,7 @@
 //! A caller that was told `outcome_unknown` is owed that attempt's verdict. A caller that dropped
 //! its call is not: that verdict may be long out of date, so the next call makes its own attempt.
 
+use crate::ids::fresh_id;
 use forkwood_trees::{AttemptId, Code, Header, Result};
 use parking_lot::Mutex;
 
@@ -74,7 +75,7 @@ impl<C: PartialEq> Doubts<C> {
     /// The attempt whose verdict `call` is owed, or else a new one.
     pub fn claim(&self, call: C) -> Claim<'_, C> {
         self.take(&call, true).unwrap_or_else(|| {
-            let attempt = AttemptId(rand::random());
+            let attempt = AttemptId(fresh_id());
             let mut doubts = self.0.lock();
             let was_sent = doubts.iter().any(|it| it.call == call && it.is_owed);
             doubts.push(Doubt { call, attempt, is_owed: false, is_claimed: true });

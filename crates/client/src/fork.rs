@@ -2,6 +2,7 @@
 
 use crate::requests::cut_into_requests;
 use crate::{
+    Fate,
     pipeline::{Commit, Handle, Job, Seal},
     refusals::Report,
     wire::CommitTerms,
@@ -62,9 +63,18 @@ impl Fork {
         self.0.link.server.id
     }
 
-    /// The id of the commit that is in doubt, or else of the next one.
+    /// The id of the commit that is in doubt, or else of the next one. Once you have read it,
+    /// the fork commits under that id or not at all, until a commit has given you its refusal.
     pub fn attempt(&self) -> AttemptId {
-        *self.0.attempt.lock()
+        self.0.attempts.save()
+    }
+
+    /// Waits for the commits that have been called, and says what became of them. It makes none,
+    /// and its future outlives the fork.
+    pub fn fate(&self) -> impl Future<Output = Result<Fate>> + Send + use<> {
+        let (reply, replied) = oneshot::channel();
+        self.send(Job::Fate(reply));
+        self.0.interest.in_answer(async { replied.await.map_err(|_| stopped_in_doubt()) })
     }
 
     /// Submits any number of operations, and gives one result for each.
@@ -240,11 +250,12 @@ impl Fork {
         first_unheard: u64,
     ) -> impl Future<Output = Result<Header>> + Send + use<> {
         let (reply, replied) = oneshot::channel();
-        self.send(Job::Commit(Commit { terms, first_unheard, reply }));
+        let attempts = self.0.attempts.clone();
+        self.send(Job::Commit(Commit { terms, first_unheard, bound_to: attempts.saved(), reply }));
         self.finish_earlier_jobs();
-        async {
-            let unknown = |_| Err(Code::OutcomeUnknown.because(stopped().message));
-            replied.await.map_or_else(unknown, Report::deliver)
+        async move {
+            let verdict = replied.await.map_err(|_| stopped_in_doubt())?.deliver();
+            verdict.inspect_err(|failure| attempts.hear(failure))
         }
     }
 
@@ -258,4 +269,8 @@ impl Fork {
 
 fn stopped() -> Error {
     Code::ForkNotFound.because("the client's runtime has stopped")
+}
+
+fn stopped_in_doubt() -> Error {
+    Code::OutcomeUnknown.because(stopped().message)
 }

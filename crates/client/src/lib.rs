@@ -20,6 +20,7 @@
 
 mod admin;
 mod archives;
+mod attempts;
 mod chain;
 mod client;
 mod config;
@@ -28,8 +29,10 @@ mod distance;
 mod doubts;
 mod events;
 mod executor;
+mod fate;
 mod fork;
 mod homes;
+mod ids;
 mod interest;
 mod pipeline;
 mod placement;
@@ -50,6 +53,7 @@ pub use client::Client;
 pub use config::ClientConfig;
 pub use events::Events;
 pub use executor::{ExecutorView, Fetches, KeyList, ViewOptions};
+pub use fate::Fate;
 pub use fork::Fork;
 pub use forkwood_proto::{TlsFiles, in_file, proto, read_settings, wire};
 pub use proto::{ForkInfo, Server, ServerStatus, admin_request::Command as AdminCommand};

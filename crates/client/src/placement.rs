@@ -12,6 +12,7 @@ use crate::{
     client::SHORT_LIST_LIFE,
     connection::{Failure, run_to_end},
     distance,
+    ids::fresh_id,
     pipeline::{Pipeline, attach},
     proto,
     servers::{self, Link, Purpose, Seat},
@@ -83,6 +84,11 @@ impl Client {
     /// Says that this client's forks share no work with others, so each should have idle cores.
     pub fn expect_building(&self) {
         *self.cluster.said_it_builds.lock() = Some(true);
+    }
+
+    /// Whether what it reads may be a builder's secret. Unlike [`Self::builds`], it guesses nothing.
+    pub(crate) fn may_build(&self) -> bool {
+        self.cluster.said_it_builds.lock().unwrap_or(self.cluster.may_publish)
     }
 
     pub(crate) fn builds(&self) -> bool {
@@ -173,7 +179,7 @@ impl Client {
         parent: Option<Parent>,
         too_busy_percent: Option<u64>,
     ) -> Result<Offer, Failure> {
-        let resume_token: u128 = rand::random();
+        let resume_token = fresh_id();
         let (block, proposal) = match parent {
             Some(Parent::Block(block)) => (Some(block.0), Vec::new()),
             Some(Parent::Proposal(id)) => (None, id.0.to_be_bytes().into()),

@@ -87,6 +87,12 @@ impl<T> Report<T> {
     }
 }
 
+impl<T> Report<Result<T>> {
+    pub fn failure(&self) -> Option<&Error> {
+        self.result.as_ref().err()
+    }
+}
+
 impl<T> From<T> for Report<T> {
     fn from(result: T) -> Self {
         Self { result, tells_of: None }

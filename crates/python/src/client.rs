@@ -6,7 +6,7 @@ use crate::errors::{invalid, raise};
 use crate::genesis::Genesis;
 use crate::results::{ByTree, Bytes};
 use crate::state::{Readable, Reader};
-use crate::streams::Source;
+use crate::streams::{Feed, Source};
 use crate::waiting::{Mode, Waiter};
 use forkwood_client::{
     Client as RustClient, ClientConfig, ExecutorView, ReplayableFork, ViewOptions,
@@ -57,7 +57,8 @@ fn configured(file: Option<PathBuf>, settings: Option<&Bound<PyDict>>) -> PyResu
 fn connect_as(py: Python, mode: Mode, config: ClientConfig) -> Returned {
     let waiter = Waiter::new(mode)?;
     waiter.wait(py, async move { RustClient::connect(&config).await }, move |py, client| {
-        let context = Context { genesis: Arc::new(client.genesis().clone()), waiter };
+        let genesis = Arc::new(client.genesis().clone());
+        let context = Context { genesis, waiter, client: Some(client.clone()) };
         let genesis = Py::new(py, Genesis::new(context.genesis.clone()))?;
         Client { context, client, genesis }.into_py_any(py)
     })
@@ -252,13 +253,13 @@ impl Client {
             (Some(_), Some(_)) => return Err(invalid("give `cursor` or `after_block`, not both")),
         };
         self.call(py, |client| async move {
-            let events = Arc::new(client.events(from).await?.into());
+            let events = Feed::of(client.events(from).await?);
             Ok(Source::Events { events, with_changes: changes })
         })
     }
 
     fn tips(&self, py: Python) -> Returned {
-        Source::Tips(Arc::new(self.client.subscribe_tip().into())).into_python(py, &self.context)
+        Source::Tips(Feed::of(self.client.subscribe_tip())).into_python(py, &self.context)
     }
 
     fn rewind(&self, py: Python, tip: Arg<BlockNumber>, to: Arg<BlockNumber>) -> Returned {

@@ -2,7 +2,8 @@
 
 use crate::context::{Context, IntoPython, Returned};
 use crate::errors::raise;
-use crate::state::{Open, Writable, Writer};
+use crate::open::Open;
+use crate::state::{Writable, Writer};
 use forkwood_client::Fork as RustFork;
 use pyo3::prelude::*;
 use std::sync::Arc;
@@ -30,7 +31,8 @@ impl Fork {
 
     #[getter]
     fn attempt(&self, py: Python) -> Returned {
-        self.fork.with(RustFork::attempt).map_err(raise)?.into_python(py, &self.context)
+        let attempt = self.fork.unless_closed(RustFork::attempt);
+        attempt.map_or_else(|remains| remains.attempt, Some).into_python(py, &self.context)
     }
 
     fn checkpoint(&self, py: Python) -> Returned {

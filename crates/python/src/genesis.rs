@@ -22,7 +22,7 @@ impl Genesis {
     }
 
     pub fn context(&self, mode: Mode) -> PyResult<Context> {
-        Ok(Context { genesis: self.genesis.clone(), waiter: Waiter::new(mode)? })
+        Ok(Context { genesis: self.genesis.clone(), waiter: Waiter::new(mode)?, client: None })
     }
 
     fn hasher(&self, tree: &str) -> PyResult<&TreeHasher> {

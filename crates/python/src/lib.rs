@@ -7,6 +7,7 @@ mod context;
 mod errors;
 mod fork;
 mod genesis;
+mod open;
 mod replayable;
 mod results;
 mod state;

@@ -1,12 +1,12 @@
 //! What only a replayable fork has.
 
 use crate::context::{Context, IntoPython, Returned};
-use crate::errors::raise;
-use crate::state::{Open, Writable, Writer};
-use crate::turns::{InTurns, Turn};
+use crate::open::Open;
+use crate::state::{Writable, Writer};
+use crate::turns::InTurns;
 use forkwood_client::ReplayableFork as RustFork;
 use forkwood_trees::{Op, Read};
-use futures::FutureExt;
+use futures::TryFutureExt;
 use pyo3::prelude::*;
 use std::sync::Arc;
 
@@ -26,10 +26,6 @@ impl IntoPython for RustFork {
 }
 
 impl ReplayableFork {
-    fn turn(&self) -> PyResult<Turn> {
-        self.fork.with(InTurns::turn).flatten().map_err(raise)
-    }
-
     fn run(&self, py: Python, op: Op) -> Returned {
         Writable::Replayable(self.fork.clone()).run(py, &self.context, op)
     }
@@ -39,12 +35,12 @@ impl ReplayableFork {
 impl ReplayableFork {
     #[getter]
     fn server(&self) -> PyResult<u64> {
-        Ok(self.turn()?.server())
+        Ok(self.fork.turn()?.server())
     }
 
     #[getter]
     fn rebuilds(&self) -> PyResult<u64> {
-        Ok(self.turn()?.rebuilds())
+        Ok(self.fork.turn()?.rebuilds())
     }
 
     fn checkpoint(&self, py: Python) -> Returned {
@@ -64,11 +60,10 @@ impl ReplayableFork {
     }
 
     fn keep_alive(&self, py: Python) -> Returned {
-        let answers = self.turn()?.submit(vec![Read::Sizes.into()]);
-        self.context.wait(py, answers.map(|it| it.into_iter().try_for_each(|it| it.map(drop))))
+        self.context.wait(py, self.fork.turn()?.run(Read::Sizes.into()).map_ok(drop))
     }
 
     fn rebuild(&self, py: Python) -> Returned {
-        self.context.wait(py, self.turn()?.rebuild())
+        self.context.wait(py, self.fork.turn()?.rebuild())
     }
 }

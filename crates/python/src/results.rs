@@ -20,6 +20,7 @@ pub struct ByTree<T>(pub Vec<T>);
 
 pub struct Bytes(pub Vec<u8>);
 
+#[derive(Clone)]
 pub struct Event(pub ChainEvent, pub Option<Vec<TreeChanges>>);
 
 impl IntoPython for Field {

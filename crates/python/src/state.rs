@@ -3,26 +3,41 @@
 use crate::arguments::{self, Arg};
 use crate::context::{Context, IntoPython, Returned};
 use crate::errors::raise;
-use crate::turns::InTurns;
-use forkwood_client::{Client, ExecutorView, Fork};
+use crate::open::{Closable, Later, Open};
+use crate::turns::{InTurns, only};
+use forkwood_client::{Client, ExecutorView, Fate, Fork};
 use forkwood_trees::{
-    Answer, Code, Field, Header, LeafIndex, Op, Parent, Read, Result, WitnessKind,
+    AttemptId, Field, Header, LeafIndex, Op, Parent, Read, Result, WitnessKind,
 };
-use futures::future::{BoxFuture, FutureExt, OptionFuture, ready};
-use parking_lot::RwLock;
+use futures::future::{FutureExt, OptionFuture, ready};
 use pyo3::prelude::*;
 use std::sync::Arc;
 
-/// A fork or a view, until it is closed. Python code never runs under its lock.
-pub struct Open<T>(RwLock<Option<T>>);
-
-impl<T> Open<T> {
-    pub fn new(inner: T) -> Arc<Self> {
-        Arc::new(Self(RwLock::new(Some(inner))))
+impl Closable for Fork {
+    fn attempt(&self) -> Option<AttemptId> {
+        Some(self.attempt())
     }
 
-    pub fn with<U>(&self, call: impl FnOnce(&T) -> U) -> Result<U> {
-        self.0.read().as_ref().map(call).ok_or_else(|| Code::ForkNotFound.because("it was closed"))
+    fn fate(&self) -> Later<Result<Fate>> {
+        self.fate().boxed()
+    }
+
+    fn close(self) -> Option<Later<()>> {
+        Some(self.close().boxed())
+    }
+}
+
+impl Closable for ExecutorView {
+    fn attempt(&self) -> Option<AttemptId> {
+        self.attempt_in_doubt()
+    }
+
+    fn fate(&self) -> Later<Result<Fate>> {
+        self.fate().boxed()
+    }
+
+    fn close(self) -> Option<Later<()>> {
+        None
     }
 }
 
@@ -33,28 +48,17 @@ pub enum Writable {
     View(Arc<Open<ExecutorView>>),
 }
 
-/// Makes a call that all kinds of fork have.
-macro_rules! on_any {
-    ($writable:expr, $it:ident => $call:expr) => {
-        match $writable {
-            Writable::Fork(fork) => fork.with(|$it| $call),
-            Writable::Replayable(fork) => fork.with(InTurns::turn).flatten().map(|$it| $call),
-            Writable::View(view) => view.with(|$it| $call),
-        }
-    };
-}
-
 impl Writable {
     pub fn run(&self, py: Python, context: &Context, op: Op) -> Returned {
         let _runtime = context.waiter.enter()?;
-        // A verifying view hashes here.
-        let answers = py.detach(|| on_any!(self, it => it.submit(vec![op]).boxed()));
+        let answers = match self {
+            Self::Fork(fork) => py.detach(|| fork.with(|it| it.submit(vec![op]).boxed())),
+            Self::Replayable(fork) => return context.wait(py, fork.turn()?.run(op)),
+            // A verifying view hashes here.
+            Self::View(view) => py.detach(|| view.with(|it| it.submit(vec![op]).boxed())),
+        };
         context.wait(py, only(answers.map_err(raise)?))
     }
-}
-
-async fn only(answers: BoxFuture<'_, Vec<Result<Answer>>>) -> Result<Answer> {
-    answers.await.pop().expect("each op has a result")
 }
 
 pub enum Readable {
@@ -170,12 +174,11 @@ impl Writer {
 
     /// Lets go of the fork at once. The future tells when its server has.
     fn start_closing(&self) -> impl Future<Output = Result<()>> + use<> {
+        let _runtime = self.context.waiter.enter();
         let closed = match &self.state {
-            Writable::Fork(fork) => fork.0.write().take().map(|it| it.close().boxed()),
-            Writable::Replayable(fork) => {
-                fork.0.write().take().and_then(InTurns::close).map(FutureExt::boxed)
-            }
-            Writable::View(view) => view.0.write().take().and(None),
+            Writable::Fork(fork) => fork.close(),
+            Writable::Replayable(fork) => fork.close(),
+            Writable::View(view) => view.close(),
         };
         OptionFuture::from(closed).map(|_| Ok(()))
     }
@@ -190,7 +193,12 @@ impl Writer {
 
     #[getter]
     fn proposal(&self, py: Python) -> Returned {
-        on_any!(&self.state, it => it.proposal()).map_err(raise)?.into_python(py, &self.context)
+        let proposal = match &self.state {
+            Writable::Fork(fork) => fork.with(Fork::proposal),
+            Writable::Replayable(fork) => Ok(fork.turn()?.proposal().cloned()),
+            Writable::View(view) => view.with(ExecutorView::proposal),
+        };
+        proposal.map_err(raise)?.into_python(py, &self.context)
     }
 
     fn write(&self, py: Python, items: &Bound<PyAny>) -> Returned {
@@ -213,15 +221,34 @@ impl Writer {
 
     fn seal(&self, py: Python) -> Returned {
         let _runtime = self.context.waiter.enter()?;
-        self.context.wait(py, on_any!(&self.state, it => it.seal().boxed()).map_err(raise)?)
+        let sealed = match &self.state {
+            Writable::Fork(fork) => fork.with(|it| it.seal().boxed()),
+            Writable::Replayable(fork) => return self.context.wait(py, fork.turn()?.seal()),
+            Writable::View(view) => view.with(|it| it.seal().boxed()),
+        };
+        self.context.wait(py, sealed.map_err(raise)?)
     }
 
     #[pyo3(signature = (metadata = &[][..], *, roots = None))]
     fn commit(&self, py: Python, metadata: &[u8], roots: Option<&Bound<PyAny>>) -> Returned {
         let roots = arguments::expected_roots(roots, &self.context.genesis)?;
         let _runtime = self.context.waiter.enter()?;
-        let block = on_any!(&self.state, it => it.commit_expecting(metadata.into(), roots).boxed());
-        self.context.wait(py, block.map_err(raise)?)
+        let metadata = metadata.to_vec();
+        let called = match &self.state {
+            Writable::Fork(fork) => {
+                fork.committing(|it| Ok(it.commit_expecting(metadata, roots).boxed()))
+            }
+            Writable::Replayable(fork) => {
+                fork.committing(|it| Ok(it.turn()?.commit_expecting(metadata, roots)))
+            }
+            Writable::View(view) => {
+                view.committing(|it| Ok(it.commit_expecting(metadata, roots).boxed()))
+            }
+        };
+        match called {
+            Ok(block) => self.context.wait(py, block.map_err(raise)?),
+            Err(remains) => self.context.wait(py, remains.verdict(self.context.client.clone())),
+        }
     }
 
     fn close(&self, py: Python) -> Returned {

@@ -1,17 +1,34 @@
 //! The chain's events and its tips, as iterators that never end.
 
-use crate::context::{Context, IntoPython, Returned};
+use crate::context::{Context, IntoPython, Provisional, Returned};
 use crate::results::Event;
 use crate::waiting::Mode;
 use forkwood_client::{Events, TipSubscription};
+use forkwood_trees::Header;
 use pyo3::{IntoPyObjectExt, exceptions::PyTypeError, prelude::*};
 use std::sync::Arc;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 #[derive(Clone)]
 pub enum Source {
-    Events { events: Arc<Mutex<Events>>, with_changes: bool },
-    Tips(Arc<Mutex<TipSubscription>>),
+    Events { events: Arc<Mutex<Feed<Events, Event>>>, with_changes: bool },
+    Tips(Arc<Mutex<Feed<TipSubscription, Header>>>),
+}
+
+pub struct Feed<S, T> {
+    source: S,
+    /// Taken from the source for a call that was interrupted.
+    put_back: Option<T>,
+}
+
+impl<S: Send + 'static, T: Clone + Send + 'static> Feed<S, T> {
+    pub fn of(source: S) -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Self { source, put_back: None }))
+    }
+
+    fn offer(mut feed: OwnedMutexGuard<Self>, item: T) -> Provisional<T> {
+        Provisional::new(item.clone(), move || feed.put_back = Some(item))
+    }
 }
 
 impl IntoPython for Source {
@@ -33,16 +50,22 @@ impl Stream {
             return Err(PyTypeError::new_err(rule));
         }
         match self.source.clone() {
-            Source::Tips(tips) => {
-                self.context.wait(py, async move { tips.lock().await.next().await })
-            }
-            Source::Events { events, with_changes } => self.context.wait(py, async move {
-                let mut events = events.lock().await;
-                let (event, changes) = match with_changes {
-                    true => events.next_with_changes().await?,
-                    false => (events.next().await?, None),
+            Source::Tips(tips) => self.context.wait(py, async move {
+                let mut tips = tips.lock_owned().await;
+                let tip = match tips.put_back.take() {
+                    Some(tip) => tip,
+                    None => tips.source.next().await?,
                 };
-                Ok(Event(event, changes))
+                Ok(Feed::offer(tips, tip))
+            }),
+            Source::Events { events, with_changes } => self.context.wait(py, async move {
+                let mut events = events.lock_owned().await;
+                let (event, changes) = match events.put_back.take() {
+                    Some(Event(event, changes)) => (event, changes),
+                    None if with_changes => events.source.next_with_changes().await?,
+                    None => (events.source.next().await?, None),
+                };
+                Ok(Feed::offer(events, Event(event, changes)))
             }),
         }
     }

@@ -3,9 +3,13 @@
 //! A second call is refused, and does not wait. Otherwise a commit could be called before the
 //! refusal of a write had been heard, and pass it.
 
-use forkwood_client::ReplayableFork;
-use forkwood_trees::{Answer, Code, ExpectedRoots, Header, Op, Proposal, Result};
+use crate::context::Provisional;
+use crate::errors::raise;
+use crate::open::{Closable, Later, Open};
+use forkwood_client::{Fate, ReplayableFork};
+use forkwood_trees::{Answer, AttemptId, Code, ExpectedRoots, Header, Op, Proposal, Result};
 use futures::future::{BoxFuture, FutureExt};
+use pyo3::PyResult;
 use std::{ops::Deref, sync::Arc};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
@@ -23,23 +27,38 @@ impl InTurns {
         let why = "a replayable fork takes one call at a time: wait for the last one first";
         self.0.clone().try_lock_owned().map(Turn).map_err(|_| Code::InvalidArgument.because(why))
     }
+}
+
+impl Open<InTurns> {
+    pub fn turn(&self) -> PyResult<Turn> {
+        self.with(InTurns::turn).flatten().map_err(raise)
+    }
+}
+
+impl Closable for InTurns {
+    fn attempt(&self) -> Option<AttemptId> {
+        None
+    }
+
+    fn fate(&self) -> Later<Result<Fate>> {
+        match self.turn() {
+            Ok(fork) => fork.fate().boxed(),
+            Err(_is_busy) => self.0.clone().lock_owned().then(|fork| fork.fate()).boxed(),
+        }
+    }
 
     /// During a call it gives nothing, and the fork closes at the end of that.
-    pub fn close(self) -> Option<impl Future<Output = ()>> {
-        Arc::into_inner(self.0).map(|fork| fork.into_inner().close())
+    fn close(self) -> Option<Later<()>> {
+        Arc::into_inner(self.0).map(|fork| fork.into_inner().close().boxed())
     }
 }
 
 impl Turn {
-    pub fn proposal(self) -> Option<Proposal> {
-        self.0.proposal().cloned()
+    pub fn run(self, op: Op) -> Later<Result<Provisional<Answer>>> {
+        self.call(|fork| only(fork.submit(vec![op]).boxed()).boxed())
     }
 
-    pub fn submit(self, ops: Vec<Op>) -> BoxFuture<'static, Vec<Result<Answer>>> {
-        self.call(|fork| fork.submit(ops).boxed())
-    }
-
-    pub fn seal(self) -> BoxFuture<'static, Result<Proposal>> {
+    pub fn seal(self) -> Later<Result<Provisional<Proposal>>> {
         self.call(|fork| fork.seal().boxed())
     }
 
@@ -47,27 +66,34 @@ impl Turn {
         self,
         metadata: Vec<u8>,
         roots: ExpectedRoots,
-    ) -> BoxFuture<'static, Result<Header>> {
-        self.call(|fork| fork.commit_expecting(metadata, roots).boxed())
+    ) -> Later<Result<Header>> {
+        // A repeat gives the block again, so nothing is to be undone.
+        let block = self.call(|fork| fork.commit_expecting(metadata, roots).boxed());
+        block.map(|block| Ok(block?.value)).boxed()
     }
 
-    pub fn rebuild(self) -> BoxFuture<'static, Result<()>> {
-        self.call(|fork| fork.rebuild().boxed())
+    pub fn rebuild(self) -> Later<Result<Provisional<u64>>> {
+        self.call(|fork| async { fork.rebuild().await.map(|()| fork.change_count() as u64) }.boxed())
     }
 
     /// Calls `method` now, and leaves its future to whoever waits.
     fn call<T: 'static>(
         mut self,
-        method: impl FnOnce(&mut ReplayableFork) -> BoxFuture<'_, T> + Send + 'static,
-    ) -> BoxFuture<'static, T> {
+        method: impl FnOnce(&mut ReplayableFork) -> BoxFuture<'_, Result<T>> + Send + 'static,
+    ) -> Later<Result<Provisional<T>>> {
         let mut call = Box::pin(async move {
             let made = method(&mut self.0);
             futures::pending!();
-            made.await
+            let value = made.await?;
+            Ok(Provisional::new(value, move || self.0.drop_last_call()))
         });
         assert!((&mut call).now_or_never().is_none());
         call
     }
+}
+
+pub async fn only(answers: BoxFuture<'_, Vec<Result<Answer>>>) -> Result<Answer> {
+    answers.await.pop().expect("each op has a result")
 }
 
 impl Deref for Turn {

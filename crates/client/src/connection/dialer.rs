@@ -52,8 +52,17 @@ pub(super) struct Greeted {
     round_trip: Duration,
 }
 
+fn authority_of(address: &str) -> Result<Authority> {
+    let authority = address.parse::<Authority>().ok().filter(|parsed| parsed.port().is_some());
+    authority.ok_or_else(|| Code::InvalidArgument.because(format!("{address:?} is not host:port")))
+}
+
 impl Dialer {
     pub fn new(config: &ClientConfig) -> Result<Arc<Self>> {
+        // Some would first be needed when a server fails.
+        for address in config.servers.iter().chain(config.via.values()) {
+            authority_of(address)?;
+        }
         let tls = config.tls.as_ref().map(|files| files.for_client()).transpose()?;
         let tls = tls.map(|tls| Arc::new(tls).into());
         let named = config.cluster.as_deref().map(wire::cluster_header);
@@ -83,10 +92,7 @@ impl Dialer {
         timeout_factor: u32,
         health: Arc<Health>,
     ) -> Result<Connection, Failure> {
-        let invalid = format!("{address:?} is not host:port");
-        let authority = address.parse::<Authority>().ok().filter(|parsed| parsed.port().is_some());
-        let authority =
-            authority.ok_or(Failure::Refused(Code::InvalidArgument.because(invalid)))?;
+        let authority = authority_of(address).map_err(|it| Failure::NotSent(it.message))?;
         let (watch, certificate) = (Arc::new(Watch::default()), self.certificate());
         // A server that has begun a handshake is not left in the middle of it, or in a rush all
         // its work would go to handshakes that are never finished.

@@ -313,12 +313,17 @@ impl BaseReader {
 
     async fn request(&self, parent: Parent, keys: &[Key]) -> Result<Vec<Option<Field>>> {
         let lists = lists_of(keys);
-        self.count_round_trip(keys.len());
+        in_order_of(keys, &lists, self.read_lists(parent, &lists).await)
+    }
+
+    /// Reads and caches the lists, and no other client can tell.
+    pub async fn read_lists(&self, parent: Parent, lists: &[TreeKeys]) -> Vec<Result<Answer>> {
+        self.count_round_trip(lists.iter().map(|(_, keys)| keys.len()).sum());
         let answers = self.client().read_at(parent, lists.iter().map(read_of).collect()).await;
         let cached = lists.iter().zip(answers).map(|((tree, keys), answer)| {
             self.remember(parent, *tree, keys, answer?).map(Answer::Values)
         });
-        in_order_of(keys, &lists, cached.collect())
+        cached.collect()
     }
 
     pub fn count_loaded(&self, keys: usize) {

@@ -48,7 +48,8 @@ impl ExecutorView {
     /// up once, and a client takes a second round trip to send it only if the server lacks it. The
     /// view then expects its writes to be the proposer's: it holds them back, and sends digests.
     ///
-    /// A list that is wrong, partial or too long, or that cannot be fetched, costs only time.
+    /// A list that is wrong, partial or too long, or that cannot be fetched, costs only time. A
+    /// client that may build makes no list public by this.
     pub async fn load(&self, keys: &KeyList) {
         if let Ok(writer) = self.writer() {
             self.expect_published(writer);
@@ -95,7 +96,11 @@ impl BaseReader {
         let Ok(parent) = self.parent().await else { return };
         let by_digest = |keys: &Arc<[Field]>| SharedKeys::Named(KeysDigest::of(keys));
         let unknown = self.load_shared(writer, parent, lists, by_digest).await;
-        self.load_shared(writer, parent, unknown, listed).await;
+        if !self.client().may_build() {
+            self.load_shared(writer, parent, unknown, listed).await;
+        } else if !unknown.is_empty() {
+            self.read_lists(parent, &unknown).await;
+        }
     }
 
     /// Asks for key lists in the given `form`, and gives back those that it could not load.

@@ -24,7 +24,7 @@ mod writer;
 pub use base::Fetches;
 pub use key_list::KeyList;
 
-use crate::{Client, ReplayableFork};
+use crate::{Client, Fate, ReplayableFork};
 use base::BaseReader;
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{
@@ -324,6 +324,14 @@ impl ExecutorView {
             writer.commit(terms, local.commits_called)
         });
         async { verdict?.await }
+    }
+
+    /// Like [`crate::Fork::fate`].
+    pub fn fate(&self) -> impl Future<Output = Result<Fate>> + Send + use<> {
+        match self.writer() {
+            Ok(writer) => writer.fate().left_future(),
+            Err(_has_no_fork) => ready(Ok(Fate::Uncommitted)).right_future(),
+        }
     }
 
     /// What the reads have cost so far.

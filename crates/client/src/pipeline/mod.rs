@@ -7,7 +7,8 @@ mod seal;
 pub(crate) use seal::Seal;
 
 use crate::{
-    Client,
+    Client, Fate,
+    attempts::{Attempt, Attempts},
     client::SERVER_LIST_LIFE,
     connection::{Call, Failure},
     interest::Interest,
@@ -19,9 +20,7 @@ use crate::{
     wire::{self, Response, ResponseBody, Weight},
 };
 use forkwood_proto::wire::CommitTerms;
-use forkwood_trees::{
-    Answer, AttemptId, BlockNumber, Code, Error, ForkId, Header, Op, Proposal, Result,
-};
+use forkwood_trees::{Answer, BlockNumber, Code, Error, ForkId, Header, Op, Proposal, Result};
 use parking_lot::Mutex;
 use recovery::{Stall, until_cut_off};
 use seal::SentSeal;
@@ -47,6 +46,8 @@ pub(crate) struct Commit {
     pub terms: CommitTerms,
     /// As [`Refusals::first_unheard`] gave it at the call.
     pub first_unheard: u64,
+    /// As [`Attempts::saved`] gave it at the call.
+    pub bound_to: Option<Arc<Attempt>>,
     pub reply: oneshot::Sender<Report<Result<Header>>>,
 }
 
@@ -57,6 +58,7 @@ pub(crate) enum Job {
         reply: Reply,
     },
     Commit(Commit),
+    Fate(oneshot::Sender<Fate>),
     Seal(Seal),
     ExpectKnownWrites,
     /// Kept until the jobs before it are answered, so that they run even if nobody waits for them.
@@ -99,8 +101,8 @@ pub(crate) struct Pipeline {
     commit: Option<Commit>,
     seal: Option<SentSeal>,
     proposal: Arc<Mutex<Option<Proposal>>>,
-    attempt: Arc<Mutex<AttemptId>>,
-    attempt_in_doubt: bool,
+    attempts: Attempts,
+    fate: Fate,
     /// The resumes since the last answer, if there have been any.
     stall: Option<Stall>,
     /// Whether the server knew the last write, as it will when this fork re-executes a block.
@@ -117,7 +119,7 @@ pub(crate) struct Handle {
     pub base: Header,
     pub proposal: Arc<Mutex<Option<Proposal>>>,
     pub link: Arc<Link>,
-    pub attempt: Arc<Mutex<AttemptId>>,
+    pub attempts: Attempts,
     pub refusals: Refusals,
     pub jobs: mpsc::UnboundedSender<Job>,
     pub interest: Interest,
@@ -126,7 +128,7 @@ pub(crate) struct Handle {
 /// How a fork came to its end.
 enum End {
     Closed,
-    Committed(Header),
+    /// Its server no longer has it, as after a commit that has won.
     Lost(Error),
 }
 
@@ -172,7 +174,7 @@ impl Pipeline {
     ) -> Handle {
         let link = seat.0.clone();
         let (sender, jobs) = mpsc::unbounded_channel();
-        let attempt = Arc::new(Mutex::new(AttemptId(rand::random())));
+        let attempts = Attempts::default();
         let refusals = Refusals::default();
         let proposal = Arc::new(Mutex::new(proposal));
         let pipeline = Self {
@@ -191,8 +193,8 @@ impl Pipeline {
             commit: None,
             seal: None,
             proposal: proposal.clone(),
-            attempt: attempt.clone(),
-            attempt_in_doubt: false,
+            attempts: attempts.clone(),
+            fate: Fate::Uncommitted,
             stall: None,
             by_digest: false,
             digest_retries: 0,
@@ -200,7 +202,7 @@ impl Pipeline {
         };
         let (interest, unwanted) = Interest::new();
         tokio::spawn(Running(Some(pipeline)).run(unwanted));
-        Handle { id, base, proposal, link, attempt, refusals, jobs: sender, interest }
+        Handle { id, base, proposal, link, attempts, refusals, jobs: sender, interest }
     }
 
     async fn serve(&mut self) -> End {
@@ -241,6 +243,7 @@ impl Pipeline {
             Some(job) if self.waits_for_answers(&job) => self.next_job = Some(job),
             Some(Job::Seal(seal)) => self.start_seal(seal),
             Some(Job::Commit(commit)) => self.start_commit(commit),
+            Some(Job::Fate(reply)) => drop(reply.send(self.fate.clone())),
             Some(Job::ExpectKnownWrites) => self.expect_known_writes(),
             Some(Job::Finish(interest)) => {
                 if let Some(last) = self.unanswered.back_mut() {
@@ -312,12 +315,15 @@ impl Pipeline {
 
     fn start_commit(&mut self, commit: Commit) {
         // To refuse an attempt that is in doubt would pass for its verdict.
-        if !self.attempt_in_doubt
-            && let Some(refusal) = self.refuse_commit(&commit)
-        {
-            // Its caller may ask about this attempt, which would bar the next.
-            *self.attempt.lock() = AttemptId(rand::random());
-            return drop(commit.reply.send(refusal));
+        if self.fate == Fate::Uncommitted {
+            if let Some(missed) = self.attempts.refusal_under(commit.bound_to.as_ref()) {
+                return drop(commit.reply.send(Err(missed).into()));
+            }
+            if let Some(report) = self.refuse_commit(&commit) {
+                // Its caller may ask about this attempt, which would bar the next.
+                report.failure().into_iter().for_each(|it| self.attempts.refuse_current(it));
+                return drop(commit.reply.send(report));
+            }
         }
         self.commit = Some(commit);
         self.send_commit();
@@ -362,7 +368,7 @@ impl Pipeline {
         let Some(Commit { terms, .. }) = &self.commit else { return };
         let commit = proto::Commit {
             if_version: terms.if_version.map(|it| it.0),
-            ..proto::Commit::new(self.attempt.lock().0, terms.metadata.clone(), &terms.roots)
+            ..proto::Commit::new(self.attempts.current().0, terms.metadata.clone(), &terms.roots)
         };
         self.call.send(wire::frame(&proto::ForkRequest {
             seq: self.acked + 1,
@@ -460,12 +466,12 @@ impl Pipeline {
         verdict: Result<Header>,
         reply: oneshot::Sender<Report<Result<Header>>>,
     ) -> Option<End> {
-        self.attempt_in_doubt = verdict.as_ref().is_err_and(|e| e.code == Code::OutcomeUnknown);
-        if verdict.is_err() && !self.attempt_in_doubt {
-            *self.attempt.lock() = AttemptId(rand::random());
+        self.fate = Fate::after(self.attempts.current(), &verdict);
+        if let (Fate::Uncommitted, Err(refusal)) = (&self.fate, &verdict) {
+            self.attempts.refuse_current(refusal);
         }
         drop(reply.send(verdict.clone().into()));
-        verdict.ok().map(End::Committed)
+        verdict.ok().map(|block| End::Lost(became(&block)))
     }
 }
 

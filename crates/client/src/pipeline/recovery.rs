@@ -1,15 +1,15 @@
 //! What a pipeline does when its stream fails: resume the fork, or report its loss truthfully.
 
-use super::{Commit, End, Job, Pipeline, attach, became, misfit};
+use super::{Commit, End, Job, Pipeline, attach, misfit};
 use crate::{
-    Client,
+    Client, Fate,
     client::unary,
     connection::Failure,
     proto,
     rules::{FailureKind, Penalty},
     servers::{Link, Purpose},
     turns::{Failed, Turn, first_answer},
-    wire::{Response, ResponseBody, verdict_or_unknown},
+    wire::{Response, ResponseBody},
 };
 use forkwood_trees::{Code, Error, Header, Result};
 use std::time::{Duration, Instant};
@@ -108,7 +108,7 @@ impl Pipeline {
         // A server that gave the tip is forgiven, and is not stuck.
         let is_stuck = self.seat.0.health.is_penalised()
             && (tip.number != self.base
-                || self.attempt_in_doubt && own_server.tip().await.is_err());
+                || self.fate != Fate::Uncommitted && own_server.tip().await.is_err());
         is_stuck.then(|| {
             Code::ForkNotFound.because(format!("its server is stuck: {}", unknown.message))
         })
@@ -116,18 +116,14 @@ impl Pipeline {
 
     /// Answers what is left, and every later job, without the fork's server.
     pub(super) async fn answer_for_good(self, end: End) {
-        let Self { client, mut jobs, mut next_job, unanswered, commit, seal, attempt, .. } = self;
+        let Self { client, mut jobs, mut next_job, unanswered, commit, seal, attempts, .. } = self;
         drop((self.seat, self.call));
-        let (lost, mut won) = match end {
-            End::Closed => return,
-            End::Lost(error) => (error, None),
-            End::Committed(block) => (became(&block), Some(block)),
-        };
+        let End::Lost(lost) = end else { return };
         for (count, reply) in unanswered.into_iter().flat_map(|request| request.replies) {
             drop(reply.send(vec![Err(lost.clone()); count].into()));
         }
-        let attempt = *attempt.lock();
-        let mut in_doubt = self.attempt_in_doubt || commit.is_some();
+        let attempt = attempts.current();
+        let mut fate = if commit.is_some() { Fate::InDoubt(attempt) } else { self.fate };
         let mut sent = commit.map(Job::Commit).or(seal.map(|sent| Job::Seal(sent.seal)));
         loop {
             let job = match sent.take().or_else(|| next_job.take()) {
@@ -140,20 +136,12 @@ impl Pipeline {
                 }
                 Some(Job::Seal(seal)) => drop(seal.reply.send(Err(lost.clone()).into())),
                 Some(Job::Commit(Commit { reply, .. })) => {
-                    let verdict = match &won {
-                        Some(block) => Ok(block.clone()),
-                        None if in_doubt => {
-                            client.outcome(attempt).await.map_err(verdict_or_unknown)
-                        }
-                        None => Err(lost.clone()),
-                    };
-                    won = verdict.as_ref().ok().cloned();
-                    let never =
-                        verdict.as_ref().is_err_and(|error| error.code == Code::NotCommitted);
+                    let verdict = fate.verdict(&client, &lost).await;
                     // A refusal is the verdict on one attempt, and the next finds no fork.
-                    in_doubt = verdict.as_ref().is_err_and(|e| e.code == Code::OutcomeUnknown);
-                    drop(reply.send(if never { Err(lost.clone()) } else { verdict }.into()));
+                    fate = Fate::after(attempt, &verdict);
+                    drop(reply.send(verdict.into()));
                 }
+                Some(Job::Fate(reply)) => drop(reply.send(fate.clone())),
                 Some(Job::ExpectKnownWrites | Job::Finish(_)) => {}
                 Some(Job::Close { .. }) | None => return,
             }

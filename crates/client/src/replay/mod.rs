@@ -9,7 +9,7 @@ mod seal;
 pub(crate) use recipe::Recipe;
 pub(crate) use seal::SealAhead;
 
-use crate::{Client, Fork, pipeline::became};
+use crate::{Client, Fate, Fork, pipeline::became};
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{
     Answer, AttemptId, BlockNumber, Code, Error, ExpectedRoots, Header, Op, Read, Result,
@@ -17,9 +17,9 @@ use forkwood_trees::{
 use futures::future::{BoxFuture, FutureExt, MaybeDone, Shared, maybe_done};
 use matching::Matching;
 use moving::Moving;
-use record::Record;
+use record::{Record, Undo};
 use std::{
-    future::pending,
+    future::{pending, ready},
     pin::{Pin, pin},
 };
 
@@ -46,6 +46,8 @@ pub struct ReplayableFork {
     /// Set from the call of a change until its answer. The next call finds it so only if that one
     /// was dropped.
     is_changing: bool,
+    /// Takes the last call out of the record, if that was a change.
+    last_change: Option<Undo>,
     /// Its caller was last told `outcome_unknown`, and is owed that attempt's verdict.
     is_owed: bool,
     rebuilds_when_lost: bool,
@@ -96,6 +98,7 @@ impl ReplayableFork {
             standing: Standing::InStep,
             loss: None,
             is_changing: false,
+            last_change: None,
             is_owed: false,
             rebuilds_when_lost: false,
             rebuilds: 0,
@@ -120,6 +123,11 @@ impl ReplayableFork {
     /// How often it has moved to a new fork.
     pub fn rebuilds(&self) -> u64 {
         self.rebuilds
+    }
+
+    /// How many changes a rebuild would make: those that have succeeded since the last seal.
+    pub fn change_count(&self) -> usize {
+        self.record.changes.iter().flatten().filter(|op| op.is_change()).count()
     }
 
     /// Like [`Fork::expect_known_writes`].
@@ -280,6 +288,15 @@ impl ReplayableFork {
         matches!(self.standing, Standing::InDoubt).then(|| self.fork.attempt())
     }
 
+    /// Like [`Fork::fate`].
+    pub fn fate(&self) -> impl Future<Output = Result<Fate>> + Send + use<> {
+        match &self.standing {
+            Standing::Committing(..) | Standing::InDoubt => self.fork.fate().left_future(),
+            Standing::Committed(block) => ready(Ok(Fate::Won(block.clone()))).right_future(),
+            Standing::InStep | Standing::Abandoned => ready(Ok(Fate::Uncommitted)).right_future(),
+        }
+    }
+
     /// Like [`Fork::close`].
     pub fn close(self) -> impl Future<Output = ()> + Send + use<> {
         self.fork.close()
@@ -296,16 +313,29 @@ impl ReplayableFork {
             Standing::Committed(block) => return Err(became(block)),
             Standing::InStep | Standing::Abandoned => {}
         }
+        self.start_call(false);
         let fork = self.record.replay(&self.client, self.base()).await?;
         self.move_to(fork);
-        (self.loss, self.is_changing) = (None, false);
+        self.loss = None;
         Ok(())
+    }
+
+    /// Treats the last call as dropped, for a caller that could not pass its answer on. If that was
+    /// a change or a seal, the fork is lost until a [`rebuild`](Self::rebuild) leaves it out.
+    pub fn drop_last_call(&mut self) {
+        let Some(undo) = self.last_change.take() else { return };
+        self.record.undo(undo);
+        // Both may have taken what the record has just lost.
+        self.matching = None;
+        self.moving.cancel();
+        self.lose(&Code::ForkNotFound.because("a change was dropped before its answer came"));
     }
 
     fn start_call(&mut self, is_change: bool) {
         if std::mem::replace(&mut self.is_changing, is_change) {
-            self.lose(&Code::ForkNotFound.because("a change was dropped before its answer came"));
+            self.drop_last_call();
         }
+        self.last_change = is_change.then(|| self.record.mark());
     }
 
     fn lose(&mut self, why: &Error) {
@@ -353,7 +383,7 @@ impl ReplayableFork {
             () = self.server_falls_silent() => return Box::pin(self.race(own, ops)).await,
         };
         if self.rebuilds_when_lost && is_loss(&answers) {
-            return Box::pin(self.race(std::future::ready(answers), ops)).await;
+            return Box::pin(self.race(ready(answers), ops)).await;
         }
         (answers, None)
     }

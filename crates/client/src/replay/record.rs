@@ -17,9 +17,33 @@ pub(super) struct Record {
     roots: Option<(usize, Answer)>,
 }
 
+/// How to make a record what it was before a call.
+pub(super) enum Undo {
+    Cut {
+        batches: usize,
+        roots: Option<(usize, Answer)>,
+    },
+    /// A seal has replaced it.
+    Restore(Box<Record>),
+}
+
 impl Record {
     pub fn on(parent: Option<Proposal>) -> Self {
         Self { parent, changes: Vec::new(), roots: None }
+    }
+
+    pub fn mark(&self) -> Undo {
+        Undo::Cut { batches: self.changes.len(), roots: self.roots.clone() }
+    }
+
+    pub fn undo(&mut self, undo: Undo) {
+        match undo {
+            Undo::Cut { batches, roots } => {
+                self.changes.truncate(batches);
+                self.roots = roots;
+            }
+            Undo::Restore(earlier) => *self = *earlier,
+        }
     }
 
     pub fn note(&mut self, ops: Vec<Op>, answers: &[Result<Answer>]) {

@@ -1,7 +1,7 @@
 //! A replayable fork on a proposal. Its record starts again at each seal, so it can be rebuilt for
 //! as long as some server has its proposal.
 
-use super::{Moving, Record, ReplayableFork, Standing, is_lost};
+use super::{Moving, Record, ReplayableFork, Standing, Undo, is_lost};
 use crate::{Client, Fork};
 use forkwood_trees::{Code, Proposal, ProposalId, Result};
 use futures::future::{BoxFuture, FutureExt};
@@ -72,7 +72,8 @@ impl ReplayableFork {
         if let Some(fork) = rebuilt {
             self.move_to(fork);
         }
-        (self.record, self.matching) = (Record::on(Some(proposal.clone())), None);
+        let sealed = std::mem::replace(&mut self.record, Record::on(Some(proposal.clone())));
+        (self.last_change, self.matching) = (Some(Undo::Restore(sealed.into())), None);
         self.moving = Moving::default();
         Ok(proposal)
     }

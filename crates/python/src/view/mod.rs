@@ -3,8 +3,9 @@
 use crate::arguments::{self, Arg};
 use crate::context::{Context, IntoPython, Returned};
 use crate::errors::raise;
+use crate::open::Open;
 use crate::results::ByTree;
-use crate::state::{Open, Writable, Writer};
+use crate::state::{Writable, Writer};
 use forkwood_client::ExecutorView;
 use forkwood_trees::{Field, Result};
 use futures::future::{FutureExt, TryFutureExt, try_join_all};
@@ -131,6 +132,7 @@ impl View {
 
     #[getter]
     fn attempt_in_doubt(&self, py: Python) -> Returned {
-        self.with(ExecutorView::attempt_in_doubt)?.into_python(py, &self.context)
+        let attempt = self.view.unless_closed(ExecutorView::attempt_in_doubt);
+        attempt.unwrap_or_else(|remains| remains.attempt_in_doubt()).into_python(py, &self.context)
     }
 }

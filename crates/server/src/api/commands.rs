@@ -1,6 +1,7 @@
 //! Commands that calls put into the log. An identity has only a few under way, so that a flood of
 //! its calls holds up nobody else's.
 
+use super::effects::Effect;
 use crate::{
     gauges::lag::MaxLag,
     settings::credentials::{Identity, Revoked},
@@ -63,7 +64,12 @@ impl Node {
         if max_lag.0.is_some() {
             self.current(max_lag).await?;
         }
-        self.submit_in_turn(command, caller, ()).await
+        let effect = Effect::of(&command);
+        let tip = self.submit_in_turn(command, caller, ()).await?;
+        if let Some(effect) = effect {
+            effect.check(self, &tip).await?;
+        }
+        Ok(tip)
     }
 
     /// The turn and `room` are kept until the verdict. To cancel the call does not take its entry

@@ -4,6 +4,7 @@ pub mod blocks;
 pub mod calls;
 pub mod commands;
 pub mod cursors;
+mod effects;
 pub mod events;
 pub mod key_lists;
 pub mod mirrors;

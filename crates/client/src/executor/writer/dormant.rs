@@ -2,7 +2,7 @@
 
 use super::job::{Job, Ops, Progress, Queue};
 use super::task::RETRY_PAUSE;
-use crate::{ReplayableFork, replay::Recipe};
+use crate::{Fate, ReplayableFork, replay::Recipe};
 use forkwood_trees::{Code, Op, Result};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
@@ -47,6 +47,7 @@ impl Dormant<'_> {
         match job {
             Job::Ops(Ops { reply: None, .. }) | Job::ExpectPublished => self.held.push(job),
             Job::Renew | Job::Finish(_) => {}
+            Job::Fate(reply) => _ = reply.send(Ok(Fate::Uncommitted)),
             Job::Refused(refusal, reply) => {
                 _ = reply.send(self.progress.refusals.report(refusal, ()));
             }

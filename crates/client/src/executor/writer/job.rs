@@ -1,6 +1,7 @@
 //! What a view gives its writer's task to do, and what it learns back.
 
 use crate::executor::base::{PendingParent, Unanswered};
+use crate::fate::Fate;
 use crate::interest::Interest;
 use crate::refusals::{Refusals, Report};
 use crate::replay::Recipe;
@@ -40,6 +41,7 @@ pub(super) enum Job {
     Refused(Error, oneshot::Sender<Report<()>>),
     /// Kept until the jobs before it have run, so that they do even if nobody waits for them.
     Finish(Interest),
+    Fate(oneshot::Sender<Result<Fate>>),
     Branch {
         first_unheard: u64,
         reply: oneshot::Sender<Result<Recipe>>,

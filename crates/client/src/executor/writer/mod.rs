@@ -8,7 +8,7 @@ use super::base::{PendingParent, Unanswered};
 use crate::interest::Interest;
 use crate::refusals::Report;
 use crate::replay::{Recipe, output_of};
-use crate::{Client, ReplayableFork};
+use crate::{Client, Fate, ReplayableFork};
 use dormant::Dormant;
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{Answer, AttemptId, Code, Error, Header, Op, Proposal, Result};
@@ -268,6 +268,12 @@ impl Writer {
         self.interest.in_answer(async {
             replied.await.map_or_else(|_| Err(stopped(Code::OutcomeUnknown)), Report::deliver)
         })
+    }
+
+    pub fn fate(&self) -> impl Future<Output = Result<Fate>> + use<> {
+        let (reply, replied) = oneshot::channel();
+        self.send(Job::Fate(reply));
+        self.interest.in_answer(async { replied.await.map_err(|_| stopped(Code::OutcomeUnknown))? })
     }
 
     fn send(&self, job: Job) {

@@ -1,10 +1,10 @@
 //! The task that runs a view's jobs on its open fork.
 
 use super::job::{Job, Ops, Progress, Queue};
-use crate::ReplayableFork;
 use crate::executor::base::{PendingParent, Unanswered};
 use crate::refusals::{Refusals, Report};
 use crate::replay::{SealAhead, SentAhead};
+use crate::{Fate, ReplayableFork};
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{Answer, Error, Header, Op, Proposal, Result};
 use futures::future::OptionFuture;
@@ -49,6 +49,7 @@ impl Task {
                         self.fork.expect_published();
                         limit = MAX_JOBS_PER_REQUEST;
                     }
+                    Job::Fate(reply) => _ = reply.send(self.fork.fate().await),
                     Job::Renew => must_renew = true,
                     Job::StandBy(mut misses) => {
                         let unanswered = match misses.try_recv() {
@@ -302,6 +303,7 @@ pub(super) async fn refuse_all(mut jobs: Vec<Job>, mut queue: Queue, why: &Error
                 }
                 Job::Seal { reply, .. } => _ = reply.send(Err(why.clone()).into()),
                 Job::Commit { reply, .. } => _ = reply.send(Err(why.clone()).into()),
+                Job::Fate(reply) => _ = reply.send(Ok(Fate::Uncommitted)),
                 Job::Branch { reply, .. } => _ = reply.send(Err(why.clone())),
                 Job::StandBy(misses) => misses.await.into_iter().for_each(|it| it.refuse(why)),
                 _ => {}
