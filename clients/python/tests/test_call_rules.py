@@ -72,6 +72,10 @@ class Run:
                 return shown(self.other.tip(), lambda tip: str(tip.number))
             case ["forks"]:
                 return shown(self.status_of_home("forks"), str)
+            case ["witness"]:
+                return shown(self.other.on(HOME).witness(self.base.number, published=self.roots))
+            case ["outcome"]:
+                return shown(self.other.outcome(self.attempt))
             case ["at_tip", word]:
                 return shown(self.at_tip(key(word)), show_first)
             case ["in", name, word]:
@@ -113,13 +117,19 @@ class Run:
                 return shown(fork.values(MAP, [key(word)]), show_first)
             case ["spend"]:
                 return shown(fork.write({"nullifiers": [1]}))
+            case ["spend_unasked"]:
+                return shown(fork.insert("nullifiers", 1))
+            case ["load", word]:
+                return shown(fork.load({MAP: [key(word)]}))
             case ["append", writes, leaves]:
                 items = {"notes": range(1, int(leaves) + 1)}
                 return shown(in_turn([fork.write(items) for _ in range(int(writes))]))
             case ["size"]:
                 return shown(fork.roots(), lambda it: str(it[MAP].size - self.base.trees[MAP].size))
-            case ["checkpoint" | "revert" | "keep" | "rebuild" | "commit" as method]:
+            case ["checkpoint" | "revert" | "keep" | "rebuild" | "publish" | "commit" as method]:
                 return shown(getattr(fork, method)())
+            case ["commit_noted"]:
+                return shown(fork.commit(roots=self.roots))
             case ["revert_to", depth]:
                 return shown(fork.revert_to(int(depth)))
             case ["branch", name]:
@@ -178,6 +188,10 @@ class Run:
                         await self.act(["blocks", 1])
             case ["use", name]:
                 self.subject = self.views[name]
+            case ["note_roots"]:
+                self.roots = await self.subject.roots()
+            case ["save_attempt"]:
+                self.attempt = self.subject.attempt
             case ["close"]:
                 self.subject.close().close()
             case ["sleep", ms]:

@@ -148,7 +148,9 @@ export class Client implements AsyncDisposable {
 
   /** Looks after a fork until it ends. */
   #keep(fork: Fork, channel: Channel, keepAliveMs?: number): Fork {
-    const timer = keepAliveMs ? setInterval(() => fork.renew(), Math.min(keepAliveMs, LONGEST_TIMER_MS)).unref() : undefined;
+    const timer = keepAliveMs
+      ? setInterval(() => fork.renew(), Math.min(keepAliveMs, LONGEST_TIMER_MS)).unref()
+      : undefined;
     const stopRefreshing = this.#cluster.keepListFresh(SERVER_LIST_LIFE_MS);
     this.#channels.add(channel);
     void channel.ended.then(() => {

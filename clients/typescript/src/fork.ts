@@ -7,7 +7,7 @@ import type * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
 import { entries, invalid, list, whole } from './input.js';
 import type { Dormant } from './replay/dormant.js';
-import { type Answer, type Op, PendingOp, Renewal } from './request.js';
+import { type Answer, type Op, PendingOp, Publish, Renewal } from './request.js';
 import type {
   BatchWitness,
   ExpectedRoots,
@@ -180,9 +180,14 @@ export class Fork extends View implements AsyncDisposable {
   /**
    * Lets every client's forks share the work of this fork as it now stands. A proposer calls it
    * when its block is final. It changes no answer.
+   *
+   * Like a commit, it is refused behind a refusal that you have yet to hear. After `outcome_unknown`
+   * the fork may be published.
    */
   async publish(): Promise<void> {
-    await this.run({ $case: 'publish', value: {} }, 'written');
+    const publish = new Publish(this.#trusted());
+    this.submit(publish);
+    await publish.promise;
   }
 
   /**

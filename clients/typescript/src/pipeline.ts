@@ -159,7 +159,8 @@ export class Pipeline implements Channel {
       this.#queue.shift();
       if (job instanceof Commit && this.#refuse(job)) continue;
       if (job instanceof Seal && this.#refuseSeal(job)) continue;
-      if (job instanceof Seal) job.acked = this.#acked;
+      if (job instanceof Request && this.#refusePublish(job)) continue;
+      if (!(job instanceof Commit)) job.acked = this.#acked;
       if (job instanceof Request) this.#unansweredBytes += job.bytes;
       this.#send(job, this.#acked + this.#unanswered.push(job));
       if (job instanceof Commit) void this.#giveUpIfCutOff(job);
@@ -198,6 +199,17 @@ export class Pipeline implements Channel {
     return refusal !== undefined;
   }
 
+  #refusePublish({ publish, ops: [op] }: Request): boolean {
+    if (!publish || !op) return false;
+    if (op.isIgnored?.()) return true;
+    const refusal = unheardRefusal('publish', publish.trustsIn);
+    publish.unansweredCopies += 1;
+    if (!refusal) return false;
+    const value = { code: proto.ErrorCode.INVALID_ARGUMENT, message: refusal.reason };
+    op.settle({ answer: { $case: 'error', value } });
+    return true;
+  }
+
   #hasRoomFor(job: Job | 'close'): boolean {
     if (job === 'close') return this.#unanswered.length === 0 && !this.#closing;
     // Were a commit to win while the answers before it are lost with the fork, writes that the
@@ -215,7 +227,10 @@ export class Pipeline implements Channel {
 
   #send(job: Job, seq: number): void {
     const head = { seq, acked: this.#acked };
-    if (job instanceof Request) this.#call?.send([encode(proto.ForkRequest, head), ...job.parts]);
+    if (job instanceof Request && job.publish)
+      this.#call?.send([encode(proto.ForkRequest, { seq, acked: job.acked, publish: {} })]);
+    else if (job instanceof Request)
+      this.#call?.send([encode(proto.ForkRequest, head), ...job.parts]);
     else if (job instanceof Seal)
       this.#call?.send([encode(proto.ForkRequest, { seq, acked: job.acked, seal: {} })]);
     else

@@ -1,7 +1,7 @@
 // Operations on their way to a server, and how many of them one request may hold.
 
 import { Refusable } from './batcher.js';
-import { errorFromWire, ForkwoodError } from './errors.js';
+import { errorFromWire, ForkwoodError, isAboutContent } from './errors.js';
 import { FIELD_BYTES } from './field.js';
 import * as proto from './generated/forkwood.js';
 import { decode, encode } from './transport/codec.js';
@@ -25,6 +25,10 @@ export interface Submission {
   readonly bytes: Uint8Array;
   /** The client makes it by itself, so it is no reason to give a fork up. */
   readonly isRenewal?: boolean;
+  /** Set if it is one. */
+  readonly publish?: Publish;
+  /** Whether nobody takes its fork's answers any more, though a refusal may be among them. */
+  isIgnored?(): boolean;
   settle(answer: proto.Answer): void;
   reject(error: unknown): void;
 }
@@ -35,6 +39,7 @@ export class PendingOp extends Refusable<Answer> implements Submission {
   /** As a repeated field, which both kinds of request number alike: such parts can be joined. */
   readonly bytes: Uint8Array;
   readonly isRenewal: boolean = false;
+  readonly publish?: Publish;
 
   constructor(op: Op) {
     super();
@@ -65,6 +70,28 @@ export class Renewal extends PendingOp {
   }
 }
 
+/** It outlasts its fork, so it travels alone, and is refused like a seal. */
+export class Publish extends PendingOp {
+  override readonly publish = this;
+  /** The forks that were sent it, and have not answered. */
+  unansweredCopies = 0;
+
+  /** `trustsIn` has the changes that its caller could not yet know to be refused. */
+  constructor(readonly trustsIn: { readonly refusal: Error | undefined }[]) {
+    super({ $case: 'publish', value: {} });
+  }
+
+  override settle(answer: proto.Answer): void {
+    this.unansweredCopies -= 1;
+    super.settle(answer);
+  }
+
+  protected override toldOf(failure: Error): Error {
+    if (this.unansweredCopies === 0 || isAboutContent(failure)) return failure;
+    return new ForkwoodError('outcome_unknown', (failure as ForkwoodError).reason);
+  }
+}
+
 export function decodeOp({ bytes }: { bytes: Uint8Array }): NonNullable<proto.Op['op']> {
   const message = Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length);
   return decode(proto.ReadRequest, message).ops[0]?.op as NonNullable<proto.Op['op']>;
@@ -89,14 +116,20 @@ function limit(what: string, given: number, most: number): void {
 export class Request {
   readonly ops: Submission[] = [];
   bytes = 0;
+  /** The last answer that had come when it started. Every copy of a publish says the same. */
+  acked = 0;
 
   /** False if the operation needs a request of its own. */
   add(op: Submission): boolean {
     const fits = this.ops.length < MAX_OPS && this.bytes + op.bytes.length <= SHARED_REQUEST_BYTES;
-    if (!fits && this.ops.length > 0) return false;
+    if (this.ops.length > 0 && (!fits || op.publish || this.publish)) return false;
     this.ops.push(op);
     this.bytes += op.bytes.length;
     return true;
+  }
+
+  get publish(): Publish | undefined {
+    return this.ops[0]?.publish;
   }
 
   get parts(): Uint8Array[] {

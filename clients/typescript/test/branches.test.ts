@@ -221,6 +221,14 @@ test('a refused write ends only the views that have it', async () => {
   }
 });
 
+test('a view whose fork is lost gives no branch that lacks its later writes', async () => {
+  await using view = await ExecutorView.open(client, { itemsPerWrite: 1 });
+  const tooMany = Array.from({ length: 60_000 }, (_, at) => field(5000 + at));
+  await assert.rejects(view.trees.insertSequential(SET, tooMany), { code: 'fork_not_found' });
+  view.put(MAP, field(4000), field(7));
+  await assert.rejects(view.branch().commit(), { code: 'fork_not_found' });
+});
+
 test('bad depths, a false header and a closed view are refused', async () => {
   const tip = await client.tip();
   const view = ExecutorView.at(client, tip).branch();

@@ -2,4 +2,4 @@
 
 import { runCasesOf } from './support/call-rules.js';
 
-runCasesOf(['Order', 'Knowledge', 'Attempts', 'Branches'], 4);
+runCasesOf(['Order', 'Knowledge', 'Attempts', 'Publishing', 'Branches'], 4);

@@ -288,3 +288,18 @@ test('a view reads on once its base has left the window', async () => {
     undefined,
   ]);
 });
+
+test("a builder's load makes no list public, and a validator's does", async () => {
+  await using validator = await cluster.connect();
+  validator.expectNoBuilding();
+  await using builder = await cluster.connect();
+  await using rival = await builder.fork({ server: 1 });
+  for (const loader of [builder, validator]) {
+    await using view = await ExecutorView.open(loader, { server: 1, block: rival.base.number });
+    await view.load({ nullifiers: [field(5), field(987_654)] });
+    assert.deepEqual(await view.get('nullifiers', field(5)), field(0));
+    assert.equal(view.fetches.misses, 0);
+    const known = await rival.knownValues('nullifiers', [field(5), field(987_654)]);
+    assert.equal(known !== undefined, loader === validator);
+  }
+});

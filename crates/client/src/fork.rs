@@ -79,13 +79,43 @@ impl Fork {
 
     /// Submits any number of operations, and gives one result for each.
     pub fn submit(&self, ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send + use<> {
+        self.send_ops(ops, true)
+    }
+
+    /// Like [`submit`](Self::submit), but a publish runs whether or not the changes before it are
+    /// refused.
+    pub fn submit_despite_refusals(
+        &self,
+        ops: Vec<Op>,
+    ) -> impl Future<Output = Vec<Result<Answer>>> + Send + use<> {
+        self.send_ops(ops, false)
+    }
+
+    fn send_ops(
+        &self,
+        mut ops: Vec<Op>,
+        heeds_refusals: bool,
+    ) -> impl Future<Output = Vec<Result<Answer>>> + Send + use<> {
         let send = |(ops, weight): (Vec<Op>, _)| {
             let (count, (reply, replied)) = (ops.len(), oneshot::channel());
             self.send(Job::Ops { ops, weight, reply });
             (count, replied)
         };
-        let publishes = ops.iter().any(|op| matches!(op, Op::Publish));
-        let parts: SmallVec<[_; 1]> = cut_into_requests(ops).into_iter().map(send).collect();
+        let is_publish = |op: &Op| matches!(op, Op::Publish);
+        let publishes = ops.iter().any(is_publish);
+        let mut parts = SmallVec::<[_; 1]>::new();
+        while let Some(at) = ops.iter().position(is_publish).filter(|_| heeds_refusals) {
+            if at > 0 {
+                parts.extend(cut_into_requests(ops.drain(..at).collect()).into_iter().map(send));
+            }
+            ops.remove(0);
+            let (reply, replied) = oneshot::channel();
+            self.send(Job::Publish { first_unheard: self.0.refusals.first_unheard(), reply });
+            parts.push((1, replied));
+        }
+        if parts.is_empty() || !ops.is_empty() {
+            parts.extend(cut_into_requests(ops).into_iter().map(send));
+        }
         if publishes {
             self.finish_earlier_jobs();
         }
@@ -178,6 +208,9 @@ impl Fork {
         fn keep() -> u32 { Op::Keep, Answer::Depth(depth) => depth }
         /// Lets every client's forks share the work of this fork as it now stands. A proposer calls
         /// it when its block is final. It changes no answer.
+        ///
+        /// Like a [`commit`](Self::commit), it is refused behind a refusal that you have yet to
+        /// hear. After `outcome_unknown` the fork may be published.
         fn publish() -> () { Op::Publish, Answer::Written => () }
         /// Renews the lease once, as any operation does.
         fn keep_alive() -> () { Read::Sizes, Answer::Sizes(_) => () }

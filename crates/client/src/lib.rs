@@ -46,6 +46,7 @@ mod servers;
 mod timing;
 mod transit;
 mod turns;
+mod withheld;
 mod witnesses;
 
 pub use chain::TipSubscription;

@@ -6,9 +6,7 @@ use crate::errors::raise;
 use crate::open::{Closable, Later, Open};
 use crate::turns::{InTurns, only};
 use forkwood_client::{Client, ExecutorView, Fate, Fork};
-use forkwood_trees::{
-    AttemptId, Field, Header, LeafIndex, Op, Parent, Read, Result, WitnessKind,
-};
+use forkwood_trees::{AttemptId, Field, Header, LeafIndex, Op, Parent, Read, Result, WitnessKind};
 use futures::future::{FutureExt, OptionFuture, ready};
 use pyo3::prelude::*;
 use std::sync::Arc;

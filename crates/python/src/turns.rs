@@ -73,7 +73,9 @@ impl Turn {
     }
 
     pub fn rebuild(self) -> Later<Result<Provisional<u64>>> {
-        self.call(|fork| async { fork.rebuild().await.map(|()| fork.change_count() as u64) }.boxed())
+        self.call(|fork| {
+            async { fork.rebuild().await.map(|()| fork.change_count() as u64) }.boxed()
+        })
     }
 
     /// Calls `method` now, and leaves its future to whoever waits.

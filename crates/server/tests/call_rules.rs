@@ -11,10 +11,15 @@ mod proxy;
 mod support;
 
 use crate::support::*;
-use forkwood_client::{AdminCommand, Client, ExecutorView, Fork, ReplayableFork, ViewOptions};
+use forkwood_client::{
+    AdminCommand, Client, ExecutorView, Fork, KeyList, ReplayableFork, ViewOptions,
+};
 use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::*;
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, maybe_done},
+};
 use std::{
     collections::HashMap,
     future::ready,
@@ -54,6 +59,8 @@ struct Run {
     base: Header,
     proposals: Arc<Mutex<HashMap<String, ProposalId>>>,
     waiting: HashMap<String, Shown<'static>>,
+    noted_roots: Vec<TreeState>,
+    saved_attempt: Option<AttemptId>,
 }
 
 fn shown<'a, T>(
@@ -107,6 +114,7 @@ fn op_of(words: &[&str]) -> Op {
         ["checkpoint"] => Op::Checkpoint,
         ["revert"] => Op::Revert,
         ["keep"] => Op::Keep,
+        ["publish"] => Op::Publish,
         _ => panic!("no call is {words:?}"),
     }
 }
@@ -154,6 +162,8 @@ impl Run {
             base,
             proposals,
             waiting,
+            noted_roots: Vec::new(),
+            saved_attempt: None,
         }
     }
 
@@ -185,6 +195,29 @@ impl Run {
             }
             ([call, ..], _) if call.ends_with("proposal") || *call == "rewind" => {
                 self.call_on(client, words)
+            }
+            (["witness"], _) => {
+                let (base, trees) = (self.base.number.into(), self.noted_roots.clone());
+                let request = WitnessOf::Published { base, trees }.into();
+                shown(async move { other.on(HOME).witness(&request).await }, ok)
+            }
+            (["outcome"], _) => {
+                let attempt = self.saved_attempt.unwrap();
+                shown(async move { other.outcome(attempt).await }, ok)
+            }
+            (["publish"], Subject::View(view)) => shown(view.publish(), ok),
+            (["spend_unasked"], Subject::View(view)) => {
+                shown(ready(view.insert(TreeId::NULLIFIERS, Field::from(1))), ok)
+            }
+            (["load", slot], Subject::View(view)) => {
+                let (view, list) = (view.clone(), KeyList(vec![(MAP, [key(slot)].into())]));
+                let mut loaded = maybe_done(async move { view.load(&list).await }.boxed());
+                // It starts when it is first polled.
+                (&mut loaded).now_or_never();
+                shown(loaded.map(Ok), ok)
+            }
+            (["commit_noted"], Subject::Plain(fork)) => {
+                shown(fork.commit_expecting(vec![], ExpectedRoots::of(&self.noted_roots)), ok)
             }
             (["commit"], Subject::Plain(fork)) => shown(fork.commit(vec![]), ok),
             (["commit"], Subject::View(view)) => shown(view.commit(vec![]), ok),
@@ -321,6 +354,17 @@ impl Run {
                 let left = replace(&mut self.subject, self.other_views.remove(*name).unwrap());
                 self.other_views.insert(replace(&mut self.subject_name, name.to_string()), left);
             }
+            ["note_roots"] => {
+                self.noted_roots = match &self.subject {
+                    Subject::Plain(fork) => fork.roots().await.unwrap(),
+                    Subject::View(view) => view.roots().await.unwrap(),
+                    _ => panic!("this fork notes no roots"),
+                }
+            }
+            ["save_attempt"] => {
+                let Subject::Plain(fork) = &self.subject else { panic!("this fork gives no id") };
+                self.saved_attempt = Some(fork.attempt());
+            }
             ["close"] => self.subject = Subject::Closed,
             ["sleep", ms] => sleep(Duration::from_millis(number(ms))).await,
             ["reset"] => proxy.cut_at_next_request(),
@@ -367,7 +411,9 @@ fn run_cases_of(heading: &str) {
     for case in sections.next().unwrap().split("\ncase ").skip(1) {
         let (head, steps) = case.split_once('\n').unwrap();
         let (kinds, title) = head.split_once(": ").unwrap();
-        runs.extend(kinds.split(' ').map(|kind| (kind, title, steps)));
+        if !steps.contains("needs closed_handle") {
+            runs.extend(kinds.split(' ').map(|kind| (kind, title, steps)));
+        }
     }
     assert!(!runs.is_empty());
     let mut failed = Vec::new();
@@ -394,6 +440,11 @@ fn an_error_says_only_what_is_known() {
 #[test]
 fn a_call_gets_its_own_verdict() {
     run_cases_of("Attempts");
+}
+
+#[test]
+fn a_publish_that_fails_has_shown_nothing() {
+    run_cases_of("Publishing");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 import asyncio
 import inspect
 import itertools
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Coroutine, Generator, Iterable
 from contextlib import suppress
 from typing import Any, Protocol
 from weakref import WeakKeyDictionary
@@ -57,6 +57,27 @@ async def drive(call: Pending) -> object:
         sleepers.futures.pop(ticket, None)
         # A traceback would keep it alive, and with it the lock of its stream.
         call.cancel()
+
+
+class Driven(Coroutine[Any, Any, object]):
+    """`drive`, which also ends its call if it is cancelled before its first step."""
+
+    def __init__(self, call: Pending) -> None:
+        self._call, self._steps = call, drive(call)
+
+    def __await__(self) -> Generator[Any, None, object]:
+        return self._steps.__await__()
+
+    def send(self, value: Any) -> Any:
+        return self._steps.send(value)
+
+    def throw(self, *exception: Any) -> Any:
+        self._call.cancel()
+        return self._steps.throw(*exception)
+
+    def close(self) -> None:
+        self._call.cancel()
+        self._steps.close()
 
 
 def dry_run(

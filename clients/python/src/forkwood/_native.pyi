@@ -279,7 +279,8 @@ class Writer(Reader[_Mode]):
     def commit(self, metadata: bytes = b"", *, roots: Roots | None = None) -> Header:
         """Makes it the next block, if its base is the tip and it has the given roots.
 
-        After `OutcomeUnknownError` or an interruption, call it again for the true outcome.
+        After `OutcomeUnknownError` or an interruption, call it again for the true outcome. That
+        also works once it is closed, as by an exception that has left `with`.
         """
     @_waits
     def close(self) -> None:
@@ -297,7 +298,11 @@ class Fork(Writer[_Mode]):
     def server(self) -> int: ...
     @property
     def attempt(self) -> str:
-        """The id of the commit that is in doubt, or else of the next one."""
+        """The id of the commit that is in doubt, or else of the next one.
+
+        Once you have read it, the fork commits under that id or not at all, until a commit has
+        raised its refusal.
+        """
     @_waits
     def checkpoint(self) -> int:
         """Saves the state, and gives the number of open checkpoints."""
@@ -340,10 +345,12 @@ class ReplayableFork(Writer[_Mode]):
     @_waits
     def keep_alive(self) -> None: ...
     @_waits
-    def rebuild(self) -> None:
+    def rebuild(self) -> int:
         """Makes a new fork with every change that has succeeded, and the open checkpoints.
 
-        Once a call has raised `ForkNotFoundError`, all do until this has succeeded.
+        Once a call has raised `ForkNotFoundError`, all do until this has succeeded. It gives the
+        number of those changes since the last seal. A signal's handler may also raise just after a
+        change has returned, and that number tells you so.
         """
 
 @final
@@ -403,7 +410,7 @@ class View(Writer[_Mode]):
         """Like `keys_read`, and sends them ahead to the servers that take validators."""
     @_waits
     def load(self, keys: _Keys) -> None:
-        """Fetches a proposer's public list of keys. A wrong list costs only time."""
+        """Fetches a proposer's list of keys. A wrong list costs only time."""
     @_waits
     def publish(self) -> Roots:
         """Lets every client's forks share this one's work, and gives its roots."""

@@ -160,9 +160,14 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   }
 
   /** Publishes the fork as `Fork.publish` does, and gives its roots. */
-  async publish(): Promise<Roots> {
-    const [, roots] = await Promise.all([this.#writer.ask((fork) => fork.publish()), this.roots()]);
-    return roots;
+  publish(): Promise<Roots> {
+    return this.#writer.act(async (fork) => {
+      const [published, roots] = await Promise.allSettled([fork.publish(), fork.roots()]);
+      if (published.status === 'rejected') throw published.reason;
+      if (roots.status === 'fulfilled') return roots.value;
+      const why = `it is published, but its roots gave ${roots.reason.message}`;
+      throw new ForkwoodError('outcome_unknown', why);
+    });
   }
 
   /**
@@ -175,7 +180,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
 
   #seal(): Promise<Proposal> {
     if (this.depth > 0) throw invalid('the view has an open checkpoint');
-    const sealed = this.#writer.ask((fork) => fork.seal());
+    const sealed = this.#writer.act((fork) => fork.seal());
     const state = sealed.then(
       (proposal) => this.client.atParentOf({ proposal, base: this.base }),
       ({ reason }) =>

@@ -2,7 +2,7 @@
 
 import type { Change } from '../channel.js';
 import { LONGEST_TIMER_MS } from '../config.js';
-import { ForkwoodError } from '../errors.js';
+import { ForkwoodError, hasCode } from '../errors.js';
 import type { Fork } from '../fork.js';
 import { invalid } from '../input.js';
 import type { Dormant } from '../replay/dormant.js';
@@ -160,6 +160,26 @@ export class Writer {
     this.checkSound();
     this.flush();
     return await this.#behind(this.#written, call);
+  }
+
+  /**
+   * Like `ask`, for a call whose effect outlasts the fork. The fork refuses it behind a change that
+   * has failed, and no later failure takes it back.
+   */
+  async act<T>(call: (fork: Fork) => Promise<T>): Promise<T> {
+    this.checkSound();
+    this.flush();
+    const written = this.#written;
+    this.branch?.wake();
+    try {
+      return await call(this.fork);
+    } catch (error) {
+      if (hasCode(error, 'outcome_unknown')) throw error;
+      // A write that failed says more than the call behind it.
+      await written;
+      this.checkSound();
+      throw error;
+    }
   }
 
   async #behind<T>(written: Promise<unknown>, call: (fork: Fork) => Promise<T>): Promise<T> {

@@ -181,7 +181,8 @@ export class Replayer implements Channel {
       if (op.refusal) this.#endIfLacking(op);
       this.#startHeld();
     };
-    pipeline.submit({ bytes: op.bytes, isRenewal: op.isRenewal, settle, reject });
+    const { bytes, isRenewal, publish } = op;
+    pipeline.submit({ bytes, isRenewal, publish, isIgnored: () => !counts(), settle, reject });
   }
 
   /** Nothing runs behind a change that has failed for anything but its content. */

@@ -36,6 +36,8 @@ class Run {
   readonly #proposals = new Map<string | undefined, string>();
   readonly #views = new Map<string | undefined, Fork | ExecutorView>();
   readonly #waiting = new Map<string | undefined, Promise<string>>();
+  #notedRoots: Roots = {};
+  #savedAttempt = '';
 
   constructor(
     private readonly cluster: LocalCluster,
@@ -65,6 +67,12 @@ class Run {
         return `${(await other.tip()).number}`;
       case 'forks':
         return `${(await other.status(HOME)).forks}`;
+      case 'witness': {
+        const block = this.subject.base.number;
+        return other.witness({ block, published: this.#notedRoots, server: HOME }).then(ok);
+      }
+      case 'outcome':
+        return other.outcome(this.#savedAttempt).then(ok);
       case 'at_tip':
         return showValue((await other.at((await other.tip()).number).values(MAP, [key(first)]))[0]);
       case 'in':
@@ -109,6 +117,10 @@ class Run {
           : subject.values(MAP, [key(first)]).then(([value]) => showValue(value));
       case 'spend':
         return write('nullifiers', [field(1)]).then(ok);
+      case 'spend_unasked':
+        return Promise.resolve((subject as ExecutorView).insert('nullifiers', field(1))).then(ok);
+      case 'load':
+        return (subject as ExecutorView).load({ [MAP]: [key(first)] }).then(ok);
       case 'append': {
         const leaves = Array.from({ length: Number(second) }, (_, at) => field(at + 1));
         const writes = Array.from({ length: Number(first) }, () => write('notes', leaves));
@@ -119,8 +131,11 @@ class Run {
       case 'checkpoint':
       case 'revert':
       case 'keep':
+      case 'publish':
       case 'commit':
         return Promise.resolve(subject[call]()).then(ok);
+      case 'commit_noted':
+        return subject.commit(undefined, this.#notedRoots).then(ok);
       case 'revert_to':
         return Promise.resolve((subject as ExecutorView).revertTo(Number(first))).then(ok);
       case 'branch':
@@ -187,6 +202,12 @@ class Run {
         return;
       case 'use':
         this.subject = this.#views.get(rest[0]) ?? assert.fail(`no view is ${rest[0]}`);
+        return;
+      case 'note_roots':
+        this.#notedRoots = await this.subject.roots();
+        return;
+      case 'save_attempt':
+        this.#savedAttempt = (this.subject as Fork).attempt;
         return;
       case 'close':
         return void this.subject.close();

@@ -158,7 +158,7 @@ impl Fork {
     pub async fn submit(&self, ops: Vec<Op>) -> BoxFuture<'static, Vec<Result<Answer>>> {
         match self {
             Self::Embedded(fork) => fork.submit(ops).await,
-            Self::Cluster(fork) => fork.submit(ops).boxed(),
+            Self::Cluster(fork) => fork.submit_despite_refusals(ops).boxed(),
         }
     }
 

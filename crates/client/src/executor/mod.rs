@@ -287,7 +287,9 @@ impl ExecutorView {
         self.submit(vec![Op::Publish, Read::Roots.into()]).map(|answers| {
             let mut answers = answers.into_iter();
             answers.next().expect("each op has a result")?;
-            roots_in(answers.next().expect("each op has a result")?)
+            answers.next().expect("each op has a result").and_then(roots_in).map_err(|error| {
+                Code::OutcomeUnknown.because(format!("it is published, but its roots gave {error}"))
+            })
         })
     }
 

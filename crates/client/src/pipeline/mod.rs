@@ -1,6 +1,7 @@
 //! The task behind a fork, which numbers its requests and matches the responses.
 
 mod known_writes;
+pub(crate) mod publish;
 mod recovery;
 mod seal;
 
@@ -57,6 +58,11 @@ pub(crate) enum Job {
         weight: Weight,
         reply: Reply,
     },
+    Publish {
+        /// As [`Refusals::first_unheard`] gave it at the call.
+        first_unheard: u64,
+        reply: Reply,
+    },
     Commit(Commit),
     Fate(oneshot::Sender<Fate>),
     Seal(Seal),
@@ -79,6 +85,15 @@ struct Unanswered {
     /// Each with the number of answers that it takes.
     replies: SmallVec<[(usize, Reply); 1]>,
     interest: Option<Interest>,
+    /// Every copy of a publish has this `acked`. A later one would let it pass a refusal.
+    publish_acked: Option<u64>,
+}
+
+impl Unanswered {
+    fn new(ops: Vec<Op>, bytes: usize, replies: SmallVec<[(usize, Reply); 1]>) -> Self {
+        let (ops, sent) = (Arc::new(ops), Instant::now());
+        Self { ops, bytes, sent_bytes: 0, sent, replies, interest: None, publish_acked: None }
+    }
 }
 
 pub(crate) struct Pipeline {
@@ -241,6 +256,9 @@ impl Pipeline {
         match job {
             Some(Job::Ops { ops, weight, reply }) => self.start(ops, weight, reply).await,
             Some(job) if self.waits_for_answers(&job) => self.next_job = Some(job),
+            Some(Job::Publish { first_unheard, reply }) => {
+                self.start_publish(first_unheard, reply).await
+            }
             Some(Job::Seal(seal)) => self.start_seal(seal),
             Some(Job::Commit(commit)) => self.start_commit(commit),
             Some(Job::Fate(reply)) => drop(reply.send(self.fate.clone())),
@@ -302,14 +320,7 @@ impl Pipeline {
         }
         let bytes = weight.request_bytes;
         self.unanswered_bytes += bytes;
-        self.unanswered.push_back(Unanswered {
-            ops: Arc::new(ops),
-            bytes,
-            sent_bytes: 0,
-            sent: Instant::now(),
-            replies,
-            interest: None,
-        });
+        self.unanswered.push_back(Unanswered::new(ops, bytes, replies));
         self.send(self.unanswered.len() - 1).await;
     }
 
@@ -351,10 +362,16 @@ impl Pipeline {
     }
 
     async fn send(&mut self, at: usize) {
+        let seq = self.acked + 1 + at as u64;
+        if let Some(acked) = self.unanswered[at].publish_acked {
+            let publish = Some(proto::Empty {});
+            let request = proto::ForkRequest { seq, acked, publish, ..<_>::default() };
+            return self.call.send(wire::frame(&request));
+        }
         let ops = self.unanswered[at].ops.clone();
         let bytes = self.unanswered[at].bytes;
         let (acked, by_digest) = (self.acked, self.by_digest);
-        let encode = move || wire::encode_ops(acked + 1 + at as u64, acked, &ops, bytes, by_digest);
+        let encode = move || wire::encode_ops(seq, acked, &ops, bytes, by_digest);
         let request = wire::off_thread_if_large(bytes, encode).await;
         self.unanswered[at].sent_bytes = request.len();
         if self.unanswered.len() == 1 {

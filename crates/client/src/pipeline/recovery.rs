@@ -1,6 +1,6 @@
 //! What a pipeline does when its stream fails: resume the fork, or report its loss truthfully.
 
-use super::{Commit, End, Job, Pipeline, attach, misfit};
+use super::{Commit, End, Job, Pipeline, attach, misfit, publish};
 use crate::{
     Client, Fate,
     client::unary,
@@ -119,8 +119,11 @@ impl Pipeline {
         let Self { client, mut jobs, mut next_job, unanswered, commit, seal, attempts, .. } = self;
         drop((self.seat, self.call));
         let End::Lost(lost) = end else { return };
-        for (count, reply) in unanswered.into_iter().flat_map(|request| request.replies) {
-            drop(reply.send(vec![Err(lost.clone()); count].into()));
+        for request in unanswered {
+            let mut answers = request.ops.iter().map(|op| Err(publish::unanswered(op, &lost)));
+            for (count, reply) in request.replies {
+                drop(reply.send(Vec::from_iter(answers.by_ref().take(count)).into()));
+            }
         }
         let attempt = attempts.current();
         let mut fate = if commit.is_some() { Fate::InDoubt(attempt) } else { self.fate };
@@ -133,6 +136,9 @@ impl Pipeline {
             match job {
                 Some(Job::Ops { ops, reply, .. }) => {
                     drop(reply.send(vec![Err(lost.clone()); ops.len()].into()))
+                }
+                Some(Job::Publish { reply, .. }) => {
+                    drop(reply.send(vec![Err(lost.clone())].into()))
                 }
                 Some(Job::Seal(seal)) => drop(seal.reply.send(Err(lost.clone()).into())),
                 Some(Job::Commit(Commit { reply, .. })) => {

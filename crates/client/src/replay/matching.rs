@@ -3,7 +3,8 @@
 //! The record keeps the writes themselves, so a rebuild does not depend on the publication.
 
 use super::ReplayableFork;
-use forkwood_trees::{Answer, Code, ForkHasher, Op, Read, Result, Write};
+use crate::withheld::Withheld;
+use forkwood_trees::{Answer, ForkHasher, Op, Result, Write};
 use std::ops::Range;
 
 /// Fewer items are sent sooner than a match that misses is answered.
@@ -29,29 +30,15 @@ impl Matching {
     }
 }
 
-/// Turns the answers of the reads that stood in for matches into misses.
-pub(super) fn missed_at(
-    places: Vec<usize>,
-    mut answers: Vec<Result<Answer>>,
-) -> Vec<Result<Answer>> {
-    for at in places {
-        if answers[at].is_ok() {
-            let why = "a fork that can be rebuilt needs the writes, so send those";
-            answers[at] = Err(Code::InvalidArgument.because(why));
-        }
-    }
-    answers
-}
-
 impl ReplayableFork {
-    /// Replaces each of the caller's own matches by a read, and gives their places.
-    pub(super) fn set_matches_aside(&mut self, ops: &mut [Op]) -> Vec<usize> {
-        let places = Vec::from_iter((0..ops.len()).filter(|&at| matches!(ops[at], Op::Match(_))));
-        places.iter().for_each(|&at| ops[at] = Read::Sizes.into());
-        if !places.is_empty() && self.client.cluster.dialer.config.digests {
+    /// Refuses the caller's own matches, and takes them as a hint.
+    pub(super) fn set_matches_aside(&mut self, ops: &mut [Op]) -> Withheld {
+        let why = "a fork that can be rebuilt needs the writes, so send those";
+        let matches = Withheld::among(ops, |op| matches!(op, Op::Match(_)), why);
+        if !matches.is_empty() && self.client.cluster.dialer.config.digests {
             self.expect_published();
         }
-        places
+        matches
     }
 
     /// Until the next seal, its writes are likely to be those of a published block.
@@ -67,17 +54,28 @@ impl ReplayableFork {
 
     /// Gives the answers that running `ops` would.
     pub(super) async fn run_matching(&mut self, mut ops: Vec<Op>) -> Vec<Result<Answer>> {
-        let mut answers = Vec::with_capacity(ops.len());
-        while let Some(run) = self.matching.as_ref().and_then(|it| it.first_run(&ops)) {
-            if run.start > 0 {
-                answers.extend(self.run(ops.drain(..run.start).collect(), None).await);
+        let are_changes = Vec::from_iter(ops.iter().map(Op::is_change));
+        let mut answers: Vec<Result<Answer>> = Vec::with_capacity(ops.len());
+        let mut has_missed = false;
+        while !ops.is_empty() {
+            let run = self.matching.as_ref().and_then(|it| it.first_run(&ops));
+            match run.filter(|_| !has_missed) {
+                Some(Range { start: 0, end }) => match self.try_match(&ops, end).await {
+                    Some(matched) => {
+                        self.record.note(ops.drain(..matched.len()).collect(), &matched);
+                        answers.extend(matched);
+                    }
+                    None => has_missed = true,
+                },
+                run => {
+                    let mut part =
+                        Vec::from_iter(ops.drain(..run.map_or(ops.len(), |it| it.start)));
+                    let has_refusal =
+                        answers.iter().zip(&are_changes).any(|(it, is)| *is && it.is_err());
+                    let withheld = Withheld::publishes(&mut part, has_refusal);
+                    answers.extend(withheld.refuse_in(self.run(part, None).await));
+                }
             }
-            let Some(matched) = self.try_match(&ops, run.len()).await else { break };
-            self.record.note(ops.drain(..matched.len()).collect(), &matched);
-            answers.extend(matched);
-        }
-        if !ops.is_empty() {
-            answers.extend(self.run(ops, None).await);
         }
         answers
     }

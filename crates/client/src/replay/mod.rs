@@ -9,7 +9,10 @@ mod seal;
 pub(crate) use recipe::Recipe;
 pub(crate) use seal::SealAhead;
 
-use crate::{Client, Fate, Fork, pipeline::became};
+use crate::{
+    Client, Fate, Fork,
+    pipeline::{became, publish},
+};
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{
     Answer, AttemptId, BlockNumber, Code, Error, ExpectedRoots, Header, Op, Read, Result,
@@ -150,7 +153,7 @@ impl ReplayableFork {
     /// fork then names long runs of writes by their digests itself.
     pub fn submit(&mut self, mut ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send {
         let matches = self.set_matches_aside(&mut ops);
-        self.submit_unless_sent(ops, None).map(|answers| matching::missed_at(matches, answers))
+        self.submit_unless_sent(ops, None).map(move |answers| matches.refuse_in(answers))
     }
 
     /// Sends the ops of a later call now. Make those calls in the same order, with no other between
@@ -424,16 +427,20 @@ impl ReplayableFork {
             && matches!(not_rebuilt.code, Code::Unavailable | Code::Overloaded)
             && !ops.iter().zip(&answers).any(|(op, answer)| op.is_change() && is_lost(answer));
         let code = if may_return { not_rebuilt.code } else { Code::ForkNotFound };
-        for answer in answers.iter_mut().filter(|answer| is_lost(answer)) {
-            if let Err(Error { message, .. }) = answer {
-                *answer = Err(code.because(format!("{message}; a rebuild gave {not_rebuilt}")));
+        for (op, answer) in ops.iter().zip(&mut answers) {
+            if let Err(Error { code: Code::ForkNotFound, message }) = answer {
+                let lost = code.because(format!("{message}; a rebuild gave {not_rebuilt}"));
+                let was_sent = not_rebuilt.code == Code::OutcomeUnknown;
+                *answer = Err(if was_sent { publish::unanswered(op, &lost) } else { lost });
             }
         }
         answers
     }
 
+    /// It fails as `outcome_unknown` if a fork that was lost again may have been published.
     async fn run_on_new_fork(&self, ops: &[Op]) -> Result<(Vec<Result<Answer>>, Fork)> {
         let mut why = Code::Unavailable.because("each new fork was lost too");
+        let mut doubt = None;
         for _ in 0..MAX_REBUILDS {
             match self.record.replay(&self.client, self.base()).await {
                 Ok(fork) => {
@@ -441,12 +448,13 @@ impl ReplayableFork {
                     if !is_loss(&answers) {
                         return Ok((answers, fork));
                     }
+                    doubt = doubt.or(answers.into_iter().find(is_unknown).and_then(Result::err));
                 }
-                Err(error) if error.code == Code::Corrupt => return Err(error),
+                Err(error) if error.code == Code::Corrupt => return Err(doubt.unwrap_or(error)),
                 Err(error) => why = error,
             }
         }
-        Err(why)
+        Err(doubt.unwrap_or(why))
     }
 
     fn start_attempt(&mut self, terms: &CommitTerms) {
@@ -502,7 +510,12 @@ impl ReplayableFork {
 }
 
 fn is_loss(answers: &[Result<Answer>]) -> bool {
-    answers.iter().any(is_lost)
+    answers.iter().any(|answer| is_lost(answer) || is_unknown(answer))
+}
+
+/// Whether it is that of a publish whose fork was lost under it.
+pub(crate) fn is_unknown(answer: &Result<Answer>) -> bool {
+    answer.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown)
 }
 
 fn is_lost<T>(result: &Result<T>) -> bool {

@@ -127,6 +127,10 @@ pub(super) async fn apply(fork: &Fork, batches: &[Vec<Op>]) -> Result<()> {
             Some(refusal) if refusal.code.is_about_content() => {
                 return Err(Code::Corrupt.because(format!("replay was refused: {refusal}")));
             }
+            // That of a publish which had succeeded before.
+            Some(error) if error.code == Code::OutcomeUnknown => {
+                return Err(Code::ForkNotFound.because(error.message));
+            }
             Some(error) => return Err(error),
             None => {}
         }

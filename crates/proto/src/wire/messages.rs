@@ -105,6 +105,8 @@ pub enum RequestBody<T> {
     Ops(T),
     /// Makes the writes since the fork's base a proposal.
     Seal,
+    /// Publishes the fork, unless the client has yet to hear of a refused change.
+    Publish,
     /// Offers the fork as the next block.
     Commit {
         /// The id under which the verdict can be asked for again.
@@ -128,9 +130,13 @@ pub struct CommitTerms {
 impl<T> Request<T> {
     /// Hands the ops to `decode_ops` still encoded, and only once they are known to be few enough.
     pub fn decode(message: &[u8], decode_ops: impl FnOnce(&[&[u8]]) -> T) -> Result<Self> {
-        let [seq, acked, open, resume, ops, commit, seal, proposal] = parse_exactly(message)?;
-        if [open, resume, ops, commit, seal].iter().filter(|value| value.is_present()).count() > 1 {
-            return Err(malformed("a request holds one of open, resume, ops, commit and seal"));
+        let [seq, acked, open, resume, ops, commit, seal, proposal, publish] =
+            parse_exactly(message)?;
+        let bodies = [open, resume, ops, commit, seal, publish];
+        if bodies.iter().filter(|value| value.is_present()).count() > 1 {
+            return Err(malformed(
+                "a request holds one of open, resume, ops, commit, seal and publish",
+            ));
         }
         let body = if open.is_present() {
             let [block, too_busy_percent, token, timed, proposal] = parse_exactly(open.bytes()?)?;
@@ -155,6 +161,9 @@ impl<T> Request<T> {
             }
         } else if commit.is_present() {
             decode_commit(commit.bytes()?)?
+        } else if publish.is_present() {
+            let [] = parse_exactly(publish.bytes()?)?;
+            RequestBody::Publish
         } else if seal.is_present() {
             parse_exactly::<0>(seal.bytes()?).map(|_| RequestBody::Seal)?
         } else {

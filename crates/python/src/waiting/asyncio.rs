@@ -19,7 +19,7 @@ pub fn ready(py: Python, value: Py<PyAny>) -> PyResult<Py<PyAny>> {
 pub fn coroutine(py: Python, waiter: Waiter, call: Call) -> PyResult<Py<PyAny>> {
     static DRIVE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let pending = Pending { waiter, call: Mutex::new(Some(call)) };
-    Ok(DRIVE.import(py, "forkwood._driving", "drive")?.call1((pending,))?.unbind())
+    Ok(DRIVE.import(py, "forkwood._driving", "Driven")?.call1((pending,))?.unbind())
 }
 
 #[pyclass(frozen)]

@@ -52,6 +52,14 @@ impl Batch {
         Some(batch)
     }
 
+    pub fn of_one(op: Result<Op>) -> Self {
+        let mut batch = Self::default();
+        if let Err(error) = op.and_then(|op| batch.push(op)) {
+            batch.refusals.push((0, error));
+        }
+        batch
+    }
+
     fn push(&mut self, op: Op) -> Result<()> {
         // A write weighs only its bytes, which the framing has bounded, so its items stay unread.
         let is_write = matches!(op, Op::Write(_));

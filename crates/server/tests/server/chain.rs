@@ -99,3 +99,39 @@ async fn a_read_whose_block_is_pruned_while_it_runs_fails_whole_and_so_can_go_to
     };
     assert_eq!(tokio::join!(reading, pruning).0, (Code::BlockPruned, Code::BlockPruned));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rewind_or_finalization_does_not_get_the_success_of_another_with_its_id() {
+    use forkwood_client::proto::{FinalizeRequest, forkwood_client::ForkwoodClient};
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let mut commits = Vec::new();
+    for _ in 1..=5 {
+        let fork = client.fork(None).await.unwrap();
+        commits.push(fork.attempt());
+        fork.commit(vec![]).await.unwrap();
+    }
+    let rewind = async |attempt, from, to| {
+        let tip = client.rewind_as(attempt, BlockNumber(from), BlockNumber(to)).await;
+        tip.map(|tip| tip.number.0).map_err(|error| error.code)
+    };
+    let used = AttemptId(u128::MAX / 7);
+    assert_eq!(rewind(used, 5, 4).await, Ok(4));
+    assert_eq!(rewind(used, 5, 4).await, Ok(4));
+    assert_eq!(rewind(used, 4, 3).await, Err(Code::InvalidArgument));
+    assert_eq!(rewind(commits[2], 4, 3).await, Err(Code::InvalidArgument));
+
+    let mut stub = ForkwoodClient::new(cluster.channel("admin", Access::Admin).await);
+    for (number, is_its_own) in [(1, true), (1, true), (2, false)] {
+        let answer = stub.finalize(FinalizeRequest { number, attempt: vec![7; 16] }).await;
+        assert_eq!(answer.is_ok(), is_its_own, "{answer:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_address_without_a_port_is_refused_before_it_is_needed() {
+    let cluster = Cluster::of(1).await;
+    let mut config = cluster.client_config("a", Access::Committer);
+    config.via.insert("elsewhere:1".into(), "127.0.0.1".into());
+    assert_eq!(Client::connect(&config).await.err().unwrap().code, Code::InvalidArgument);
+}

@@ -221,3 +221,41 @@ async fn generated_code_and_the_specified_hash_suffice_to_name_a_published_block
     assert_eq!(roots_after("validator", Access::Reader, validate).await.0, built);
     assert_ne!(roots_after("validator", Access::Reader, Vec::new()).await.0, built);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_has_no_part_of_a_call_that_was_dropped_between_its_round_trips() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let ops: Vec<Op> = vec![notes(1..11).into(), Read::Roots.into(), notes(11..311).into()];
+    let mut fork = ReplayableFork::open(&client, None).await.unwrap();
+    let mut hasher = ForkHasher::new(client.genesis(), &fork.base().trees);
+    fork.submit(Vec::from_iter(hasher.match_for(ops.iter().filter_map(Op::as_write)))).await;
+
+    let mut call = Box::pin(fork.submit(ops.clone()));
+    // Each poll sends at most one request, and the third needs the answer to the match.
+    until(async || {
+        assert!(futures::poll!(&mut call).is_pending());
+        counter(&client, 1, "digests_missed").await > 0
+    })
+    .await;
+    drop(call);
+    fork.rebuild().await.unwrap();
+    assert!(fork.submit(ops).await.iter().all(Result::is_ok));
+    assert_eq!(fork.commit(vec![]).await.unwrap().trees[TreeId::NOTES.at()].size, 310);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_builder_s_load_makes_no_list_public_and_a_validator_s_does() {
+    let cluster = Cluster::of(1).await;
+    let (tree, keys) = (TreeId::NULLIFIERS, [Field::from(5), Field::from(5000)]);
+    let rival = cluster.client("rival", Access::Reader).await;
+    for (role, is_public) in [(Access::Proposer, false), (Access::Reader, true)] {
+        let view = ExecutorView::open(&cluster.client("a", role).await, None).await.unwrap();
+        view.load(&KeyList(vec![(tree, keys.into())])).await;
+        assert_eq!(view.get(tree, keys[1]).await, Ok(None));
+        assert_eq!(view.fetches().misses, 0);
+        let guess = Read::SharedValues { tree, keys: SharedKeys::Named(KeysDigest::of(&keys)) };
+        let answer = rival.read(BlockNumber(0), vec![guess]).await.remove(0).unwrap();
+        assert_eq!(answer != Answer::KeysUnknown, is_public);
+    }
+}

@@ -62,7 +62,9 @@ impl Dormant<'_> {
                 _ = to_fork.send(unanswered);
                 return Some(Job::StandBy(misses));
             }
-            Job::Ops(_) | Job::Seal { .. } | Job::Commit { .. } => return Some(job),
+            Job::Ops(_) | Job::Publish(..) | Job::Seal { .. } | Job::Commit { .. } => {
+                return Some(job);
+            }
         }
         None
     }

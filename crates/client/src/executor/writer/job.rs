@@ -5,6 +5,7 @@ use crate::fate::Fate;
 use crate::interest::Interest;
 use crate::refusals::{Refusals, Report};
 use crate::replay::Recipe;
+use crate::withheld::Withheld;
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{Answer, AttemptId, Error, Header, Op, Proposal, Result};
 use parking_lot::Mutex;
@@ -33,6 +34,8 @@ pub(super) struct Progress {
 
 pub(super) enum Job {
     Ops(Ops),
+    /// Ops with a publish among them, and [`Refusals::first_unheard`] as of their call.
+    Publish(Ops, u64),
     ExpectPublished,
     Renew,
     /// Holds the later jobs back until some misses are answered, by the base or else by the fork.
@@ -68,11 +71,12 @@ pub(super) struct Ops {
     /// others as done.
     pub awaited: Vec<usize>,
     pub reply: Option<oneshot::Sender<Report<Vec<Result<Answer>>>>>,
+    pub withheld: Option<Withheld>,
 }
 
 impl Ops {
     pub fn unawaited(ops: Vec<Op>) -> Self {
-        Self { ops, awaited: Vec::new(), reply: None }
+        Self { ops, awaited: Vec::new(), reply: None, withheld: None }
     }
 }
 

@@ -217,9 +217,12 @@ impl Writer {
         let (reply, replied) = oneshot::channel();
         let count = awaited.len();
         let publishes = ops.iter().any(|op| matches!(op, Op::Publish));
-        self.send(Job::Ops(Ops { ops, awaited, reply: Some(reply) }));
+        let job = Ops { ops, awaited, reply: Some(reply), withheld: None };
         if publishes {
+            self.send(Job::Publish(job, self.progress.refusals.first_unheard()));
             self.send(Job::Finish(self.interest.clone()));
+        } else {
+            self.send(Job::Ops(job));
         }
         let lost = move |_| vec![Err(stopped(Code::ForkNotFound)); count];
         self.interest.in_answer(async move { replied.await.map_or_else(lost, Report::deliver) })

@@ -3,7 +3,8 @@
 use super::job::{Job, Ops, Progress, Queue};
 use crate::executor::base::{PendingParent, Unanswered};
 use crate::refusals::{Refusals, Report};
-use crate::replay::{SealAhead, SentAhead};
+use crate::replay::{SealAhead, SentAhead, is_unknown};
+use crate::withheld::{Withheld, has_failed_change};
 use crate::{Fate, ReplayableFork};
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{Answer, Error, Header, Op, Proposal, Result};
@@ -43,6 +44,14 @@ impl Task {
                         if job.ops.iter().any(Op::is_change) {
                             limit = MAX_JOBS_PER_REQUEST;
                         }
+                        together.push(job);
+                    }
+                    Job::Publish(mut job, first_unheard) => {
+                        limit = MAX_JOBS_PER_REQUEST;
+                        // The fork refuses it behind the refusals that it has yet to give.
+                        self.settle_if_answered().await;
+                        let is_behind = self.progress.refusals.has_any_from(first_unheard);
+                        job.withheld = Some(Withheld::publishes(&mut job.ops, is_behind));
                         together.push(job);
                     }
                     Job::ExpectPublished => {
@@ -150,6 +159,12 @@ impl Task {
         sent.filter(|_| self.fork.rebuilds() == rebuilds)
     }
 
+    async fn settle_if_answered(&mut self) {
+        if self.in_flight.as_ref().is_some_and(|(_, sent)| sent.is_answered()) {
+            self.settle_in_flight().await;
+        }
+    }
+
     async fn settle_in_flight(&mut self) {
         if let Some((changes, sent)) = self.in_flight.take() {
             self.settle(changes, Some(sent)).await;
@@ -182,9 +197,7 @@ impl Task {
     /// Like [`Self::submit`], with a seal right behind `jobs` if nothing is known against it. Gives
     /// that seal if the present fork has it.
     async fn submit_with_seal(&mut self, jobs: Vec<Ops>, first_unheard: u64) -> Option<SealAhead> {
-        if self.in_flight.as_ref().is_some_and(|(_, sent)| sent.is_answered()) {
-            self.settle_in_flight().await;
-        }
+        self.settle_if_answered().await;
         let rebuilds = self.fork.rebuilds();
         let sent = self.ops_to_send(&jobs).map(|ops| self.fork.send_ahead(ops));
         let may_seal = !matches!(sent, Some(None))
@@ -238,10 +251,14 @@ impl Task {
         };
         self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
         let mut answers = answers.into_iter();
-        for Ops { ops, awaited, reply } in jobs {
+        for Ops { ops, awaited, reply, withheld } in jobs {
+            let mut own = Vec::from_iter(answers.by_ref().take(ops.len()));
+            if let Some(withheld) = withheld {
+                own = withheld.refuse_in(own);
+            }
             let mut given = Vec::with_capacity(awaited.len());
             let mut refusal = None;
-            for (place, (op, answer)) in ops.iter().zip(answers.by_ref()).enumerate() {
+            for (place, (op, answer)) in ops.iter().zip(own).enumerate() {
                 let is_awaited = awaited.get(given.len()) == Some(&place);
                 match &answer {
                     Err(error) if op.is_change() && is_awaited && error.code.is_about_content() => {
@@ -258,7 +275,12 @@ impl Task {
                 }
             }
             if let Some(failure) = self.progress.failure.get() {
-                given = vec![Err(failure.clone()); awaited.len()];
+                given.resize(awaited.len(), Err(failure.clone()));
+                for (answer, place) in given.iter_mut().zip(&awaited) {
+                    if !may_have_published(&ops[*place], answer) {
+                        *answer = Err(failure.clone());
+                    }
+                }
             }
             if let Some(reply) = reply {
                 _ = reply.send(match refusal {
@@ -286,8 +308,14 @@ impl Task {
             tokio::time::sleep(RETRY_PAUSE).await;
             // If this fails, so does the next try.
             _ = self.fork.rebuild().await;
-            answers.truncate(first);
-            answers.extend(self.fork.submit(ops[first..].to_vec()).await);
+            let mut again = ops[first..].to_vec();
+            let withheld =
+                Withheld::publishes(&mut again, has_failed_change(&ops[..first], &answers));
+            for (at, answer) in (first..).zip(withheld.refuse_in(self.fork.submit(again).await)) {
+                if answer.is_ok() || !may_have_published(&ops[at], &answers[at]) {
+                    answers[at] = answer;
+                }
+            }
         }
         answers
     }
@@ -298,7 +326,8 @@ pub(super) async fn refuse_all(mut jobs: Vec<Job>, mut queue: Queue, why: &Error
     while !jobs.is_empty() || queue.recv_many(&mut jobs, 1).await > 0 {
         for job in jobs.drain(..) {
             match job {
-                Job::Ops(Ops { awaited, reply: Some(reply), .. }) => {
+                Job::Ops(Ops { awaited, reply: Some(reply), .. })
+                | Job::Publish(Ops { awaited, reply: Some(reply), .. }, _) => {
                     _ = reply.send(vec![Err(why.clone()); awaited.len()].into());
                 }
                 Job::Seal { reply, .. } => _ = reply.send(Err(why.clone()).into()),
@@ -310,6 +339,11 @@ pub(super) async fn refuse_all(mut jobs: Vec<Job>, mut queue: Queue, why: &Error
             }
         }
     }
+}
+
+/// No later failure may replace such an answer.
+fn may_have_published(op: &Op, answer: &Result<Answer>) -> bool {
+    matches!(op, Op::Publish) && (answer.is_ok() || is_unknown(answer))
 }
 
 /// The first op whose failure may pass, and that no change behind it has overtaken.

@@ -26,7 +26,7 @@ use bytes::Bytes;
 use commit::InDoubt;
 use forkwood_proto::wire::{Broken, Request, RequestBody, Response, ResponseBody};
 use forkwood_store::{Fork, TimeSlice};
-use forkwood_trees::{Code, Error, Header, Result};
+use forkwood_trees::{Code, Error, Header, Op, Result};
 use sent::Sent;
 use std::{
     convert::Infallible,
@@ -235,6 +235,11 @@ impl Session {
 
         let (body, memory, timing) = match body {
             RequestBody::Ops(Some(batch)) => {
+                let (body, memory, timing) = self.serve_batch(stream, batch, stages).await?;
+                (body, memory, self.is_timed.then_some(timing))
+            }
+            RequestBody::Publish => {
+                let batch = Batch::of_one(self.check_refusals_arrived(acked).map(|()| Op::Publish));
                 let (body, memory, timing) = self.serve_batch(stream, batch, stages).await?;
                 (body, memory, self.is_timed.then_some(timing))
             }
