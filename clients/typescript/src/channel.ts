@@ -2,7 +2,9 @@
 
 import assert from 'node:assert';
 import { Deferred, Refusable } from './batcher.js';
+import { type ForkwoodError, hasCode } from './errors.js';
 import type * as proto from './generated/forkwood.js';
+import { invalid } from './input.js';
 import type { PendingOp } from './request.js';
 import type { Routing } from './transport/cluster.js';
 import type { Link } from './transport/link.js';
@@ -51,6 +53,18 @@ export interface Change {
   /** Whether a view has reported it as done, so that its refusal ends the view. */
   readonly isTold?: boolean;
   readonly refusal: Error | undefined;
+}
+
+/** Why a call must not run, if a change that its caller trusts in has failed. */
+export function unheardRefusal(call: string, trustsIn: Change[]): ForkwoodError | undefined {
+  // A change that failed with the fork is no reason: the call then finds the fork gone.
+  const refusal = trustsIn.find(
+    ({ refusal }) => refusal && !hasCode(refusal, 'fork_not_found'),
+  )?.refusal;
+  return (
+    refusal &&
+    invalid(`the ${call} was called before an earlier change was refused (${refusal.message})`)
+  );
 }
 
 export type CommitContent = Omit<proto.Commit, 'attempt'>;

@@ -11,6 +11,7 @@ import {
   type Elsewhere,
   refuseCommitsIn,
   Seal,
+  unheardRefusal,
 } from './channel.js';
 import { untilCutOff } from './cut-off.js';
 import { errorFromWire, ForkwoodError, hasCode } from './errors.js';
@@ -113,6 +114,8 @@ export class Pipeline implements Channel {
   submit(op: Submission): void {
     if (this.#gone) op.reject(this.#gone);
     else enqueue(this.#queue, op);
+    // It has no calls of its turn to wait for.
+    if (op.isRenewal) this.#fill();
     this.#fillSoon();
   }
 
@@ -426,17 +429,6 @@ function isRenewal(job: Job | 'close'): boolean {
 /** Whether the fork may still be there. A certificate that has expired may be renewed in time. */
 function mayPass(failure: ForkwoodError): boolean {
   return ruleFor(kindOf(failure)).resumes || kindOf(failure) === 'distrusted';
-}
-
-function unheardRefusal(call: string, trustsIn: Change[]): ForkwoodError | undefined {
-  // A change that failed with the fork is no reason: the call then finds the fork gone.
-  const refusal = trustsIn.find(
-    ({ refusal }) => refusal && !hasCode(refusal, 'fork_not_found'),
-  )?.refusal;
-  return (
-    refusal &&
-    invalid(`the ${call} was called before an earlier change was refused (${refusal.message})`)
-  );
 }
 
 /** Starts a fork's stream. */

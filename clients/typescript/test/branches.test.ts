@@ -222,9 +222,13 @@ test('a refused write ends only the views that have it', async () => {
 });
 
 test('a view whose fork is lost gives no branch that lacks its later writes', async () => {
-  await using view = await ExecutorView.open(client, { itemsPerWrite: 1 });
-  const tooMany = Array.from({ length: 60_000 }, (_, at) => field(5000 + at));
-  await assert.rejects(view.trees.insertSequential(SET, tooMany), { code: 'fork_not_found' });
+  const impatient = { livenessMs: 10_000, retryMs: 100, resumeMs: 100 };
+  await using network = await Network.before(cluster, impatient);
+  await using view = await ExecutorView.open(network.client, { itemsPerWrite: 1 });
+  network.down = true;
+  network.cut();
+  await assert.rejects(view.trees.insertSequential(SET, [field(5000)]), { code: 'fork_not_found' });
+  network.down = false;
   view.put(MAP, field(4000), field(7));
   await assert.rejects(view.branch().commit(), { code: 'fork_not_found' });
 });

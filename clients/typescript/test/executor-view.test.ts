@@ -221,8 +221,8 @@ test('a commit fails behind a refusal that its caller has not heard, and the vie
 
 test('a miss costs one round trip, a dry run spares most, and a key list all but one', async () => {
   const transfers = ledger.draw(300);
-  const run = async (prepare: (view: ExecutorView) => unknown) => {
-    await using view = await ExecutorView.open(client, { server: 1 });
+  const run = async (prepare: (view: ExecutorView) => unknown, by = client) => {
+    await using view = await ExecutorView.open(by, { server: 1 });
     await prepare(view);
     for (const transfer of transfers) await ledger.execute(view, transfer);
     return { roots: await view.roots(), list: view.keysRead(), ...view.fetches };
@@ -236,8 +236,10 @@ test('a miss costs one round trip, a dry run spares most, and a key list all but
   assert.ok(dry.roundTrips <= 8 + dry.misses && dry.misses < 10, JSON.stringify(dry.misses));
 
   // The builder's reads left nothing on the server, so the first validator has to send the keys.
+  await using validator = await cluster.connect();
+  validator.expectNoBuilding();
   for (const roundTrips of [2, 1]) {
-    const listed = await run((view) => view.load(plain.list));
+    const listed = await run((view) => view.load(plain.list), validator);
     assert.deepEqual(
       [listed.roots, listed.roundTrips, listed.misses],
       [plain.roots, roundTrips, 0],

@@ -283,7 +283,7 @@ fn a_digest_is_the_hash_of_the_write_as_it_is_sent() {
 #[test]
 fn a_request_with_an_unknown_field_at_any_depth_is_refused() {
     let nest = |tag: u8, body: &[u8]| [&[tag << 3 | 2, body.len() as u8], body].concat();
-    let unknown = [9 << 3, 1];
+    let unknown = [15 << 3, 1];
     let op = |tag, body: &[u8]| nest(5, &nest(tag, body));
     let attempt = nest(1, &[7; 16]);
     let mut requests = vec![

@@ -12,6 +12,7 @@ import {
   type Recipe,
   refuseCommitsIn,
   Seal,
+  unheardRefusal,
 } from '../channel.js';
 import { errorFromWire, ForkwoodError, hasCode, isAboutContent } from '../errors.js';
 import * as proto from '../generated/forkwood.js';
@@ -248,7 +249,7 @@ export class Replayer implements Channel {
   async #commit({ content, trustsIn }: Commit): Promise<proto.Header> {
     for (let tries = 0; !this.#won; tries++) {
       while (this.#loss && !this.#gone && !this.inDoubt) await this.#rebuild();
-      if (this.#gone && !this.inDoubt) throw this.#gone;
+      if (this.#gone && !this.inDoubt) throw unheardRefusal('commit', trustsIn) ?? this.#gone;
       try {
         this.#won = await this.#verdict(content, trustsIn);
         this.inDoubt = false;

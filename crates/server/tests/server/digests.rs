@@ -228,7 +228,7 @@ async fn a_rebuild_has_no_part_of_a_call_that_was_dropped_between_its_round_trip
     let client = cluster.admin().await;
     let ops: Vec<Op> = vec![notes(1..11).into(), Read::Roots.into(), notes(11..311).into()];
     let mut fork = ReplayableFork::open(&client, None).await.unwrap();
-    let mut hasher = ForkHasher::new(client.genesis(), &fork.base().trees);
+    let hasher = ForkHasher::new(client.genesis(), &fork.base().trees);
     fork.submit(Vec::from_iter(hasher.match_for(ops.iter().filter_map(Op::as_write)))).await;
 
     let mut call = Box::pin(fork.submit(ops.clone()));
