@@ -3,7 +3,7 @@
 use crate::rig::{Rig, commit, three_voters};
 use crate::simulated::Simulated;
 use anyhow::Result;
-use forkwood_chaos::network::Party;
+use forkwood_chaos::network::{Party, crosses};
 use forkwood_chaos::probe::eventually;
 use forkwood_client::{Client, ClientConfig, ServerStatus};
 use forkwood_trees::{Code, Field, LeafIndex, Op, TreeId, Write};
@@ -54,6 +54,47 @@ async fn the_leader_stays_while_large_blocks_cross_a_slow_link() -> Result<()> {
         rig.status_when(id, has_both).await?;
     }
     rig.finish(None).await.map(drop)
+}
+
+/// Commits a block that takes over 13 s to leave the leader, while all else on its link waits behind
+/// it. Gives how far the term has risen.
+async fn commit_through_a_queue(count: u64) -> Result<u64> {
+    let rig = Rig::new(three_voters()).await?;
+    let origin = rig.voters_by_rank().await?[0];
+    let config = ClientConfig { liveness_ms: 120_000, ..rig.cluster.client_config()? };
+    let fork = Client::connect(&config).await?.on(origin.0).fork(None).await?;
+    for first in (1..=count).step_by(1 << 16) {
+        fork.write(notes(first..first + (1 << 16))).await?;
+    }
+    let roots = fork.roots().await?;
+    let leader = rig.voters_by_rank().await?[0];
+    let term = rig.status_when(leader, |_| true).await?.term;
+    rig.network.throttle(|from, _| from == Party::Server(leader), count * 32 / 13);
+    let under_way = rig.network.peer_bytes(leader) + (256 << 10);
+    let queue = async {
+        while rig.network.peer_bytes(leader) < under_way {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        rig.network.delay(|from, to| crosses(&[leader], from, to), Duration::from_millis(10));
+        Ok(())
+    };
+    let commit = patiently(|| async { Ok(eventually(|| fork.commit(vec![])).await?) });
+    assert_eq!(tokio::try_join!(commit, queue)?.0.trees, roots);
+    rig.network.heal();
+    let status = patiently(|| rig.status_when(leader, |status| status.tip == 1)).await?;
+    rig.discard();
+    Ok(status.term - term)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_is_not_slow_for_the_queue_that_a_large_block_makes_on_its_link() -> Result<()> {
+    assert_eq!(commit_through_a_queue(1 << 20).await?, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_leader_that_tries_to_hand_over_still_gets_its_block_out() -> Result<()> {
+    commit_through_a_queue(1 << 17).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]

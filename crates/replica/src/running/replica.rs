@@ -236,6 +236,16 @@ impl Replica {
         self.node.round_trips.lock().delay
     }
 
+    /// Says that a peer has begun to send an entry of this size.
+    pub fn expect_entry(&self, bytes: u64) {
+        self.node.applier.allowance.expect(bytes);
+    }
+
+    /// Whether an entry is on its way that may keep the cores, links and disk busy for many seconds.
+    pub fn has_a_large_entry(&self) -> bool {
+        self.node.has_a_large_entry()
+    }
+
     /// For [`LoadReport::next_entry`]. A follower that cannot apply entries has no use for them.
     pub fn next_entry(&self) -> Option<u64> {
         let Node { me, applier, .. } = &*self.node.shared;

@@ -6,7 +6,7 @@ use crate::{
         applier::Applier,
         backup::board::Board,
         log::Log,
-        pace::{HANG, Pace},
+        pace::{HANG, Pace, time_for},
         watched,
     },
     peer::{Health, Links},
@@ -225,6 +225,13 @@ impl Node {
     /// How long the slowest of those takes of late.
     pub fn job_time(&self) -> Duration {
         self.slowest(Pace::lately)
+    }
+
+    /// From the first byte of such an entry until its layer has had its time, however slow the links.
+    pub fn has_a_large_entry(&self) -> bool {
+        let (log, applied) = (self.log.lock().clone(), self.applier.applied());
+        let waiting = log.and_then(|log| log.index().slots(applied..).map(|it| it.bytes).max());
+        self.applier.allowance.now().max(time_for(waiting.unwrap_or(0))) >= HANG
     }
 
     fn slowest(&self, time: fn(&Pace) -> Duration) -> Duration {

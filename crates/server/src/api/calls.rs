@@ -225,6 +225,7 @@ impl Router {
             // Until then the entry stays with its sender, however many servers send one.
             let room = entry_bytes.map(|bytes| blocks::room_for_entry(&peer, bytes));
             let _room = OptionFuture::from(room).await;
+            entry_bytes.inspect(|&bytes| node.replica.expect_entry(bytes));
             // A broken stream leaves nobody to tell.
             let _ = through_tonic(routes, request, respond, call, &peer.pulse, &node).await;
             drop(ahead);

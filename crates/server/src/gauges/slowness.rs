@@ -58,6 +58,17 @@ impl Slowness {
         }
         self.slow_by_us
     }
+
+    /// In place of [`Self::judge`], for a time in which the server's own work left its queues no gap.
+    /// The probe cannot leave such work out, and a leader has the most of it.
+    pub fn excuse(&mut self, span: Duration) -> u32 {
+        self.since_full += span;
+        self.debt = self.debt.saturating_sub(span / 2);
+        if self.since_full >= self.rest {
+            self.slow_by_us = 0;
+        }
+        self.slow_by_us
+    }
 }
 
 #[cfg(test)]
@@ -121,6 +132,14 @@ mod tests {
             slow_seconds(it, 4, SLOW, [WELL; 4]) + slow_seconds(it, well_s, WELL, [WELL; 4])
         });
         assert_eq!(rests, [12, 48, 192, 600, 600, 12]);
+    }
+
+    #[test]
+    fn excused_time_neither_shortens_a_rest_nor_lengthens_it() {
+        let it = &mut Slowness::default();
+        slow_seconds(it, 4, SLOW, [WELL; 4]);
+        assert_eq!((0..60).filter(|_| it.excuse(SECOND) > 0).count(), 11);
+        assert_eq!(slow_seconds(it, 4, SLOW, [WELL; 4]), 1);
     }
 
     #[test]

@@ -40,8 +40,11 @@ pub(crate) async fn run(node: Arc<Node>, mut probe: Probe) {
         let probe_us = u32::try_from(reading.as_micros()).unwrap_or(u32::MAX);
         let mut peers = node.replica.load_reports(LOAD_REPORT_LIFE);
         peers.retain(|id, peer| *id != me && peer.probe_us > 0);
-        let slow_by_us =
-            slowness.judge(probe_us, began.elapsed(), &Vec::from_iter(peers.into_values()));
+        let (span, peers) = (began.elapsed(), Vec::from_iter(peers.into_values()));
+        let slow_by_us = match node.replica.has_a_large_entry() {
+            true => slowness.excuse(span),
+            false => slowness.judge(probe_us, span, &peers),
+        };
         node.probe_us.store(probe_us, Relaxed);
         match (node.slow_by_us.swap(slow_by_us, Relaxed), slow_by_us) {
             (0, 1..) => {

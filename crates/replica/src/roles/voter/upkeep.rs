@@ -151,7 +151,7 @@ async fn keep_recording(node: &Host, run: &Incarnation) -> Result<()> {
 }
 
 async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
-    let (mut stuck_rounds, mut slow_rounds) = (0, 0);
+    let (mut stuck_rounds, mut slow_rounds, mut to_pass_on) = (0, 0, None);
     loop {
         sleep(CHORES_EVERY).await;
         if run.log.is_damaged() {
@@ -166,10 +166,18 @@ async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
             // An error means that no other voter is better off.
             let _ = hand_over(node).await;
         }
-        let quicker = if raft.is_leader() { much_quicker(node, run) } else { Vec::new() };
+        let mut quicker = if raft.is_leader() { much_quicker(node, run) } else { Vec::new() };
         slow_rounds = if quicker.is_empty() { 0 } else { slow_rounds + 1 };
-        if slow_rounds > ROUNDS_BEFORE_HANDING_OVER {
+        if slow_rounds == 1 {
+            to_pass_on = run.log.index().last();
+        }
+        // A voter that lacks an entry cannot win, and each election starts its sending again.
+        quicker.retain(|id| {
+            run.answers.lock().get(id).is_some_and(|it| it.standing.last >= to_pass_on)
+        });
+        if slow_rounds > ROUNDS_BEFORE_HANDING_OVER && !quicker.is_empty() {
             let _ = hand_over_to(node, |id| quicker.contains(&id)).await;
+            slow_rounds = 0;
         }
     }
 }
@@ -179,7 +187,8 @@ async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
 fn much_quicker(node: &Host, run: &Incarnation) -> Vec<ServerId> {
     let far = node.applier.applied() + 2 * CLOSE_BEHIND_ENTRIES;
     let near = node.applier.applied().saturating_sub(CLOSE_BEHIND_ENTRIES);
-    let least_applied = if node.load_reports.is_slow(node.me.id) { near } else { far + 1 };
+    let is_slow = node.load_reports.is_slow(node.me.id) && !node.has_a_large_entry();
+    let least_applied = if is_slow { near } else { far + 1 };
     let answers = run.answers.lock();
     let ahead = answers.iter().filter(|(_, it)| it.standing.applied >= least_applied);
     ahead.map(|(id, _)| *id).filter(|id| !node.load_reports.is_slow(*id)).collect()
