@@ -1,7 +1,7 @@
 //! Operations on names: renaming, removing and syncing directories.
 
 use crate::{
-    Anchor, PAGE_BYTES, parent,
+    Anchor, Fence, PAGE_BYTES, parent,
     place::Place,
     reserve::{Reserve, Reserves, Volume},
 };
@@ -30,6 +30,7 @@ pub struct Disk {
     pub(crate) recent_pages: Arc<RecentPages>,
     reserves: Reserves,
     anchor: Option<Arc<Anchor>>,
+    fence: Option<Arc<Fence>>,
 }
 
 impl Disk {
@@ -62,6 +63,11 @@ impl Disk {
     /// another has taken its place, it opens no file there and changes no name.
     pub fn anchored(&self, anchor: &Arc<Anchor>) -> Self {
         Self { anchor: Some(anchor.clone()), ..self.clone() }
+    }
+
+    /// The same disk, which changes nothing once `fence` is closed. Nor do the files that it opens.
+    pub fn fenced(&self, fence: &Arc<Fence>) -> Self {
+        Self { fence: Some(fence.clone()), ..self.clone() }
     }
 
     /// A real disk that is anchored to `dir`, which has no volumes in it.
@@ -248,6 +254,7 @@ impl Disk {
         change: Change,
         real: impl Fn() -> io::Result<T>,
     ) -> io::Result<T> {
+        let _under_way = at(path, self.fence.as_deref().map(Fence::begin_change).transpose())?;
         if let Change::CreateDir | Change::Create | Change::Rename { .. } | Change::Remove = change
         {
             self.check_way_to(path)?;

@@ -16,6 +16,7 @@ mod aio;
 mod anchor;
 mod direct;
 mod disk;
+mod fence;
 mod file;
 mod gather;
 mod journal;
@@ -34,6 +35,7 @@ mod unreadable;
 
 pub use anchor::{Anchor, LOST_AND_FOUND, is_attached};
 pub use disk::Disk;
+pub use fence::Fence;
 pub use file::File;
 pub use gather::Gather;
 pub use journal::Journal;

@@ -1,5 +1,6 @@
 //! A store that stands alone: callers that stop waiting, ask again, or outlive it.
 
+use forkwood_disk::Simulator;
 use forkwood_store::{Fork, Options, Store};
 use forkwood_trees::{BlockNumber, Code, Field, Genesis, Op, Read, TreeId, Write};
 use std::pin::pin;
@@ -98,6 +99,39 @@ async fn a_dropped_rewind_that_is_made_again_succeeds() {
         assert_eq!(told.unwrap().number, BlockNumber(0));
         assert_eq!(rewind().await.unwrap_err().code, Code::StaleBase);
     }
+}
+
+#[tokio::test]
+async fn a_dropped_commit_changes_no_file_once_the_store_is_closed() {
+    let dir = tempdir().unwrap();
+    Store::create(dir.path(), &Genesis::default(), 8, &Options::default(), &|_| ()).unwrap();
+    let (slow, layers) = (Simulator::new(dir.path()).unwrap(), dir.path().join("layers"));
+    slow.delay_writes_under(&layers, Duration::from_secs(1));
+    // Dropping this runtime waits for the thread on which the commit goes on.
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (path, options) = (dir.path().to_owned(), Options { disk: slow.disk(), ..<_>::default() });
+    let given_up = runtime.spawn(async move {
+        let store = Store::open(&path, options).unwrap();
+        let mut fork = fork_with(&store, 1).await;
+        let is_writing = async {
+            while !layers.join("1").exists() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! {
+            _ = store.commit(&mut fork, vec![]) => {}
+            () = is_writing => {}
+        }
+    });
+    given_up.await.unwrap();
+    let calls = slow.calls();
+
+    let store = Store::open(dir.path(), Options::default()).unwrap();
+    let saved = store.commit(&mut fork_with(&store, 2).await, vec![]).await.unwrap();
+    tokio::task::spawn_blocking(|| drop(runtime)).await.unwrap();
+    drop(store);
+    assert_eq!(Store::open(dir.path(), Options::default()).unwrap().tip(), saved);
+    assert_eq!(slow.calls(), calls);
 }
 
 #[tokio::test]

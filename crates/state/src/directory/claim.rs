@@ -1,13 +1,9 @@
 //! The lock on a directory, and the marker of work that is begun there.
 
 use super::volumes::{Volumes, not_written_here};
-use super::{
-    CHAIN, CHAIN_DRAFT, CHAIN_INDEX, EXTENTS, HAS_HISTORY, INCOMING, Inspected, RAFT, VOLUMES,
-    Work, entries,
-};
+use super::{CHAIN, CHAIN_DRAFT, EXTENTS, Inspected, OTHER_NAMES, RAFT, VOLUMES, Work, entries};
 use crate::archive::ARCHIVE;
-use crate::names::ORDERS;
-use forkwood_disk::{Anchor, Disk, Scratch};
+use forkwood_disk::{Anchor, Disk, Fence, Scratch};
 use forkwood_trees::{Code, Error, Result};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -49,12 +45,6 @@ impl Claim {
         locked.map_err(|error| in_use(dir, &error))?;
         let (is_lent, work) = Default::default();
         Ok(Arc::new(Self { disk, dir: dir.into(), anchor, is_lent, work }))
-    }
-
-    /// The same disk, kept in the directory that is locked.
-    #[doc(hidden)]
-    pub fn anchored(&self, disk: &Disk) -> Disk {
-        disk.anchored(&self.anchor)
     }
 
     /// The directory as it is now. It refuses unfinished work that is not this claim's own.
@@ -162,7 +152,7 @@ impl Claim {
         }
         volumes.empty(disk)?;
         let scratch = format!("unfinished-{SCRATCH}");
-        for name in [CHAIN_INDEX, EXTENTS, INCOMING, HAS_HISTORY, ORDERS, &scratch] {
+        for name in OTHER_NAMES.into_iter().chain([&*scratch]) {
             if Some(name) != kept {
                 disk.remove_all(&dir.join(name))?;
             }
@@ -175,11 +165,15 @@ impl Claim {
 }
 
 /// The sole use of a directory, also within the process that has claimed it.
-pub struct DirectoryLock(Arc<Claim>);
+pub struct DirectoryLock {
+    claim: Arc<Claim>,
+    fence: Arc<Fence>,
+}
 
 impl Drop for DirectoryLock {
     fn drop(&mut self) {
-        self.0.is_lent.store(false, SeqCst);
+        self.fence.close();
+        self.claim.is_lent.store(false, SeqCst);
     }
 }
 
@@ -187,7 +181,7 @@ impl std::ops::Deref for DirectoryLock {
     type Target = Claim;
 
     fn deref(&self) -> &Claim {
-        &self.0
+        &self.claim
     }
 }
 
@@ -199,7 +193,13 @@ impl DirectoryLock {
         if claim.is_lent.swap(true, SeqCst) {
             return Err(in_use(dir, &"this process has it open"));
         }
-        Ok(Self(claim))
+        Ok(Self { claim, fence: Arc::default() })
+    }
+
+    /// The same disk, kept in the directory that is locked. It changes nothing once the lock is
+    /// dropped.
+    pub fn anchored(&self, disk: &Disk) -> Disk {
+        disk.anchored(&self.claim.anchor).fenced(&self.fence)
     }
 
     /// Locks a directory that must hold a finished store.

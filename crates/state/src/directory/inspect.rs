@@ -3,7 +3,7 @@
 use super::volumes::{TIED, Volumes};
 use super::{
     BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, EXTENTS, HAS_HISTORY, HOW_TO_EMPTY, INCOMING,
-    PROGRESS, RAFT, RAFT_LOG, SERVER_MARKER, VOLUMES, entries,
+    OTHER_NAMES, PROGRESS, RAFT, RAFT_LOG, SERVER_MARKER, VOLUMES, check_leads_somewhere, entries,
 };
 use crate::archive::{ARCHIVE, Archive};
 use crate::base::{PartId, manifest};
@@ -94,7 +94,8 @@ impl Inspected {
             !empty_volumes.contains(&name.as_str()) && !is_half_written(name) && !is_tie(name)
         });
         let has = |name: &str| names.iter().any(|it| it == name);
-        remains.extend([CHAIN_INDEX, EXTENTS, INCOMING, RAFT].into_iter().filter(|name| has(name)));
+        remains.extend(OTHER_NAMES.into_iter().chain([RAFT]).filter(|name| has(name)));
+        remains.iter().try_for_each(|name| check_leads_somewhere(&dir.join(name)))?;
         let contents = match () {
             () if has(CHAIN) => Contents::Store,
             () if has(CHAIN_DRAFT) => Contents::CutCreation,
@@ -275,14 +276,13 @@ impl Inspected {
         }
         // Servers of 0.2.0 and earlier left no marker, but nobody else leaves a log or a copy.
         let has_log = self.dir.join(RAFT).join(RAFT_LOG).is_dir();
+        let may_stay = |name: &str| {
+            [ARCHIVE, EXTENTS, RAFT].contains(&name) || (name == HAS_HISTORY && self.has(ARCHIVE))
+        };
         match &self.contents {
             _ if has_log || self.has_a_cut_copy() => Ok(()),
             Contents::Empty | Contents::OtherFiles => Ok(()),
-            Contents::Remains(names)
-                if names.iter().all(|it| [ARCHIVE, EXTENTS, RAFT].contains(it)) =>
-            {
-                Ok(())
-            }
+            Contents::Remains(names) if names.iter().all(|it| may_stay(it)) => Ok(()),
             _ => Err(self.refusal(&format!(
                 "has files that a copy of the state would replace, and nothing shows that they \
                  are this server's. If they are, {HOW_TO_EMPTY}"

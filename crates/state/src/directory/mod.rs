@@ -13,6 +13,7 @@ pub use inspect::{Contents, Inspected, Work};
 pub use volumes::Volumes;
 
 use crate::layer::files::LAYERS;
+use crate::names::ORDERS;
 use forkwood_disk::{Disk, LOST_AND_FOUND};
 use forkwood_trees::{Code, Result};
 use std::io::ErrorKind;
@@ -44,6 +45,9 @@ const HAS_HISTORY: &str = "has-history";
 const SERVER_MARKER: &str = "server-of-";
 /// These may be links or mount points.
 const VOLUMES: [&str; 3] = [BASE, LAYERS, crate::archive::ARCHIVE];
+/// With the volumes and the chain file, all that a store replaces or deletes in its directory. None
+/// is made where one of them exists.
+const OTHER_NAMES: [&str; 5] = [CHAIN_INDEX, EXTENTS, INCOMING, HAS_HISTORY, ORDERS];
 
 /// Where a store's three kinds of files are.
 pub struct Paths {
@@ -63,8 +67,15 @@ pub(crate) fn entries(dir: &Path) -> Result<Vec<String>> {
     match Disk::read_only().list(dir) {
         Ok(names) => Ok(names.into_iter().filter(|name| name != LOST_AND_FOUND).collect()),
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
-        Err(_) if dir.is_symlink() => Err(Code::InvalidArgument
-            .because(format!("{} is a link that leads nowhere. Mount its volume", dir.display()))),
-        Err(_) => Ok(Vec::new()),
+        Err(_) => check_leads_somewhere(dir).map(|()| Vec::new()),
     }
+}
+
+/// A link to a volume that is not mounted must not pass for a name that was never there.
+fn check_leads_somewhere(path: &Path) -> Result<()> {
+    if path.is_symlink() && !path.try_exists()? {
+        let why = format!("{} is a link that leads nowhere. Mount its volume", path.display());
+        return Err(Code::InvalidArgument.because(why));
+    }
+    Ok(())
 }
