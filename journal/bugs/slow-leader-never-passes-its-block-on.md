@@ -12,6 +12,6 @@
 
 **Test.** `faults::large_blocks::a_slow_leader_that_tries_to_hand_over_still_gets_its_block_out`.
 
-**Cost.** A hand-over that failed is tried again after 1.2 s in place of 0.2.
+**Cost.** A hand-over that failed is tried again after 1.5 s in place of 0.5.
 
 **Not looked at.** A leader whose store cannot be written, or that hangs, hands over by other paths, which do not wait in this way.

@@ -1,7 +1,7 @@
 //! Creates and upgrades states, with progress bars.
 
 use crate::progress;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use forkwood_client::read_settings;
 use forkwood_cluster::layout::HOLDERS_FILE;
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
@@ -34,7 +34,21 @@ pub async fn start_seeded(dir: &Path, seed: Seed, local: LocalOptions) -> Result
 pub fn first_holders(path: &Path, config: &ServerConfig) -> Result<FirstHolders> {
     let path = path.with_file_name(HOLDERS_FILE);
     let first = path.try_exists()?.then(|| read_settings::<FirstHolders>(&path, |_| Ok(())));
-    let first = first.transpose()?.unwrap_or_default();
+    let (first, own) = (first.transpose()?, &config.cluster);
+    match first.as_ref().map(|first| &first.cluster) {
+        Some(Some(other)) if other != own => bail!(
+            "{} belongs to the cluster `{other}`, not to `{own}`. Replace it with the one that \
+             `forkwood init` wrote for this server. A later server has none, and is only started",
+            path.display()
+        ),
+        Some(None) => bail!(
+            "{} names no cluster, so it may be left from an earlier one. If it is, delete it. If \
+             an earlier release wrote it for this one, add the line `cluster = {own:?}` at its top",
+            path.display()
+        ),
+        _ => {}
+    }
+    let first = first.unwrap_or_default();
     ensure!(
         first.holders.contains_key(&config.id) == config.holder.is_some(),
         "a founder has `[holder]` if and only if {} lists it. A later holder is only started",

@@ -25,7 +25,7 @@ use std::path::{Path, PathBuf};
 pub const CLIENT_FILE: &str = "client.toml";
 pub const SERVER_FILE: &str = "server.toml";
 pub const GENESIS_FILE: &str = "genesis.toml";
-/// Beside the genesis, unless the cluster begins with whole bases and the default settings.
+/// Beside the genesis, also if there are no holders, so that it replaces any earlier cluster's.
 pub const HOLDERS_FILE: &str = "first-holders.toml";
 /// Beside the genesis of a seeded, spread base: it spares a server hashing the others' extents.
 pub const ROOTS_FILE: &str = "seed-roots";
@@ -158,7 +158,8 @@ impl Layout {
 
     /// Tells each founder of all the holders, so that it can work out its own share.
     pub fn write_first_holders(&self, first: &FirstHolders, ids: &[ServerId]) -> Result<()> {
-        let text = toml::to_string(first)?;
+        let cluster = Some(self.server_config(ids[0])?.cluster);
+        let text = toml::to_string(&FirstHolders { cluster, ..first.clone() })?;
         ids.iter().try_for_each(|&id| write(&self.server_dir(id).join(HOLDERS_FILE), &text))
     }
 

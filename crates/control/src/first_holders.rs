@@ -16,6 +16,8 @@ const AMPLE: Capacity = Capacity { disk_bytes: 1 << 60, extents: u32::MAX };
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FirstHolders {
+    /// In a file, whose they are: a host that is used again may have an earlier cluster's.
+    pub cluster: Option<String>,
     /// The size of the extents.
     pub extent_level: ExtentLevel,
     /// The settings to begin with.

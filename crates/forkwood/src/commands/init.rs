@@ -6,7 +6,6 @@ use anyhow::{Context, Result, ensure};
 use forkwood_access::progress;
 use forkwood_cluster::Dealing;
 use forkwood_cluster::layout::Layout;
-use forkwood_control::FirstHolders;
 use forkwood_server::{Member, Role, ServerConfig};
 use forkwood_store::load::StripeRoots;
 use forkwood_trees::{ExtentLevel, ServerId};
@@ -111,9 +110,7 @@ impl Args {
             config.monitor = self.open_monitor.then(|| format!("0.0.0.0:{MONITOR_PORT}"));
             listen_where_reachable(config)
         })?;
-        if first != FirstHolders::default() {
-            layout.write_first_holders(&first, &layout.server_ids()?)?;
-        }
+        layout.write_first_holders(&first, &layout.server_ids()?)?;
         if !first.holders.is_empty() && genesis.seed.is_some() {
             let bar = progress::seeding(&genesis);
             let hash = || StripeRoots::of_seed(&genesis, &|leaves| bar.set_position(leaves));

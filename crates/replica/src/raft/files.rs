@@ -1,6 +1,9 @@
 //! A voter's own files, in `raft/` beside the store.
 
-use crate::{ReplicaConfig, durable::log::Log};
+use crate::{
+    ReplicaConfig,
+    durable::log::{self, Log, RECORDED},
+};
 use forkwood_disk::Disk;
 use forkwood_store::{RAFT, RAFT_LOG as LOG};
 use std::{
@@ -12,9 +15,6 @@ use std::{
 const DAMAGED_LOG: &str = "damaged-log";
 /// An empty file. Without it, the voter knows that it has lost a log since it was last caught up.
 const INTACT: &str = "intact";
-/// With it, a voters file has been written, so one that is missing was lost. It says where, unless a
-/// release before 0.4.0 wrote it.
-const RECORDED: &str = "recorded";
 
 #[derive(Clone)]
 pub struct Files {
@@ -90,6 +90,5 @@ impl Files {
 
 /// Checks every record of a stopped voter's log. Any other data directory has none, and passes.
 pub fn verify_log(data_dir: &Path) -> io::Result<()> {
-    let path = data_dir.join(RAFT).join(LOG);
-    if path.try_exists()? { crate::durable::log::verify(&Disk::default(), &path) } else { Ok(()) }
+    log::place_in(data_dir)?.map_or(Ok(()), |path| log::verify(&Disk::default(), &path))
 }

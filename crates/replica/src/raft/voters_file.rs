@@ -6,7 +6,7 @@
 
 use super::Files;
 use crate::{
-    ReplicaConfig,
+    ReplicaConfig, Role,
     schema::{
         codec,
         config::resolved,
@@ -122,17 +122,27 @@ fn decode(bytes: &[u8]) -> Result<(String, Recorded)> {
     Ok((cluster, Recorded { voters, reached }))
 }
 
+/// Refuses a voter whose file's place is taken by another cluster's, which may still need it. It
+/// blocks.
+pub fn check_voters_file(config: &ReplicaConfig) -> Result<()> {
+    let present = std::fs::read(&config.voters_file).ok().and_then(|bytes| decode(&bytes).ok());
+    match present {
+        Some((other, _)) if other != config.cluster && config.me()?.role == Role::Voter => {
+            Err(Code::InvalidArgument.because(format!(
+                "the voters file {} belongs to the cluster `{other}`. Set another `voters_file`, or \
+                 move this one aside together with that cluster's data",
+                config.voters_file.display()
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// It replaces a damaged file, but not another cluster's. It blocks.
 pub fn write(config: &ReplicaConfig, files: &Files, recorded: &Recorded) -> io::Result<()> {
     // A write that outlived its replica could replace the file of the next one in this process.
     let _locked = config.store.claim.upgrade().ok_or(io::ErrorKind::Interrupted)?;
-    let present = std::fs::read(&config.voters_file).ok().and_then(|bytes| decode(&bytes).ok());
-    if let Some((other, ..)) = present.filter(|(cluster, ..)| *cluster != config.cluster) {
-        return Err(io::Error::other(format!(
-            "it belongs to the cluster `{other}`; set another `voters_file`, or delete it if that \
-             cluster is gone"
-        )));
-    }
+    check_voters_file(config).map_err(io::Error::other)?;
     let body = codec::encode(&(&config.cluster, &recorded.voters, recorded.reached));
     let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();
     Disk::default().write_atomic(&config.voters_file, &bytes)?;

@@ -59,7 +59,8 @@ fn checked(config: &ServerConfig) -> Result<ReplicaConfig> {
     config.validate()?;
     config.check_may_record()?;
     check_hash_kernel()?;
-    config.replica_config()
+    let config = config.replica_config()?;
+    forkwood_replica::check_voters_file(&config).map(|()| config)
 }
 
 /// Runs a server until `shutdown` is ready, or until its replica can go on no longer.

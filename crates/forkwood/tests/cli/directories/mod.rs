@@ -3,6 +3,7 @@
 mod healing;
 mod late_mounts;
 mod owners;
+mod used_hosts;
 
 use crate::support::{CLUSTER, Shell, eventually};
 use forkwood_disk::Moment;

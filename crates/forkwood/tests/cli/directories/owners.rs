@@ -145,12 +145,9 @@ fn a_voter_does_not_write_over_another_clusters_voters_file() {
     let (before, config) = (fs::read(&file).unwrap(), "test/node-1/server.toml");
     fs::remove_file(shell.voters_file("test/node-1")).unwrap();
     shell.write(config, format!("voters_file = {file:?}\n{}", shell.read(config)));
+    assert_does_not_start(&shell, "test/node-1", "belongs to the cluster");
     fs::remove_dir_all(shell.path("test/node-1/data")).unwrap();
-    shell.ok(&format!("found --config {config}"));
-    let mut server = shell.serve("test/node-1");
-    let refuses = || shell.read("test/node-1/log").contains("it belongs to the cluster");
-    eventually("it refuses or writes", || refuses() || fs::read(&file).unwrap() != before);
-    server.wait().unwrap();
+    shell.fails(&format!("found --config {config}"), &["voters file", "belongs to the cluster"]);
     assert!(fs::read(&file).unwrap() == before);
 }
 

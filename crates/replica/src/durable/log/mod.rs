@@ -1,6 +1,7 @@
 //! The Raft log and the vote: checksummed segment files, with the newest entries in memory.
 
 mod index;
+mod place;
 mod segments;
 #[cfg(test)]
 pub mod tests;
@@ -20,6 +21,7 @@ use openraft::{
     type_config::TypeConfigExt,
 };
 use parking_lot::{Mutex, MutexGuard};
+pub use place::{RECORDED, place_in};
 use segments::Segments;
 pub use segments::verify;
 use std::{

@@ -8,7 +8,7 @@
 use crate::{
     durable::{
         backup::{Decided, LoggedBlocks, is_followed},
-        log::Unapplied,
+        log::{self, Unapplied},
         succession,
     },
     schema::{
@@ -65,8 +65,7 @@ impl Survivors {
                 let why = format!("{one} and {other} are not of one cluster");
                 return Err(Code::InvalidArgument.because(why));
             }
-            let log = dir.join(RAFT).join(RAFT_LOG);
-            if let (Some(applied), true) = (position.last, log.try_exists()?) {
+            if let Some((applied, log)) = position.last.zip(log::place_in(dir)?) {
                 logs.push(Unapplied::read(&log, applied).map_err(|error| {
                     Code::Corrupt.because(format!(
                         "{} may have acknowledged blocks, and cannot be read: {error}. To go on \

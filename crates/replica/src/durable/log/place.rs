@@ -1,0 +1,41 @@
+//! Whether a stopped server has a log, and where.
+
+use forkwood_disk::{Disk, LOST_AND_FOUND};
+use forkwood_store::{RAFT, RAFT_LOG};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+/// In [`RAFT`]. With it, the voter has run and written a voters file, so one that is missing was
+/// lost. It says where, unless a release before 0.4.0 wrote it.
+pub const RECORDED: &str = "recorded";
+
+/// `None` unless the directory is a voter's, or if an operator has moved the log out to give it up.
+/// A volume that is not mounted passes for neither. It blocks.
+pub fn place_in(data_dir: &Path) -> io::Result<Option<PathBuf>> {
+    let raft = data_dir.join(RAFT);
+    let log = raft.join(RAFT_LOG);
+    let Some(own) = names_in(&raft)? else { return Ok(None) };
+    let bare = match names_in(&log)? {
+        _ if own.is_empty() => raft,
+        Some(segments) if segments.is_empty() && own.iter().any(|name| name == RECORDED) => log,
+        segments => return Ok(segments.map(|_| log)),
+    };
+    Err(io::Error::other(format!(
+        "{} is empty or leads nowhere, and may have had acknowledged blocks. Mount its volume. If \
+         that is lost, move it out of its directory",
+        bare.display()
+    )))
+}
+
+/// `None` if nothing has that name.
+fn names_in(dir: &Path) -> io::Result<Option<Vec<String>>> {
+    match Disk::read_only().list(dir) {
+        Ok(names) => Ok(Some(names.into_iter().filter(|name| name != LOST_AND_FOUND).collect())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            Ok(dir.is_symlink().then(Vec::new))
+        }
+        Err(error) => Err(error),
+    }
+}
