@@ -6,6 +6,7 @@
 use crate::{
     ReplicaConfig, TakeLimits,
     durable::{
+        effect::effect,
         pace::{Allowance, Pace, Timed},
         recent::Recent,
         watched,
@@ -231,12 +232,7 @@ impl Applier {
             self.recent.send_modify(|recent| recent.push(relayed, keep_bytes));
         }
         let is_repeat = consensus::is_repeat(entry, &store).await?;
-        let (mut next, command) = position.after(entry, is_repeat);
-        if let Some(Action::Control { entry, .. }) = submission.map(|it| &it.action)
-            && !is_repeat
-        {
-            Arc::make_mut(&mut next.map).apply(entry, store.chain().oldest.number);
-        }
+        let (next, command) = effect(&position, entry, is_repeat, &store);
         let verdict = store.apply(next.stamp(), &command, peers).await?;
         if next.admits(self.me, &position) {
             store.end_proposals("its server had it while it was no member of the cluster");

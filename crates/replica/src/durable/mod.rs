@@ -4,6 +4,7 @@
 pub mod applier;
 pub mod backup;
 pub mod directory;
+mod effect;
 pub mod log;
 pub mod pace;
 pub mod recent;

@@ -8,6 +8,7 @@
 use crate::{
     durable::{
         backup::{Decided, LoggedBlocks, is_followed},
+        effect::effect,
         log::{self, Unapplied},
         succession,
     },
@@ -22,7 +23,7 @@ use forkwood_control::Map;
 use forkwood_store::{ChainSummary, Command, NoPeers, RAFT, RAFT_LOG, Setting, Store, Verdict};
 use forkwood_trees::{BlockNumber, Code, Result};
 use itertools::Itertools;
-use std::{collections::HashSet, path::Path};
+use std::{cmp::Reverse, collections::HashSet, path::Path, sync::Arc};
 
 /// A store gives up on its leaves as soon as a server would, and these may be on a slow mount.
 const LEAF_READS: usize = 8;
@@ -133,8 +134,10 @@ impl Survivors {
             (_, log) => log.as_ref().filter(|_| block >= chains[at].next_number)?.count_for(block),
         };
         let able = (0..self.all.len()).rev().filter_map(|at| Some((at, count_for(at)?)));
-        let nearness =
-            |&(at, _): &(usize, _)| (!self.passed_over.contains(&at), self.all[at].0.last);
+        // A state with that tip may have applied any number of entries since the commit.
+        let nearness = |&(at, count): &(usize, u64)| {
+            (!self.passed_over.contains(&at), Reverse(count), self.all[at].0.last)
+        };
         let Some((nearest, count)) = able.max_by_key(nearness) else {
             let covered = |((_, log), chain): (&(_, Option<LoggedBlocks>), &ChainSummary)| {
                 log.as_ref().map_or(format!("block {}", chain.tip.number), |it| it.covered(chain))
@@ -165,7 +168,7 @@ impl Survivors {
                 _ => true,
             };
             let is_repeat = !is_new || consensus::is_repeat(entry, store).await?;
-            position = position.after(entry, is_repeat).0;
+            position = effect(&position, entry, is_repeat, store).0;
             Ok(())
         };
         for segment in self.logged().into_iter().flat_map(LoggedBlocks::read) {
@@ -271,8 +274,9 @@ impl Survivors {
                 .await??;
         }
         replay.apply_all(&self.in_doubt).await?;
-        let Position { last, map, registry, .. } = replay.position;
+        let Position { last, mut map, registry, .. } = replay.position;
         if let Some(mut newest) = self.newest.filter(|newest| newest.last != last) {
+            Arc::make_mut(&mut map).settings = newest.map.settings;
             // Whoever was revoked later, or was made a server later, must be refused all the same.
             (newest.last, newest.map, newest.registry.renumbered) =
                 (last, map, registry.renumbered);
@@ -300,7 +304,9 @@ struct Replay<'a> {
 impl Replay<'_> {
     async fn apply(&mut self, entry: &Entry) -> Result<Verdict> {
         let is_repeat = consensus::is_repeat(entry, self.store).await?;
-        let (next, mut command) = self.position.after(entry, is_repeat);
+        let (mut next, mut command) = effect(&self.position, entry, is_repeat, self.store);
+        // A holder that is kept may be behind any later floor.
+        Arc::make_mut(&mut next.map).floor = self.position.map.floor;
         next.registry.renumbered.inspect(|renumbered| renumbered.change(command.to_mut()));
         let mut tries = 0..LEAF_READS;
         let verdict = loop {

@@ -147,3 +147,19 @@ async fn a_restore_of_an_earlier_block_ignores_the_repeated_and_refused_settings
     survivors.apply_to(&store, &|| ()).await.unwrap();
     assert_eq!(Position::from_stamp(&store.stamp()).unwrap().log_keep_bytes(0), 300_000_000);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_logged_setting_changes_the_map_too_wherever_the_chain_is_to_end() {
+    let setting = forkwood_control::Setting::parse("copies", "5").unwrap();
+    let entry = forkwood_control::Entry::Set(vec![setting]);
+    let dir = voter_with(vec![(1, Action::Control { attempt: Some(AttemptId(1)), entry })]).await;
+    for is_cut in [false, true] {
+        let (store, _dir) = new_store();
+        let mut survivors = Survivors::read(&[(dir.path(), stamp("c"))]).unwrap();
+        if is_cut {
+            survivors.stop_at(BlockNumber(0), std::slice::from_ref(&store)).await.unwrap();
+        }
+        survivors.apply_to(&store, &|| ()).await.unwrap();
+        assert_eq!(Position::from_stamp(&store.stamp()).unwrap().map.settings.copies, 5);
+    }
+}
