@@ -4,6 +4,7 @@ mod allocator;
 mod arguments;
 mod commands;
 mod leaves;
+mod left_out;
 mod logging;
 mod output;
 #[cfg(test)]

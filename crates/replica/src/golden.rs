@@ -6,9 +6,10 @@
 use crate::durable::log::Log;
 use crate::schema::codec;
 use crate::schema::consensus::{Action, Entry, Leadership, LogId, MemberChange, Submission, Vote};
+use crate::schema::histories::Declared;
 use crate::schema::position::Position;
 use forkwood_disk::{Disk, Journal};
-use forkwood_store::Command;
+use forkwood_store::{Command, HistoryId, Stock};
 use forkwood_trees::{AttemptId, ServerId};
 use openraft::{BasicNode, EntryPayload, Membership};
 use serde::{Serialize, de::DeserializeOwned};
@@ -38,6 +39,9 @@ fn actions() {
     assert_stored_as(Action::Revoke { names, by: Some("a".into()) }, "05010162010161");
     let first = forkwood_trees::BlockNumber(9);
     assert_stored_as(Action::ArchivedFrom { id: ServerId(4), first }, "070409");
+    let stock = Stock { blocks: [first..=first].into_iter().collect(), orders: <_>::default() };
+    let declared = Declared { history: HistoryId(3), tip: first, stock };
+    assert_stored_as(Action::Archived { id: ServerId(4), declared }, "0904030901090a00");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use forkwood_disk::{Disk, File, Journal};
 use forkwood_sched::sync_together;
 use forkwood_trees::Result;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::path::Path;
@@ -96,7 +97,7 @@ impl ChainLog {
         let orders = self.unsaved.lock().orders.clone();
         let layers = records.iter().filter_map(|(_, file)| file.as_ref());
         let files = Vec::from_iter(layers.chain(&orders));
-        let mut dirs = Vec::from_iter(orders.first().and_then(|order| order.path().parent()));
+        let mut dirs = Vec::from_iter(orders.iter().filter_map(|it| it.path().parent()).unique());
         dirs.extend((files.len() > orders.len()).then(|| self.layers.dir()));
         sync_together(&files, |file| file.sync())?;
         sync_together(&dirs, |dir| self.disk.sync_dir(dir))?;

@@ -7,6 +7,7 @@
 // The plain data of records and commands.
 #[warn(missing_docs)]
 pub mod command;
+pub mod inventory;
 pub mod names;
 pub mod record;
 

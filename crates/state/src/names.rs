@@ -9,7 +9,7 @@ pub(crate) const TIE: &str = "store-id-";
 /// In `layers/`: the layers that a store found there at its upgrade, of blocks that it does not know.
 pub(crate) const SET_ASIDE: &str = "set-aside";
 /// In the data directory, or in an archive's own: the order of each block's writes.
-pub(crate) const ORDERS: &str = "orders";
+pub const ORDERS: &str = "orders";
 
 /// The two numbers in the name of a share's directory in a backup, `share-K-of-N`.
 pub fn share_named(name: &str) -> Option<(u16, u16)> {

@@ -58,6 +58,7 @@ pub use forkwood_state::command::{
 pub use forkwood_state::directory::{
     Claim, Contents, EXTENTS, HOW_TO_EMPTY, Inspected, RAFT, RAFT_LOG, Work,
 };
+pub use forkwood_state::inventory::{BlockSet, HistoryId, Inventory, Stock};
 pub use forkwood_state::layer::files::LAYERS;
 pub use forkwood_state::load;
 pub use forkwood_state::names::share_named;
@@ -69,8 +70,8 @@ pub use forkwood_state::verify::Verified;
 #[doc(hidden)]
 pub use forkwood_state::{base, keys, layer, record};
 pub use forkwood_transfer::copy::{
-    abandon_copy, back_up_chain, back_up_state, copy_archive, copy_orders, copy_state, finish_copy,
-    is_being_copied, lacks_archive, repair_store,
+    Shortfall, abandon_copy, back_up_chain, back_up_state, copy_archive, copy_orders, copy_state,
+    finish_copy, is_being_copied, lacks_archive, repair_store,
 };
 pub use forkwood_transfer::peers;
 pub use forkwood_transfer::spread::Route;

@@ -189,6 +189,7 @@ impl Store {
             tracing::warn!(%error, "a key index could not be built, and will be tried again");
         }
         let genesis = chain.genesis()?.clone();
+        let orders = Orders::new(&options.disk, dir, is_archive);
         if !options.disk.is_read_only() {
             let volumes = Volumes::of(dir)?;
             if volumes.is_in_doubt(LAYERS) {
@@ -198,9 +199,8 @@ impl Store {
             volumes.adopt(&options.disk)?;
             layer_files.create_dir()?;
             layer_files.retain(|block| layers.contains_key(&block))?;
-            Orders::new(&options.disk, dir, false).retain(|block| layers.contains_key(&block))?;
+            orders.retain(|block| layers.contains_key(&block))?;
         }
-        let orders = Orders::new(&options.disk, dir, is_archive);
         let mut all_layers: Vec<_> = layers.values().cloned().collect();
         all_layers.sort_by_key(|layer| layer.number());
         let forest =

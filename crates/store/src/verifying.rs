@@ -43,8 +43,7 @@ impl Store {
         })?;
         holdings::check(store.base.dir(), holds, store.base.parts_ever_indexed())?;
         let orders = Orders::new(&disk, dir, Archive::exists(dir));
-        let next = store.chain.read().summary().next_number;
-        if let Some(block) = orders.damaged(next, &mut |_| Ok(()))?.first() {
+        if let Some(block) = orders.scrub(&store.chain, &mut |_| Ok(()))?.first() {
             return Err(damaged(format!("the order of block {block}'s writes")));
         }
         // A server joins its history to its state by itself, and may have stopped before it could.

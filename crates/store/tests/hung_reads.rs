@@ -142,17 +142,18 @@ fn calls_about_old_blocks_whose_reads_hang_are_answered() {
         let refusals = async || {
             let header = store.look_up(move |store| store.header(old));
             let order = store.answer(encode(&Request::HasOrder(store.tip().number)));
-            let (header, loaded, found, order) =
-                tokio::join!(header, store.load(old), store.proposal(id), order);
-            [header.flatten().err(), loaded.err(), found.err(), order.err()]
+            let inventory = store.answer(encode(&Request::Inventory));
+            let (header, loaded, found, order, inventory) =
+                tokio::join!(header, store.load(old), store.proposal(id), order, inventory);
+            [header.flatten().err(), loaded.err(), found.err(), order.err(), inventory.err()]
                 .map(|it| Some(it?.code))
         };
 
         let hang = hold_the_blocking_thread();
         let answers = tokio::time::timeout(5 * PATIENCE, refusals()).await;
-        assert_eq!(answers.expect("a call has no deadline"), [Some(Code::Unavailable); 4]);
+        assert_eq!(answers.expect("a call has no deadline"), [Some(Code::Unavailable); 5]);
         drop(hang);
-        assert_eq!(refusals().await, [None; 4]);
+        assert_eq!(refusals().await, [None; 5]);
     });
 }
 

@@ -101,11 +101,15 @@ fn until_folded(shell: &Shell, id: usize, block: u64) {
 
 #[test]
 fn an_unfinished_backup_is_not_taken_for_another_clusters() {
-    let shell = Shell::with_cluster("--voters 1");
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
     shell.ok("cluster up --dir other --voters 1");
     shell.commit_blocks(CLUSTER, 1..=2);
     shell.ok("issue client bob --role committer --dir c --out bob");
     shell.fails("backup --cluster bob/client.toml --to b", &["permission_denied"]);
+    shell.kill("c/node-2/pid");
+    shell.sh("c/node-1/data", "rm orders/1");
+    shell.fails(&format!("backup {CLUSTER} --to b"), &["not complete"]);
+    shell.ok("cluster up --dir c");
     shell.fails("backup --cluster other/client.toml --to b", &["unfinished", "of the cluster"]);
     assert!(shell.ok(&format!("backup {CLUSTER} --to b")).contains("up to block 2"));
 }

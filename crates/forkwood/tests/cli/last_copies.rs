@@ -3,7 +3,7 @@
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use serde_json::{Value, json};
 
-fn until_status(shell: &Shell, id: u64, key: &str, value: Value) {
+pub fn until_status(shell: &Shell, id: u64, key: &str, value: Value) {
     eventually(&format!("server {id} has {key} = {value}"), || {
         let status = shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
         let status: Value = serde_json::from_slice(&status).unwrap_or_default();

@@ -19,6 +19,7 @@ mod gathering;
 mod greedy_clients;
 mod growing;
 mod hosts;
+mod inventories;
 mod large_rebuild;
 mod last_copies;
 mod lasting_clients;

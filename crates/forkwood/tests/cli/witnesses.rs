@@ -148,7 +148,7 @@ fn an_archive_gets_orders_from_one_that_joined_while_it_was_down() {
 }
 
 /// The blocks of a stopped store whose witnesses lead from their parents' roots to their own.
-fn witnessed_blocks(shell: &Shell, data: &str) -> Vec<u64> {
+pub fn witnessed_blocks(shell: &Shell, data: &str) -> Vec<u64> {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let store = Store::open(&shell.path(data), Options::default()).unwrap();
     let trees = |block| store.header(BlockNumber(block)).unwrap().trees.clone();

@@ -94,8 +94,6 @@ pub enum Request {
     LogTail { from: u64, last: LogId },
     /// Whether the receiver reaches a holder of every extent: `bool`.
     ReachesHolders,
-    /// `Holdings`.
-    Holdings,
     /// Whatever the question names.
     ToLeader { question: super::ToLeader, leader_only: bool },
     /// A client's hold, for the leader: `ChainMarks`.

@@ -4,7 +4,7 @@ use crate::{
     Role,
     durable::backup::{BackupRequest, Batch, Decided},
     raft::Host,
-    roles::feed,
+    roles::{feed, voter},
     schema::{
         codec,
         consensus::{self, Action, Entry},
@@ -19,6 +19,8 @@ use std::time::{Duration, Instant};
 const APPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this a voter gives what it has, which is the most that there is if the majority is lost.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Long enough for an election, and then for an archive that is silent.
+const ARCHIVES_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub async fn answer(node: &Host, request: &[u8]) -> Result<Bytes> {
     if node.me.role != Role::Voter {
@@ -32,6 +34,9 @@ pub async fn answer(node: &Host, request: &[u8]) -> Result<Bytes> {
         BackupRequest::HoldLog => {
             node.oversight.lock().copied_at = Some(Instant::now());
             codec::encode(&())
+        }
+        BackupRequest::Archived => {
+            codec::encode(&node.within(ARCHIVES_TIMEOUT, voter::archived(node)).await?)
         }
         BackupRequest::Lag { name, lag } => codec::encode(&node.backups.note_lag(name, lag)?),
         BackupRequest::Post { name, note } => codec::encode(&node.backups.post(name, note)?),

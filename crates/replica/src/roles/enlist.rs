@@ -1,6 +1,7 @@
 //! Gets a follower into the list of members, where no two running servers may share an id.
 
-use crate::{raft::Host, roles::submit::submit, schema::consensus::Action};
+use crate::schema::{consensus::Action, histories::Declared};
+use crate::{raft::Host, roles::submit::submit};
 use forkwood_trees::{Code, Error};
 use std::{sync::Arc, time::Duration};
 
@@ -60,12 +61,16 @@ fn id_is_taken(node: &Host, address: &str) -> Error {
     ))
 }
 
-/// Returns once the log says rightly whether this member keeps an archive, and from which block, or
+/// Returns once the log says rightly whether this member keeps an archive, and what that has, or
 /// its store is closed. So no server forgets an archive that is down, or that runs without its volume.
 pub async fn declare_archive(node: &Host) {
-    while let Some(news) = news_of_archive(node) {
-        if submit(node, news).await.is_err() {
-            tokio::time::sleep(RETRY_PAUSE).await;
+    while let Some(news) = news_of_archive(node).await {
+        // An archive that is copying old blocks always has more news.
+        let is_last = matches!(news, Action::Archived { .. });
+        match submit(node, news).await {
+            Ok(_) if is_last => return,
+            Ok(_) => {}
+            Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
         }
     }
 }
@@ -80,7 +85,7 @@ pub async fn keep_archive_declared(node: Arc<Host>) {
     }
 }
 
-fn news_of_archive(node: &Host) -> Option<Action> {
+async fn news_of_archive(node: &Host) -> Option<Action> {
     let (id, store, position) = (node.me.id, node.applier.store().ok()?, node.applier.position());
     if !position.followers.contains_key(&id) && position.voters.get_node(&id).is_none() {
         return None;
@@ -89,7 +94,9 @@ fn news_of_archive(node: &Host) -> Option<Action> {
     if position.archives.contains(&id) != is_archive {
         return Some(Action::SetArchive { id, is_archive });
     }
-    let first = *store.archive()?.blocks.first()?.start();
-    let is_news = position.registry.archived_from.get(&id).is_none_or(|known| first < *known);
-    is_news.then_some(Action::ArchivedFrom { id, first })
+    // Until it can tell, the log goes on saying what it said.
+    let declared = Declared::of(is_archive.then(|| store.inventory())?.await.ok()?)?;
+    let known = position.registry.histories.get(&id);
+    let is_news = known.is_none_or(|known| known.after(&declared) != *known);
+    is_news.then_some(Action::Archived { id, declared })
 }

@@ -108,7 +108,6 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             encode(&control::calling_back::reaches(node, id, &address).await)
         }
         Request::ReachesHolders => encode(&node.progress.lock().reaches_holders),
-        Request::Holdings => encode(&voter::Holdings::of(node)?),
         Request::ToLeader { question, leader_only } => {
             return Box::pin(control::leading::answer(node, question, leader_only)).await;
         }

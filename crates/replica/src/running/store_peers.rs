@@ -74,6 +74,14 @@ impl Peers for StorePeers {
         ids
     }
 
+    fn members(&self) -> Vec<ServerId> {
+        let Some(node) = self.node.upgrade() else { return Vec::new() };
+        let position = node.applier.position();
+        let mut members = position.member_ids();
+        members.extend(node.roster.ids_ahead_of(&position));
+        self.ids().into_iter().filter(|id| members.is_empty() || members.contains(id)).collect()
+    }
+
     fn is_unwell(&self, peer: ServerId) -> bool {
         let says_so = |it: Arc<Node>| it.links.is_suspect(peer) || it.load_reports.is_unwell(peer);
         self.node.upgrade().is_some_and(says_so)

@@ -59,13 +59,18 @@ pub enum Action {
         attempt: Option<AttemptId>,
         entry: forkwood_control::Entry,
     },
-    /// An archive says how far back it reaches.
+    /// An archive says how far back it reaches. Only in logs from before release 0.5.0.
     ArchivedFrom {
         id: ServerId,
         first: BlockNumber,
     },
     /// The leader changes the table of published proposals.
     Custody(forkwood_control::CustodyEntry),
+    /// An archive says what it has.
+    Archived {
+        id: ServerId,
+        declared: super::histories::Declared,
+    },
 }
 
 /// Adds a voter, removes a server of any kind, or both at once.
@@ -92,6 +97,7 @@ impl Action {
             | Self::RemoveFollower { .. }
             | Self::SetArchive { .. }
             | Self::ArchivedFrom { .. }
+            | Self::Archived { .. }
             | Self::Custody(_)
             | Self::Revoke { .. } => None,
         }

@@ -222,6 +222,12 @@ impl Position {
                 *oldest = first.min(*oldest);
                 Cow::Owned(Command::Nothing)
             }
+            Some(Action::Archived { id, declared }) => {
+                let known = self.registry.histories_of(*id).unwrap_or_default();
+                next.registry.histories.insert(*id, known.after(declared));
+                next.registry.archived_from.remove(id);
+                Cow::Owned(Command::Nothing)
+            }
             Some(Action::Custody(entry)) => {
                 Arc::make_mut(&mut next.custody).apply(entry);
                 Cow::Owned(Command::Nothing)
@@ -269,6 +275,7 @@ impl Position {
         next.archives
             .retain(|id| next.followers.contains_key(id) || next.voters.get_node(id).is_some());
         next.registry.archived_from.retain(|id, _| next.archives.contains(id));
+        next.registry.histories.retain(|id, _| next.archives.contains(id));
         (next, command)
     }
 

@@ -1,6 +1,6 @@
 //! What the log has decided about the cluster, beyond who its members are.
 
-use crate::schema::{revoked::Revocations, voter_sets::VoterSets};
+use crate::schema::{histories::Histories, revoked::Revocations, voter_sets::VoterSets};
 use forkwood_control::{Chosen, LimitValues};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ pub struct Registry {
     /// Up to the last change of members. `Position::voter_sets` adds the present ones.
     pub voter_sets: VoterSets,
     pub revoked: Revocations,
-    /// The oldest block that each archive has ever had.
+    /// The oldest block that each archive had logged before release 0.5.0, until it logs more.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub archived_from: BTreeMap<ServerId, BlockNumber>,
     /// The blocks that a restore has given other numbers than the log knows them by.
@@ -25,6 +25,8 @@ pub struct Registry {
     /// What the operator set before the base was spread.
     #[serde(skip_serializing_if = "Chosen::is_empty")]
     pub chosen: Chosen,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub histories: BTreeMap<ServerId, Histories>,
 }
 
 /// Blocks that the old cluster may or may not have acknowledged.
@@ -37,6 +39,12 @@ pub struct Renumbered {
 }
 
 impl Registry {
+    /// `None` unless that server is an archive that has said what it has.
+    pub fn histories_of(&self, id: ServerId) -> Option<Histories> {
+        let of_older_entries = || self.archived_from.get(&id).copied().map(Histories::since);
+        self.histories.get(&id).cloned().or_else(of_older_entries)
+    }
+
     pub fn to_json(&self) -> String {
         serde_json::to_string(self).expect("it is plain data")
     }

@@ -209,8 +209,13 @@ fn add_archive(status: &mut ServerStatus, archive: ArchiveSummary) {
         let (last, first) = (before.last, after.first);
         format!("its archive lacks the blocks between {last} and {first}, until another has them")
     });
+    let unwitnessed = Some(archive.unwitnessed).filter(|blocks| !blocks.is_empty());
+    let unwitnessed = unwitnessed.map(|it| {
+        format!("its archive lacks the witnesses of {it}, until another server has them")
+    });
     if status.waiting_for.is_empty() {
-        status.waiting_for = archive.fault.map(with_cure).or(gap).unwrap_or_default();
+        status.waiting_for =
+            archive.fault.map(with_cure).or(gap).or(unwitnessed).unwrap_or_default();
     }
 }
 

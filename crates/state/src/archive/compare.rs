@@ -56,7 +56,7 @@ pub(super) fn final_header(
 }
 
 /// `None` for a number that no block has had. It blocks.
-pub(super) fn header_if_had(
+pub(crate) fn header_if_had(
     chain: &RwLock<Chain>,
     block: BlockNumber,
 ) -> Result<Option<Arc<Header>>> {

@@ -8,6 +8,7 @@
 mod compare;
 mod frozen;
 mod held;
+mod inventory;
 mod keys;
 mod lows;
 mod manifest;
@@ -26,9 +27,11 @@ pub use span::{GoOn, Span};
 
 use crate::chain::Chain;
 use crate::disk_state::DiskState;
+use crate::inventory::{BlockSet, HistoryId};
 use crate::layer::Layer;
 use arc_swap::ArcSwap;
-use compare::{First, header_if_had};
+use compare::First;
+pub(crate) use compare::header_if_had;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Result};
 use itertools::Itertools;
@@ -48,6 +51,7 @@ pub(crate) const ARCHIVE: &str = "archive";
 pub struct Archive {
     pub disk: Disk,
     dir: PathBuf,
+    id: HistoryId,
     /// Names the store. One that is made anew, as by a copy or a restore, has another name.
     store: u64,
     /// The spans that start with a canonical block, by origin.
@@ -77,8 +81,8 @@ pub struct ArchiveSummary {
     pub fault: Option<Error>,
     /// The part of that which costs a copy blocks. A copy builds its own key indexes.
     pub damage: Option<Error>,
-    /// Whether it has fetched from its peers the orders of writes that old blocks' witnesses need.
-    pub has_orders: bool,
+    /// Those of its blocks that have lost their witnesses, or have yet to get them from a peer.
+    pub unwitnessed: BlockSet,
 }
 
 impl Archive {
@@ -91,9 +95,10 @@ impl Archive {
     /// The spans that are there, which may be none, as far as they are of the store's chain. None is
     /// read or grows yet. An archive that is wholly of another chain is refused. It blocks.
     pub fn open(disk: &Disk, data_dir: &Path, state: DiskState) -> Result<Self> {
-        let archive = Self {
+        let mut archive = Self {
             disk: disk.clone(),
             dir: data_dir.join(ARCHIVE),
+            id: HistoryId::default(),
             store: state.base.name(),
             held: ArcSwap::default(),
             awaited: Mutex::default(),
@@ -109,6 +114,7 @@ impl Archive {
             disk.remove_all(&archive.dir.join(frozen::UNFINISHED))?;
             archive.install_all_renewed()?;
         }
+        archive.id = archive.identify()?;
         let spans = archive.open_spans(state)?;
         let mut strangers = archive.admit(spans, state.chain)?;
         for origin in archive.unopened() {

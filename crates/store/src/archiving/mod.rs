@@ -3,13 +3,13 @@
 mod backfill;
 mod feed;
 
-use crate::history::orders::Gathering;
 use crate::{Blocks, Inner, Store};
 use arc_swap::ArcSwapOption;
 use forkwood_forks::block::{Block, Past};
 use forkwood_forks::trail::TrailedBlock;
 use forkwood_state::archive::{Archive, ArchiveSummary, Held, Keys, Span};
 use forkwood_state::chain::Chain;
+use forkwood_state::inventory::BlockSet;
 use forkwood_state::layer::Layer;
 use forkwood_transfer::repair::pull_layer;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, TreeId};
@@ -38,12 +38,13 @@ pub(crate) struct Archived {
     pub(crate) changing_spans: Mutex<()>,
     /// New blocks wait for that lock, so backfill ends its round.
     pub(crate) awaits_spans: AtomicBool,
-    pub(crate) gathering: Gathering,
+    /// As of the last round of gathering orders.
+    pub(crate) unwitnessed: Mutex<BlockSet>,
 }
 
 impl Archived {
     pub(crate) fn new(archive: Archive, opened_at: BlockNumber) -> Self {
-        let (present, open, unrepaired, backfill_error, changing_spans, awaits_spans, gathering) =
+        let (present, open, unrepaired, backfill_error, changing_spans, awaits_spans, unwitnessed) =
             Default::default();
         Self {
             archive: Arc::new(archive),
@@ -54,7 +55,7 @@ impl Archived {
             backfill_error,
             changing_spans,
             awaits_spans,
-            gathering,
+            unwitnessed,
         }
     }
 
@@ -93,6 +94,11 @@ impl Store {
         self.inner.archived.is_some()
     }
 
+    /// Whether the store in `dir`, which need not be complete, has begun an archive.
+    pub fn has_history(dir: &std::path::Path) -> bool {
+        Archive::exists(dir)
+    }
+
     /// What the store's archive has, if it keeps one.
     pub fn archive(&self) -> Option<ArchiveSummary> {
         let archived = self.inner.archived.as_ref()?;
@@ -108,7 +114,7 @@ impl Store {
             disk_bytes: archived.archive.held().iter().map(Held::disk_bytes).sum(),
             fault,
             damage: archived.archive.damage(),
-            has_orders: self.inner.has_all_orders(),
+            unwitnessed: archived.unwitnessed.lock().clone(),
         })
     }
 

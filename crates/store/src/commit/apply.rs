@@ -114,10 +114,9 @@ impl Inner {
         // From here on nothing can be cancelled, and `writer` is held to the end.
         let inner = self.clone();
         let finish = sched::off_thread(move || {
-            let mut lacks_order = false;
             let written = new_layer.map(|((header, incoming), steps)| {
-                let written = inner.write_layer(&header, incoming);
-                written.inspect(|_| lacks_order = !inner.keep_order(&header, &steps))
+                inner.keep_order(&header, &steps)?;
+                inner.write_layer(&header, incoming)
             });
             let (layer, file) = written.transpose()?.unzip();
             inner.chain_log.add(event.clone(), stamp, file);
@@ -129,9 +128,6 @@ impl Inner {
                 return Err(writer.insert(Code::OutcomeUnknown.because(message)).clone());
             }
             inner.publish(event, layer, links);
-            if lacks_order {
-                inner.note_lost_order();
-            }
             Ok(())
         });
         finish.await.map(|()| verdict)

@@ -4,6 +4,7 @@ mod chain_file;
 mod changes;
 mod events;
 mod indexing;
+mod inventory;
 pub(crate) mod orders;
 mod witnesses;
 

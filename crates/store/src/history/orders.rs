@@ -1,35 +1,18 @@
 //! Keeping the order of each block's writes, and fetching those that are missing from peers.
 
 use crate::Inner;
+use crate::archiving::Archived;
 use bytes::Bytes;
 use forkwood_sched as sched;
+use forkwood_state::inventory::BlockSet;
 use forkwood_state::orders::Order;
-use forkwood_transfer::copy::order_from_peers;
-use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, ServerId};
-use parking_lot::Mutex;
+use forkwood_transfer::copy::{OrderCopy, order_from_peers};
+use forkwood_trees::{BlockNumber, Code, Header, Result};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-const GATHERING_RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// Another round gets what a peer has brought since.
-const GATHERING_PERIOD: Duration = Duration::from_secs(3600);
-
-/// How far an archive is with fetching the orders that it lacks.
-#[derive(Default)]
-pub(crate) struct Gathering {
-    /// How many orders were not saved, or were removed as damaged.
-    losses: AtomicU64,
-    last_round: Mutex<Option<Arc<Round>>>,
-}
-
-/// What a finished round knew when it began. It vouches for nothing that has happened since.
-struct Round {
-    losses: u64,
-    /// The peers that it asked, if it met an order which none of them had.
-    asked_in_vain: Option<Vec<ServerId>>,
-}
+const GATHERING_PAUSE: Duration = Duration::from_secs(1);
 
 impl Inner {
     /// A block's order, from this store's file or else from a peer's, which is then kept here.
@@ -38,118 +21,106 @@ impl Inner {
             return Ok(order);
         }
         let _one_at_a_time = self.fetching_order.lock().await;
-        if let Ok(Some(order)) = self.own_order(block).await {
-            return Ok(order);
-        }
-        let order = order_from_peers(self.link.get().cloned(), block.clone()).await?;
+        let own_failure = match self.own_order(block).await {
+            Ok(Some(order)) => return Ok(order),
+            other => other.err(),
+        };
+        let order = match order_from_peers(self.link.get().cloned(), block.clone()).await {
+            Err(none) if none.code == Code::BlockPruned => return Err(own_failure.unwrap_or(none)),
+            order => order?,
+        };
         let (inner, block) = (self.clone(), block.clone());
         let keep = move || {
             let _it_is_served_all_the_same = inner.orders.restore(block.number, &order);
-            inner.orders.read(&block).unwrap_or(order)
+            inner.orders.read(&block).ok().flatten().unwrap_or(order)
         };
         Ok(sched::off_thread(keep).await)
     }
 
-    /// Gives an archive the orders that it lacks, so that they outlive the peers that have them. It
-    /// goes back from the tip to the oldest that any peer has. It blocks.
-    pub(crate) fn gather_orders(&self, open: &AtomicBool) {
-        let (Some(link), Some(archived)) = (self.link.get(), &self.archived) else { return };
-        let gathering = &archived.gathering;
-        let (losses, peers) = (gathering.losses.load(SeqCst), link.peers.ids());
-        let mut oldest = None;
-        let mut gather = |height| {
-            let lookup = self.chain.read().canonical_at(height);
-            let Some(block) = lookup.read()? else { return Ok(()) };
-            if self.orders.has(block.number)? {
-                return Ok(());
+    /// Gives an archive the orders that it lacks, so that they outlive the peers that have them.
+    /// Runs until the store closes.
+    pub(crate) fn keep_gathering_orders(&self, open: &AtomicBool) {
+        let Some(archived) = &self.archived else { return };
+        let mut told = None;
+        loop {
+            let news = self.gather_orders(archived, open).transpose();
+            match &news {
+                _ if news == told || !open.load(Relaxed) => {}
+                Some(Ok(news)) => tracing::info!("{news}"),
+                Some(Err(error)) => tracing::warn!(%error, "the archive lacks orders of writes"),
+                None => {}
             }
-            archived.check_has_room()?;
-            match link.wait(order_from_peers(Some(link.clone()), block.clone())) {
-                Err(lost) if lost.code == Code::BlockPruned => {
-                    let known = oldest.map_or_else(|| link.oldest_order(), Ok)?;
-                    if *oldest.insert(known) < block.number { Ok(()) } else { Err(lost) }
-                }
-                order => self.orders.restore(block.number, &order?),
+            told = news.or(told);
+            if sched::rest(GATHERING_PAUSE, open).is_err() {
+                return;
             }
-        };
-        let mut height = self.chain.read().summary().tip.height.0;
-        while height > 0 && open.load(Relaxed) {
-            match gather(Height(height)) {
-                Ok(()) => height -= 1,
-                Err(Error { code: Code::BlockPruned, .. }) => break,
-                Err(_) => drop(sched::rest(GATHERING_RETRY_PAUSE, open)),
-            }
-        }
-        if open.load(Relaxed) {
-            let round = Round { losses, asked_in_vain: oldest.map(|_| peers) };
-            *gathering.last_round.lock() = Some(Arc::new(round));
-            tracing::info!(
-                "the archive has the order of each block's writes after height {height}"
-            );
-        }
-        let ended = Instant::now();
-        while sched::rest(GATHERING_RETRY_PAUSE, open).is_ok()
-            && ended.elapsed() < GATHERING_PERIOD
-            && self.has_all_orders()
-        {}
-    }
-
-    /// Whether this is an archive that has every order which its peers could give it.
-    pub(crate) fn has_all_orders(&self) -> bool {
-        let (Some(link), Some(archived)) = (self.link.get(), &self.archived) else { return false };
-        let Some(round) = archived.gathering.last_round.lock().clone() else { return false };
-        let is_everyone = |asked: &Vec<_>| link.peers.ids().iter().all(|it| asked.contains(it));
-        round.losses == archived.gathering.losses.load(SeqCst)
-            && round.asked_in_vain.as_ref().is_none_or(is_everyone)
-    }
-
-    /// Has an archive gather again. Call it only once the block is in the chain, where a round looks.
-    pub(crate) fn note_lost_order(&self) {
-        if let Some(archived) = &self.archived {
-            archived.gathering.losses.fetch_add(1, SeqCst);
         }
     }
 
-    /// It fails only if the read hangs.
+    /// One round. If the peers have no more to give, it returns what to log. It blocks.
+    fn gather_orders(&self, archived: &Archived, open: &AtomicBool) -> Result<Option<String>> {
+        let (orders, chain) = (&self.orders, &*self.chain);
+        let settled = orders.settle(chain);
+        let tip = chain.read().tip().number;
+        let go_on = &|| sched::rest(Duration::ZERO, open).and_then(|()| archived.check_has_room());
+        // It may get older blocks later than the peers keep their orders.
+        let all = BlockSet::from_iter([BlockNumber(0)..=tip]);
+        let left = self.link.get().map(|link| OrderCopy { orders, chain, link, go_on }.fill(&all));
+        let left = left.transpose();
+
+        let own = orders.inventory(chain)?;
+        let mut known = own.possible.orders.with(&own.damaged_orders);
+        known.extend(left.iter().flatten().flat_map(|left| left.known.ranges()));
+        // The blocks before the first order are taken to be from before release 0.4.0.
+        let expected = known.first().map(BlockSet::since).unwrap_or_default();
+        let shown = BlockSet::from_iter(archived.archive.ranges(tip.min(own.tip))).with_parents();
+        *archived.unwitnessed.lock() = shown.within(&expected).without(&own.sound.orders);
+
+        let Some(left) = settled.and(left)?.filter(|left| left.is_final()) else { return Ok(None) };
+        let newest = left.lacking.ranges().next_back().map(|it| *it.end()).unwrap_or_default();
+        let height = self.look_up(|chain| chain.header(newest)).read()?.height;
+        Ok(Some(format!("the archive has the order of each block's writes after height {height}")))
+    }
+
     async fn own_order(self: &Arc<Self>, block: &Arc<Header>) -> Result<Option<Order>> {
         let (inner, block) = (self.clone(), block.clone());
-        sched::unless_reads_hang(sched::read_off_thread(move || inner.orders.read(&block))).await
+        sched::unless_reads_hang(sched::read_off_thread(move || inner.orders.read(&block))).await?
     }
 
-    /// A block's order for a peer, if it is here. A hung disk must not deny it, or it passes for lost.
+    /// A block's order for a peer. It is `None` only if it is known not to be here.
     pub(crate) async fn order_to_lend(
         self: &Arc<Self>,
         block: BlockNumber,
     ) -> Result<Option<Bytes>> {
-        let Ok(block) = self.look_up(|chain| chain.header(block)).fetch().await else {
+        if self.chain.read().check_exists(block).is_err() {
             return Ok(None);
-        };
-        Ok(self.own_order(&block).await?.map(|order| order.0))
+        }
+        let header = self.look_up(|chain| chain.header(block)).fetch();
+        let header = sched::unless_reads_hang(header).await??;
+        Ok(self.own_order(&header).await?.map(|order| order.0))
     }
 
-    pub(crate) async fn oldest_order(self: &Arc<Self>) -> Result<Option<BlockNumber>> {
-        let inner = self.clone();
-        sched::off_thread(move || inner.orders.oldest()).await
-    }
-
-    /// Removes the orders that are damaged, so that they are fetched anew. It blocks.
+    /// Finds the orders that are damaged. An archive keeps them until it has a peer's, since they
+    /// show what it has lost. It blocks.
     pub(crate) fn scrub_orders(&self, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
-        let next = self.chain.read().summary().next_number;
-        self.orders.damaged(next, throttle)?.into_iter().try_for_each(|block| {
+        let damaged = self.orders.scrub(&self.chain, throttle)?;
+        damaged.numbers().filter(|_| self.archived.is_none()).try_for_each(|block| {
             tracing::warn!("the order of block {block}'s writes is damaged, and is removed");
-            self.orders.remove(block)?;
-            self.note_lost_order();
             self.counters.repairs.fetch_add(1, Relaxed);
-            Ok(())
+            self.orders.remove(block)
         })
     }
 
-    /// Saves a block's steps, durably at the next sync of the chain, and says if it could. It blocks.
-    pub(crate) fn keep_order(&self, block: &Header, steps: &[u8]) -> bool {
-        let kept = self.orders.write(block, steps).map(|file| self.chain_log.add_order(file));
-        if let Err(error) = &kept {
-            tracing::warn!(%error, "the order of block {}'s writes was not saved", block.number);
+    /// Saves a block's steps, durably at the next sync of the chain. Only an archive takes no block
+    /// without them. It blocks.
+    pub(crate) fn keep_order(&self, block: &Header, steps: &[u8]) -> Result<()> {
+        match self.orders.write(block, steps) {
+            Ok(file) => self.chain_log.add_order(file),
+            Err(error) if self.archived.is_some() => return Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "the order of block {}'s writes was not saved", block.number)
+            }
         }
-        kept.is_ok()
+        Ok(())
     }
 }

@@ -59,6 +59,12 @@ impl Inner {
             CopyRequest::File { session, file, offset } => {
                 encode(&sessions.read(session, file, offset)?)
             }
+            CopyRequest::Order { session, block } => {
+                self.chain.read().check_exists(block)?;
+                // The session gets it before its file is deleted.
+                let on_disk = self.orders.read_unmatched(block)?.map(|order| order.0);
+                encode(&on_disk.map_or_else(|| sessions.order(session, block), |it| Ok(Some(it)))?)
+            }
             CopyRequest::HasPassed(block) => {
                 let chain = self.chain.read();
                 encode(&(block <= chain.oldest().number && chain.if_canonical(block)?.is_ok()))

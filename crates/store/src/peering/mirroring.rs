@@ -37,6 +37,7 @@ impl Store {
                 | CopyRequest::FoldedLayers { session, .. }
                 | CopyRequest::Rest(session)
                 | CopyRequest::File { session, .. }
+                | CopyRequest::Order { session, .. }
                 | CopyRequest::Return(session),
             ) => *session = session_of_mirror(identity),
             Request::Piece { piece, block } | Request::RelayPiece { piece, block, .. } => {
@@ -44,6 +45,8 @@ impl Store {
             }
             Request::Copy(CopyRequest::HasPassed(_))
             | Request::Layer { .. }
+            | Request::HasOrder(_)
+            | Request::Order(_)
             | Request::ProposalSteps(_) => {}
             _ => return Err(not_for_mirrors()),
         }
@@ -113,6 +116,8 @@ mod tests {
             let mut requests = vec![
                 Request::Layer { block, bytes: b..a },
                 Request::Layer { block, bytes: a..b },
+                Request::Order(block),
+                Request::Copy(CopyRequest::Order { session, block }),
                 Request::Copy(CopyRequest::Rest(session)),
                 Request::Copy(CopyRequest::HasPassed(block)),
                 Request::Copy(CopyRequest::FoldedLayers { session, after: block }),

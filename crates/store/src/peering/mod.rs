@@ -88,7 +88,7 @@ impl Store {
             Request::HasOrder(block) => Ok(encode(&inner.order_to_lend(block).await?.is_some())),
             Request::Order(block) => (inner.order_to_lend(block).await?)
                 .ok_or_else(|| Code::BlockPruned.because("it has no such order")),
-            Request::OldestOrder => Ok(encode(&inner.oldest_order().await?)),
+            Request::Inventory => Ok(encode(&self.inventory().await?)),
             Request::Offer(id, content) => {
                 Ok(encode(&inner.publications.offer(id, content).await?))
             }
@@ -127,6 +127,7 @@ impl Store {
             | Request::RelaySuspect(..)
             | Request::HasOrder(_)
             | Request::Order(_)
+            | Request::Inventory
             | Request::Layer { .. } => self.answer(request).await,
             _ => Err(Code::PermissionDenied.because("that request is no part of a backup")),
         }

@@ -199,7 +199,11 @@ impl Inner {
         let is_archived = |block| self.archived.is_some() && self.chain.read().is_canonical(block);
         blocks.iter().try_for_each(|&block| {
             self.layer_files.remove(block)?;
-            if is_archived(block) { Ok(()) } else { self.orders.remove(block) }
+            if is_archived(block) {
+                return Ok(());
+            }
+            self.sessions.keep_order(block, || self.orders.read_unmatched(block));
+            self.orders.remove(block)
         })
     }
 

@@ -48,13 +48,13 @@ impl Store {
 /// [`forkwood_transfer::copy::copy_state`] from the first of some open stores, such as a backup. The others give the
 /// parts that it lacks. With [`Options::top_only`] it makes only the top, and with
 /// [`Options::archive`] it copies any archive too. After an error in the state it leaves nothing of
-/// the copy behind.
+/// the copy behind. Returns the chain, and the witnesses that the copy lacks.
 pub async fn restore_state(
     dir: &Path,
     options: &Options,
     from: Vec<Store>,
     fetched: impl Fn(u64) + Send + Sync + 'static,
-) -> Result<ChainSummary> {
+) -> Result<(ChainSummary, copy::Shortfall)> {
     if from.is_empty() {
         return Err(Code::InvalidArgument.because("there is no store to restore from"));
     }

@@ -51,7 +51,7 @@ impl Upkeep {
         if upkeep.inner.archived.is_some() {
             upkeep.every_tick("archive-repair", Inner::repair_archive)?;
             upkeep.every_tick("archive-backfill", Inner::keep_backfilling)?;
-            upkeep.every_tick("archive-orders", Inner::gather_orders)?;
+            upkeep.every_tick("archive-orders", Inner::keep_gathering_orders)?;
             upkeep.every_tick("archive-scrub", Inner::keep_scrubbing_archive)?;
         }
         Ok(upkeep)

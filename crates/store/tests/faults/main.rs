@@ -17,6 +17,7 @@ mod failed_syncs;
 mod failing_disk;
 mod header_keys;
 mod keys;
+mod orders;
 mod outlived_stores;
 mod pacing;
 mod padding;

@@ -7,7 +7,8 @@ use crate::peers::copy::{LentFile, Listing, Rest, SessionId, is_a_mirrors};
 use bytes::Bytes;
 use forkwood_state::layer::Layer;
 use forkwood_state::layer::set::LayerSet;
-use forkwood_trees::{BlockNumber, Code, Result};
+use forkwood_state::orders::Order;
+use forkwood_trees::{BlockNumber, Code, Error, Result};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -35,6 +36,8 @@ struct CopySession {
     folded: BTreeMap<BlockNumber, Bytes>,
     /// The chain, and the layers that were not folded at its moment.
     rest: BTreeMap<LentFile, Bytes>,
+    /// The orders of those layers, once pruning has deleted their files.
+    orders: BTreeMap<BlockNumber, Result<Bytes>>,
     pins: BTreeMap<BlockNumber, Box<dyn Send + Sync>>,
 }
 
@@ -53,6 +56,26 @@ impl CopySessions {
             }
             session.kept_bytes(id) <= budget_bytes
         });
+    }
+
+    /// Pruning calls this before it deletes a block's order, which `read` gives.
+    pub fn keep_order(&self, block: BlockNumber, read: impl FnOnce() -> Result<Option<Order>>) {
+        let was_lent = |session: &CopySession| session.was_lent(block);
+        if !self.0.lock().sessions.values().any(was_lent) {
+            return;
+        }
+        let Some(order) = read().map(|it| it.map(|order| order.0)).transpose() else { return };
+        for session in self.0.lock().sessions.values_mut().filter(|it| was_lent(it)) {
+            session.orders.insert(block, order.clone());
+        }
+    }
+
+    /// The order of a lent layer that has no file any more. `None` if it had none.
+    pub fn order(&self, id: SessionId, block: BlockNumber) -> Result<Option<Bytes>> {
+        self.with(id, |session| match session.was_lent(block) {
+            true => session.orders.get(&block).cloned().transpose(),
+            false => Err(ended(LentFile::LayerBody(block))),
+        })?
     }
 
     pub fn end_larger_than(&self, bytes: u64) {
@@ -108,9 +131,7 @@ impl CopySessions {
 
     /// The chunk of a lent file at `offset`. It blocks.
     pub fn read(&self, id: SessionId, file: LentFile, offset: u64) -> Result<Bytes> {
-        let ended =
-            || Code::Unavailable.because(format!("the session that lent {file:?} has ended"));
-        let bytes = self.with(id, |session| session.file(file))?.ok_or_else(ended)?;
+        let bytes = self.with(id, |session| session.file(file))?.ok_or_else(|| ended(file))?;
         Ok(chunk(&bytes, offset))
     }
 
@@ -126,6 +147,7 @@ impl CopySessions {
             folded_after: *gone,
             folded: BTreeMap::new(),
             rest: BTreeMap::new(),
+            orders: BTreeMap::new(),
             pins: BTreeMap::new(),
         });
         session.used_at = Instant::now();
@@ -137,11 +159,20 @@ impl CopySessions {
     }
 }
 
+fn ended(file: LentFile) -> Error {
+    Code::Unavailable.because(format!("the session that lent {file:?} has ended"))
+}
+
 impl CopySession {
+    fn was_lent(&self, block: BlockNumber) -> bool {
+        self.rest.contains_key(&LentFile::LayerBody(block))
+    }
+
     /// A member soon ends the session in which it was lent the window. A mirror need not.
     fn kept_bytes(&self, id: SessionId) -> u64 {
         let pruned = LentFile::LayerBody(BlockNumber(0))..=LentFile::LayerBody(self.folded_after);
-        let of_window = self.rest.range(pruned).map(|(_, body)| body).filter(|_| is_a_mirrors(id));
+        let bodies = self.rest.range(pruned).map(|(_, body)| body);
+        let of_window = bodies.chain(self.orders.values().flatten()).filter(|_| is_a_mirrors(id));
         self.folded.values().chain(of_window).map(|bytes| bytes.len() as u64).sum()
     }
 

@@ -20,7 +20,7 @@ mod window;
 pub use archive::{ArchiveCopy, Offer, copy_archive, lacks_archive};
 pub use donor::CopySessions;
 pub use missing_layers::repair_store;
-pub use orders::{copy_orders, order_from_peers};
+pub use orders::{OrderCopy, Shortfall, canonical_among, copy_orders, order_from_peers};
 pub use part::{PartCopy, PartProgress, Workers};
 pub use staging::{abandon_copy, finish_copy, is_being_copied, read_progress, save_progress};
 pub use state::restore;

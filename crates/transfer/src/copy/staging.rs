@@ -10,7 +10,9 @@ use forkwood_state::archive::Archive;
 use forkwood_state::base::index::KEYS;
 use forkwood_state::directory::{CHAIN_INDEX, CHECKED, INCOMING, PROGRESS, Paths, Volumes};
 use forkwood_state::layer::files::LayerFiles;
+use forkwood_state::names::ORDERS;
 use forkwood_state::options::Options;
+use forkwood_state::orders::Orders;
 use forkwood_state::record;
 use forkwood_trees::{BlockNumber, Result};
 use serde::{Serialize, de::DeserializeOwned};
@@ -58,11 +60,17 @@ impl<'a> Staging<'a> {
         self.dir.join(INCOMING).join(PROGRESS)
     }
 
+    /// Where the copy keeps its layers' orders.
+    pub fn orders(&self) -> Orders {
+        Orders::new(self.disk, &self.dir.join(INCOMING), false)
+    }
+
     /// Makes empty directories for a new copy.
     pub fn start_afresh(&self) -> Result<()> {
         Volumes::of(self.dir)?.tie(self.disk)?;
         self.disk.create_dir(&self.dir.join(INCOMING))?;
         self.disk.remove_all(&self.progress_path())?;
+        self.disk.remove_all(&self.dir.join(INCOMING).join(ORDERS))?;
         // This syncs the directory, so no crash leaves the old progress without its files.
         self.remove_chain(&self.new)?;
         for dir in [&self.new.base, &self.new.layers] {
@@ -126,6 +134,10 @@ impl<'a> Staging<'a> {
             self.move_entries(&self.new.base, &self.old.base)?;
             self.move_entries(&self.new.layers, &self.old.layers)?;
             self.retain_layers(&layers)?;
+            if disk.exists(&incoming.join(ORDERS))? {
+                disk.create_dir(&self.dir.join(ORDERS))?;
+                self.move_entries(&incoming.join(ORDERS), &self.dir.join(ORDERS))?;
+            }
             let index = self.new.chain.with_file_name(CHAIN_INDEX);
             if index.exists() {
                 disk.rename(&index, &self.old.chain.with_file_name(CHAIN_INDEX))?;

@@ -2,7 +2,7 @@
 
 use super::staging::{Staging, read_progress, save_progress};
 use super::window::Borrower;
-use super::{CHUNK_BYTES, PartCopy, PartProgress, Workers};
+use super::{CHUNK_BYTES, PartCopy, PartProgress, Shortfall, Workers};
 use crate::donors::Donors;
 use crate::peers::copy::{CopyRequest, DonorKind, LentFile, Rest, SessionId, Start};
 use crate::peers::{Link, Peers, with_link};
@@ -127,7 +127,7 @@ pub async fn restore(
     options: &Options,
     from: Arc<dyn Peers>,
     fetched: impl Fn(u64) + Send + Sync + 'static,
-) -> Result<ChainSummary> {
+) -> Result<(ChainSummary, Shortfall)> {
     let (dir, options) = (dir.to_owned(), options.clone());
     let fetched = Arc::new(fetched);
     let (state_dir, state_options, counter) = (dir.clone(), options.clone(), fetched.clone());
@@ -140,7 +140,7 @@ pub async fn restore(
     if options.archive {
         super::copy_archive(&dir, &options, from.clone(), move |bytes| fetched(bytes)).await?;
     }
-    super::copy_orders(&dir, &options, from).await.map(|()| summary)
+    super::copy_orders(&dir, &options, from).await.map(|shortfall| (summary, shortfall))
 }
 
 fn copy(
@@ -171,6 +171,7 @@ fn copy(
             Purpose::Join => !options.archive && !options.mirror && !Archive::exists(dir),
             Purpose::Backup | Purpose::Restore | Purpose::Chain(_) => options.top_only,
         },
+        needs_orders: !purpose.is_join() || options.archive || Archive::exists(dir),
         staging,
         borrower: Borrower { link, donor, session, fetched },
         donors: Donors::new(link, Some(donor), fetched),
@@ -188,6 +189,8 @@ struct StateCopy<'a> {
     options: &'a Options,
     /// Whether only the top is copied, if the options or the donor say that holders have the leaves.
     may_lack_leaves: bool,
+    /// Whether the copy is to give its blocks' witnesses after the peers have pruned them.
+    needs_orders: bool,
     staging: Staging<'a>,
     borrower: Borrower<'a>,
     donors: Donors<'a>,
@@ -344,8 +347,13 @@ impl StateCopy<'_> {
         // A layer's links add up to half of its body.
         self.make_room(rest.chain_bytes + lacking.map(|(_, bytes)| bytes * 3 / 2).sum::<u64>())?;
         keep_up()?;
+        let orders = self.staging.orders();
         for (count, &lent) in rest.layers.iter().enumerate() {
             self.borrower.add_layer(&files, &mut layer_set.borrow_mut(), lent)?;
+            match self.borrower.add_order(&orders, lent.0) {
+                Err(error) if self.needs_orders => return Err(error),
+                _or_else_fetched_when_wanted => {}
+            }
             if count % 16 == 15 {
                 keep_up()?;
             }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use forkwood_state::layer::Layer;
 use forkwood_state::layer::files::LayerFiles;
 use forkwood_state::layer::set::LayerSet;
+use forkwood_state::orders::{Order, Orders};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
@@ -78,6 +79,21 @@ impl Borrower<'_> {
             layer_set.layers.insert(block, layer);
         }
         Ok(())
+    }
+
+    /// Adds the order of a lent layer to `orders`, if the donor has it undamaged.
+    pub fn add_order(&self, orders: &Orders, block: BlockNumber) -> Result<()> {
+        if matches!(orders.read_unmatched(block), Ok(Some(_))) {
+            return Ok(());
+        }
+        let file = match self.ask(CopyRequest::Order { session: self.session, block }) {
+            // Its inventory now says so to whoever completes the copy's orders.
+            Err(damage) if damage.code == Code::Corrupt => None,
+            file => file?,
+        };
+        let Some(file) = file else { return Ok(()) };
+        let damage = || Code::Corrupt.because(format!("the order of block {block} came damaged"));
+        orders.restore(block, &Order::checked(file).ok_or_else(damage)?)
     }
 
     pub fn end_session(&self) {

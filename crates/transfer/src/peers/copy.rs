@@ -43,6 +43,8 @@ pub enum CopyRequest {
     Pin { session: SessionId, keep_from: BlockNumber },
     /// `Genesis`.
     Genesis,
+    /// The order of the writes of a layer that `Rest` has lent: `Option<Bytes>`.
+    Order { session: SessionId, block: BlockNumber },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

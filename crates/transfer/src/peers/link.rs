@@ -4,8 +4,7 @@ use super::request::encode_into;
 use super::{OnReply, Peers, Request, decode, encode, within};
 use bytes::Bytes;
 use forkwood_sched as sched;
-use forkwood_trees::{BlockNumber, Code, Result, ServerId};
-use futures::future::try_join_all;
+use forkwood_trees::{Code, Result, ServerId};
 use serde::de::DeserializeOwned;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -74,13 +73,6 @@ impl Link {
     /// Tells a peer that a layer from it was damaged. If that is lost, its scrub finds out later.
     pub fn suspect_layers_of(&self, peer: ServerId) {
         let _ = self.ask_blocking::<()>(peer, &Request::Suspect(None));
-    }
-
-    /// No peer has the order of a block before this one. It blocks.
-    pub fn oldest_order(&self) -> Result<BlockNumber> {
-        let ask = |peer| self.ask::<Option<BlockNumber>>(peer, &Request::OldestOrder);
-        let replies = self.wait(try_join_all(self.peers.ids().into_iter().map(ask)))?;
-        Ok(replies.into_iter().flatten().min().unwrap_or(BlockNumber(u64::MAX)))
     }
 
     /// Blocks on `work` without needing the runtime to be free, as it is not while it drops a

@@ -35,6 +35,11 @@ pub trait Peers: Send + Sync + 'static {
     /// The other servers that are in the cluster, or may be.
     fn ids(&self) -> Vec<ServerId>;
 
+    /// Those of them that are not known to have left, and so must answer a question to all.
+    fn members(&self) -> Vec<ServerId> {
+        self.ids()
+    }
+
     /// Whether a peer is known to be slow, silent or not ready. It is a hint, by which work that any
     /// peer could do goes to the others.
     fn is_unwell(&self, _peer: ServerId) -> bool {

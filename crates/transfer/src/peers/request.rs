@@ -79,8 +79,8 @@ pub enum Request {
     HasOrder(BlockNumber),
     /// That order's file, as it is.
     Order(BlockNumber),
-    /// The oldest block whose order the receiver has: `Option<BlockNumber>`.
-    OldestOrder,
+    /// What the receiver has of the old blocks and of the orders: `Inventory`.
+    Inventory,
 }
 
 /// The reply may end before `to`, but has at least one block if there is any.
@@ -104,6 +104,7 @@ impl Request {
             | Self::RelaySuspect(..)
             | Self::FindProposal(_)
             | Self::HasOrder(_)
+            | Self::Inventory
             | Self::KeepProposal(..)
             | Self::Announce(_) => Lane::Reads,
             Self::Piece { .. }
@@ -116,7 +117,6 @@ impl Request {
             | Self::CutSlice(_)
             | Self::Keys { .. }
             | Self::Order(_)
-            | Self::OldestOrder
             | Self::ProposalSteps(_) => Lane::Bulk,
         }
     }

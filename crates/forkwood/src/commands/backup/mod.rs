@@ -3,6 +3,7 @@
 mod board;
 mod copy;
 mod follow;
+mod history;
 mod servers;
 mod share;
 
@@ -22,10 +23,8 @@ pub struct Args {
     /// A new directory, or that of a backup that was cut short or is to be followed
     #[arg(long, value_name = "DIR")]
     to: PathBuf,
-    /// The server to copy from; an archive's history is copied too [default: the archive with the
-    /// most blocks, or else a server that does not lead]
-    #[arg(long, value_name = "ID")]
-    server: Option<u64>,
+    #[command(flatten)]
+    choice: history::Choice,
     /// After the copy, add each new block until the command is stopped
     #[arg(long)]
     follow: bool,
@@ -42,8 +41,8 @@ impl Args {
         let name = path.file_name().context("--to must end with the backup's name")?;
         let name = name.to_string_lossy();
         let copy = async || match self.share {
-            Some(place) => share::write(&client, (&self.to, &name), place, self.server).await,
-            None => copy::copy(&client, &self.to, self.server).await,
+            Some(place) => share::write(&client, (&self.to, &name), place, self.choice).await,
+            None => copy::copy(&client, &self.to, self.choice).await,
         };
         if !self.follow || self.share.is_some_and(|place| place.share > 1) {
             return copy().await;

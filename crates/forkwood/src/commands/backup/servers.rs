@@ -20,8 +20,9 @@ pub struct Donors {
 }
 
 impl Donors {
-    pub fn only(client: &Client, id: ServerId) -> Arc<dyn Peers> {
-        Arc::new(Self { client: client.clone(), ids: vec![id] })
+    pub fn all(client: &Client) -> Arc<dyn Peers> {
+        let ids = client.servers().iter().map(|server| ServerId(server.id)).collect();
+        Arc::new(Self { client: client.clone(), ids })
     }
 }
 

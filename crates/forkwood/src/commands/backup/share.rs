@@ -5,16 +5,17 @@
 //! all shares are durable. So the layers lead every share to the one tip.
 
 use super::board::{Board, Heard, say_is_complete};
+use super::history::{self, Choice};
 use super::servers::{Donors, check_is_of_this_release};
 use crate::shares::{Manifest, Place, Written};
-use crate::{output, signals};
+use crate::{left_out::tell_left_out, output, signals};
 use anyhow::{Context, Result, bail};
 use forkwood_access::progress;
 use forkwood_client::Client;
 use forkwood_replica::backup::{Notice, Stage};
 use forkwood_store::peers::Peers;
 use forkwood_store::{
-    BackupShare, Claim, EXTENTS, Holder, Options, Work, back_up_chain, copy_orders,
+    BackupShare, BlockSet, Claim, EXTENTS, Holder, Options, Stock, Work, back_up_chain,
 };
 use forkwood_trees::{BlockNumber, Code, ExtentLevel, ServerId};
 use std::ops::RangeInclusive;
@@ -31,7 +32,7 @@ const REMINDER_PERIOD: Duration = Duration::from_secs(30);
 
 struct Writer<'a> {
     client: &'a Client,
-    server: Option<u64>,
+    choice: Choice,
     dir: PathBuf,
     options: Options,
     claim: Arc<Claim>,
@@ -47,7 +48,7 @@ pub async fn write(
     client: &Client,
     (to, name): (&Path, &str),
     place: Place,
-    server: Option<u64>,
+    choice: Choice,
 ) -> Result<()> {
     let (Place { share, shares }, dir) = (place, place.dir_in(to));
     let cluster = client.cluster_name().await?;
@@ -72,7 +73,7 @@ pub async fn write(
             own.save(&options.disk, &dir).map(|()| own)?
         }
     };
-    let writer = Writer { client, server, dir, options, claim, source, own, board: Board::new() };
+    let writer = Writer { client, choice, dir, options, claim, source, own, board: Board::new() };
     // Never dropped, so that no signal turns a backup that has lost its marker into a failure.
     std::mem::forget(signals::stop_request()?);
     let written = signals::until_stopped(async {
@@ -83,18 +84,19 @@ pub async fn write(
         }
     });
     let shown = writer.dir.display();
-    let (last, chain) = written.await.with_context(|| {
+    let (last, chain, left_out) = written.await.with_context(|| {
         format!("the backup that {shown} is part of is not complete; the same command resumes it")
     })?;
     say_is_complete(client, name, &last).await;
     output::line(format_args!(
         "{shown} holds share {share} of {shares}{chain}, verified. The backup `{name}` is complete."
-    ))
+    ))?;
+    tell_left_out(&left_out)
 }
 
 impl Writer<'_> {
-    /// Returns the manifest, and what to say of the chain.
-    async fn lead(&self) -> Result<(Manifest, String)> {
+    /// Returns the manifest, what to say of the chain, and what the backup lacks.
+    async fn lead(&self) -> Result<(Manifest, String, Stock)> {
         let (round, level, donor) = (rand::random(), self.level().await?, self.donor(0).await?);
         // A server that is behind will not lend its chain, which is better known before the copy.
         self.client.on(donor.1.0).tip().await?;
@@ -118,19 +120,22 @@ impl Writer<'_> {
             })
             .await
         };
-        let lender = Donors::only(self.client, donor.1);
         let chain = tokio::select! {
             chain = back_up_chain(&self.dir, &self.options, donor, blocks) => chain?,
             failed = extents => return failed,
         };
-        copy_orders(&self.dir, &self.options, lender).await?;
+        let (archived, copy) = (history::archived(self.client).await?, (&*self.dir, &self.options));
+        let left_out = Stock {
+            orders: self.choice.copy_witnesses(self.client, copy, &chain, &archived).await?,
+            blocks: archived.blocks.without(&BlockSet::since(chain.oldest.number)),
+        };
         let last = self.save(own_block.get().map(|&block| Written { round, block }), true)?;
         self.claim.finish()?;
-        Ok((last, format!(" and the chain up to block {}", chain.tip.number)))
+        Ok((last, format!(" and the chain up to block {}", chain.tip.number), left_out))
     }
 
     /// Writes the share for each run of the first writer, until one of those is complete.
-    async fn join(&self, is_resumed: bool) -> Result<(Manifest, String)> {
+    async fn join(&self, is_resumed: bool) -> Result<(Manifest, String, Stock)> {
         let mut heard = self.board.heard.subscribe();
         // The first writer may count on a finished share as it is.
         let mut written = self.own.written.filter(|_| !is_resumed);
@@ -151,7 +156,7 @@ impl Writer<'_> {
                 never = self.remind(awaited) => never,
             };
             let Stage::Begun { round, folded, level } = first else {
-                return Ok((self.save(written, true)?, String::new()));
+                return Ok((self.save(written, true)?, String::new(), Stock::default()));
             };
             self.board.stage.send_replace(Stage::Working);
             self.claim.begin(Work::Backup, &self.source)?;
@@ -211,7 +216,7 @@ impl Writer<'_> {
     /// The writers are dealt to the servers that are ready, and the leader comes last.
     async fn donor(&self, tries: usize) -> Result<(Arc<dyn Peers>, ServerId)> {
         let statuses = self.client.status().await.into_iter().flat_map(|(_, status)| status);
-        let is_wanted = |id| self.server.is_none_or(|wanted| wanted == id);
+        let is_wanted = |id| self.choice.server.is_none_or(|wanted| wanted == id);
         let mut ready = Vec::from_iter(statuses.filter(|it| it.ready && is_wanted(it.id)));
         ready.sort_by_key(|status| (status.role == "leader", status.id));
         let turn = usize::from(self.own.place.share) - 1 + tries;

@@ -1,13 +1,14 @@
 //! The open sources, and the copies that are made of them.
 
 use super::source::Source;
+use crate::left_out::WitnessesArg;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forkwood_access::progress;
 use forkwood_access::stopped::check_has_history;
 use forkwood_replica::{Renumbered, Survivors};
 use forkwood_store::{
-    ChainSummary, Floor, Holder, Inspected, Options, RAFT, RAFT_LOG, Store, SurvivingLeaves,
-    restore_state,
+    BlockSet, ChainSummary, Floor, Holder, Inspected, Options, RAFT, RAFT_LOG, Shortfall, Stock,
+    Store, SurvivingLeaves, restore_state,
 };
 use forkwood_trees::{BlockNumber, Code, Error, ExtentLevel, Header};
 use std::ops::RangeInclusive;
@@ -36,6 +37,8 @@ pub struct Donors {
     /// Until some copy has applied their log.
     survivors: Option<Survivors>,
     scratch: PathBuf,
+    /// The witnesses that the last copy lacks.
+    shortfall: Shortfall,
 }
 
 impl Donors {
@@ -97,6 +100,7 @@ impl Donors {
                 .then(|| dirs[survivors.furthest].into()),
             survivors: Some(survivors),
             scratch: scratch.into(),
+            shortfall: Shortfall::default(),
         })
     }
 
@@ -177,6 +181,24 @@ impl Donors {
         self.advance(dir, options, keeps_holders).await
     }
 
+    /// What the copy that was made with `options` lacks. It fails if a source has some of that,
+    /// unless the operator does without it.
+    pub fn left_out(&self, options: &Options, witnesses: WitnessesArg) -> Result<Stock> {
+        let (oldest, mut left) = (self.chain.oldest.number, self.shortfall.clone());
+        let mut blocks = BlockSet::default();
+        if !options.archive || !self.stores.iter().any(Store::is_archive) {
+            let histories = self.stores.iter().filter_map(Store::archive);
+            blocks = BlockSet::from_iter(histories.flat_map(|history| history.blocks));
+            blocks = blocks.without(&BlockSet::since(oldest));
+            // A log may have moved the window on since the copy.
+            left.lacking = left.lacking.within(&BlockSet::after(oldest));
+        }
+        if !left.silent.is_empty() {
+            left.known = left.lacking.clone();
+        }
+        witnesses.check(&left).map(|()| Stock { blocks, orders: left.lacking })
+    }
+
     /// Whether a store without leaves is to work out blocks of these sizes, and so keep their layers.
     fn can_keep_layers(&self, blocks: &[u64], keeps_holders: bool) -> bool {
         let leaves: u64 = self.chain.tip.trees.iter().map(|tree| tree.size).sum();
@@ -197,7 +219,7 @@ impl Donors {
 
     /// Copies the furthest store. If the copy has to go further, it becomes the furthest.
     async fn advance(&mut self, dir: &Path, options: &Options, keeps_holders: bool) -> Result<()> {
-        self.chain = self.copy(dir, options).await?;
+        (self.chain, self.shortfall) = self.copy(dir, options).await?;
         let was_spread = self.survivors.iter().any(|survivors| survivors.map().is_spread());
         if !self.is_behind() && !was_spread && !keeps_holders {
             return Ok(());
@@ -227,7 +249,7 @@ impl Donors {
     }
 
     /// Copies the state of the furthest store, with the parts and the history that any of them has.
-    async fn copy(&self, dir: &Path, options: &Options) -> Result<ChainSummary> {
+    async fn copy(&self, dir: &Path, options: &Options) -> Result<(ChainSummary, Shortfall)> {
         let histories = self.stores.iter().filter(|_| options.archive).filter_map(Store::archive);
         let history = histories.max_by_key(|history| history.disk_bytes);
         if let Some(damage) = history.as_ref().and_then(|history| history.damage.clone()) {
@@ -252,11 +274,11 @@ impl Donors {
         Ok(restored)
     }
 
-    /// The blocks of all the sound histories, but for those that were dropped after one had stopped.
+    /// The blocks of all the histories, but for those that were dropped after one had stopped.
     fn archived(&self) -> Result<Vec<RangeInclusive<BlockNumber>>> {
         let mut blocks = Vec::new();
         for store in &self.stores {
-            let Some(history) = store.archive().filter(|it| it.damage.is_none()) else { continue };
+            let Some(history) = store.archive() else { continue };
             let mut last = store.tip();
             while last.height.0 > 0 && !self.is_canonical(&last)? {
                 last = store.header(last.parent)?;

@@ -5,10 +5,11 @@ mod report;
 mod source;
 mod target;
 
+use crate::left_out::WitnessesArg;
 use anyhow::{Context, Result, bail};
 use donors::Donors;
 use forkwood_replica::KeptExtents;
-use forkwood_store::{Claim, Contents, EXTENTS, Holder, Options, Store, Work};
+use forkwood_store::{Claim, Contents, EXTENTS, Holder, Options, Stock, Store, Work};
 use forkwood_trees::BlockNumber;
 use report::{Extents, Report};
 use source::Source;
@@ -32,6 +33,8 @@ pub struct Args {
     /// Later revocations are kept [default: all there is]
     #[arg(long, value_name = "N")]
     block: Option<u64>,
+    #[command(flatten)]
+    witnesses: WitnessesArg,
 }
 
 impl Args {
@@ -66,7 +69,8 @@ impl Args {
         let clear = if kept.is_some() { Claim::clear_around_extents } else { Claim::clear };
         // Another backup may have taken the path since a restore from it was cut short.
         clear(&claim)?;
-        let restored = restore(&sources, self.block.map(BlockNumber), &target, &claim, kept).await;
+        let block = self.block.map(BlockNumber);
+        let restored = restore(&sources, block, &target, &claim, kept, self.witnesses).await;
         if restored.is_err() {
             clear(&claim)?;
         }
@@ -84,6 +88,7 @@ async fn restore(
     target: &Target,
     claim: &Claim,
     kept: Option<Holder>,
+    witnesses: WitnessesArg,
 ) -> Result<Report> {
     let scratch = claim.scratch()?;
     let mut donors = Donors::open(sources, block, kept.as_ref(), scratch.path()).await?;
@@ -101,8 +106,10 @@ async fn restore(
     };
 
     let has_share = target.holder().is_some() && kept.is_none() && donors.may_have_leaves();
+    let mut left_out = Stock::default();
     if target.has_chain() {
         donors.copy_to(&target.dir, &target.options, keeps_holders).await?;
+        left_out = donors.left_out(&target.options, witnesses)?;
     } else if has_share && donors.is_behind() {
         let top = Options { top_only: true, ..Options::default() };
         donors.copy_to(&scratch.path().join("chain"), &top, keeps_holders).await?;
@@ -128,5 +135,6 @@ async fn restore(
         is_cut: block.is_some(),
         keeps_holders,
         extents,
+        left_out,
     })
 }

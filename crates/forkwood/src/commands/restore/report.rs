@@ -1,9 +1,9 @@
 //! What the operator is told of a finished restore.
 
-use crate::output;
+use crate::{left_out::tell_left_out, output};
 use anyhow::Result;
 use forkwood_replica::Renumbered;
-use forkwood_store::{ChainSummary, Fit};
+use forkwood_store::{ChainSummary, Fit, Stock};
 use forkwood_trees::ExtentId;
 use std::collections::BTreeMap;
 
@@ -15,6 +15,7 @@ pub struct Report {
     pub is_cut: bool,
     pub keeps_holders: bool,
     pub extents: Extents,
+    pub left_out: Stock,
 }
 
 pub enum Extents {
@@ -35,6 +36,7 @@ impl Report {
         let Some(chain) = &self.chain else { return Ok(()) };
         let tip = chain.tip.number;
         output::line(format_args!("Restored up to block {tip} in {dir}, and verified."))?;
+        tell_left_out(&self.left_out)?;
         if self.keeps_holders {
             output::line(
                 "The new cluster takes the leaves from its holders' disks, and keeps the old one's \

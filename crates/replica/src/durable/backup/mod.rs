@@ -35,6 +35,8 @@ pub enum BackupRequest {
     Lag { name: String, lag: Duration },
     /// Replaces one writer's note: `Vec<Notice>`, which has the first's, or for the first all.
     Post { name: String, note: Note },
+    /// All that the archives may have from before the window: `Stock`.
+    Archived,
 }
 
 impl BackupRequest {

@@ -3,7 +3,7 @@
 use super::{
     departures,
     handover::{hand_over_to, is_fit},
-    hang, last_copies,
+    hang, last_history,
     reconfigure::{check_majority_keeps_up, check_witnesses, dismiss, want},
 };
 use crate::{
@@ -304,7 +304,7 @@ async fn check(
     let position = node.applier.position();
     if let Some(leaver) = change.remove {
         departures::check_is_emptied(node, leaver, accepted).await?;
-        last_copies::check(node, leaver, members_after(&position, change), accepted).await?;
+        last_history::check(node, leaver, members_after(&position, change), accepted).await?;
     }
     if removes_follower(&position, change) {
         return Ok(());

@@ -4,14 +4,14 @@ mod admin;
 mod departures;
 mod handover;
 mod hang;
-mod last_copies;
+mod last_history;
 mod later_voters;
 mod reconfigure;
 mod upkeep;
 
 pub use admin::administer;
 pub use handover::hand_over_for_good;
-pub use last_copies::Holdings;
+pub use last_history::archived;
 pub use later_voters::{give_way_to_later_voters, has_had};
 
 use crate::{

@@ -1,0 +1,151 @@
+//! A removal, a backup and a restore go by what each server has of the old blocks and their witnesses.
+
+use crate::last_copies::{until_archived, until_status};
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
+use crate::witnesses::witnessed_blocks;
+use serde_json::json;
+use std::fs;
+
+/// Only the archives, from server 2 on, have the blocks before 7.
+fn with_archives(archives: u64) -> Shell {
+    let shell =
+        Shell::with_cluster(&format!("--voters 1 --archives {archives} --history-blocks 2"));
+    shell.commit_blocks(CLUSTER, 1..=8);
+    (1..=1 + archives).for_each(|id| until_status(&shell, id, "folded", json!(7)));
+    shell
+}
+
+fn flip_last_bit(shell: &Shell, file: &str) {
+    let mut bytes = fs::read(shell.path(file)).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(shell.path("flipped"), bytes).unwrap();
+    fs::rename(shell.path("flipped"), shell.path(file)).unwrap();
+}
+
+fn until_status_says(shell: &Shell, words: &str) {
+    let status = || shell.output(&format!("status {CLUSTER}"), b"").stdout;
+    eventually(words, || String::from_utf8_lossy(&status()).contains(words));
+}
+
+fn remove_once_it_may_go(shell: &Shell, id: u64) {
+    let remove = format!("admin remove {id} {CLUSTER}");
+    eventually("it may go", || shell.output(&remove, b"").status.success());
+}
+
+#[test]
+fn an_emptied_archive_is_not_believed_for_having_copied_its_first_block() {
+    let shell = with_archives(2);
+    shell.kill("c/node-3/pid");
+    shell.commit_blocks(CLUSTER, 9..=16);
+    [1, 2].into_iter().for_each(|id| until_status(&shell, id, "folded", json!(15)));
+    shell.kill("c/node-2/pid");
+    shell.sh("c", "cp -rL node-2/data/archive ../volume; cp -rL node-3/data/archive ../short");
+    shell.sh("c", "rm -r node-[23]/data*; mkdir node-3/data; mv ../short node-3/data/archive");
+    shell.ok("cluster up --dir c");
+    let with_gap = json!([{"first": 0, "last": 7}, {"first": 15, "last": 16}]);
+    until_status(&shell, 2, "archived", with_gap);
+    shell.fails(&format!("admin remove 2 {CLUSTER}"), &["not mounted", "block 8"]);
+    shell.fails(&format!("backup {CLUSTER} --to b"), &["blocks 8 to 14"]);
+    // The other has never had those blocks.
+    remove_once_it_may_go(&shell, 3);
+}
+
+#[test]
+fn an_archive_with_a_damaged_block_is_not_counted_on() {
+    let shell = with_archives(2);
+    ["c/node-2/pid", "c/node-3/pid"].into_iter().for_each(|pid| shell.kill(pid));
+    shell.sh("c/node-3/data/archive/0", "dd if=/dev/zero of=layers.0 bs=64 count=1 conv=notrunc");
+    let mut staying = shell.serve("c/node-3");
+    until_status_says(&shell, "no peer has it");
+    shell.fails(&format!("admin remove 2 {CLUSTER}"), &["old blocks", "--drop-history"]);
+    staying.kill().and_then(|()| staying.wait()).unwrap();
+}
+
+#[test]
+fn a_history_that_comes_back_goes_only_once_its_witnesses_are_copied() {
+    let shell = with_archives(1);
+    shell.kill("c/node-2/pid");
+    shell.sh("c/node-2", "mkdir volume; mv data* volume");
+    shell.ok("cluster up --dir c");
+    shell.ok("cluster add --dir c --archive");
+    eventually("it has asked", || shell.read("c/node-3/log").contains("has the order"));
+    shell.kill("c/node-2/pid");
+    shell.sh("c/node-2", "rm -r data*; mv volume/* .");
+    shell.ok("cluster up --dir c");
+    until_archived(&shell, 3, 8);
+    remove_once_it_may_go(&shell, 2);
+    shell.ok("cluster down --dir c");
+    assert_eq!(witnessed_blocks(&shell, "c/node-3/data"), Vec::from_iter(1..=8));
+}
+
+#[test]
+fn a_silent_server_keeps_no_archive_from_going_and_the_status_names_a_lost_witness() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=4);
+    [1, 2].into_iter().for_each(|id| until_status(&shell, id, "folded", json!(3)));
+    shell.ok("cluster add --dir c --archive");
+    shell.commit_blocks(CLUSTER, 5..=10);
+    until_status(&shell, 1, "folded", json!(9));
+    until_status(&shell, 3, "folded", json!(9));
+    shell.kill("c/node-2/pid");
+    flip_last_bit(&shell, "c/node-3/data/archive/orders/6");
+    until_status_says(&shell, "lacks the witnesses of block 6,");
+
+    shell.ok(&format!("issue server {} --archive --dir c", free_addresses::<1>()[0]));
+    let mut new = shell.serve("c/node-4");
+    remove_once_it_may_go(&shell, 3);
+    shell.ok(&format!("witness get {CLUSTER} --block 5 --to w"));
+    new.kill().and_then(|()| new.wait()).unwrap();
+}
+
+#[test]
+fn a_backup_lacks_a_silent_archives_history_only_if_it_is_told_to() {
+    let shell = with_archives(1);
+    shell.kill("c/node-2/pid");
+    shell.fails(&format!("backup {CLUSTER} --to b"), &["blocks 0 to 6", "--allow-missing-history"]);
+    for (to, choice) in
+        [("b", "--allow-missing-history"), ("d", "--server 1"), ("e", "--share 1/1")]
+    {
+        let said = shell.ok(&format!("backup {CLUSTER} --to {to} {choice}"));
+        assert!(said.contains("Left out of the archives' history: blocks 0 to 6."), "{said}");
+    }
+}
+
+#[test]
+fn a_backup_takes_the_witnesses_that_its_donor_lacks_from_the_others() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    until_status(&shell, 2, "tip", json!(6));
+    shell.sh("c/node-1/data", "rm orders/[2-4]");
+    shell.ok(&format!("backup {CLUSTER} --to b --server 1"));
+    assert_eq!(witnessed_blocks(&shell, "b"), Vec::from_iter(1..=6));
+
+    shell.kill("c/node-2/pid");
+    let backup = format!("backup {CLUSTER} --to later --server 1");
+    shell.fails(&backup, &["blocks 2 to 4", "server 2", "the same command resumes it"]);
+    shell.fails("verify --data later", &[]);
+    shell.ok("cluster up --dir c");
+    shell.ok(&backup);
+    assert_eq!(witnessed_blocks(&shell, "later"), Vec::from_iter(1..=6));
+}
+
+#[test]
+fn a_damaged_witness_fails_a_backup_and_a_restore_unless_another_source_has_it() {
+    let shell = with_archives(1);
+    shell.ok(&format!("backup {CLUSTER} --to sound"));
+    flip_last_bit(&shell, "c/node-2/data/archive/orders/5");
+    let (backup, allowed) = (format!("backup {CLUSTER} --to short"), "--allow-missing-witnesses");
+    shell.sh(".", "cp -r sound flawed");
+    flip_last_bit(&shell, "flawed/archive/orders/5");
+    for (command, made) in [("restore --from flawed --data d", "d"), (&backup, "short")] {
+        shell.fails(command, &["block 5", allowed]);
+        assert!(shell.ok(&format!("{command} {allowed}")).contains("no witness of block 5."));
+        assert_eq!(witnessed_blocks(&shell, made), [1, 2, 3, 4, 6, 7, 8]);
+    }
+    assert!(!shell.ok("restore --from flawed sound --data whole").contains("no witness"));
+    assert_eq!(witnessed_blocks(&shell, "whole"), Vec::from_iter(1..=8));
+
+    shell.ok(&format!("init --dir new --voters {}", free_addresses::<1>()[0]));
+    let said = shell.ok("restore --from flawed --config new/node-1/server.toml");
+    assert!(said.contains("Left out of the archives' history: blocks 0 to 6."), "{said}");
+}

@@ -1,0 +1,82 @@
+//! What the archives may have, which no removal may shed and no backup may lack unasked.
+
+use crate::schema::{histories::Declared, position::Position};
+use crate::{Losses, state::node::Node};
+use forkwood_store::peers::{Lane, READS_TIMEOUT, Request, decode, encode};
+use forkwood_store::{BlockSet, Inventory, Stock, Store};
+use forkwood_trees::{Code, Result, ServerId};
+use futures::future::join_all;
+
+/// Fails unless the `staying` are known to have all that `leaver` may have, or that is `accepted`.
+pub async fn check(
+    node: &Node,
+    leaver: ServerId,
+    staying: Vec<ServerId>,
+    accepted: Losses,
+) -> Result<()> {
+    let position = node.applier.position();
+    // A follower is listed before it has said whether it is an archive.
+    let may_archive =
+        position.followers.contains_key(&leaver) || position.archives.contains(&leaver);
+    if accepted.history || !may_archive {
+        return Ok(());
+    }
+    let store = node.applier.store()?;
+    let (window, ask) = (window_of(&store), |id| inventory_of(node, id));
+    let (answer, others) = tokio::join!(ask(leaver), join_all(staying.into_iter().map(ask)));
+    // One that does not answer is not counted on.
+    let kept: Stock = others.iter().flatten().map(|it| &it.sound).chain([&window]).sum();
+
+    let lost = store.canonical_among(may_have(&position, leaver, &answer).beyond(&kept)).await?;
+    let has = match answer {
+        _ if lost.is_empty() => return Ok(()),
+        Err(_) => "does not answer, and may have",
+        Ok(shown) if lost.without(&shown.possible).is_empty() => "has",
+        Ok(_) => "has had, maybe on a volume that is not mounted now,",
+    };
+    let what = match lost.blocks.first() {
+        Some(block) => {
+            format!("old blocks that no other sound archive shows, such as block {block}")
+        }
+        None => format!("the witnesses of {}, which no other sound archive shows", lost.orders),
+    };
+    Err(Code::InvalidArgument.because(format!(
+        "server {leaver} {has} {what}; wait until another has copied them, or give them up for \
+         good with --drop-history"
+    )))
+}
+
+/// All that the archives may have from before the window.
+pub async fn archived(node: &Node) -> Result<Stock> {
+    node.applier.reach(node.read_index.count().await).await;
+    let (store, position) = (node.applier.store()?, &node.applier.position());
+    let ask = async |id| may_have(position, id, &inventory_of(node, id).await);
+    let window = window_of(&store);
+    let all: Stock = join_all(position.archives.iter().copied().map(ask)).await.iter().sum();
+    store.canonical_among(all.beyond(&window)).await
+}
+
+fn window_of(store: &Store) -> Stock {
+    let oldest = store.chain().oldest.number;
+    Stock { blocks: BlockSet::since(oldest), orders: BlockSet::after(oldest) }
+}
+
+/// By what the log remembers, and what the server has answered.
+fn may_have(position: &Position, id: ServerId, answer: &Result<Inventory>) -> Stock {
+    match (position.registry.histories_of(id), answer.clone().ok().and_then(Declared::of)) {
+        (known, Some(declared)) => known.unwrap_or_default().stock_beside(&declared),
+        (Some(known), None) => known.stock(),
+        (None, None) if position.archives.contains(&id) => {
+            Stock::of(BlockSet::since(<_>::default()))
+        }
+        (None, None) => Stock::default(),
+    }
+}
+
+async fn inventory_of(node: &Node, id: ServerId) -> Result<Inventory> {
+    if id == node.me.id {
+        return node.applier.store()?.inventory().await;
+    }
+    let asked = node.links.ask_store(id, Lane::Reads, encode(&Request::Inventory));
+    decode(&node.within(READS_TIMEOUT, asked).await?)
+}

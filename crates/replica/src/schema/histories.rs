@@ -1,0 +1,96 @@
+//! What the log remembers of an archive, and says for it while it is silent or lacks its volume.
+
+use forkwood_store::{BlockSet, HistoryId, Inventory, Stock};
+use forkwood_trees::BlockNumber;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// What an archive may have in the history that it runs with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Declared {
+    pub history: HistoryId,
+    pub tip: BlockNumber,
+    pub stock: Stock,
+}
+
+impl Declared {
+    /// `None` for a store that is no archive.
+    pub fn of(inventory: Inventory) -> Option<Self> {
+        Some(Self { history: inventory.history?, tip: inventory.tip, stock: inventory.possible })
+    }
+}
+
+/// Each history that one server has run with. The present one is taken to have every block to come,
+/// so that a new block is no news.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Histories(BTreeMap<HistoryId, Stock>);
+
+impl Histories {
+    /// Of an archive that has logged only its oldest block, as those of release 0.4.0 did.
+    pub fn since(first: BlockNumber) -> Self {
+        Self([(HistoryId::default(), Stock::of(BlockSet::since(first)))].into())
+    }
+
+    /// A history knows best where its own ranges end, and which of their orders it has lost. It
+    /// knows nothing of a range whose start it no longer shows, nor of another history.
+    pub fn after(&self, Declared { history, tip, stock }: &Declared) -> Self {
+        let (mut all, future) = (self.0.clone(), Stock::of(BlockSet::after(*tip)));
+        let before = all.remove(history).unwrap_or_default();
+        let is_hidden = |first: &BlockNumber| first <= tip && !stock.blocks.contains(*first);
+        let blocks = BlockSet::from_iter(before.blocks.ranges().filter(|it| is_hidden(it.start())));
+        let hidden = Stock { orders: before.orders.within(&blocks), blocks };
+        all.retain(|_, other| {
+            *other = other.without(&future);
+            !other.beyond(stock).is_empty()
+        });
+        all.insert(*history, stock.with(&hidden).with(&future));
+        Self(all)
+    }
+
+    /// All that the server may have, on any volume.
+    pub fn stock(&self) -> Stock {
+        self.0.values().sum()
+    }
+
+    /// The same for a server that has just said how far its present history has got.
+    pub fn stock_beside(&self, declared: &Declared) -> Stock {
+        let (mut all, future) = (self.after(declared), Stock::of(BlockSet::after(declared.tip)));
+        // Its store may be far behind another history's.
+        all.0.extend(self.0.clone().into_iter().filter(|(id, _)| *id != declared.history));
+        all.0.entry(declared.history).and_modify(|present| *present = present.without(&future));
+        all.stock()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn declared(history: u64, ranges: &[(u64, u64)]) -> Declared {
+        let blocks = ranges.iter().map(|&(first, last)| BlockNumber(first)..=BlockNumber(last));
+        let tip = BlockNumber(ranges[ranges.len() - 1].1);
+        Declared { history: HistoryId(history), tip, stock: Stock::of(blocks.collect()) }
+    }
+
+    fn has(known: &Histories, block: u64) -> bool {
+        known.stock().blocks.contains(BlockNumber(block))
+    }
+
+    #[test]
+    fn a_new_block_or_a_rewind_is_no_news() {
+        let known = Histories::default().after(&declared(1, &[(3, 9)]));
+        assert_eq!(known.after(&declared(1, &[(3, 50)])), known);
+        assert_eq!(known.after(&declared(1, &[(3, 7)])), known);
+    }
+
+    #[test]
+    fn only_the_same_history_is_believed_about_a_gap() {
+        let (known, gap) = (Histories::since(BlockNumber(0)), [(0, 20), (57, 60)]);
+        assert!(!has(&known.after(&declared(0, &gap)), 35));
+        assert!(has(&known.after(&declared(0, &[(57, 60)])), 35));
+        let emptied = known.after(&declared(2, &gap));
+        assert!(has(&emptied, 35));
+        assert!(!has(&emptied.after(&declared(0, &gap)), 35));
+        assert_eq!(emptied.after(&declared(2, &[(0, 70)])).0.len(), 1);
+    }
+}

@@ -1,0 +1,131 @@
+//! The order of a block's writes goes wherever its layer goes, and no fault passes for its absence.
+
+use crate::history::{History, quick_options};
+use crate::net::{Net, eventually};
+use forkwood_disk::Simulator;
+use forkwood_store::peers::{Request, copy::CopyRequest, decode, encode};
+use forkwood_store::{BlockSet, Options, Store, copy_state};
+use forkwood_trees::{BlockNumber, Field, Height, ServerId, TreeId, WitnessOf, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use tempfile::tempdir;
+
+const MARK: &[u8] = b"the metadata of a block";
+
+fn archive_options(dir: &Path) -> Options {
+    Options { archive: true, archive_every_events: 1, ..quick_options(dir) }
+}
+
+/// Its window has the blocks 7 to 10.
+async fn with_ten_blocks(dir: &Path, options: Options) -> Store {
+    Store::create(dir, &<_>::default(), 4, &options, &|_| ()).unwrap();
+    let store = Store::open(dir, options).unwrap();
+    commit(&store, 10).await;
+    store.prune().await.unwrap();
+    store
+}
+
+async fn commit(store: &Store, blocks: u64) {
+    for note in 1..=blocks {
+        let mut fork = store.fork(None).unwrap();
+        fork.run_one(Write::default().with(TreeId::NOTES, [Field::from(note)])).await.unwrap();
+        store.commit(&mut fork, MARK.into()).await.unwrap();
+    }
+}
+
+async fn witnessed(store: &Store) -> Vec<u64> {
+    let mut blocks = Vec::new();
+    for block in 1..=store.tip().number.0 {
+        let witness = store.witness(WitnessOf::Block(BlockNumber(block)).into()).await;
+        blocks.extend(witness.map(|_| block));
+    }
+    blocks
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_header_that_cannot_be_read_denies_no_order() {
+    let dir = tempdir().unwrap();
+    let store = with_ten_blocks(dir.path(), archive_options(dir.path())).await;
+    let path = dir.path().join("chain");
+    let at = std::fs::read(&path).unwrap().windows(MARK.len()).position(|it| it == MARK).unwrap();
+    let chain = std::fs::File::options().write(true).open(path).unwrap();
+    chain.write_all_at(b"?", at as u64).unwrap();
+    store.header(BlockNumber(1)).unwrap_err();
+    store.answer(encode(&Request::HasOrder(BlockNumber(1)))).await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_has_the_witnesses_of_a_window_that_its_donor_prunes_meanwhile() {
+    let ([from, to], net) = ([(); 2].map(|()| tempdir().unwrap()), Net::default());
+    let donor = with_ten_blocks(from.path(), quick_options(from.path())).await;
+    net.join(ServerId(1), &donor);
+    let has_lent = Arc::new(AtomicBool::new(false));
+    let is_due = has_lent.clone();
+    *net.tap.lock() = Some(Arc::new(move |_, request, reply| {
+        has_lent
+            .fetch_or(matches!(decode(request), Ok(Request::Copy(CopyRequest::Rest(_)))), SeqCst);
+        reply
+    }));
+    *net.hook.lock() = Some(Arc::new(move |_, _| {
+        let (donor, is_due) = (donor.clone(), is_due.swap(false, SeqCst));
+        Box::pin(async move {
+            commit(&donor, if is_due { 10 } else { 0 }).await;
+            donor.prune().await
+        })
+    }));
+    let (options, peers) = (archive_options(to.path()), net.peers_of(ServerId(2)));
+    copy_state(to.path(), &options, peers, ServerId(1), |_| ()).await.unwrap();
+    net.dissolve().await;
+    assert!(!from.path().join("orders/10").exists());
+    assert_eq!(witnessed(&Store::open(to.path(), options).unwrap()).await, [8, 9, 10]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_becomes_an_archive_keeps_its_windows_witnesses_for_good() {
+    let dir = tempdir().unwrap();
+    drop(with_ten_blocks(dir.path(), quick_options(dir.path())).await);
+    let store = Store::open(dir.path(), archive_options(dir.path())).unwrap();
+    commit(&store, 10).await;
+    store.prune().await.unwrap();
+    assert_eq!(witnessed(&store).await, Vec::from_iter(8..=20));
+    eventually("it has moved", async || dir.path().join("archive/orders/8").exists()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_whose_history_was_full_has_every_witness() {
+    let dir = tempdir().unwrap();
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let options = Options { archive: true, disk: simulator.disk(), ..Options::for_memory(1 << 30) };
+    let store = with_ten_blocks(dir.path(), options.clone()).await;
+    simulator.set_full_under(Some(&dir.path().join("archive")));
+    commit(&store, 10).await;
+    drop(store);
+    simulator.set_full_under(None);
+    let store = Store::open(dir.path(), options).unwrap();
+    store.prune().await.unwrap();
+    assert_eq!(witnessed(&store).await, Vec::from_iter(1..=20));
+    let beside_layers = || dir.path().join("orders").read_dir().unwrap().count();
+    eventually("all have moved", async || beside_layers() == 0).await;
+    assert_eq!(witnessed(&store).await, Vec::from_iter(1..=20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_order_leaves_a_hole_in_the_inventory_and_a_rewind_leaves_none() {
+    let history = History::new(11, 300, 120, 3, Field::from_noise).await;
+    let dir = tempdir().unwrap();
+    let options = Options { scrub_bytes_per_s: 1 << 30, ..archive_options(dir.path()) };
+    let store = history.create(dir.path(), &options).unwrap();
+    history.run_to(&store, 120).await;
+    store.prune().await.unwrap();
+    let (tip, orders) = (store.tip(), async || store.inventory().await.unwrap().sound.orders);
+    assert!(tip.number.0 > tip.height.0, "no block was dropped");
+    let mut expected = BlockSet::from_iter([BlockNumber(1)..=tip.number]);
+    assert_eq!(orders().await, expected);
+
+    let lost = store.canonical_at(Height(5)).unwrap().unwrap();
+    std::fs::remove_file(dir.path().join(format!("archive/orders/{}", lost.number))).unwrap();
+    (lost.parent.0 + 1..=lost.number.0).for_each(|number| expected.remove(BlockNumber(number)));
+    eventually("the scrub has missed it", async || orders().await == expected).await;
+}
