@@ -4,6 +4,7 @@ use super::{Sent, Session};
 use crate::{
     admission::{Permit, Reservation, Seat},
     gauges::{lag::MaxLag, load::Busy},
+    settings::credentials::Access,
     state::{
         forks::{LiveFork, Signal},
         node::{Caller, Node},
@@ -128,6 +129,7 @@ async fn open(
         None => node.current(max_lag).await?.fork(None)?,
     };
     fork.set_owner(caller.owner())?;
+    fork.is_untrusted = caller.identity.role_on_forks() != Access::Committer;
     let (sender, signals) = mpsc::channel(1);
     let (watcher, owner) = (fork.watcher(), caller.account.clone());
     let (opened, busy) = (Instant::now(), Arc::new(busy));
