@@ -212,6 +212,8 @@ fn block(submission: &Submission, layer_bytes: Option<u64>) -> Option<(Parent, C
     let Action::Chain(command) = &submission.action else { return None };
     let candidate = command.candidate()?;
     let guessed = Cost::guessed(consensus::weight_with(Some(candidate)));
+    // The order of its writes is stored beside its layer, and is as large as the entry.
+    let layer_bytes = layer_bytes.map(|bytes| bytes + guessed.entry_bytes);
     let cost = layer_bytes.map_or(guessed, |layer_bytes| Cost { layer_bytes, ..guessed });
     Some((command.links().parent.map_or(candidate.base.into(), Parent::from), cost))
 }

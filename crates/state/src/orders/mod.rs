@@ -32,10 +32,10 @@ pub struct Orders {
 
 impl Orders {
     pub fn new(disk: &Disk, data_dir: &Path, is_archive: bool) -> Self {
-        let sparing = disk.without_reserves();
+        let history = || Shelf::new(&disk.without_reserves(), data_dir.join(ARCHIVE).join(ORDERS));
         Self {
-            recent: Shelf::new(if is_archive { disk } else { &sparing }, data_dir.join(ORDERS)),
-            history: is_archive.then(|| Shelf::new(&sparing, data_dir.join(ARCHIVE).join(ORDERS))),
+            recent: Shelf::new(disk, data_dir.join(ORDERS)),
+            history: is_archive.then(history),
             parents: Mutex::default(),
         }
     }

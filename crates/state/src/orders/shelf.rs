@@ -78,7 +78,7 @@ impl Shelf {
 
     pub fn restore(&self, block: BlockNumber, order: &Order) -> Result<()> {
         self.create_dir()?;
-        self.disk.write_atomic(&self.path(block), &order.0)?;
+        self.disk.without_reserves().write_atomic(&self.path(block), &order.0)?;
         self.note(block, Found::Sound);
         Ok(())
     }

@@ -115,7 +115,7 @@ impl Inner {
         let inner = self.clone();
         let finish = sched::off_thread(move || {
             let written = new_layer.map(|((header, incoming), steps)| {
-                inner.keep_order(&header, &steps)?;
+                inner.chain_log.add_order(inner.orders.write(&header, &steps)?);
                 inner.write_layer(&header, incoming)
             });
             let (layer, file) = written.transpose()?.unzip();

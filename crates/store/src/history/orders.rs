@@ -110,17 +110,4 @@ impl Inner {
             self.orders.remove(block)
         })
     }
-
-    /// Saves a block's steps, durably at the next sync of the chain. Only an archive takes no block
-    /// without them. It blocks.
-    pub(crate) fn keep_order(&self, block: &Header, steps: &[u8]) -> Result<()> {
-        match self.orders.write(block, steps) {
-            Ok(file) => self.chain_log.add_order(file),
-            Err(error) if self.archived.is_some() => return Err(error),
-            Err(error) => {
-                tracing::warn!(%error, "the order of block {}'s writes was not saved", block.number)
-            }
-        }
-        Ok(())
-    }
 }

@@ -19,7 +19,7 @@ fn archive_options(dir: &Path) -> Options {
 }
 
 /// Its window has the blocks 7 to 10.
-async fn with_ten_blocks(dir: &Path, options: Options) -> Store {
+pub async fn with_ten_blocks(dir: &Path, options: Options) -> Store {
     Store::create(dir, &<_>::default(), 4, &options, &|_| ()).unwrap();
     let store = Store::open(dir, options).unwrap();
     commit(&store, 10).await;
@@ -27,7 +27,7 @@ async fn with_ten_blocks(dir: &Path, options: Options) -> Store {
     store
 }
 
-async fn commit(store: &Store, blocks: u64) {
+pub async fn commit(store: &Store, blocks: u64) {
     for note in 1..=blocks {
         let mut fork = store.fork(None).unwrap();
         fork.run_one(Write::default().with(TreeId::NOTES, [Field::from(note)])).await.unwrap();
@@ -128,4 +128,21 @@ async fn a_lost_order_leaves_a_hole_in_the_inventory_and_a_rewind_leaves_none() 
     std::fs::remove_file(dir.path().join(format!("archive/orders/{}", lost.number))).unwrap();
     (lost.parent.0 + 1..=lost.number.0).for_each(|number| expected.remove(BlockNumber(number)));
     eventually("the scrub has missed it", async || orders().await == expected).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_block_is_taken_without_its_order_which_may_use_the_reserve() {
+    let dir = tempdir().unwrap();
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let options = Options { disk: simulator.disk(), ..Options::for_memory(1 << 30) };
+    let store = with_ten_blocks(dir.path(), options.clone()).await;
+    simulator.set_full_under(Some(&dir.path().join("orders")));
+    store.commit(&mut store.fork(None).unwrap(), Vec::new()).await.unwrap_err();
+    simulator.set_full_under(None);
+
+    let reserve = options.disk.reserve(dir.path()).unwrap();
+    reserve.grow_to(4 << 20).unwrap();
+    simulator.set_room_taken(true);
+    commit(&store, 1).await;
+    assert_eq!(witnessed(&store).await, [9, 10, 11]);
 }
