@@ -15,9 +15,11 @@ use std::time::Duration;
 const TICK: Duration = Duration::from_millis(500);
 
 impl Holder {
-    /// Whether `dir` is that of a holder whose creation has finished.
+    /// Whether `dir` is that of a holder whose creation has finished, or cannot be looked at, which
+    /// [`Holder::open`] then reports.
     pub fn exists(dir: &Path) -> bool {
-        dir.join(Identity::NAME).exists()
+        let is_no_directory = |it: &std::io::Error| it.kind() == std::io::ErrorKind::NotADirectory;
+        dir.join(Identity::NAME).try_exists().unwrap_or_else(|error| !is_no_directory(&error))
     }
 
     /// Opens a holder for this process alone. Damage to an extent costs at most that extent.

@@ -44,12 +44,13 @@ impl Holder {
         options.disk.create_dir(dir)?;
         let lock = options.lock(dir)?;
         let files = Files::new(&lock.anchored(&options.disk), dir);
-        let has = |name| dir.join(name).exists();
-        let was_a_holder = has(Identity::NAME) || has(Crowns::NAME) || !files.extents()?.is_empty();
+        let has = |name| dir.join(name).try_exists();
+        let was_a_holder =
+            has(Identity::NAME)? || has(Crowns::NAME)? || !files.extents()?.is_empty();
         match files.load::<Identity>() {
             Ok(Some(_)) => Ok(()),
             Err(error) if error.code != Code::Corrupt => Err(error),
-            _ if was_a_holder && !has(UNFINISHED) => {
+            _ if was_a_holder && !has(UNFINISHED)? => {
                 files.save(&Identity::new(Salt::random(), level, genesis))
             }
             _ => {

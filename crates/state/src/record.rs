@@ -7,8 +7,11 @@
 //! on every server. In a file the checksum also has a [`Mask`], which ties it to that file and to
 //! its age, so that neither a misplaced write nor a lost one can pass.
 
+use forkwood_disk::Disk;
 use forkwood_trees::{Code, Error, Field, Leaf, LeafIndex, Result, TreeKind};
 use serde::{Deserialize, Serialize};
+use std::io::ErrorKind::{InvalidData, NotFound};
+use std::path::Path;
 
 const MIN_TOP_LEVEL: u8 = group_level(TreeKind::AppendOnly);
 pub const CHECKSUM_BYTES: usize = 4;
@@ -303,6 +306,14 @@ pub fn seal(record: &mut [u8], salt: u64) {
 /// `body`, then its checksum: a file that is one record.
 pub fn sealed(body: &[u8]) -> Vec<u8> {
     [body, &checksum(body, 0)].concat()
+}
+
+/// A file that is missing, or that the disk has lost, gives no bytes, which pass no checksum.
+pub fn read_sealed(disk: &Disk, path: &Path) -> Result<Vec<u8>> {
+    match disk.read(path) {
+        Err(error) if matches!(error.kind(), NotFound | InvalidData) => Ok(Vec::new()),
+        bytes => Ok(bytes?),
+    }
 }
 
 /// The body of a sealed record, if its checksum holds.

@@ -157,7 +157,7 @@ impl Store {
         let (OfflineStore { base, chain, files: layer_files, layer_set, .. }, chain_log) =
             OfflineStore::with_chain_log(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
         let reader = Arc::new(Reader::default());
-        let is_archive = options.archive || Archive::exists(dir);
+        let is_archive = options.archive || Archive::exists(dir)?;
         let floor = options.floor.filter(|_| !is_archive);
         // With no floor it would delete layers that others have yet to fold. A fork server that is
         // made an archive has to get the leaves, as if it had lost them.
@@ -168,7 +168,7 @@ impl Store {
             false => base.check_is_complete(is_archive)?,
         }
         base.set_floor(floor);
-        found.mark_history(&options.disk, Archive::exists(dir))?;
+        found.mark_history(&options.disk, Archive::exists(dir)?)?;
         let archived = is_archive.then(|| {
             if !base.searches_alone() {
                 return Err(Code::InvalidArgument.because("an archive needs a whole base"));

@@ -42,7 +42,7 @@ impl Store {
             Ok(())
         })?;
         holdings::check(store.base.dir(), holds, store.base.parts_ever_indexed())?;
-        let orders = Orders::new(&disk, dir, Archive::exists(dir));
+        let orders = Orders::new(&disk, dir, Archive::exists(dir)?);
         if let Some(block) = orders.scrub(&store.chain, &mut |_| Ok(()))?.first() {
             return Err(damaged(format!("the order of block {block}'s writes")));
         }

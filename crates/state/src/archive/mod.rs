@@ -38,6 +38,7 @@ use itertools::Itertools;
 use keys::SpanKeys;
 use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeMap;
+use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
@@ -87,9 +88,11 @@ pub struct ArchiveSummary {
 
 impl Archive {
     /// Whether the store in `data_dir` has begun an archive.
-    pub fn exists(data_dir: &Path) -> bool {
-        let entries = std::fs::read_dir(data_dir.join(ARCHIVE)).into_iter().flatten().flatten();
-        entries.into_iter().any(|entry| number_in(&entry.file_name().to_string_lossy()).is_some())
+    pub fn exists(data_dir: &Path) -> Result<bool> {
+        match Disk::read_only().list(&data_dir.join(ARCHIVE)) {
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
+            names => Ok(names?.iter().any(|name| number_in(name).is_some())),
+        }
     }
 
     /// The spans that are there, which may be none, as far as they are of the store's chain. None is

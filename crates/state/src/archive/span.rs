@@ -235,9 +235,12 @@ impl Span {
     pub(super) fn last_on_tapes(&self) -> Result<BlockNumber> {
         let count = self.addresses.end()? as usize / ADDRESS_BYTES;
         let mut serials = (self.origin().serial() + 1..u32::MAX).take(count).rev();
-        let last = serials.find_map(|it| Some(block_on(self.layers_of(&[it])).ok()?[0].number()));
+        let last = serials.find_map(|serial| match block_on(self.layers_of(&[serial])) {
+            Err(error) if error.code == Code::Corrupt => None,
+            layers => Some(layers.map(|layers| layers[0].number())),
+        });
         self.damaged.lock().clear();
-        Ok(last.unwrap_or(self.origin()))
+        last.unwrap_or(Ok(self.origin()))
     }
 
     pub(super) async fn layer(&self, block: BlockNumber) -> Result<Arc<Located>> {

@@ -24,7 +24,7 @@ impl Archive {
         data_dir: &Path,
         leaving: impl Fn(BlockNumber) -> bool,
     ) -> Result<()> {
-        if !Self::exists(data_dir) {
+        if !Self::exists(data_dir)? {
             return Ok(());
         }
         let (layers, window) = (data_dir.join(LAYERS), data_dir.join(ARCHIVE).join(WINDOW));

@@ -231,7 +231,7 @@ impl Inspected {
         if self.contents == Contents::Store || self.is_a_servers() {
             Volumes::of(&self.dir)?.check_are_mounted()?;
         }
-        if Archive::exists(&self.dir) {
+        if Archive::exists(&self.dir)? {
             Archive::check_has_no_strangers(&self.dir)?;
         }
         match self.empty_volumes.contains(&ARCHIVE) {

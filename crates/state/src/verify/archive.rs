@@ -20,7 +20,7 @@ impl OfflineStore {
         is_final: bool,
         progress: &(dyn Fn(u64, u64) + Sync),
     ) -> Result<Vec<RangeInclusive<BlockNumber>>> {
-        if !Archive::exists(dir) {
+        if !Archive::exists(dir)? {
             return Ok(Vec::new());
         }
         let archive = Archive::open(disk, dir, self.state())?;

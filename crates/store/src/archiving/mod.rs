@@ -95,7 +95,7 @@ impl Store {
     }
 
     /// Whether the store in `dir`, which need not be complete, has begun an archive.
-    pub fn has_history(dir: &std::path::Path) -> bool {
+    pub fn has_history(dir: &std::path::Path) -> Result<bool> {
         Archive::exists(dir)
     }
 

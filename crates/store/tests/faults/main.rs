@@ -13,6 +13,7 @@ mod net;
 mod archive;
 mod batches;
 mod extents;
+mod failed_look_ups;
 mod failed_syncs;
 mod failing_disk;
 mod header_keys;

@@ -29,7 +29,7 @@ const PARALLEL_PULLS: usize = 8;
 /// Whether the store in `dir`, which is not open, would have to begin its archive or leave a gap in
 /// it. It blocks.
 pub fn lacks_archive(dir: &Path, options: &Options) -> Result<bool> {
-    if !Archive::exists(dir) {
+    if !Archive::exists(dir)? {
         return Ok(options.archive);
     }
     let _lock = options.lock_store(dir)?;
@@ -59,7 +59,7 @@ pub async fn copy_archive(
         let (lock, found) = options.lock_store(&dir)?;
         lock.begin_history()?;
         let disk = options.disk;
-        found.mark_history(&disk, Archive::exists(&dir))?;
+        found.mark_history(&disk, Archive::exists(&dir)?)?;
         let store = OfflineStore::open(&disk, &dir)?;
         let archive = &Archive::open(&disk, &dir, store.state())?;
         let chain = &store.chain;

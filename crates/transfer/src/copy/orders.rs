@@ -58,7 +58,7 @@ pub async fn copy_orders(
     let (dir, options) = (dir.to_owned(), options.clone());
     with_link(peers, move |link| {
         let (_lock, disk, go_on) = (options.lock(&dir)?, &options.disk, &|| link.check_open());
-        let (store, is_archive) = (OfflineStore::open(disk, &dir)?, Archive::exists(&dir));
+        let (store, is_archive) = (OfflineStore::open(disk, &dir)?, Archive::exists(&dir)?);
         let (orders, chain) = (&Orders::new(disk, &dir, is_archive), &store.chain);
         let window = chain.read().summary();
         let mut blocks = BlockSet::from_iter([window.oldest.number..=window.tip.number]);

@@ -8,6 +8,7 @@ use forkwood_state::base::layout::{Column, Layout};
 use forkwood_state::base::manifest::{self, Manifest};
 use forkwood_state::base::{Cut, PartId, part};
 use forkwood_state::piece::Piece;
+use forkwood_state::record::read_sealed;
 use forkwood_trees::{Genesis, Result};
 use std::path::Path;
 
@@ -38,7 +39,7 @@ impl Replaced<'_> {
         // Twice as much, for what else the copy and the server write meanwhile.
         let is_short = free < RESERVE_BYTES.min(2 * stripes_left as u64 * stripe_bytes);
         let stripes = (free / (2 * stripe_bytes)).max(1) as usize;
-        Ok(Room { stripes, is_short: is_short && self.is_cut_alike() })
+        Ok(Room { stripes, is_short: is_short && self.is_cut_alike()? })
     }
 
     /// Cuts off the old stripes from `replaced` on, and all of the trees before its own.
@@ -59,9 +60,9 @@ impl Replaced<'_> {
 
     /// Whether there is an old part with the same stripes. One without a manifest counts, since
     /// none of its records can be read any more.
-    fn is_cut_alike(&self) -> bool {
-        let sector = self.disk.read(&self.dir.join(manifest::FILE_NAME)).unwrap_or_default();
+    fn is_cut_alike(&self) -> Result<bool> {
+        let sector = read_sealed(self.disk, &self.dir.join(manifest::FILE_NAME))?;
         let old = Manifest::decode(&sector, self.part).ok();
-        self.dir.exists() && old.is_none_or(|old| old.cut == self.cut)
+        Ok(self.dir.exists() && old.is_none_or(|old| old.cut == self.cut))
     }
 }

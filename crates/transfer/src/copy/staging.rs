@@ -82,7 +82,7 @@ impl<'a> Staging<'a> {
 
     /// Removes a copy, finished or not. The directory that marks it goes last.
     pub fn discard(&self) -> Result<()> {
-        if self.progress_path().exists() {
+        if self.progress_path().try_exists()? {
             self.disk.remove(&self.progress_path())?;
             self.disk.sync_dir(&self.dir.join(INCOMING))?;
         }
@@ -124,12 +124,13 @@ impl<'a> Staging<'a> {
     /// Returns whether there was a checked copy.
     pub fn install_if_checked(&self) -> Result<bool> {
         let (disk, incoming) = (self.disk, self.dir.join(INCOMING));
-        let Some(layers) = read_progress::<Vec<BlockNumber>>(disk, &incoming.join(CHECKED)) else {
+        let marker = record::read_sealed(disk, &incoming.join(CHECKED))?;
+        let Some(layers) = progress_in::<Vec<BlockNumber>>(&marker) else {
             return Ok(false);
         };
         // The process that wrote the marker may have died before its name was synced.
         disk.sync_dir(&incoming)?;
-        if self.new.chain.exists() {
+        if self.new.chain.try_exists()? {
             self.remove_chain(&self.old)?;
             self.move_entries(&self.new.base, &self.old.base)?;
             self.move_entries(&self.new.layers, &self.old.layers)?;
@@ -139,7 +140,7 @@ impl<'a> Staging<'a> {
                 self.move_entries(&incoming.join(ORDERS), &self.dir.join(ORDERS))?;
             }
             let index = self.new.chain.with_file_name(CHAIN_INDEX);
-            if index.exists() {
+            if index.try_exists()? {
                 disk.rename(&index, &self.old.chain.with_file_name(CHAIN_INDEX))?;
             }
             disk.rename(&self.new.chain, &self.old.chain)?;
@@ -171,5 +172,9 @@ pub fn save_progress(disk: &Disk, path: &Path, progress: &impl Serialize) -> Res
 
 /// What [`save_progress`] wrote. Without it a copy starts again, so any failure is `None`.
 pub fn read_progress<T: DeserializeOwned>(disk: &Disk, path: &Path) -> Option<T> {
-    decode(record::open(&disk.read(path).ok()?, 0)?.strip_prefix(&PROGRESS_MAGIC)?).ok()
+    progress_in(&disk.read(path).ok()?)
+}
+
+fn progress_in<T: DeserializeOwned>(file: &[u8]) -> Option<T> {
+    decode(record::open(file, 0)?.strip_prefix(&PROGRESS_MAGIC)?).ok()
 }

@@ -13,13 +13,14 @@ use forkwood_state::base::manifest::{self, Manifest};
 use forkwood_state::base::{Cut, Floor, PartId};
 use forkwood_state::chain::ChainSummary;
 use forkwood_state::chain_log::ChainLog;
-use forkwood_state::directory::Volumes;
+use forkwood_state::directory::{Paths, Volumes};
 use forkwood_state::disk_state::DiskState;
 use forkwood_state::layer::files::LayerFiles;
 use forkwood_state::layer::set::LayerSet;
 use forkwood_state::offline::OfflineStore;
 use forkwood_state::options::Options;
 use forkwood_state::piece::Proved;
+use forkwood_state::record::read_sealed;
 use forkwood_trees::{BlockNumber, Code, Genesis, Result, ServerId, TreeId, TreeState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -168,10 +169,10 @@ fn copy(
     let copy = StateCopy {
         options,
         may_lack_leaves: match purpose {
-            Purpose::Join => !options.archive && !options.mirror && !Archive::exists(dir),
+            Purpose::Join => !options.archive && !options.mirror && !Archive::exists(dir)?,
             Purpose::Backup | Purpose::Restore | Purpose::Chain(_) => options.top_only,
         },
-        needs_orders: !purpose.is_join() || options.archive || Archive::exists(dir),
+        needs_orders: !purpose.is_join() || options.archive || Archive::exists(dir)?,
         staging,
         borrower: Borrower { link, donor, session, fetched },
         donors: Donors::new(link, Some(donor), fetched),
@@ -244,11 +245,18 @@ impl StateCopy<'_> {
 
     /// Whether the old store has run on since this copy was cut short, and has blocks that it lacks.
     fn is_overtaken(&self) -> bool {
-        let next_number = |paths| {
-            let store = OfflineStore::open_at(&self.options.disk.reader(), paths).ok()?;
-            Some(store.chain.read().summary().next_number)
+        let next_number = |paths: &Paths| {
+            let open = || OfflineStore::open_at(&self.options.disk.reader(), paths);
+            match paths.chain.try_exists()?.then(open).transpose() {
+                Err(error) if error.code == Code::Corrupt => Ok(None),
+                store => store.map(|it| it.map(|store| store.chain.read().summary().next_number)),
+            }
         };
-        next_number(&self.staging.old).is_some_and(|old| Some(old) > next_number(&self.staging.new))
+        // In doubt the copy begins again, with the donor's present blocks.
+        match (next_number(&self.staging.old), next_number(&self.staging.new)) {
+            (Ok(old), Ok(new)) => old > new,
+            _ => true,
+        }
     }
 
     fn start(&self, purpose: Purpose) -> Result<Progress> {
@@ -520,7 +528,7 @@ impl StateCopy<'_> {
         let disk = &self.options.disk;
         for id in store.base.cut().ids().filter(|&id| store.base.part(id).is_err()) {
             let path = self.staging.old.base.join(id.to_string()).join(manifest::FILE_NAME);
-            let old = Manifest::decode(&disk.read(&path).unwrap_or_default(), id);
+            let old = Manifest::decode(&read_sealed(disk, &path)?, id);
             if old.is_ok_and(|old| old.state.is_none()) {
                 disk.remove(&path)?;
             }

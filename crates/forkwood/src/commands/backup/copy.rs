@@ -33,7 +33,7 @@ pub async fn copy(client: &Client, to: &Path, choice: Choice) -> Result<()> {
         claim.begin(Work::Backup, &source)?;
     }
     ensure!(
-        !history.is_empty() || !Store::has_history(to),
+        !history.is_empty() || !Store::has_history(to)?,
         "{name} has part of a history, so only an archive can complete it"
     );
     let bar = progress::bytes("Copying", status.disk_bytes);
