@@ -69,6 +69,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [restoring-from-survivors](restoring-from-survivors.md) | How a lost cluster's servers found a new one |
 | | [continuous-backups](continuous-backups.md) | How a backup stays current, and how several machines write one |
 | | [last-copies](last-copies.md) | When a server that has data may be removed |
+| | [inventories](inventories.md) | How removals, backups and restores know who has old blocks and witnesses |
 | | [limits-in-the-log](limits-in-the-log.md) | How a limit changes everywhere with no restart, and what becomes of the configs' own |
 | | [one-config](one-config.md) | How all servers of a kind share one read-only config, and how the voters file moves |
 | | [revocation-in-the-log](revocation-in-the-log.md) | How a revocation reaches a server that was down |

@@ -14,7 +14,7 @@ A general `--yes` would soon be in every script.
 | Demand the option for every silent holder | Each repair of a dead host would need it, and operators would give it from habit |
 | **Let a silent server go while a majority of the copies has every part** | Chosen. The first dead holder goes freely. It may refuse a silent server that held nothing, while other holders are down too |
 
-A silent archive is taken to have every block, since nothing records its ranges.
+A silent archive was taken to have every block, until the log got [its ranges](inventories.md).
 
 **Not done.** An archive's history is still inside its data directory, so to empty that by hand loses it. A backup now takes the history by default.
 
