@@ -57,8 +57,14 @@ async function rigFor(context, { isEmbedded = false, archives = 0 } = {}) {
     });
     return { hash: own.toString('hex'), content };
   };
-  const start = async (name, witnessOf, config = cluster?.configPath) =>
-    nodeOf(await bed.start(FORKWOOD, name, { cluster: config, witnessOf }));
+  const start = async (name, witnessOf, config = cluster?.configPath) => {
+    const node = nodeOf(await bed.start(FORKWOOD, name, { cluster: config, witnessOf }));
+    const retire = () => {
+      fs.rmSync(`${bed.dir}/${name}`, { recursive: true });
+      return node.stop();
+    };
+    return { ...node, retire };
+  };
   /** Two chains that share their first block. */
   const rivals = async () => {
     const common = [await next([])];
@@ -137,6 +143,38 @@ describe('reorgs', { concurrency: 4 }, () => {
     });
   }
 
+  test('a stopped node keeps its hold, which a copy of its directory does not move', async (context) => {
+    const { cluster, dir, start, rivals } = await rigFor(context);
+    const [node, [a, b]] = [await start('node'), await rivals()];
+    await poll(node, a);
+    await node.stop();
+    fs.cpSync(`${dir}/node`, `${dir}/copy`, { recursive: true });
+    await assert.rejects(poll(await start('copy'), b), /holds block 2.*\/node" of/);
+    assert.match(await forkwood('status', '--cluster', cluster.configPath), /^2 +2 .*\/node$/m);
+  });
+
+  test('a change that cannot be saved is refused, and has no effect', async (context) => {
+    const { dir, start, build, rivals } = await rigFor(context, { isEmbedded: true });
+    const [node, [a]] = [await start('node'), await rivals()];
+    for (const _ of [3, 4]) a.push(await build(a));
+    await poll(node, a.slice(0, 3));
+    await node.call('FinalizeBlocks', { toBlockNumber: 2 });
+    const [before, file] = [await node.call('GetStatus'), `${dir}/node/forkwood-node.json`];
+    fs.rmSync(file);
+    fs.mkdirSync(file);
+    for (const [kind, request] of [
+      ['SyncBlock', a[3].content],
+      ['UnwindBlocks', { toBlockNumber: 2 }],
+      ['FinalizeBlocks', { toBlockNumber: 3 }],
+      ['RemoveHistoricalBlocks', { toBlockNumber: 2 }],
+    ]) {
+      await assert.rejects(node.call(kind, request), /directory/);
+      assert.deepEqual(await node.call('GetStatus'), before, kind);
+    }
+    fs.rmdirSync(file);
+    await node.sync(a[3].content);
+  });
+
   test('a node that restarts after an unwind is still a witness', async (context) => {
     const { client, start, rivals } = await rigFor(context);
     const [node, [a, b]] = [await start('node'), await rivals()];
@@ -153,7 +191,7 @@ describe('reorgs', { concurrency: 4 }, () => {
     await node.stop();
     const other = await start('other');
     await poll(other, a);
-    await other.stop();
+    await other.retire();
     const committing = [`0x${a[1].hash}`];
     marks('node', (saved) => ({ ...saved, evidence: { ...saved.evidence, committing } }));
     await poll(await start('node'), b);
@@ -170,7 +208,7 @@ describe('reorgs', { concurrency: 4 }, () => {
     for (const chain of [a, [], b]) await poll(node, chain).catch(() => {});
     await node.stop();
     await poll(other, a);
-    await other.stop();
+    await other.retire();
     await poll(await start('node'), b);
     assert.equal((await client.tip()).metadata.toString('hex'), b[1].hash);
   });

@@ -9,7 +9,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     fs::write(Path::new(&env::var("OUT_DIR")?).join("forkwood.bin"), files.encode_to_vec())?;
     let mut builder = tonic_prost_build::configure().btree_map(".").generate_default_stubs(true);
     let shown_as_json = "Server ServerStatus BlockRange ForkInfo ClusterOverview ServerRow \
-                         HolderRole Spread Floor ExtentCounts TreeExtents Zone ServerLimits";
+                         HolderRole Spread Floor ExtentCounts TreeExtents Zone ServerLimits HeldHead";
     for message in shown_as_json.split(' ') {
         let derive = "#[derive(serde::Serialize, serde::Deserialize)]";
         builder = builder.message_attribute(format!("forkwood.v1.{message}"), derive);

@@ -355,11 +355,11 @@ export class Client implements AsyncDisposable {
     await this.#sendRewind({ attempt: randomBytes(16), from, to, ifVersion }, false);
   }
 
-  /** @internal Gives the chain's version. */
-  async holdHead(hold: proto.HoldHeadRequest): Promise<number> {
+  /** @internal The hold lasts until it is moved or released, or its height is final. */
+  async holdHead(hold: proto.HoldHeadRequest): Promise<proto.ChainMarks> {
     const request = [encode(proto.HoldHeadRequest, hold)];
     const send = (link: Link) => link.unary('HoldHead', request, proto.ChainMarks);
-    return (await this.#cluster.onFirst(send)).version;
+    return await this.#cluster.onFirst(send);
   }
 
   /** @internal Bars every commit and rewind that names a version from before this call. */

@@ -143,7 +143,8 @@ impl Bridge {
             ChainRequest::RemoveHistory(to) => chain.remove_history(to),
         };
         self.end_unkept_forks();
-        chain.hold_tip().await;
+        // Until a repeat gets through, the node only holds more than it needs.
+        let _ = chain.hold_tip().await;
         changed.map(|()| map! { "status": chain.full_status() })
     }
 

@@ -96,13 +96,23 @@ impl Client {
         self.send_rewind(AttemptId(fresh_id()), from, to, Some(version.0)).await
     }
 
-    /// Holds a block and its ancestors for 10 s, so that no [`rewind_if`](Self::rewind_if) drops
-    /// them. The marks are linearizable.
+    /// Holds a block and its ancestors, so that no [`rewind_if`](Self::rewind_if) drops them, until
+    /// the hold is moved or released, or its height is final. The marks are linearizable.
     pub async fn hold_head(&self, hold: HeadHold) -> Result<ChainMarks> {
+        self.hold_head_as("", hold).await
+    }
+
+    /// Like [`hold_head`](Self::hold_head), with a name by which an operator can tell whose it is.
+    pub async fn hold_head_as(&self, name: &str, hold: HeadHold) -> Result<ChainMarks> {
         let (id, head) = (hold.id.to_be_bytes().into(), hold.head.map(|it| it.0));
-        let request = proto::HoldHeadRequest { id, seq: hold.seq, head };
+        let request = proto::HoldHeadRequest { id, seq: hold.seq, head, name: name.into() };
         let marks: proto::ChainMarks = self.ask("HoldHead", &request).await?;
-        Ok(ChainMarks { version: ChainVersion(marks.version), oldest: Height(marks.oldest_height) })
+        Ok(ChainMarks {
+            version: ChainVersion(marks.version),
+            oldest: Height(marks.oldest_height),
+            next_block: BlockNumber(marks.next_block),
+            seq: marks.seq,
+        })
     }
 
     /// Bars every commit and rewind that names a version from before this call.

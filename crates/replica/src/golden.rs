@@ -45,6 +45,20 @@ fn actions() {
 }
 
 #[test]
+fn held_heads() {
+    use crate::schema::{held_heads::HeldHead, registry::Registry};
+    use forkwood_trees::{BlockNumber, HeadHold, Height};
+    let hold = HeadHold { id: 7, seq: 2, head: Some(BlockNumber(9)) };
+    let mut held = HeldHead { identity: "a".into(), name: "b".into(), hold, height: Height(8) };
+    assert_stored_as(Action::HoldHead(held.clone()), "0a016101620702010908");
+    held.hold.id = u128::MAX;
+    let stored = r#"{"held_heads":[{"identity":"a","name":"b",
+        "hold":{"id":340282366920938463463374607431768211455,"seq":2,"head":9},"height":8}]}"#;
+    let heads = Registry::from_json(stored).unwrap().held_heads;
+    assert_eq!(Vec::from_iter(heads.live(Height(0))), [(&held, BlockNumber(9))]);
+}
+
+#[test]
 fn entries_and_votes() {
     let entry = |payload| Entry { log_id: log_id(9), payload };
     assert_stored_as(entry(EntryPayload::Blank), "03020900");

@@ -87,7 +87,8 @@ pub enum Command {
         to: BlockNumber,
         /// The command is refused unless the chain has this version.
         version: ChainVersion,
-        /// A held head that the rewind would drop. The leader fills it in as it logs the command.
+        /// A held head that the rewind would drop. A replica fills it in as it applies the command.
+        /// The logs of release 0.4.0 have it already.
         held: Option<BlockNumber>,
     },
     /// Commits a proposal and its uncommitted ancestors as one block. If one of those has become

@@ -1,4 +1,4 @@
-//! What clients that share one chain tell the leader, and what they learn in return.
+//! What clients that share one chain tell the cluster, and what they learn in return.
 
 use crate::{BlockNumber, Height};
 use serde::{Deserialize, Serialize};
@@ -13,17 +13,21 @@ pub struct ChainVersion(pub u64);
 pub struct HeadHold {
     /// Random, and the same for all requests about this hold.
     pub id: u128,
-    /// Counts those requests, so that a late one changes nothing.
+    /// Rises whenever `head` changes, so that a late request changes nothing.
     pub seq: u64,
     /// `None` holds nothing.
     pub head: Option<BlockNumber>,
 }
 
-/// The chain as the leader had it when it took a hold.
+/// The chain and a hold, as they were once the log had that hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainMarks {
     /// What a guarded commit or rewind names.
     pub version: ChainVersion,
     /// The height of the oldest block in the window.
     pub oldest: Height,
+    /// The number that the next commit gets. Unlike the version, no raise changes it.
+    pub next_block: BlockNumber,
+    /// The highest that the log has for this hold, or 0. A request with a lower one did nothing.
+    pub seq: u64,
 }

@@ -1,4 +1,4 @@
-// The leaves of an Aztec block, padded as its circuits pad them.
+// An Aztec block's parent, and its leaves, padded as its circuits pad them.
 
 import {
   MAX_NOTE_HASHES_PER_TX,
@@ -7,9 +7,27 @@ import {
 } from '@aztec/constants';
 import type { Fr } from '@aztec/foundation/curves/bn254';
 import type { L2Block } from '@aztec/stdlib/block';
+import { MerkleTreeId } from '@aztec/stdlib/trees';
+import type { BlockHeader } from '@aztec/stdlib/tx';
 import { ForkwoodError } from '../errors.js';
 import { type Field, ZERO } from '../field.js';
-import type { Item, Leaves } from '../types.js';
+import type { Header, Item, Leaves } from '../types.js';
+import { stateOf } from './convert.js';
+
+/** Two blocks of one height may have the same state, and then only the archive tells them apart. */
+export function isParent(parent: Header, header: BlockHeader): boolean {
+  const { root, size } = stateOf(parent.trees, MerkleTreeId.ARCHIVE);
+  // Aztec 4 takes a header that names no archive.
+  const fitsArchive =
+    header.lastArchive.isEmpty() || header.lastArchive.root.toBuffer().equals(root);
+  return fitsArchive && header.getBlockNumber() === size;
+}
+
+export function checkParent(parent: Header, header: BlockHeader): void {
+  if (isParent(parent, header)) return;
+  const why = `block ${header.getBlockNumber()} has another parent than this node's`;
+  throw new ForkwoodError('stale_base', why);
+}
 
 export function blockLeaves(block: L2Block, messages: Fr[], blockHash: Field): Leaves {
   const txs = block.body.txEffects;

@@ -13,6 +13,7 @@ import { field } from '../field.js';
 import { invalid } from '../input.js';
 import type { Snapshot } from '../snapshot.js';
 import type { ChainSummary, Header, Roots } from '../types.js';
+import { isParent } from './block.js';
 import { stateOf, TREES, toStateReference } from './convert.js';
 
 const HEADERS_IN_FLIGHT = 64;
@@ -218,11 +219,15 @@ export class Chain {
     return this.#lastRead;
   }
 
-  /** Whether this block is the Aztec block with this header, by its hash and by its state. */
+  /** Whether this block is the Aztec block with this header, by its state, its parent and its hash. */
   async holds(block: Header, header: BlockHeader): Promise<boolean> {
     if (!toStateReference(block.trees).equals(header.state)) return false;
     const archive = TREES[MerkleTreeId.ARCHIVE];
-    const leaf = await this.atCopyOf(block, (view) => view.leaf(archive, this.numberOf(block)));
+    const [leaf, parent] = await Promise.all([
+      this.atCopyOf(block, (view) => view.leaf(archive, this.numberOf(block))),
+      block.height > 0 && this.client.header(block.parent),
+    ]);
+    if (parent && !isParent(parent, header)) return false;
     return leaf?.key.equals((await header.hash()).toBuffer()) ?? false;
   }
 }

@@ -3,6 +3,7 @@
 // Aztec's synchronizer assumes a state of its own: it unwinds whatever its block source lacks, and
 // waits at its start to be handed a block. So each node has a head, which only its own calls move.
 
+import { isDeepStrictEqual } from 'node:util';
 import type { Fr } from '@aztec/foundation/curves/bn254';
 import type { L2Block } from '@aztec/stdlib/block';
 import { ForkwoodError, hasCode } from '../errors.js';
@@ -17,12 +18,27 @@ export class Follower {
   #head: Header | undefined;
   /** Whether this node has synced or unwound. One that never does reads the tip, whoever moves it. */
   #isSynced = false;
+  #lastChange: Promise<unknown> = Promise.resolve();
 
   constructor(
     private readonly chain: Chain,
     private readonly shared: SharedChain,
     readonly hold: Hold,
   ) {}
+
+  /** Whatever may move the head runs one at a time, in the order of the calls. */
+  inTurn<T>(change: () => Promise<T>): Promise<T> {
+    // Until a repeat gets through, the node only holds more than it needs.
+    const letGo = () => this.#head && this.hold.moveTo(this.#head).catch(() => {});
+    const result = this.#lastChange.then(change).finally(letGo);
+    this.#lastChange = result.catch(() => {});
+    return result;
+  }
+
+  /** Waits for the changes that have been asked for. */
+  async idle(): Promise<void> {
+    await this.#lastChange;
+  }
 
   /** The block that the node reads as its latest. */
   async latest(): Promise<Header> {
@@ -34,11 +50,10 @@ export class Follower {
    * or else the node starts anew at the tip.
    */
   async head(): Promise<Header> {
-    const head = this.#head ?? (await this.chain.tip());
-    this.#head ??= head;
+    const head = this.#head ?? (await this.#take(await this.chain.tip()));
     const copy = await this.chain.readableCopyOf(head);
-    if (copy?.number === head.number) return this.#head;
-    this.#head = copy ?? (await this.chain.tip());
+    if (copy?.number === head.number) return head;
+    await this.#take(copy ?? (await this.chain.tip()));
     this.shared.forgetSource();
     return this.head();
   }
@@ -58,20 +73,22 @@ export class Follower {
     return this.chain.finalizedOf(head, await this.chain.client.chain());
   }
 
-  /** Gives the verdict on a commit of one of the node's forks, and takes note of it. */
-  async commit(verdict: Promise<Header>): Promise<Header> {
-    const block = await this.hold.track(verdict);
-    if (this.#head && this.#head.number < block.number) {
+  /** One of the node's forks has become this block. The head follows, unless it has left that branch. */
+  noteCommit(base: Header, block: Header): Promise<void> {
+    return this.inTurn(async () => {
+      const head = this.#head;
+      this.shared.noteBuilt(block);
+      if (!head || head.number >= block.number) return;
+      if (this.#isSynced && head.number !== base.number) {
+        if (base.height > head.height) return;
+        const own = await this.at(this.chain.numberOf(base));
+        if (!isDeepStrictEqual(own.trees, base.trees)) return;
+      }
+      await this.hold.moveTo(block);
+      if (!(await this.chain.twinOf(block))) return;
       this.#head = block;
       this.shared.forgetSource();
-    }
-    await this.holdHead();
-    return block;
-  }
-
-  /** To be called whenever the head may have moved, before Aztec is answered. */
-  async holdHead(): Promise<void> {
-    if (this.#head) await this.hold.moveTo(this.#head);
+    });
   }
 
   async sync(block: L2Block, messages: Fr[]): Promise<void> {
@@ -86,7 +103,7 @@ export class Follower {
     }
     const had = await this.at(block.number);
     if (await this.chain.holds(had, block.header)) {
-      if (!this.#isSynced) this.#moveTo(had);
+      if (!this.#isSynced) this.#moveTo(await this.#take(had));
       return this.shared.confirm(had);
     }
     // The node may have been left on a block that it was refused, and now gets its replacement.
@@ -99,8 +116,10 @@ export class Follower {
 
   async #syncAfter(base: Header, block: L2Block, messages: Fr[]): Promise<void> {
     const { head, refusal } = await this.shared.findOrCommit(base, block, messages);
-    this.#moveTo(head);
+    this.#moveTo(await this.#take(head));
     if (refusal) throw refusal;
+    // Another node may have dropped it before it was held.
+    await this.shared.checkNotReplaced(head);
   }
 
   async unwind(number: number): Promise<void> {
@@ -132,6 +151,13 @@ export class Follower {
     if (twin.height > (await this.chain.client.chain()).finalized.height) {
       await this.chain.client.finalize(twin.number);
     }
+  }
+
+  /** The head moves to a block that the node lacks only once the log has its hold. */
+  async #take(head: Header): Promise<Header> {
+    await this.hold.moveTo(head);
+    this.#head = head;
+    return head;
   }
 
   /** For a sync or an unwind. Any other move leaves a node that only reads with the tip. */

@@ -15,11 +15,13 @@ import { ForkwoodError, hasCode } from '../errors.js';
 import type { ExecutorView } from '../executor/executor-view.js';
 import type { ViewTrees } from '../executor/trees.js';
 import type { Header, Roots } from '../types.js';
+import { checkParent } from './block.js';
 import { CallOrder } from './call-order.js';
 import type { Chain } from './chain.js';
 import * as convert from './convert.js';
 import { TREES } from './convert.js';
 import type { Follower } from './follower.js';
+import type { Marks } from './hold.js';
 import { hashOf, metadataOf } from './metadata.js';
 import { Reader } from './reader.js';
 
@@ -43,12 +45,20 @@ function revisionOf(view: ExecutorView): WorldStateRevisionWithHandle {
   return Object.defineProperty(revision, 'handle', { get, enumerable: false });
 }
 
+/** Any other code would say that there is no block. */
+function unheld({ message }: Error): never {
+  const why = `the block is committed, but this node may not hold it, so commit again: ${message}`;
+  throw new ForkwoodError('outcome_unknown', why);
+}
+
 export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   readonly #order = new CallOrder();
   /** The fork as `updateArchive` left it at the end of its first block. */
-  #block: { metadata: Buffer; roots: Roots } | undefined;
+  #block: { header: BlockHeader; metadata: Buffer; roots: Roots } | undefined;
   /** The chain's version that a commit has named, unless that was refused. A repeat names it too. */
-  #version: number | undefined;
+  #marks: Marks | undefined;
+  /** Whether the node knows of the commit. A repeat must not undo an unwind. */
+  #isNoted = false;
 
   /** @internal */
   constructor(
@@ -85,7 +95,7 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
       const [, archived] = await Promise.all([written, fork.roots()]);
       const blocks = (trees: Roots) => convert.stateOf(trees, MerkleTreeId.ARCHIVE).size;
       if (blocks(roots) === blocks(this.view.base.trees)) {
-        this.#block = { metadata, roots: archived };
+        this.#block = { header: header.clone(), metadata, roots: archived };
       }
     });
   }
@@ -149,7 +159,8 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
 
   /**
    * Makes this fork the next block without executing it again, which Aztec cannot do. The fork
-   * must hold exactly one block, ended by `updateArchive`, and nothing after it. Its base must still be the tip.
+   * must hold exactly one block, ended by `updateArchive`, and nothing after it. Its base must be
+   * the parent that the header names, and still be the tip.
    */
   commit(): Promise<Header> {
     return this.atomically(async () => {
@@ -157,22 +168,31 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
         const message = 'the fork holds 0 blocks, and a commit takes exactly one';
         throw new ForkwoodError('invalid_argument', message);
       }
-      return this.#commit(this.#block.metadata, this.#block.roots);
+      checkParent(this.view.base, this.#block.header);
+      const block = await this.#commit(this.#block.metadata, this.#block.roots);
+      if (!this.#isNoted) await this.follower.noteCommit(this.view.base, block).catch(unheld);
+      this.#isNoted = true;
+      return block;
     });
   }
 
   async #commit(metadata: Buffer, roots: Roots): Promise<Header> {
-    const isRepeat = this.#version !== undefined;
-    this.#version ??= await this.follower.hold.version();
-    try {
-      return await this.follower.commit(this.view.commitIf(this.#version, metadata, roots));
-    } catch (error) {
-      if (hasCode(error, 'outcome_unknown')) throw error;
-      this.#version = undefined;
-      if (isRepeat || !hasCode(error, 'stale_base')) throw error;
-      // If the base is still the tip, another node has only raised the version.
-      if ((await this.chain.tip()).number !== this.view.base.number) throw error;
-      return this.#commit(metadata, roots);
+    const { hold } = this.follower;
+    const isRepeat = this.#marks !== undefined;
+    for (let marks = this.#marks ?? (await hold.marks()); ; ) {
+      this.#marks = marks;
+      try {
+        return await hold.track(this.view.commitIf(marks.version, metadata, roots));
+      } catch (error) {
+        if (hasCode(error, 'outcome_unknown')) throw error;
+        this.#marks = undefined;
+        if (isRepeat || !hasCode(error, 'stale_base')) throw error;
+        // The tip would not tell, since it can come back.
+        const now = await hold.marks();
+        const isOnlyRaised = now.nextBlock === marks.nextBlock && now.version !== marks.version;
+        if (!isOnlyRaised) throw error;
+        marks = now;
+      }
     }
   }
 

@@ -4,49 +4,105 @@
 // Each rewind and commit names the chain's version, so it cannot land behind any other commit.
 // The node raises the version when it starts or stops, and after it has missed a verdict.
 
-import { randomBytes } from 'node:crypto';
+import { createHash, randomBytes } from 'node:crypto';
+import { hostname } from 'node:os';
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Client } from '../client.js';
 import { ForkwoodError, hasCode } from '../errors.js';
 import type { Header } from '../types.js';
 
-/** A fifth of the leader's lease. */
-const RENEW_MS = 2000;
-const RELEASE_TIMEOUT_MS = 2000;
+/** A repeat makes up for a move that failed, and tells a restored cluster of the hold. */
+const REPEAT_MS = 2000;
+/** Outlasts an election. */
+const RELEASE_TIMEOUT_MS = 10_000;
+/** More requests than an earlier run can have had on their way. */
+const SEQ_LEAP = 2 ** 20;
+const ID_BYTES = 16;
+
+/** What a change was decided on. */
+export interface Marks {
+  version: number;
+  /** Unlike the version, it changes only with a commit. */
+  nextBlock: number;
+}
+
+interface Request {
+  id: Buffer;
+  seq: number;
+  head?: number;
+  name: string;
+}
 
 export class Hold {
-  readonly #id = randomBytes(16);
-  #seq = 0;
-  #head: number | undefined;
-  #renewals: NodeJS.Timeout | undefined;
+  /** Replaced whenever it changes. */
+  #wanted: Request;
+  /** The last that the cluster has acknowledged. */
+  #logged: Request | undefined;
+  #repeats: NodeJS.Timeout | undefined;
   /** Whether a change of this run or an earlier one may still be on its way. */
   #isInDoubt = true;
   #isReleased = false;
 
-  constructor(private readonly client: Client) {}
+  private constructor(
+    private readonly client: Client,
+    id: Buffer,
+    name: string,
+  ) {
+    this.#wanted = { id, seq: 0, name };
+  }
 
-  /** If the leader cannot be told now, the next renewal tells it. */
+  /** A node with a name takes over the hold of its last run, which stays until it is moved. */
+  static async open(client: Client, name: string | undefined): Promise<Hold> {
+    const id = name ? createHash('sha256').update(name).digest() : randomBytes(ID_BYTES);
+    const shown = name ?? `process ${process.pid} on ${hostname()}`;
+    const hold = new Hold(client, id.subarray(0, ID_BYTES), shown);
+    await hold.settle();
+    return hold;
+  }
+
+  /** Succeeds once the log has the hold. After a failure, the repeats go on asking for it. */
   async moveTo({ number }: Header): Promise<void> {
-    if (this.#head === number || this.#isReleased) return;
-    this.#head = number;
-    this.#renewals ??= setInterval(() => void this.#renew(), RENEW_MS).unref();
-    await this.#renew();
-  }
-
-  async #renew(): Promise<void> {
+    if (this.#isReleased) return;
     // Even a refused certificate may be replaced while the node runs.
-    await this.version().catch(() => {});
+    this.#repeats ??= setInterval(() => this.marks().catch(() => {}), REPEAT_MS).unref();
+    try {
+      await this.#set(number);
+    } catch (error) {
+      // A reader holds nothing.
+      if (this.#logged || !hasCode(error, 'permission_denied')) throw error;
+    }
   }
 
-  /** Renews the hold, and gives the version that the node's next change must name. */
-  async version(): Promise<number> {
-    const version = await this.client.holdHead({
-      id: this.#id,
-      seq: ++this.#seq,
-      head: this.#head,
-    });
+  async #set(head: number | undefined): Promise<void> {
+    if (this.#wanted.seq === 0) {
+      // Such a request only asks.
+      const { seq } = await this.client.holdHead(this.#wanted);
+      this.#wanted = { ...this.#wanted, seq: seq + SEQ_LEAP, head };
+    } else if (this.#wanted.head !== head) {
+      this.#wanted = { ...this.#wanted, seq: this.#wanted.seq + 1, head };
+    }
+    if (this.#logged !== this.#wanted) await this.#send();
+  }
+
+  async #send(): Promise<Marks> {
+    const sent = this.#wanted;
+    const marks = await this.client.holdHead(sent);
+    if (sent.id !== this.#wanted.id) return this.#send();
+    if (sent !== this.#wanted || sent.seq === 0) return marks;
+    if (marks.seq > sent.seq) {
+      // Another process has this node's name, and keeps that hold.
+      this.#wanted = { ...sent, id: randomBytes(ID_BYTES) };
+      return this.#send();
+    }
+    this.#logged = sent;
+    return marks;
+  }
+
+  /** Repeats the hold, and gives the version that the node's next change must name. */
+  async marks(): Promise<Marks> {
+    const marks = await this.#send();
     if (this.#isReleased) throw new ForkwoodError('unavailable', 'the world state is closed');
-    return version;
+    return marks;
   }
 
   /** Gives a change's verdict, and remembers if there is none. */
@@ -74,12 +130,12 @@ export class Hold {
     }
   }
 
-  /** If this fails, the hold ends with its lease, and the next start or commit bars the changes. */
+  /** If this fails, the hold stays, and the next start or commit bars the changes. */
   async release(): Promise<void> {
     if (this.#isReleased) return;
-    [this.#isReleased, this.#head] = [true, undefined];
-    clearInterval(this.#renewals);
-    const told = Promise.allSettled([this.client.raiseVersion(), this.version()]);
+    this.#isReleased = true;
+    clearInterval(this.#repeats);
+    const told = Promise.allSettled([this.client.raiseVersion(), this.#set(undefined)]);
     await Promise.race([told, sleep(RELEASE_TIMEOUT_MS, undefined, { ref: false })]);
   }
 }

@@ -6,6 +6,7 @@
 //
 // - A witness, whose source gave it the cluster's newest commit and has withdrawn that since.
 // - A node with a block that the cluster never held, of a later slot than the tip.
+// - A builder whose fork made the newest commit, once its source gives a rival of that.
 //
 // Any other node reads a dropped block without committing it, or waits.
 //
@@ -14,12 +15,11 @@
 
 import type { Fr } from '@aztec/foundation/curves/bn254';
 import type { L2Block } from '@aztec/stdlib/block';
-import { MerkleTreeId } from '@aztec/stdlib/trees';
 import { ForkwoodError, hasCode } from '../errors.js';
 import type { Header } from '../types.js';
-import { blockLeaves } from './block.js';
+import { blockLeaves, checkParent } from './block.js';
 import type { Chain } from './chain.js';
-import { checkState, stateOf } from './convert.js';
+import { checkState } from './convert.js';
 import type { Hold } from './hold.js';
 import { hashOf, metadataOf, slotOf } from './metadata.js';
 
@@ -36,6 +36,14 @@ interface Route {
   rivals: Header[];
 }
 
+/** The latest commits of the node's own forks, each on the one before. */
+interface Built {
+  base: number;
+  last: number;
+  /** How far the source had come before them. */
+  seen: number;
+}
+
 /** Where a sync leaves the node. A refusal moves it too, or its source would give no other block. */
 export interface Synced {
   head: Header;
@@ -48,6 +56,7 @@ export class SharedChain {
    * several times counts as the first of those after this one, as the source may lag that far.
    */
   #seen: number | undefined;
+  #built: Built | undefined;
 
   private constructor(
     private readonly chain: Chain,
@@ -66,11 +75,32 @@ export class SharedChain {
     this.#seen = undefined;
   }
 
+  /** A fork of this node has made this commit, which its source will therefore never give it. */
+  noteBuilt({ number, parent }: Header): void {
+    const before = this.#built;
+    if (before && before.last >= number) return;
+    const base = before?.last === parent ? before.base : parent;
+    this.#built = { base, last: number, seen: this.#seen ?? before?.seen ?? 0 };
+  }
+
+  /** Whether a block with these earlier commits shows that the source is past the newest commit. */
+  #isWitness({ newest, shared }: Route, copies: Header[]): boolean {
+    if (this.#seen === newest) return true;
+    if (this.#built?.last !== newest) return false;
+    // The source may still lag behind the commits of other nodes.
+    const { base, seen } = this.#built;
+    return Math.max(shared.number, seen) >= base && copies.every(({ number }) => number <= seen);
+  }
+
+  async checkNotReplaced(block: Header): Promise<void> {
+    const { shared, dropped } = await this.chain.branchOf(block);
+    const refusal = dropped.length > 0 && replaced(block, shared, await this.chain.tip());
+    if (refusal) throw refusal;
+  }
+
   /** The source has given a block that the node already had. */
   async confirm(block: Header): Promise<void> {
-    const { shared } = await this.chain.branchOf(block);
-    const refusal = replaced(block, shared, await this.chain.tip());
-    if (refusal) throw refusal;
+    await this.checkNotReplaced(block);
     if (this.#seen !== undefined) return;
     const commits = await this.chain.commits(await this.#searchFrom(block), block.number);
     this.#seen = (commits.find((it) => hashOf(it).equals(hashOf(block))) ?? block).number;
@@ -107,13 +137,16 @@ export class SharedChain {
     const copies = commits.filter((it) => hashOf(it).equals(hash) || it.number === found?.number);
     if (found) return this.#take(found, copies);
 
-    checkParent(base, block);
+    checkParent(base, block.header);
     const newest = commits.at(-1)?.number ?? after;
     const { shared, dropped } = await chain.branchOf(base);
     const route = { tip, newest, shared, dropped, rivals: rivalsOf(dropped, commits) };
-    if (this.#seen !== newest || dropped.length > 0) {
+    if (!this.#isWitness(route, copies) || dropped.length > 0) {
       const copy = copies.at(-1);
-      if (copy) checkState(copy.trees, block.header.state, 'synch block');
+      if (copy) {
+        checkState(copy.trees, block.header.state, 'synch block');
+        checkParent(await chain.client.header(copy.parent), block.header);
+      }
       if (copy && (await chain.readableCopyOf(copy))) {
         return { ...this.#take(copy, copies), refusal: replaced(copy, shared, tip) };
       }
@@ -172,10 +205,10 @@ export class SharedChain {
 
   /** Only a node that goes on to make a change needs the version, so only that one is refused. */
   async #readVersion(): Promise<() => number> {
-    const [read] = await Promise.allSettled([this.hold.version()]);
+    const [read] = await Promise.allSettled([this.hold.marks()]);
     return () => {
       if (read.status === 'rejected') throw read.reason;
-      return read.value;
+      return read.value.version;
     };
   }
 }
@@ -223,9 +256,7 @@ function doubt({ number }: L2Block, step: string): ForkwoodError {
 
 function held({ number }: L2Block, { code, message }: ForkwoodError): ForkwoodError {
   const hold = message.replace(`${code}: `, '');
-  const why =
-    `block ${number} is not of the cluster's chain: ${hold}, and this node's source may lag. ` +
-    'If it does not, that other node must catch up or be stopped';
+  const why = `block ${number} is not of the cluster's chain: this node's source may lag, and ${hold}`;
   return new ForkwoodError('stale_base', why);
 }
 
@@ -234,12 +265,4 @@ function replaced(block: Header, shared: Header, tip: Header): ForkwoodError | u
   if (shared.height === block.height || shared.number === tip.number) return undefined;
   const why = 'the cluster has dropped and replaced this block, and only this node goes on from it';
   return new ForkwoodError('stale_base', why);
-}
-
-/** Two blocks of one height may have the same state, and then only the archive tells them apart. */
-function checkParent(parent: Header, { number, header: { lastArchive } }: L2Block): void {
-  const { root } = stateOf(parent.trees, MerkleTreeId.ARCHIVE);
-  // Aztec 4 takes a header that names no archive.
-  if (lastArchive.isEmpty() || lastArchive.root.toBuffer().equals(root)) return;
-  throw new ForkwoodError('stale_base', `block ${number} has another parent than this node's`);
 }

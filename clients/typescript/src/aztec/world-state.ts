@@ -22,9 +22,6 @@ import { type FullStatus, fullStatus, type StatusSummary } from './status.js';
 const KEEP_ALIVE_MS = 10_000;
 
 export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
-  /** Changes to the chain run one at a time, in the order of the calls. */
-  #lastChange: Promise<unknown> = Promise.resolve();
-
   readonly #follower: Follower;
 
   private constructor(
@@ -38,17 +35,26 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
   /**
    * Takes over the client, and closes it in `close`. Only an imported chain of a network with
    * prefilled public data needs its `initialHeader`. `witnessOf` is an operator's word that the
-   * node's source is ahead of that commit, and counts only if it is the cluster's newest.
+   * node's source is ahead of that commit, and counts only if it is the cluster's newest. With a
+   * `name` that no other node has, a node that was not closed takes its hold over at its next start.
    */
   static async open(
     client: Client,
-    given: { initialHeader?: BlockHeader; witnessOf?: number } = {},
+    given: { initialHeader?: BlockHeader; witnessOf?: number; name?: string } = {},
   ): Promise<ForkwoodWorldState> {
-    const { initialHeader, witnessOf } = options('`open`', given, 'initialHeader', 'witnessOf');
+    const { initialHeader, witnessOf, name } = options(
+      '`open`',
+      given,
+      'initialHeader',
+      'witnessOf',
+      'name',
+    );
+    if (name !== undefined && (typeof name !== 'string' || name === '')) {
+      throw invalid('`name` must be a string that is not empty');
+    }
     wholeOrUnset('witnessOf', witnessOf);
     const chain = await Chain.open(client, initialHeader);
-    const hold = new Hold(client);
-    await hold.settle();
+    const hold = await Hold.open(client, name);
     return new ForkwoodWorldState(chain, await SharedChain.open(chain, hold, witnessOf), hold);
   }
 
@@ -66,7 +72,7 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
 
   /** The fork's lease is renewed until it is closed, as Aztec's forks have none. */
   async fork(blockNumber?: BlockNumber, options?: { closeDelayMs?: number }): Promise<AztecFork> {
-    await this.#lastChange;
+    await this.#follower.idle();
     if (blockNumber !== undefined) this.chain.checkKept(blockNumber);
     const base = await (blockNumber === undefined
       ? this.#follower.latest()
@@ -122,18 +128,16 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
   }
 
   async close(): Promise<void> {
-    await this.#lastChange;
+    await this.#follower.idle();
     await this.#follower.hold.release();
     await this.chain.client.close();
   }
 
   #change(change: () => Promise<void>): Promise<FullStatus> {
-    const status = this.#lastChange
-      .then(change)
-      .then(async () => fullStatus(this.chain, await this.#follower.head()))
-      .finally(() => this.#follower.holdHead());
-    this.#lastChange = status.catch(() => {});
-    return status;
+    return this.#follower.inTurn(async () => {
+      await change();
+      return fullStatus(this.chain, await this.#follower.head());
+    });
   }
 }
 

@@ -5,6 +5,7 @@ import { after, describe, type TestContext, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { BlockNumber } from '@aztec/foundation/branded-types';
 import { MerkleTreeId } from '@aztec/stdlib/trees';
+import { BlockHeader } from '@aztec/stdlib/tx';
 import type { MerkleTreeAdminDatabase } from '@aztec/world-state';
 import { blockLeaves } from '../../src/aztec/block.js';
 import { ForkwoodWorldState } from '../../src/aztec/index.js';
@@ -34,6 +35,7 @@ function nodeOf<State extends MerkleTreeAdminDatabase>(state: State) {
     unwind: (height) => state.unwindBlocks(BlockNumber(height)),
     sync: ({ block, messages }) => state.handleL2BlockAndMessages(block, messages),
     stop: () => state.close(),
+    retire: () => state.close(),
   };
   return { ...node, state };
 }
@@ -46,9 +48,9 @@ async function rigFor(context: TestContext, ...more: string[]) {
     await Promise.all([client.close(), ...started.map((node) => node.stop())]);
     await cluster[Symbol.asyncDispose]();
   });
-  const start = async (_name?: string, witnessOf?: number) => {
+  const start = async (name?: string, witnessOf?: number) => {
     const client = await cluster.connect();
-    const node = nodeOf(await ForkwoodWorldState.open(client, { witnessOf }));
+    const node = nodeOf(await ForkwoodWorldState.open(client, { witnessOf, name }));
     started.push(node);
     return { ...node, client };
   };
@@ -66,7 +68,10 @@ async function rigFor(context: TestContext, ...more: string[]) {
       const fork = await open(options);
       return Object.assign(fork, { commitIf: counted(fork.commitIf.bind(fork)) });
     };
-    return { ...nodeOf(await ForkwoodWorldState.open(client)), isChanging: () => changes > 0 };
+    return {
+      ...nodeOf(await ForkwoodWorldState.open(client, { name: 'behind' })),
+      isChanging: () => changes > 0,
+    };
   };
   const build = async (parents: Block<Built>[], txs = 2): Promise<Block<Built>> => {
     await poll(native, parents);
@@ -219,13 +224,114 @@ describe('reorgs', { concurrency: 4 }, () => {
     assert.deepEqual(await fork.commit(), await client.tip());
   });
 
-  test('a hold outlasts a pause of the leader that is longer than its lease', async (context) => {
+  test("a builder's commit loses if another block comes and goes while it is on its way", async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const [a, b] = [await extend([], 1), await extend([], 1)];
+    const [builder, other] = [await start(), await start()];
+    await using fork = await builder.state.fork();
+    await execute(fork, last(a));
+    const holdHead = builder.client.holdHead.bind(builder.client);
+    builder.client.holdHead = (hold) => {
+      builder.client.holdHead = holdHead;
+      return holdHead(hold).finally(() => poll(other, b).then(() => poll(other, [])));
+    };
+    await assert.rejects(fork.commit(), { code: 'stale_base' });
+    assert.equal((await client.tip()).height, 0);
+  });
+
+  /** A node that has synced all but the last block, and has committed the fork that built that. */
+  async function built(node: { state: ForkwoodWorldState } & Node<Built>, chain: Block<Built>[]) {
+    await poll(node, chain.slice(0, -1));
+    const fork = await node.state.fork();
+    await execute(fork, last(chain));
+    await fork.commit();
+    return fork;
+  }
+
+  test('a builder whose block loses to one of an earlier slot drops it, unless it is held', async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const common = await extend([], 1);
+    const [b, a] = [await extend(common, 2), await extend(common, 1)];
+    const [builder, other] = [await start(), await start()];
+    await using _fork = await built(builder, a);
+    await other.height();
+    await assert.rejects(poll(builder, b), /holds block 2/);
+    await poll(other, common);
+    for (const node of [builder, other]) await poll(node, b);
+    assert.equal((await client.tip()).height, 3);
+  });
+
+  test('a builder whose source lags behind the commits of others drops nothing', async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const [orphan, chain] = [await extend([], 1), await extend([], 2)];
+    const first = await start();
+    await poll(first, chain.slice(0, 1));
+    await first.stop();
+    const builder = await start();
+    await using _fork = await built(builder, chain);
+    await assert.rejects(poll(builder, orphan), /source may lag/);
+    assert.equal((await client.tip()).height, 2);
+  });
+
+  test("a builder's commit, new or repeated, does not undo its unwind", async (context) => {
+    const { start, extend } = await rigFor(context);
+    const [builder, chain] = [await start(), await extend([], 3)];
+    await using fork = await built(builder, chain.slice(0, 2));
+    await using child = await builder.state.fork();
+    await execute(child, last(chain));
+    await builder.unwind(1);
+    for (const each of [fork, child]) {
+      await each.commit();
+      assert.equal(await builder.height(), 1);
+    }
+  });
+
+  test('a fork is committed only on the parent that its header names, and found only there', async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const a = await extend([], 2, 0);
+    const node = await start();
+    await poll(node, await extend([], 1, 0));
+    const { block, messages } = last(a);
+    const misnumbered = BlockHeader.empty({ state: block.header.state });
+    misnumbered.globalVariables.blockNumber = BlockNumber(3);
+    for (const header of [block.header, misnumbered]) {
+      await using fork = await node.state.fork();
+      await fork.updateArchive(header);
+      await assert.rejects(fork.commit(), { code: 'stale_base', message: /parent/ });
+    }
+    assert.equal((await client.tip()).height, 1);
+
+    // As an adapter of 0.4.0 could leave it.
+    await using misplaced = await client.fork();
+    const hash = (await block.hash()).toBuffer();
+    await misplaced.write(blockLeaves(block, messages, hash));
+    await misplaced.commit(hash);
+    for (const each of [node, await start()]) {
+      await assert.rejects(each.sync(last(a)), { code: 'stale_base' });
+    }
+  });
+
+  test('two nodes with one name each hold their own head', async (context) => {
+    const { start, extend } = await rigFor(context);
+    const [a, b] = [await extend([], 2), await extend([], 1)];
+    const [first, second] = [await start('twin'), await start('twin')];
+    for (const node of [first, second]) await poll(node, a.slice(0, 1));
+    await poll(first, a);
+    await assert.rejects(poll(second, b), /holds block 2/);
+  });
+
+  test('a hold outlasts a long pause of the leader', async (context) => {
     const { cluster, client, start, extend } = await rigFor(context);
     const node = await start();
     await poll(node, await extend([], 2));
     await node.stop();
     // The test holds the head itself, so that no renewal overtakes the rewind.
-    const version = await client.holdHead({ id: Buffer.alloc(16, 1), seq: 1, head: 2 });
+    const { version } = await client.holdHead({
+      id: Buffer.alloc(16, 1),
+      seq: 1,
+      head: 2,
+      name: '',
+    });
     await cluster.signal(1, 'SIGSTOP');
     await sleep(11_000);
     await cluster.signal(1, 'SIGCONT');

@@ -132,6 +132,8 @@ export class LocalCluster implements AsyncDisposable {
     const refound = async (cluster: unknown, from: string) => {
       await rename(data, survivor);
       await writeFile(path, stringify({ ...config, cluster }));
+      const holders = join(this.dir, 'node-1/first-holders.toml');
+      await writeFile(holders, stringify({ ...parse(await readFile(holders, 'utf8')), cluster }));
       await forkwood('restore', '--from', from, '--config', path);
       await forkwood('found', '--config', path);
       await rm(survivor, { recursive: true });

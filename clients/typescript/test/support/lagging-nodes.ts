@@ -20,6 +20,8 @@ export interface Node<Content> {
   unwind(height: number): Promise<unknown>;
   sync(content: Content): Promise<unknown>;
   stop(): Promise<unknown>;
+  /** Stops it for good, which ends its hold. */
+  retire(): Promise<unknown>;
 }
 
 export interface Rig<Content> {
@@ -75,8 +77,7 @@ async function canonical(client: Client): Promise<string[]> {
 }
 
 /**
- * Like `poll`, but an operator makes the rewind. That leaves the other nodes on dropped blocks, as
- * if they had been cut off for a lease.
+ * Like `poll`, but an operator makes the rewind. That leaves the other nodes on dropped blocks.
  */
 export async function pollPastHolds<T>(client: Client, node: Node<T>, chain: Block<T>[]) {
   const kept = (await canonical(client)).findIndex((hash, at) => hash !== chain[at]?.hash);
@@ -195,7 +196,7 @@ export const CASES: Record<string, Case> = {
     await chain('ccaaa');
     await follows(gone, 'ccaa');
     await overrules(gone, 'ccb');
-    await gone.stop();
+    await gone.retire();
     await waits(left, 'ccaaa', vouchFor(5));
     await left.stop();
     await follows(await rig.start('left', 5), 'ccaaa');
@@ -208,7 +209,7 @@ export const CASES: Record<string, Case> = {
     const gone = await rig.start('gone');
     await chain('caaaaaa');
     await follows(gone, 'caaaaa', 'cbbbbb');
-    await gone.stop();
+    await gone.retire();
     const left = await rig.start('left');
     await waits(left, 'caaaaaa', vouchFor(11));
     await left.stop();
@@ -325,7 +326,7 @@ export const CASES: Record<string, Case> = {
     const restarted = await rig.start('stopped');
     for (const node of [first, second, restarted]) await follows(node, 'ccaaa');
     await clusterIs('ccaaa');
-    for (const node of [first, restarted]) await node.stop();
+    for (const node of [first, restarted]) await node.retire();
     await follows(second, 'ccb');
     await clusterIs('ccb');
   },
@@ -342,7 +343,7 @@ export const CASES: Record<string, Case> = {
     assert.deepEqual(await history(rig.client), { rewinds: 0, commits: 5 });
   },
 
-  'a reorg waits until each other node has left the branch or stopped': async (rig) => {
+  'a reorg waits until each other node has left the branch or retired': async (rig) => {
     const { follows, waits, clusterIs } = lettered(rig);
     const [first, slow] = [await rig.start('first'), await rig.start('slow')];
     const frozen = await rig.start('frozen');
@@ -352,7 +353,7 @@ export const CASES: Record<string, Case> = {
     await follows(slow, 'cc');
     await waits(first, 'ccb', held(3));
     await clusterIs('ccaa');
-    await frozen.stop();
+    await frozen.retire();
     for (const node of [first, slow]) await follows(node, 'ccb');
     assert.deepEqual(await history(rig.client), { rewinds: 1, commits: 5 });
   },

@@ -2,6 +2,7 @@
 // and the socket are held to the same cases.
 
 import assert from 'node:assert/strict';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { until } from './cluster.js';
 import { type Case, lettered, type Rig } from './lagging-nodes.js';
 import { Network } from './proxy.js';
@@ -101,16 +102,47 @@ export const LATE_CASES: Record<string, Case> = {
     await late.clusterIs('caa');
   },
 
-  'a node that is cut off holds up a reorg only until its hold has run out': async (rig) => {
+  'a node that is cut off holds up a reorg until an operator does as the refusal says': async (
+    rig,
+  ) => {
     const other = await rig.start('other');
     await using late = await stopped(rig, 'ca', 'caa');
     await late.follows(other, 'ca');
-    await until(() =>
-      late.follows(other, 'cb').then(
-        () => true,
-        () => false,
-      ),
+    // Longer than a hold lasted in 0.4.0.
+    await sleep(11_000);
+    await assert.rejects(
+      late.follows(other, 'cb'),
+      /behind" of .*`forkwood rewind --from 2 --to 1`/,
     );
+    await late.clusterIs('ca');
+    await rig.client.rewind(2, 1);
+    await late.follows(other, 'cb');
     await late.clusterIs('cb');
+  },
+
+  'a node that was cut off takes its hold over when it starts again': async (rig) => {
+    const other = await rig.start('other');
+    await using late = await stopped(rig, 'ca', 'caa');
+    await late.follows(other, 'ca');
+    const restarted = await rig.start('behind');
+    await assert.rejects(late.follows(other, 'cb'), /holds block 2/);
+    await late.follows(restarted, 'c');
+    await late.follows(other, 'cb');
+    await late.clusterIs('cb');
+  },
+
+  'a node has not synced a block that it could not hold': async (rig) => {
+    const { follows } = lettered(rig);
+    const [first, node] = [await rig.start('first'), await rig.start('node')];
+    await node.height();
+    await follows(first, 'c');
+    const hold = (id: number, head?: number) =>
+      rig.client.holdHead({ id: Buffer.alloc(16, id), seq: 1, head, name: '' });
+    // With the first node's, these are all that the identity may have.
+    for (let id = 1; id < 256; id++) await hold(id, 1);
+    await assert.rejects(follows(node, 'c'), /holds 256 heads/);
+    assert.equal(await node.height(), 0);
+    await hold(1);
+    await follows(node, 'c');
   },
 };

@@ -1,70 +1,158 @@
 //! What a node tells the cluster that it shares: the head that it holds, and which of its changes
 //! are void. The adapter does the same.
 //!
+//! The hold belongs to the data directory, so it lasts while the node is stopped.
+//!
 //! Each rewind and commit names the chain's version, so it cannot land behind any other commit.
 //! The node raises the version when it starts or stops, and after it has missed a verdict.
 
+use crate::backend::retrying;
+use anyhow::Context;
 use forkwood_client::Client;
+use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, ChainVersion, Code, HeadHold, Header, Height, Result};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{
+    io::ErrorKind,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::{sleep, timeout};
 
-/// A fifth of the leader's lease.
-const RENEW_PERIOD: Duration = Duration::from_secs(2);
+const ID_FILE: &str = "forkwood-hold.json";
+/// A repeat tells the node of the window, and a restored cluster of the hold.
+const REPEAT_PERIOD: Duration = Duration::from_secs(2);
 /// Aztec kills a server that takes 5 s to stop.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// More requests than an earlier run can have had on their way.
+const SEQ_LEAP: u64 = 1 << 20;
 
 pub struct Hold {
     client: Client,
+    /// What an operator knows the node by.
+    name: String,
+    id_file: IdFile,
     state: Mutex<State>,
 }
 
 struct State {
-    hold: HeadHold,
+    wanted: HeadHold,
+    /// The last that the cluster has acknowledged.
+    logged: Option<HeadHold>,
     /// Of the cluster's window, as last heard.
     oldest: Height,
     /// Whether a change of this run or an earlier one may still be on its way.
     is_in_doubt: bool,
-    is_released: bool,
+    is_stopping: bool,
+}
+
+impl State {
+    fn want(&mut self, head: Option<BlockNumber>) {
+        if self.wanted.head != head {
+            self.wanted = HeadHold { seq: self.wanted.seq.saturating_add(1), head, ..self.wanted };
+        }
+    }
+}
+
+/// The id is mixed with the directory's inode, so that a copy of the directory is another node.
+struct IdFile {
+    disk: Disk,
+    path: PathBuf,
+    inode: u128,
+}
+
+impl IdFile {
+    fn read_or_draw(&self) -> anyhow::Result<u128> {
+        match self.disk.read(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(self.draw()?),
+            read => Ok(serde_json::from_slice::<u128>(&read?)? ^ self.inode),
+        }
+    }
+
+    fn draw(&self) -> Result<u128> {
+        let drawn: u128 = rand::random();
+        let write = || self.disk.write_atomic(&self.path, drawn.to_string().as_bytes());
+        tokio::task::block_in_place(write)?;
+        Ok(drawn ^ self.inode)
+    }
 }
 
 impl Hold {
-    pub fn start(client: Client) -> Arc<Self> {
-        let hold = HeadHold { id: rand::random(), seq: 0, head: None };
-        let state = State { hold, oldest: Height(0), is_in_doubt: true, is_released: false };
-        let hold = Arc::new(Self { client, state: Mutex::new(state) });
-        tokio::spawn(hold.clone().keep_renewing());
-        hold
+    /// Takes over the hold of the directory's last run, and moves it to `head`.
+    pub async fn resume(
+        client: Client,
+        disk: Disk,
+        dir: &Path,
+        head: BlockNumber,
+    ) -> anyhow::Result<Arc<Self>> {
+        let id_file = IdFile { disk, path: dir.join(ID_FILE), inode: dir.metadata()?.ino().into() };
+        let id = id_file.read_or_draw().with_context(|| id_file.path.display().to_string())?;
+        let seq = match retrying(|| client.hold_head(HeadHold { id, seq: 0, head: None })).await {
+            Err(error) if error.code == Code::PermissionDenied => 0,
+            marks => marks?.seq,
+        };
+        let state = Mutex::new(State {
+            wanted: HeadHold { id, seq: seq.saturating_add(SEQ_LEAP), head: Some(head) },
+            logged: None,
+            oldest: Height(0),
+            is_in_doubt: true,
+            is_stopping: false,
+        });
+        let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+        let name = format!("{}:{}", host.trim(), dir.display());
+        let hold = Arc::new(Self { client, name, id_file, state });
+        retrying(|| hold.settle()).await?;
+        tokio::spawn(hold.clone().keep_repeating());
+        Ok(hold)
     }
 
-    async fn keep_renewing(self: Arc<Self>) {
+    async fn keep_repeating(self: Arc<Self>) {
         loop {
-            sleep(RENEW_PERIOD).await;
+            sleep(REPEAT_PERIOD).await;
             // Even a refused certificate may be replaced while the node runs.
             let _ = self.version().await;
         }
     }
 
-    /// If the leader cannot be told now, the next renewal tells it.
-    pub async fn move_to(&self, head: BlockNumber) {
-        if self.state.lock().hold.head.replace(head) != Some(head) {
-            let _ = self.version().await;
+    /// Succeeds once the log has the hold. After a failure, the repeats go on asking for it.
+    pub async fn move_to(&self, head: BlockNumber) -> Result<()> {
+        let (wanted, logged) = {
+            let mut state = self.state.lock();
+            state.want(Some(head));
+            (state.wanted, state.logged)
+        };
+        if logged == Some(wanted) {
+            return Ok(());
+        }
+        match self.version().await {
+            // A reader holds nothing.
+            Err(error) if error.code == Code::PermissionDenied && logged.is_none() => Ok(()),
+            told => told.map(drop),
         }
     }
 
-    /// Renews the hold, and gives the version that the node's next change must name.
+    /// Repeats the hold, and gives the version that the node's next change must name.
     pub async fn version(&self) -> Result<ChainVersion> {
-        let hold = {
+        loop {
+            let sent = self.state.lock().wanted;
+            let marks = self.client.hold_head_as(&self.name, sent).await?;
             let mut state = self.state.lock();
-            state.hold.seq += 1;
-            HeadHold { head: state.hold.head.filter(|_| !state.is_released), ..state.hold }
-        };
-        let marks = self.client.hold_head(hold).await?;
-        let mut state = self.state.lock();
-        state.oldest = state.oldest.max(marks.oldest);
-        let stopping = || Code::Unavailable.because("the node is stopping");
-        (!state.is_released).then_some(marks.version).ok_or_else(stopping)
+            state.oldest = state.oldest.max(marks.oldest);
+            if state.is_stopping {
+                return Err(Code::Unavailable.because("the node is stopping"));
+            }
+            if state.wanted == sent && marks.seq > sent.seq {
+                tracing::warn!("another process has moved this node's hold, so it takes a new one");
+                state.wanted.id = self.id_file.draw()?;
+            } else if state.wanted == sent {
+                state.logged = Some(sent);
+            }
+            if state.wanted.id == sent.id {
+                return Ok(marks.version);
+            }
+        }
     }
 
     pub fn oldest(&self) -> Height {
@@ -89,10 +177,14 @@ impl Hold {
         Ok(())
     }
 
-    /// If this fails, the hold ends with its lease, and the next start or commit bars the changes.
-    pub async fn release(&self) {
-        self.state.lock().is_released = true;
+    /// Releases the hold only if Aztec has deleted the directory, since no run can resume it then.
+    /// If this fails, the next start or commit bars the node's changes.
+    pub async fn leave(&self) {
+        self.state.lock().is_stopping = true;
+        if matches!(self.id_file.path.try_exists(), Ok(false)) {
+            self.state.lock().want(None);
+        }
         let told = async { tokio::join!(self.client.raise_version(), self.version()) };
-        let _ = timeout(RELEASE_TIMEOUT, told).await;
+        let _ = timeout(LEAVE_TIMEOUT, told).await;
     }
 }

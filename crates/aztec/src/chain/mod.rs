@@ -21,6 +21,7 @@ use hold::Hold;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use std::{
+    cmp::Ordering,
     collections::HashMap,
     path::{Path, PathBuf},
     sync::Arc,
@@ -108,15 +109,14 @@ impl Chain {
         witness_of: Option<BlockNumber>,
     ) -> anyhow::Result<Self> {
         let (own, copies) = Default::default();
-        let hold = match &backend.target {
-            Target::Cluster(client) => Some(Hold::start(client.clone())),
-            Target::Embedded { .. } => None,
-        };
         let (disk, marks_file) = (Disk::within(dir)?, dir.join(MARKS_FILE));
-        let mut chain = Self { backend, disk, marks_file, own, hold, copies };
+        let mut chain = Self { backend, disk, marks_file, own, hold: None, copies };
         let file = chain.marks_file.display().to_string();
         chain.own = RwLock::new(chain.load().await.context(file)?);
-        retrying(|| chain.settle()).await?;
+        if let Target::Cluster(client) = &chain.backend.target {
+            let head = chain.own.read().tip().number;
+            chain.hold = Some(Hold::resume(client.clone(), chain.disk.clone(), dir, head).await?);
+        }
         let tip = retrying(|| chain.backend.target.tip()).await?;
         let newest = chain.backend.commits(tip.number, None).await?.pop().unwrap_or(tip);
         if witness_of == Some(newest.number) || !chain.is_shared() {
@@ -129,7 +129,7 @@ impl Chain {
             let seen_hash = chain.synced(&newest)?.hash;
             chain.own.write().evidence = Evidence::up_to(newest.number, seen_hash);
         }
-        chain.hold_tip().await;
+        retrying(|| chain.hold_tip()).await?;
         Ok(chain)
     }
 
@@ -142,17 +142,21 @@ impl Chain {
         hold.settle().await
     }
 
-    /// To be called whenever the node's tip may have moved, before Aztec is answered.
-    pub async fn hold_tip(&self) {
+    /// The node's tip moves to a new block only once this has succeeded.
+    async fn hold(&self, block: &Synced) -> Result<()> {
+        let Some(hold) = &self.hold else { return Ok(()) };
+        hold.move_to(block.number).await
+    }
+
+    /// Lets go of the blocks that the node has unwound, or has failed to sync.
+    pub async fn hold_tip(&self) -> Result<()> {
         let tip = self.own.read().tip();
-        if let Some(hold) = &self.hold {
-            hold.move_to(tip.number).await;
-        }
+        self.hold(&tip).await
     }
 
     pub async fn leave(&self) {
         if let Some(hold) = &self.hold {
-            hold.release().await;
+            hold.leave().await;
         }
     }
 
@@ -211,16 +215,36 @@ impl Chain {
         Ok(Synced { height: header.height.0, number: header.number, hash, trees })
     }
 
-    fn save(&self) -> Result<()> {
+    /// Saves a change, and only then makes it, so that a refused request has no effect. `tip` is one
+    /// of the node's blocks, or the next. Changes come one at a time, from the chain's queue.
+    fn change(&self, tip: Synced, edit: impl FnOnce(&mut Marks)) -> Result<()> {
         let own = self.own.read();
-        let tip = own.tip();
-        let finalized = own.finalized;
-        let oldest = own.oldest;
-        let evidence = Some(own.evidence.clone());
+        let mut marks = Marks {
+            tip: tip.number,
+            tip_hash: tip.hash,
+            finalized: own.finalized.min(tip.height),
+            oldest: own.oldest.min(tip.height.max(1)),
+            evidence: Some(own.evidence.clone()),
+        };
         drop(own);
-        let marks = Marks { tip: tip.number, tip_hash: tip.hash, finalized, oldest, evidence };
+        edit(&mut marks);
         let json = serde_json::to_vec(&marks).expect("it has only plain fields");
-        Ok(tokio::task::block_in_place(|| self.disk.write_atomic(&self.marks_file, &json))?)
+        tokio::task::block_in_place(|| self.disk.write_atomic(&self.marks_file, &json))?;
+        let mut own = self.own.write();
+        match tip.height.cmp(&own.tip().height) {
+            Ordering::Greater => own.push(tip),
+            Ordering::Less => own.truncate(tip.height),
+            Ordering::Equal => {}
+        }
+        (own.finalized, own.oldest) = (marks.finalized, marks.oldest);
+        own.evidence = marks.evidence.expect("no edit takes it away");
+        Ok(())
+    }
+
+    /// A [change](Self::change) that leaves the tip.
+    fn mark(&self, edit: impl FnOnce(&mut Marks)) -> Result<()> {
+        let tip = self.own.read().tip();
+        self.change(tip, edit)
     }
 
     pub fn block(&self, height: u64) -> Result<Synced> {
@@ -277,17 +301,16 @@ impl Chain {
 
     /// Like Aztec, it goes as far as it may before it refuses. The cluster's chain stays.
     pub fn unwind(&self, to: u64) -> Result<()> {
-        let mut own = self.own.write();
+        let own = self.own.read();
         let (tip, finalized) = (own.tip().height, own.finalized);
         if to >= tip {
             return Err(invalid(format!(
                 "Unable to unwind blocks to block number {to}, current pending block {tip}"
             )));
         }
-        let kept = to.max(finalized);
-        own.truncate(kept);
+        let kept = own.blocks[to.max(finalized) as usize];
         drop(own);
-        self.save()?;
+        self.change(kept, |_| ())?;
         if to < finalized {
             Err(invalid(format!("Unable to unwind block: {finalized}, it is finalized")))
         } else {
@@ -307,11 +330,12 @@ impl Chain {
             return Ok(());
         }
         let seen = self.own.read().evidence.seen;
-        if self.backend.is_lost(seen).await? {
-            self.own.write().evidence = Evidence::up_to(kept.number, kept.hash);
-        }
-        self.own.write().truncate(kept.height);
-        self.save()?;
+        let is_seen_lost = self.backend.is_lost(seen).await?;
+        self.change(kept, |marks| {
+            if is_seen_lost {
+                marks.evidence = Some(Evidence::up_to(kept.number, kept.hash));
+            }
+        })?;
         Err(invalid(format!(
             "A restore has lost block {}, so this node goes on from block {}",
             tip.height, kept.height
@@ -336,24 +360,20 @@ impl Chain {
         };
         match retrying(finalize).await {
             // It is left to a node that has the role.
-            Err(error) if error.code != Code::PermissionDenied => return Err(error),
-            _ => self.own.write().finalized = block.height,
+            Err(error) if error.code != Code::PermissionDenied => Err(error),
+            _ => self.mark(|marks| marks.finalized = block.height),
         }
-        self.save()
     }
 
     /// Like Aztec, it goes as far as it may before it refuses. The cluster prunes by its window.
     pub fn remove_history(&self, to: u64) -> Result<()> {
-        let mut own = self.own.write();
-        let (oldest, finalized) = (own.oldest, own.finalized);
+        let Own { oldest, finalized, .. } = *self.own.read();
         if to <= oldest {
             return Err(invalid(format!(
                 "Unable to remove historical blocks to block number {to}, blocks not found. Current oldest block: {oldest}"
             )));
         }
-        own.oldest = to.min(finalized.max(oldest));
-        drop(own);
-        self.save()?;
+        self.mark(|marks| marks.oldest = to.min(finalized.max(oldest)))?;
         if to > finalized {
             Err(invalid(format!("Unable to remove historical block: {to}, it is not finalized")))
         } else {

@@ -38,16 +38,14 @@ impl Chain {
         let (header, commits) = retrying(|| self.find_or_commit(&base, &block, &write)).await?;
         let synced = self.synced(&header)?;
         let ancestors = self.ancestors_numbered_anew(&header).await?;
-        {
-            let mut own = self.own.write();
-            for (block, number) in own.blocks.iter_mut().rev().zip(ancestors) {
-                block.number = number;
-            }
-            own.push(synced);
-            own.oldest = own.oldest.max(1);
-            own.evidence.note_synced(block.hash, &commits);
+        retrying(|| self.hold(&synced)).await?;
+        for (block, number) in self.own.write().blocks.iter_mut().rev().zip(ancestors) {
+            block.number = number;
         }
-        self.save()
+        self.change(synced, |marks| {
+            marks.oldest = marks.oldest.max(1);
+            marks.evidence.get_or_insert_default().note_synced(block.hash, &commits);
+        })
     }
 
     /// Gives the cluster's block, and the commits among which it was looked for.
@@ -100,8 +98,7 @@ impl Chain {
         let (mut fork, trees) = self.execute(route.shared, write).await?;
         self.check(&trees, block)?;
         if self.is_shared() {
-            self.own.write().evidence = evidence;
-            self.save()?;
+            self.mark(|marks| marks.evidence = Some(evidence))?;
         }
         let version = version.transpose()?;
         if route.shared != route.tip {
@@ -175,8 +172,7 @@ impl Chain {
 fn held(error: Error, block: &Block) -> Error {
     match error.code {
         Code::NotCommitted => invalid(format!(
-            "Can't sync block {}: {}, and this node's source may lag. If it does not, that other \
-             node must catch up or be stopped",
+            "Can't sync block {}: this node's source may lag, and {}",
             block.number, error.message
         )),
         _ => error,

@@ -232,7 +232,7 @@ impl Applier {
             self.recent.send_modify(|recent| recent.push(relayed, keep_bytes));
         }
         let is_repeat = consensus::is_repeat(entry, &store).await?;
-        let (next, command) = effect(&position, entry, is_repeat, &store);
+        let (next, command) = effect(&position, entry, is_repeat, &store).await?;
         let verdict = store.apply(next.stamp(), &command, peers).await?;
         if next.admits(self.me, &position) {
             store.end_proposals("its server had it while it was no member of the cluster");

@@ -5,6 +5,7 @@ pub mod applier;
 pub mod backup;
 pub mod directory;
 mod effect;
+pub mod held_blocks;
 pub mod log;
 pub mod pace;
 pub mod recent;

@@ -9,7 +9,7 @@ use crate::{
     },
 };
 use forkwood_store::PublicationId;
-use forkwood_trees::{AttemptId, HeadHold, ServerId};
+use forkwood_trees::{AttemptId, ServerId};
 use openraft::{
     alias::SnapshotMetaOf,
     raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse},
@@ -96,8 +96,6 @@ pub enum Request {
     ReachesHolders,
     /// Whatever the question names.
     ToLeader { question: super::ToLeader, leader_only: bool },
-    /// A client's hold, for the leader: `ChainMarks`.
-    HoldHead { identity: String, hold: HeadHold, leader_only: bool },
     /// The receiver's `ServerStatus`, in protobuf.
     Status,
     /// Tells a server that only holds whether it is about to be stopped: `()`.

@@ -30,7 +30,7 @@ impl Incarnation {
     ) -> Option<Charge> {
         let room = async {
             let command = match action {
-                Action::Chain(command) if command.candidate().is_none() => {
+                Action::Chain(_) | Action::HoldHead(_) if action.candidate().is_none() => {
                     self.unapplied_commands.clone().acquire_owned().await.ok()
                 }
                 _ => None,

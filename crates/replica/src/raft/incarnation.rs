@@ -3,7 +3,6 @@
 use super::{
     Files, Raft,
     backlog::MOST_UNAPPLIED_COMMANDS,
-    heads::Heads,
     intake::Intake,
     probe, stopped,
     survey::{Floor, Standing},
@@ -77,7 +76,6 @@ pub struct Incarnation {
     /// Of this voter's latest leadership. It is locked before the log's index.
     pub(super) intake: Mutex<Option<Intake>>,
     /// Of this voter's latest leadership.
-    pub(super) heads: Mutex<Option<Heads>>,
     /// The room that the next probe asks each voter to reserve.
     pub(super) to_reserve: Mutex<HashMap<ServerId, u64>>,
     pub(super) unapplied_commands: Arc<Semaphore>,
@@ -130,7 +128,6 @@ impl Incarnation {
             members_gate: RwLock::default(),
             block_turn: tokio::sync::Mutex::default(),
             vote_turn: tokio::sync::Mutex::default(),
-            heads: Mutex::default(),
             intake: Mutex::default(),
             to_reserve: Mutex::default(),
             unapplied_commands: Arc::new(Semaphore::new(MOST_UNAPPLIED_COMMANDS)),

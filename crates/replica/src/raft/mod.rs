@@ -2,8 +2,6 @@
 
 mod backlog;
 mod files;
-mod heads;
-mod holding;
 mod incarnation;
 mod intake;
 pub mod lost;

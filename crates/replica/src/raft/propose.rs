@@ -2,7 +2,6 @@
 
 use super::{
     Incarnation,
-    holding::Dropped,
     intake::{Cost, End, Intake, MOST_BLOCKS_BEHIND, Refusal, Report},
     probe::Answer,
     stopped,
@@ -47,7 +46,7 @@ impl Incarnation {
         self: &Arc<Self>,
         node: &Node,
         leader: Leadership,
-        mut submission: Submission,
+        submission: Submission,
         layer_bytes: Option<u64>,
         sent_at: u64,
     ) -> Result<bool> {
@@ -56,13 +55,6 @@ impl Incarnation {
         let Some(raft) = self.raft().ok().filter(|_| can_log(node, leader) && is_vouched()) else {
             return Ok(false);
         };
-        if let Action::Chain(Command::RewindIf { to, version, held, .. }) = &mut submission.action {
-            *held = match self.dropped_by_rewind(node, leader, *to, *version).await? {
-                Dropped::Unheld => None,
-                Dropped::HeldAs(head) => Some(head),
-                Dropped::Unknown => return Ok(false),
-            };
-        }
         let Some(charge) = self.charge(node, leader, &submission.action).await else {
             return Ok(false);
         };

@@ -7,6 +7,7 @@ pub mod confirm;
 pub mod control;
 pub mod enlist;
 pub mod feed;
+pub mod held_heads;
 pub mod holder;
 pub mod mirror;
 pub mod revoke;

@@ -8,6 +8,7 @@ use crate::{
     roles::{
         admin, backup_service,
         control::{obeying::ask_leader, overview},
+        held_heads,
         holder::Holding,
         mirror, revoke, submit,
     },
@@ -16,7 +17,7 @@ use crate::{
     state::node::{Node, joined},
 };
 use forkwood_control::{Custody, Entry, Fate, Health, Map};
-use forkwood_proto::proto::{ClusterOverview, ServerStatus};
+use forkwood_proto::proto::{ClusterOverview, HeldHead, ServerStatus};
 use forkwood_store::{Claim, Command, Store, Verdict, Workers};
 use forkwood_trees::{
     AttemptId, BlockNumber, ChainMarks, Code, Denials, Error, HeadHold, ProposalId, Result,
@@ -168,8 +169,18 @@ impl Replica {
             self.check_holders_are_known().await?;
         }
         let (node, by) = (self.node.clone(), self.client.clone());
-        let submitted =
-            async move { submit::submit_for_client(&node, command, by.as_deref()).await };
+        let guarded = match command {
+            Command::RewindIf { from, to, .. } => Some((from, to)),
+            _ => None,
+        };
+        let submitted = async move {
+            match (submit::submit_for_client(&node, command, by.as_deref()).await, guarded) {
+                (Err(refusal), Some((from, to))) if refusal.code == Code::NotCommitted => {
+                    Err(held_heads::explain(&node, refusal, from, to).await)
+                }
+                (verdict, _) => verdict,
+            }
+        };
         let task = AbortOnDropHandle::new(self.runtime().spawn(submitted));
         joined(task.await).map_err(|error| Code::OutcomeUnknown.because(error.message))?
     }
@@ -185,9 +196,21 @@ impl Replica {
         if self.map().is_unassigned() { Err(Code::InvalidArgument.because(why)) } else { Ok(()) }
     }
 
-    /// Returns once the leader has the hold. The marks are linearizable.
-    pub async fn hold_head(&self, identity: String, hold: HeadHold) -> Result<ChainMarks> {
-        self.node.hold_head(identity, hold, false).await
+    /// Returns once the log has the hold, which `identity` takes under `name`. The marks are
+    /// linearizable.
+    pub async fn hold_head(
+        &self,
+        identity: &str,
+        name: &str,
+        hold: HeadHold,
+    ) -> Result<ChainMarks> {
+        let current = self.current().await?;
+        held_heads::hold(&self.node, current, (identity, name), hold, self.client.as_deref()).await
+    }
+
+    /// The holds that have not ended, as far as this server knows.
+    pub fn held_heads(&self) -> Vec<HeldHead> {
+        held_heads::list(&self.node)
     }
 
     /// The voters, then the followers, as far as this server knows. A mirror's clients have only it.

@@ -145,9 +145,6 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             Some(whole) => encode(&Some(Box::pin(answer(node, from, whole)).await?)),
             None => encode(&None::<Bytes>),
         },
-        Request::HoldHead { identity, hold, leader_only } => {
-            encode(&node.hold_head(identity, hold, leader_only).await?)
-        }
         Request::ReadIndex { leader_only } => encode(&confirm::answer(node, leader_only).await?),
         Request::Admin(order) => encode(&voter::administer(node, order).await?),
         Request::LogTail { from, last } => encode(&tail::answer(&*node.run()?, from, last).await?),

@@ -71,6 +71,8 @@ pub enum Action {
         id: ServerId,
         declared: super::histories::Declared,
     },
+    /// A client holds a head, moves its hold or releases it.
+    HoldHead(super::held_heads::HeldHead),
 }
 
 /// Adds a voter, removes a server of any kind, or both at once.
@@ -99,6 +101,7 @@ impl Action {
             | Self::ArchivedFrom { .. }
             | Self::Archived { .. }
             | Self::Custody(_)
+            | Self::HoldHead(_)
             | Self::Revoke { .. } => None,
         }
     }

@@ -4,6 +4,7 @@ pub mod codec;
 pub mod config;
 pub mod consensus;
 pub mod goal;
+pub mod held_heads;
 pub mod histories;
 pub mod load_reports;
 pub mod position;

@@ -232,6 +232,8 @@ impl Position {
                 Arc::make_mut(&mut next.custody).apply(entry);
                 Cow::Owned(Command::Nothing)
             }
+            // `effect` changes the holds, since that needs the finalized height.
+            Some(Action::HoldHead(_)) => Cow::Owned(Command::Nothing),
             Some(Action::Revoke { names, by }) => {
                 if by.as_ref().is_none_or(|by| self.registry.revoked.check(by).is_ok()) {
                     next.registry.revoked.add(names);

@@ -1,6 +1,8 @@
 //! What the log has decided about the cluster, beyond who its members are.
 
-use crate::schema::{histories::Histories, revoked::Revocations, voter_sets::VoterSets};
+use crate::schema::{
+    held_heads::HeldHeads, histories::Histories, revoked::Revocations, voter_sets::VoterSets,
+};
 use forkwood_control::{Chosen, LimitValues};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
@@ -27,6 +29,8 @@ pub struct Registry {
     pub chosen: Chosen,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub histories: BTreeMap<ServerId, Histories>,
+    #[serde(skip_serializing_if = "HeldHeads::is_empty")]
+    pub held_heads: HeldHeads,
 }
 
 /// Blocks that the old cluster may or may not have acknowledged.

@@ -278,12 +278,19 @@ impl Forkwood for Service {
         &self,
         request: Request<proto::HoldHeadRequest>,
     ) -> Reply<proto::ChainMarks> {
-        let proto::HoldHeadRequest { id, seq, head } = request.get_ref();
-        let identity = caller(&request).identity.name.to_string();
+        let proto::HoldHeadRequest { id, seq, head, name } = request.get_ref();
+        let caller = caller(&request);
         reply(async {
             let hold = HeadHold { id: id_from_bytes(id)?, seq: *seq, head: head.map(BlockNumber) };
-            let marks = self.0.replica.hold_head(identity, hold).await?;
-            Ok(proto::ChainMarks { version: marks.version.0, oldest_height: marks.oldest.0 })
+            let _turn = caller.account.turns.acquire().await;
+            let replica = self.0.replica_for(caller);
+            let marks = replica.hold_head(&caller.identity.name, name, hold).await?;
+            Ok(proto::ChainMarks {
+                version: marks.version.0,
+                oldest_height: marks.oldest.0,
+                next_block: marks.next_block.0,
+                seq: marks.seq,
+            })
         })
         .await
     }

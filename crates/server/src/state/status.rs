@@ -85,6 +85,7 @@ impl Node {
             takes_clients: Some(self.config.takes_clients),
             revoked: self.gate.iter().flat_map(|gate| gate.revoked()).collect(),
             runs: self.replica.runs(),
+            held_heads: self.replica.held_heads(),
             ..of_process(
                 &self.config,
                 &self.limiter,

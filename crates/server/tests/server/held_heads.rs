@@ -51,30 +51,76 @@ async fn a_hold_through_any_server_covers_its_ancestors_and_their_twins() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_new_leader_waits_for_the_holds_that_the_old_one_had() {
-    let cluster = Cluster::of(3).await;
+async fn a_hold_that_is_never_repeated_outlasts_its_leader_and_a_restart_of_all() {
+    let mut cluster = Cluster::of(3).await;
     let client = cluster.admin().await;
     client.administer(AdminCommand::HandOver(1)).await.unwrap();
     hold(&client, commit(&client, 1).await).await.unwrap();
     client.administer(AdminCommand::HandOver(2)).await.unwrap();
-    let verdict = async {
-        loop {
-            match rewind(&client, 1, 0).await {
-                Err(Code::OutcomeUnknown) => {}
-                verdict => break verdict,
-            }
-        }
-    };
-    let renewals = async {
-        loop {
-            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-            _ = hold(&client, 1).await;
-        }
-    };
-    tokio::select! {
-        verdict = verdict => assert_eq!(verdict, Err(Code::NotCommitted)),
-        () = renewals => {}
+    assert_eq!(rewind(&client, 1, 0).await, Err(Code::NotCommitted));
+    for server in 1..=3 {
+        cluster.stop(server).await;
     }
+    for server in 1..=3 {
+        cluster.start(server);
+    }
+    until(async || client.tip().await.is_ok()).await;
+    assert_eq!(rewind(&client, 1, 0).await, Err(Code::NotCommitted));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_covers_a_twin_that_a_later_leader_commits() {
+    let cluster = Cluster::of(3).await;
+    let client = cluster.admin().await;
+    client.administer(AdminCommand::HandOver(1)).await.unwrap();
+    rewind(&client, commit(&client, 1).await, 0).await.unwrap();
+    hold(&client, 1).await.unwrap();
+    client.administer(AdminCommand::HandOver(2)).await.unwrap();
+    assert_eq!(rewind(&client, commit(&client, 1).await, 0).await, Err(Code::NotCommitted));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_that_is_the_tip_after_its_hold_is_not_dropped_by_a_racing_rewind() {
+    let cluster = Cluster::of(3).await;
+    let client = cluster.admin().await;
+    for round in 1..=60 {
+        let (base, head) = (client.tip().await.unwrap().number, commit(&client, round).await);
+        let version = version(&client).await;
+        let held = async {
+            tokio::time::sleep(std::time::Duration::from_millis(round % 4)).await;
+            hold(&client, head).await.unwrap();
+            client.tip().await.unwrap().number.0 == head
+        };
+        let (rewound, was_held) =
+            tokio::join!(client.rewind_if(BlockNumber(head), base, version), held);
+        assert_eq!(rewound.is_err(), was_held, "round {round}: {rewound:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_and_the_status_name_a_hold_until_it_is_final_and_a_repeat_logs_nothing() {
+    let cluster = Cluster::of(1).await;
+    let (client, node) = (cluster.admin().await, cluster.client("ann", Access::Committer).await);
+    let head = BlockNumber(commit(&client, 1).await);
+    assert_eq!(hold(&node, 2).await.unwrap_err().code, Code::BlockNotFound);
+    let hold = |seq| node.hold_head_as("east\n", HeadHold { id: 7, seq, head: Some(head) });
+    let status = async || client.status().await.remove(0).1.unwrap();
+    let before = status().await.applied_entries;
+    for seq in [5, 4].repeat(20) {
+        assert_eq!(hold(seq).await.unwrap().seq, 5);
+    }
+    let after = status().await;
+    // A server that has just started may log a few entries of its own.
+    assert!(after.applied_entries < before + 10);
+    let shown = after.held_heads.iter().map(|it| (&*it.identity, &*it.name, it.head));
+    assert_eq!(Vec::from_iter(shown), [("ann", "east", 1)]);
+
+    let refusal = client.rewind_if(head, BlockNumber(0), version(&client).await).await.unwrap_err();
+    for part in ["\"east\" of ann", "`forkwood rewind --from 1 --to 0`"] {
+        assert!(refusal.message.contains(part), "{refusal}");
+    }
+    client.finalize(head).await.unwrap();
+    assert_eq!(status().await.held_heads, []);
 }
 
 #[tokio::test(flavor = "multi_thread")]

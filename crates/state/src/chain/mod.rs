@@ -23,8 +23,8 @@ pub use rules::check_history;
 use crate::chain::refusal::Refusal;
 use crate::command::{Command, Verdict};
 use forkwood_trees::{
-    AttemptId, BlockNumber, ChainMarks, ChainVersion, Code, Genesis, Header, HeaderKey, Height,
-    ProposalId, Result,
+    AttemptId, BlockNumber, ChainVersion, Code, Genesis, Header, HeaderKey, Height, ProposalId,
+    Result,
 };
 use history::History;
 use numbering::Numbering;
@@ -54,13 +54,6 @@ pub struct ChainSummary {
     pub history_blocks: u64,
     /// What a guarded commit or rewind must name.
     pub version: ChainVersion,
-}
-
-impl ChainSummary {
-    /// What a client that holds a head is told.
-    pub fn marks(&self) -> ChainMarks {
-        ChainMarks { version: self.version, oldest: self.oldest.height }
-    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -4,8 +4,8 @@ use crate::{output, window};
 use anyhow::Result;
 use forkwood_client::ServerStatus;
 use forkwood_client::proto::{
-    ClusterOverview, ExtentCounts, Floor, HolderRole, ServerRow, Spread, TreeExtents, Zone,
-    tree_extents::State,
+    ClusterOverview, ExtentCounts, Floor, HeldHead, HolderRole, ServerRow, Spread, TreeExtents,
+    Zone, tree_extents::State,
 };
 use indicatif::HumanBytes;
 
@@ -22,6 +22,7 @@ pub fn print(overview: &ClusterOverview, all: bool) -> Result<()> {
         print_holders(overview, all)?;
         print_spread(spread)?;
     }
+    print_held_heads(overview)?;
     let settings = overview.settings.iter().map(|(key, value)| format!(" {key}={value}"));
     if !overview.settings.is_empty() {
         output::line(format_args!("\nSettings:{}", String::from_iter(settings)))?;
@@ -79,6 +80,22 @@ fn state(status: &ServerStatus) -> String {
         (_, true, fault) => format!("{ready}, but {fault}"),
         (_, false, reason) => format!("not ready: {reason}"),
     }
+}
+
+/// As the server that is furthest ahead has them.
+fn print_held_heads(overview: &ClusterOverview) -> Result<()> {
+    let fork_servers = overview.servers.iter().filter(|row| !row.only_holds);
+    let furthest = fork_servers.flat_map(|row| &row.status).max_by_key(|it| it.applied_entries);
+    let Some(status) = furthest.filter(|it| !it.held_heads.is_empty()) else { return Ok(()) };
+    let row = |held: &HeldHead| {
+        let (block, height) = (held.head.to_string(), held.height.to_string());
+        vec![block, height, held.identity.clone(), held.name.clone()]
+    };
+    output::line("")?;
+    output::table(&["HELD", "HEIGHT", "IDENTITY", "NODE"], status.held_heads.iter().map(row))?;
+    output::line(
+        "A reorg waits for these nodes. `forkwood rewind` overrules one that is stuck or gone.",
+    )
 }
 
 fn print_holders(overview: &ClusterOverview, all: bool) -> Result<()> {

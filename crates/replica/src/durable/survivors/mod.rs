@@ -14,7 +14,7 @@ use crate::{
     },
     schema::{
         codec,
-        consensus::{self, Entry},
+        consensus::{self, Action, Entry},
         position::Position,
         registry::Renumbered,
     },
@@ -23,6 +23,7 @@ use forkwood_control::Map;
 use forkwood_store::{ChainSummary, Command, NoPeers, RAFT, RAFT_LOG, Setting, Store, Verdict};
 use forkwood_trees::{BlockNumber, Code, Result};
 use itertools::Itertools;
+use openraft::EntryPayload;
 use std::{cmp::Reverse, collections::HashSet, path::Path, sync::Arc};
 
 /// A store gives up on its leaves as soon as a server would, and these may be on a slow mount.
@@ -168,7 +169,7 @@ impl Survivors {
                 _ => true,
             };
             let is_repeat = !is_new || consensus::is_repeat(entry, store).await?;
-            position = effect(&position, entry, is_repeat, store).0;
+            position = effect(&position, entry, is_repeat, store).await?.0;
             Ok(())
         };
         for segment in self.logged().into_iter().flat_map(LoggedBlocks::read) {
@@ -280,6 +281,7 @@ impl Survivors {
             // Whoever was revoked later, or was made a server later, must be refused all the same.
             (newest.last, newest.map, newest.registry.renumbered) =
                 (last, map, registry.renumbered);
+            newest.registry.held_heads = registry.held_heads;
             store.apply(newest.stamp(), &Command::Nothing, &NoPeers).await??;
         }
         store.sync().await.map(|()| registry.renumbered)
@@ -304,10 +306,15 @@ struct Replay<'a> {
 impl Replay<'_> {
     async fn apply(&mut self, entry: &Entry) -> Result<Verdict> {
         let is_repeat = consensus::is_repeat(entry, self.store).await?;
-        let (mut next, mut command) = effect(&self.position, entry, is_repeat, self.store);
+        let mut entry = entry.clone();
+        if let (Some(renumbered), EntryPayload::Normal(submission)) =
+            (self.position.registry.renumbered, &mut entry.payload)
+        {
+            renumbered.change(&mut submission.action);
+        }
+        let (mut next, command) = effect(&self.position, &entry, is_repeat, self.store).await?;
         // A holder that is kept may be behind any later floor.
         Arc::make_mut(&mut next.map).floor = self.position.map.floor;
-        next.registry.renumbered.inspect(|renumbered| renumbered.change(command.to_mut()));
         let mut tries = 0..LEAF_READS;
         let verdict = loop {
             match self.store.apply(next.stamp(), &command, &NoPeers).await {
@@ -329,8 +336,16 @@ impl Replay<'_> {
 }
 
 impl Renumbered {
-    /// Gives a command the verdict that it would have had without the leap.
-    fn change(self, command: &mut Command) {
+    /// Gives an action the effect that it would have had without the leap.
+    fn change(self, action: &mut Action) {
+        match action {
+            Action::Chain(command) => self.change_command(command),
+            Action::HoldHead(asked) => self.change_blocks(&mut asked.hold.head),
+            _ => {}
+        }
+    }
+
+    fn change_command(self, command: &mut Command) {
         let version = match command {
             Command::CommitIf(.., version) | Command::RewindIf { version, .. } => Some(version),
             Command::Squash(_, squash) => squash.version.as_mut(),
@@ -358,6 +373,10 @@ impl Renumbered {
             | Command::Recommit { .. }
             | Command::GiveUp { .. } => Vec::new(),
         };
+        self.change_blocks(blocks);
+    }
+
+    fn change_blocks<'a>(self, blocks: impl IntoIterator<Item = &'a mut BlockNumber>) {
         for block in blocks.into_iter().filter(|block| **block >= self.first) {
             block.0 = block.0.saturating_add(self.leap);
         }

@@ -1,9 +1,12 @@
 use super::*;
 use crate::durable::log::Log;
 use crate::schema::consensus::{Action, Leadership, LogId, Submission};
+use crate::schema::held_heads::HeldHead;
 use forkwood_disk::Disk;
 use forkwood_store::{Candidate, Options};
-use forkwood_trees::{AttemptId, ChainVersion, Field, Op, ServerId, TreeId, Write};
+use forkwood_trees::{
+    AttemptId, ChainVersion, Field, HeadHold, Height, Op, ServerId, TreeId, Write,
+};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use tempfile::{TempDir, tempdir};
 
@@ -84,6 +87,23 @@ async fn the_newest_log_is_applied_and_what_it_leaves_in_doubt_gets_other_number
     let chain = store.chain();
     assert_eq!((chain.tip.number.0, &chain.tip.trees), (leap + 3, &blocks[2].trees));
     assert_eq!((chain.finalized.number.0, chain.next_number.0), (leap + 2, leap + 5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_on_a_block_in_doubt_bars_a_guarded_rewind_as_it_did_on_the_servers() {
+    let commits = candidates(1..5).await.into_iter().map(|it| Action::Chain(Command::Commit(it)));
+    let hold = HeadHold { id: 1, seq: 1, head: Some(BlockNumber(3)) };
+    let held = HeldHead { identity: "a".into(), name: String::new(), hold, height: Height(3) };
+    let rewinds = [2, 3].map(|to: u64| {
+        let (attempt, from, version) =
+            (AttemptId((90 + to).into()), BlockNumber(4), ChainVersion(5));
+        Action::Chain(Command::RewindIf { attempt, from, to: BlockNumber(to), version, held: None })
+    });
+    let actions = commits.chain([Action::HoldHead(held)]).chain(rewinds);
+    let (dir, (store, _dir)) = (voter_with(actions.map(|it| (1, it)).collect()).await, new_store());
+    let survivors = Survivors::read(&[(dir.path(), stamp("c"))]).unwrap();
+    assert!(survivors.apply_to(&store, &|| ()).await.unwrap().is_some());
+    assert_eq!(store.tip().height, Height(3));
 }
 
 #[tokio::test(flavor = "multi_thread")]
