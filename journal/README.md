@@ -113,6 +113,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [lone-requests](lone-requests.md) | What the client spends on a request that comes alone |
 | | [aztec-socket](aztec-socket.md) | How Aztec's own node and VM run on Forkwood |
 | | [aztec-held-heads](aztec-held-heads.md) | How no Aztec node drops another's blocks, or lands a change late |
+| | [holds-in-the-log](holds-in-the-log.md) | Why no timer or change of leader ends a hold |
 | | [write-digests](write-digests.md) | How validators avoid uploading the same block |
 | | [tree-digests](tree-digests.md) | How a validator names a published block, whatever its cuts and encoding |
 | | [placement](placement.md) | Which server takes a fork |
