@@ -17,3 +17,13 @@ The log says whether a server has been an archive, but not whether its volume is
 
 **What stands.** If `archive/` is a link, the empty directory that it leads to may be the operator's choice or a mount point. `an_emptied_archive_has_all_blocks_after_a_late_mount_behind_a_link` is expected to fail. A link to a directory inside the volume leads nowhere until the mount, and is refused.
 Nor can a new disk that has no `archive/` at all be told from one whose mount point is yet to be made: the server stops at that mount too. Nor is an empty `archive/` refused beside a store that has never had a history, since a crash leaves the same.
+
+## Behind a link
+
+**Fix.** Before an archive begins a span it has the cluster's state, whose stamp says whether this server has been an archive. If so, it refuses a link to an empty directory that is not the root of a mount. The test that was expected to fail is now a plain one, in which the server stops before the mount and not at it. The test of joining both parts by hand uses the refusal's cure in its set-up.
+
+**Not chosen.** To refuse every archive that starts without its history. One with a new disk must be able to copy from its twin with no command.
+
+**Cost.** An operator who empties the link's target on purpose has to put a file into it.
+
+**What stands.** A whole data directory that is not mounted passes for a new disk. [The log remembers](../inventories.md) what it had, so no removal or backup goes without that.

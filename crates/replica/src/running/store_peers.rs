@@ -1,7 +1,7 @@
 //! Opens the store and lends it the links, for its copies, its repairs and a spread base.
 
 use crate::{
-    Role,
+    ReplicaConfig, Role,
     schema::position::Position,
     state::node::{Node, blocking},
     upkeep::relay,
@@ -21,6 +21,11 @@ use tokio::runtime::Handle;
 
 pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     if lacks_history(node).await {
+        let config = node.config.clone();
+        blocking(move || check_may_begin_history(&config))
+            .await
+            .flatten()
+            .map_err(OpenError::Refused)?;
         node.progress.lock().copying = Some("it is starting its archive".into());
     }
     let config = node.config.clone();
@@ -36,6 +41,15 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     node.applier.install(store, position);
     node.progress.lock().copying = None;
     Ok(())
+}
+
+/// An emptied directory has forgotten that it had a history, but the log has not.
+fn check_may_begin_history(config: &ReplicaConfig) -> Result<()> {
+    let position = Position::of_stamp(&Store::stamp_in(&config.data_dir, &config.store)?, config)?;
+    match position.archives.contains(&config.id) {
+        true => Store::check_awaits_no_history(&config.data_dir),
+        false => Ok(()),
+    }
 }
 
 /// Whether opening the store would begin its archive, or leave a gap in it.

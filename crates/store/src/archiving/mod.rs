@@ -99,6 +99,11 @@ impl Store {
         Archive::exists(dir)
     }
 
+    /// Refuses the directory of a server that has had a history, if that seems not to be mounted yet.
+    pub fn check_awaits_no_history(dir: &std::path::Path) -> Result<()> {
+        Archive::check_awaits_no_volume(dir)
+    }
+
     /// What the store's archive has, if it keeps one.
     pub fn archive(&self) -> Option<ArchiveSummary> {
         let archived = self.inner.archived.as_ref()?;

@@ -151,13 +151,20 @@ fn an_emptied_archive_has_all_blocks_after_its_volume_is_mounted_late() {
     eventually("every block is read", || answers().iter().all(|it| it.get("error").is_none()));
 }
 
+fn emptied_archive_with_a_link() -> Shell {
+    let shell = emptied_archive();
+    let history = shell.path("mount-point");
+    fs::create_dir(&history).unwrap();
+    std::os::unix::fs::symlink(&history, shell.path("c/node-2/data/archive")).unwrap();
+    shell
+}
+
 /// An emptied archive, which has stopped for the late volume that its link leads to. Its blocks 7 to
 /// 11 are in `below`.
 fn archive_with_a_late_volume() -> Shell {
-    let shell = emptied_archive();
+    let shell = emptied_archive_with_a_link();
     let (archive, history) = (|key| archives(&shell, key), shell.path("mount-point"));
-    fs::create_dir(&history).unwrap();
-    std::os::unix::fs::symlink(&history, shell.path("c/node-2/data/archive")).unwrap();
+    shell.write("mount-point/new", "");
     let mut server = shell.serve("c/node-2");
     eventually("it has copied the state", || shell.read("c/node-2/log").contains("copied"));
     shell.commit_blocks(CLUSTER, 7..=12);
@@ -170,11 +177,14 @@ fn archive_with_a_late_volume() -> Shell {
     shell
 }
 
-/// A link may lead to any empty directory, so it begins a span in the mount point.
 #[test]
-#[should_panic = "it lacks a block"]
 fn an_emptied_archive_has_all_blocks_after_a_late_mount_behind_a_link() {
-    let shell = archive_with_a_late_volume();
+    let shell = emptied_archive_with_a_link();
+    let mut server = shell.serve("c/node-2");
+    eventually("it stops", || server.try_wait().unwrap().is_some());
+    assert!(shell.read("c/node-2/log").contains("nothing is mounted on it"));
+    shell.commit_blocks(CLUSTER, 7..=12);
+    fs::rename(shell.path("volume"), shell.path("mount-point")).unwrap();
     shell.ok("cluster up --dir c");
     let answers = shell.script(CLUSTER, &[json!({"op": "roots", "block": 8})]);
     assert!(answers[0].get("error").is_none(), "it lacks a block");
