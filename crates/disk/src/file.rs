@@ -1,5 +1,7 @@
 //! An open file, read and written by offset.
 
+mod put_back;
+
 use crate::{Disk, Map, at, direct::DirectFile, pressure::Pressure, sim::Change, unreadable};
 use crate::{LOST_AND_FOUND, Simulator, parent, place::Place};
 use rustix::fs::{AtFlags, FileType, OFlags};

@@ -191,6 +191,11 @@ impl Journal {
         self.file.sync()
     }
 
+    /// [`File::put_back`], and whether that was needed.
+    pub fn put_back(&mut self) -> io::Result<bool> {
+        Ok(self.file.put_back()?.map(|copy| self.file = copy).is_some())
+    }
+
     fn frame(&self, record: &[u8], offset: u64) -> io::Result<Vec<u8>> {
         let len = u32::try_from(record.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
         Ok([&len.to_le_bytes()[..], &checksum(record, self.header.tag, offset), record].concat())

@@ -2,7 +2,7 @@
 #![allow(unsafe_code)]
 
 use crate::resident::{Locked, ResidentBudget};
-use crate::unreadable::Guard;
+use crate::unreadable::{Guard, identity};
 use memmap2::{Advice, Mmap, MmapOptions};
 use std::{
     fs, io,
@@ -66,6 +66,8 @@ struct Mapping {
     /// Dropped before `bytes`.
     guard: Guard,
     bytes: Mmap,
+    /// The file's device and inode.
+    identity: (u64, u64),
     /// From its start.
     locked: Locked,
     locked_ranges: Locked,
@@ -86,12 +88,17 @@ impl Map {
         let mapping = Arc::new(Mapping {
             guard,
             bytes,
+            identity: identity(file)?,
             locked: Locked::default(),
             locked_ranges: Locked::default(),
             resident_pages: AtomicUsize::new(0),
             spans,
         });
         Ok(Self { mapping, len })
+    }
+
+    pub(crate) fn is_of(&self, file: &fs::File) -> bool {
+        identity(file).is_ok_and(|it| it == self.mapping.identity)
     }
 
     /// The same mapping for a file that has grown to `len`, if it reaches that far.

@@ -39,7 +39,11 @@ impl<'a> Place<'a> {
     }
 
     pub fn device(self) -> io::Result<sys::Dev> {
-        Ok(sys::statat(self.dir, self.path, AtFlags::empty())?.st_dev)
+        Ok(self.stat()?.st_dev)
+    }
+
+    pub fn stat(self) -> io::Result<sys::Stat> {
+        Ok(sys::statat(self.dir, self.path, AtFlags::empty())?)
     }
 
     pub fn list(self) -> io::Result<Vec<OsString>> {

@@ -106,7 +106,7 @@ pub(crate) fn retry(file: &fs::File) -> io::Result<()> {
     Ok(())
 }
 
-fn identity(file: &fs::File) -> io::Result<(u64, u64)> {
+pub(crate) fn identity(file: &fs::File) -> io::Result<(u64, u64)> {
     file.metadata().map(|found| (found.dev(), found.ino()))
 }
 

@@ -59,6 +59,7 @@ impl Inner {
         if piece.row(copy.part.size(tree)).is_empty() {
             return Ok(0);
         }
+        self.here.put_back(copy.part.id)?;
         let (own, folded) = (self.content(copy, piece), copy.folding().folded);
         let known = [
             copy.crown.as_ref().map(|crown| (crown.block, crown.state)),

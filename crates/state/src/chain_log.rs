@@ -69,6 +69,11 @@ impl ChainLog {
         Ok(self.journal.lock().restore(offset, records)?)
     }
 
+    /// Writes the file again if it has been deleted or replaced, and returns whether it had.
+    pub fn put_back(&self) -> Result<bool> {
+        Ok(self.journal.lock().put_back()?)
+    }
+
     pub fn adopt(disk: &Disk, path: &Path) -> Result<()> {
         Ok(Journal::adopt(disk, path, MAGIC, VERSION)?)
     }

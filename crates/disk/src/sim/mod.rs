@@ -129,7 +129,12 @@ impl Simulator {
         self.0.lock().breaking_call = Some(calls);
     }
 
-    /// Returns the path that was broken, if it came to that.
+    /// That path, if it has come to one.
+    pub fn broken_path(&self) -> Option<PathBuf> {
+        self.0.lock().broken_path.clone()
+    }
+
+    /// Ends the fault, and returns what was the [`Simulator::broken_path`].
     pub fn mend_path(&self) -> Option<PathBuf> {
         let mut state = self.0.lock();
         state.breaking_call = None;

@@ -221,14 +221,23 @@ impl Span {
     /// Checks what only a start reads: writes a bad manifest again, and notes a base that would not
     /// open. It blocks.
     pub fn scrub_start(&self, genesis: &Genesis) -> Result<()> {
+        let put_back = self.put_back();
         if let Err(error) = open_base(&self.disk, &self.base_dir, genesis) {
             self.damaged_base(error);
         }
         let _writer = self.writer()?;
         match self.read_manifest() {
-            Ok(Some(manifest)) if manifest == self.manifest_at(self.last()) => Ok(()),
-            _ => self.commit(self.last()),
+            Ok(Some(manifest)) if manifest == self.manifest_at(self.last()) => put_back,
+            _ => self.commit(self.last()).and(put_back),
         }
+    }
+
+    /// Writes each open file again that has been deleted or replaced.
+    fn put_back(&self) -> Result<()> {
+        let _writer = self.writer()?;
+        self.base.held().iter().try_for_each(|part| self.base.put_back(part.id))?;
+        let lows = self.lows.iter().flatten().map(|lows| &lows.tape);
+        lows.chain([&self.layers, &self.addresses]).try_for_each(Tape::put_back)
     }
 
     /// The newest block whose address and head are on the tapes. It blocks.

@@ -87,6 +87,23 @@ impl Tape {
         Ok(())
     }
 
+    /// Writes each open file again that has been deleted or replaced. Nothing may write to the tape
+    /// meanwhile. It blocks.
+    pub fn put_back(&self) -> Result<()> {
+        for slot in &self.open {
+            let Some((number, file)) = slot.lock().clone() else { continue };
+            if let Some(copy) = file.put_back()? {
+                tracing::warn!(
+                    "wrote {} again, which was deleted or replaced",
+                    copy.path().display()
+                );
+                *slot.lock() = Some((number, copy.into()));
+                self.unsynced.lock().remove(&number);
+            }
+        }
+        Ok(())
+    }
+
     /// The address after the last byte written, on a tape that has no missing file.
     pub fn end(&self) -> Result<u64> {
         let mut end = 0;

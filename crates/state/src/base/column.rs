@@ -6,31 +6,45 @@ use super::layout::Column;
 use arc_swap::{ArcSwap, Guard};
 use forkwood_disk::{File, Map, PAGE_BYTES};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{io, sync::Arc};
+use std::{io, ops::Deref, sync::Arc};
 
 /// Linux caches a write in one piece of memory, and each later patch to that piece costs time in
 /// proportion to its size. So no write is larger than this.
 pub const MAX_WRITE_BYTES: usize = 32 << 10;
 
 pub struct ColumnFile {
-    pub file: File,
     pub layout: FileLayout,
     pub salt: FileSalt,
     /// The ages of the file's pages, as at the last finished fold.
     pub ages: PageAges,
-    map: ArcSwap<Map>,
+    map: ArcSwap<Mapped>,
     /// Whether `map` is empty, which is cheaper to ask here.
     is_empty: AtomicBool,
+}
+
+/// A file with its mapping. Both change when the file is put back.
+pub struct Mapped {
+    pub file: Arc<File>,
+    map: Map,
+}
+
+impl Deref for Mapped {
+    type Target = Map;
+
+    #[inline]
+    fn deref(&self) -> &Map {
+        &self.map
+    }
 }
 
 /// The mapping of the file that a batch read last in one column. Under load, taking it anew for
 /// each record has all cores fight over one reference count.
 #[derive(Default)]
-pub struct LastMap<'a>(Option<(&'a ColumnFile, Guard<Arc<Map>>)>);
+pub struct LastMap<'a>(Option<(&'a ColumnFile, Guard<Arc<Mapped>>)>);
 
 impl<'a> LastMap<'a> {
     #[inline]
-    pub fn of(&mut self, file: &'a ColumnFile) -> &Map {
+    pub fn of(&mut self, file: &'a ColumnFile) -> &Mapped {
         self.0.take_if(|(last, _)| !std::ptr::eq(*last, file));
         &self.0.get_or_insert_with(|| (file, file.map())).1
     }
@@ -61,9 +75,8 @@ pub fn write_stretch(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
 
 impl ColumnFile {
     pub fn new(file: File, layout: FileLayout, salt: Salt) -> io::Result<Self> {
-        let map = map_of(&file, layout, None)?;
+        let map = map_of(file.into(), layout, None)?;
         Ok(Self {
-            file,
             layout,
             salt: salt.of_file(layout.part, layout.layout.tree, layout.column),
             ages: PageAges::default(),
@@ -79,27 +92,40 @@ impl ColumnFile {
 
     /// The file's size without its holes, if the file system can tell.
     pub fn disk_bytes(&self) -> u64 {
-        (self.map().len() as u64).min(self.file.allocated_bytes().unwrap_or(u64::MAX))
+        let map = self.map();
+        (map.len() as u64).min(map.file.allocated_bytes().unwrap_or(u64::MAX))
     }
 
     #[inline]
-    pub fn map(&self) -> Guard<Arc<Map>> {
+    pub fn map(&self) -> Guard<Arc<Mapped>> {
         self.map.load()
+    }
+
+    pub fn file(&self) -> Arc<File> {
+        self.map().file.clone()
+    }
+
+    /// [`File::put_back`], and whether that was needed. A reader that still has the old file finds
+    /// the pages of later folds stale there, and refuses them.
+    pub fn put_back(&self) -> io::Result<bool> {
+        let Some(copy) = self.file().put_back()? else { return Ok(false) };
+        self.map.store(Arc::new(map_of(copy.into(), self.layout, None)?));
+        Ok(true)
     }
 
     /// Shows readers what was written past the old end.
     pub fn remap(&self) -> io::Result<()> {
-        self.map.store(Arc::new(map_of(&self.file, self.layout, Some(&self.map()))?));
+        self.map.store(Arc::new(map_of(self.file(), self.layout, Some(&self.map()))?));
         self.is_empty.store(self.map().is_empty(), Ordering::Release);
         Ok(())
     }
 }
 
 /// Maps a file as its column is read. Every path needs the upper nodes.
-fn map_of(file: &File, layout: FileLayout, earlier: Option<&Map>) -> io::Result<Map> {
+fn map_of(file: Arc<File>, layout: FileLayout, earlier: Option<&Map>) -> io::Result<Mapped> {
     let map = file.map_growing(earlier)?;
     if layout.column == Column::Nodes {
         file.keep_resident(&map);
     }
-    Ok(map)
+    Ok(Mapped { file, map })
 }

@@ -1,20 +1,36 @@
 //! Checks of a part's files against its manifest that no read of a record makes.
 
-use super::HeldParts;
-use super::layout::Column;
+use super::damage::Suspect;
+use super::layout::{Column, Layout};
 use super::part::Part;
+use super::piece::Piece;
+use super::{HeldParts, PartId};
 use forkwood_disk::PAGE_BYTES;
-use forkwood_trees::{Code, Result};
+use forkwood_trees::{Code, Error, Result};
 use std::time::Duration;
 
 /// A long fold is not waited for, since it ends by writing the manifests anyway.
 const FOLD_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl HeldParts {
-    /// Writes each damaged manifest and log of ages again, from memory. It blocks.
+    /// Writes each file of a part again that has been deleted or replaced. A repair begins with this,
+    /// so that a part counts as damaged for as long as it fails. It blocks.
+    pub fn put_back(&self, id: PartId) -> Result<()> {
+        let _writer = self.writer.lock();
+        self.part(id).map_or(Ok(()), |part| put_back(&part))
+    }
+
+    /// Writes again what only the next start would miss: each file that has lost its name, and each
+    /// damaged manifest and log of ages. It blocks.
     pub fn repair_manifests(&self) {
-        for part in self.held() {
+        for id in self.held().iter().map(|part| part.id) {
             let Some(_writer) = self.writer.try_lock_for(FOLD_TIMEOUT) else { return };
+            let Ok(part) = self.part(id) else { continue };
+            if put_back(&part).is_err() {
+                let of_tree = |it: &Layout| Piece::all_in(it, id, part.size(it.tree));
+                let first = self.layouts.iter().flat_map(of_tree).take(1);
+                first.for_each(|piece| self.suspect(Suspect { piece, block: None }));
+            }
             match part.repair_manifest() {
                 Ok(false) => {}
                 Ok(true) => tracing::warn!(part = %part.id, "wrote a damaged manifest again"),
@@ -31,6 +47,16 @@ impl HeldParts {
             }
         }
     }
+}
+
+fn put_back(part: &Part) -> Result<()> {
+    let lost = |error: Error| {
+        error.code.because(format!("a file of {} may be missing: {}", part.id, error.message))
+    };
+    if part.put_back().map_err(lost)? {
+        tracing::warn!(part = %part.id, "wrote a file again that was deleted or replaced");
+    }
+    Ok(())
 }
 
 impl Part {
@@ -52,7 +78,7 @@ impl Part {
             let mut records = file.layout.ending_in(page * PAGE_BYTES..(page + 1) * PAGE_BYTES);
             if !records.any(|(record, at)| map.get(at).is_some_and(|it| record.mask_of(it) == mask))
             {
-                stale.push(file.file.path().display().to_string());
+                stale.push(file.file().path().display().to_string());
             }
         }
         if stale.len() < 2 {

@@ -31,7 +31,7 @@ pub struct Part {
     pub id: PartId,
     /// The manifest as it is on disk. A change is synced before it shows here.
     manifest: Mutex<Manifest>,
-    manifest_file: File,
+    manifest_file: Mutex<File>,
     /// Follows from the manifest, and needs no lock.
     unsettled: AtomicU64,
     age_log: Mutex<AgeLog>,
@@ -94,7 +94,7 @@ impl Part {
         let part = Self {
             id,
             manifest: Mutex::new(manifest),
-            manifest_file,
+            manifest_file: Mutex::new(manifest_file),
             unsettled,
             age_log: Mutex::new(age_log),
             first_tree: id.extent().map_or(TreeId(0), |extent| extent.tree),
@@ -180,8 +180,9 @@ impl Part {
     fn save(&self, change: impl FnOnce(&mut Manifest)) -> Result<Manifest> {
         let mut manifest = self.manifest();
         change(&mut manifest);
-        self.manifest_file.write_at(&manifest.encode(), 0)?;
-        self.manifest_file.sync()?;
+        let file = self.manifest_file.lock();
+        file.write_at(&manifest.encode(), 0)?;
+        file.sync()?;
         Ok(manifest)
     }
 
@@ -232,13 +233,24 @@ impl Part {
         log.replace_by(next);
     }
 
+    /// Writes each open file again that has been deleted or replaced, and returns whether any had.
+    pub(super) fn put_back(&self) -> Result<bool> {
+        let mut manifest = self.manifest_file.lock();
+        let mut was_lost = manifest.put_back()?.map(|copy| *manifest = copy).is_some();
+        for file in &self.files {
+            was_lost |= file.put_back()?;
+        }
+        Ok(was_lost)
+    }
+
     /// Writes the manifest and the log of ages again if the disk no longer has them as they are
     /// here, and returns whether it did. Otherwise only the next start would read them.
     pub(super) fn repair_manifest(&self) -> Result<bool> {
         let mut log = self.age_log.lock();
         let mut sector = self.manifest().encode();
         let expected = sector;
-        let is_sound = self.manifest_file.read_at(&mut sector, 0).is_ok() && sector == expected;
+        let is_sound =
+            self.manifest_file.lock().read_at(&mut sector, 0).is_ok() && sector == expected;
         if is_sound && log.is_sound() {
             return Ok(false);
         }
@@ -282,7 +294,11 @@ impl Part {
     }
 
     pub fn sync(&self) -> Result<()> {
-        Ok(self.files.iter().filter(|c| !c.is_empty()).try_for_each(|column| column.file.sync())?)
+        Ok(self
+            .files
+            .iter()
+            .filter(|c| !c.is_empty())
+            .try_for_each(|column| column.file().sync())?)
     }
 
     pub fn disk_bytes(&self) -> u64 {

@@ -36,7 +36,8 @@ impl ColumnFile {
     /// divides. So each is sound at its old age or its new one, for a reader and in a torn write.
     pub fn patch(&self, mut patches: &[Patch], purpose: &Purpose) -> io::Result<Vec<usize>> {
         let Some(last) = patches.last() else { return Ok(Vec::new()) };
-        self.file.retry_unreadable()?;
+        let file = self.file();
+        file.retry_unreadable()?;
         self.remap()?;
         let old_end = self.map().len();
         let file_end = old_end.max(last.place().end);
@@ -48,7 +49,7 @@ impl ColumnFile {
             let held = |window: &Range<usize>| window.start..window.end.min(old_end);
             let windows: Vec<_> = runs.iter().map(|run| self.with_first_record(run)).collect();
             for held in windows.iter().map(held).filter(|held| !held.is_empty()) {
-                old.want(&self.file, held);
+                old.want(&file, held);
             }
             old.wait_blocking();
 
@@ -58,7 +59,7 @@ impl ColumnFile {
                 buffer.resize(run.end - window.start, 0);
                 if window.start < old_end {
                     let kept = &mut buffer[..held(window).len()];
-                    match old.get(&self.file, held(window)) {
+                    match old.get(&file, held(window)) {
                         Some(bytes) => kept.copy_from_slice(bytes),
                         None => self.read_by_page(kept, window.start, purpose)?,
                     }
@@ -80,10 +81,10 @@ impl ColumnFile {
                 for patch in patches.iter().take_while(|patch| patch.offset < run.end) {
                     overlay(pages, &run, patch);
                 }
-                self.file.write_at(pages, run.start as u64)?;
+                file.write_at(pages, run.start as u64)?;
             }
             // The next reads queue behind these writes, so neither pile up in the disk.
-            self.file.start_writeback();
+            file.start_writeback();
         }
         self.remap()?;
         Ok(runs.iter().flat_map(|run| run.start / PAGE_BYTES..run.end / PAGE_BYTES).collect())
@@ -121,7 +122,7 @@ impl ColumnFile {
         let (head, rest) =
             buffer.split_at_mut(buffer.len().min(start.next_multiple_of(PAGE_BYTES) - start));
         for page in [head].into_iter().chain(rest.chunks_mut(PAGE_BYTES)) {
-            match (self.file.read_at(page, offset as u64), purpose) {
+            match (self.file().read_at(page, offset as u64), purpose) {
                 (Ok(()), _) => {}
                 (Err(_), Purpose::Repair) => page.fill(0),
                 (Err(error), Purpose::Fold { unreadable, .. }) => {

@@ -157,8 +157,8 @@ impl<'a> RecordBatch<'a> {
         file.ages.hint(last_page(&bytes));
         if column == Column::Nodes {
             mapped.want(map, bytes);
-        } else if file.file.is_cold() || !mapped.want_if_warm(map, bytes.clone()) {
-            self.copied.want_mapped(&file.file, map, bytes);
+        } else if map.file.is_cold() || !mapped.want_if_warm(map, bytes.clone()) {
+            self.copied.want_mapped(&map.file, map, bytes);
         }
     }
 
@@ -201,9 +201,10 @@ impl<'a> RecordBatch<'a> {
         match part.find(layout, record, spot) {
             Found::At(column, bytes) => {
                 let (file, page) = (part.file(layout.tree, column), last_page(&bytes));
+                let map = self.maps[column as usize].of(file);
                 if column != Column::Nodes
                     && !self.copied.is_empty()
-                    && let Some(copy) = self.copied.get(&file.file, bytes.clone())
+                    && let Some(copy) = self.copied.get(&map.file, bytes.clone())
                 {
                     // If a fold has finished since the copy was made, the mapping has the record.
                     let (unsettled, mask) = (part.unsettled(), record.mask_of(copy));
@@ -213,7 +214,7 @@ impl<'a> RecordBatch<'a> {
                         return read(portable);
                     }
                 }
-                let Some(stored) = self.maps[column as usize].of(file).get(bytes) else {
+                let Some(stored) = map.get(bytes) else {
                     return read(&[]);
                 };
                 part.unmask(file, page, record, stored, portable);

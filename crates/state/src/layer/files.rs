@@ -144,6 +144,23 @@ impl LayerFiles {
         map(&self.disk.open(&self.path(block))?).map(Arc::new)
     }
 
+    /// Whether the file under the layer's name has what its mapping shows. That outlives the name.
+    pub fn has(&self, layer: &Layer) -> bool {
+        self.disk.open(&self.path(layer.number)).is_ok_and(|file| {
+            layer.map.as_ref().is_some_and(|map| file.is_behind(map))
+                || file.map().is_ok_and(|found| *found == layer.bytes[..])
+        })
+    }
+
+    /// Writes a layer again from its mapping, if only that is sound, and returns whether it did.
+    pub fn put_back(&self, layer: &Layer) -> Result<bool> {
+        if self.has(layer) || layer.check_body().is_err() {
+            return Ok(false);
+        }
+        self.disk.write_atomic(&self.path(layer.number), &layer.bytes)?;
+        Ok(true)
+    }
+
     /// Every layer that is here and can be opened, with no header to check it by.
     pub fn open_all(&self) -> Result<LayerTable> {
         let open = |name: String| {

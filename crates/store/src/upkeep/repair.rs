@@ -101,6 +101,9 @@ impl Inner {
             self.pace_scrub(bytes, &mut lag, open)
         };
         while self.pause_scrub(open).is_ok() {
+            if let Err(error) = self.put_back_lost_files() {
+                tracing::error!(%error, "a file that may be missing could not be written again");
+            }
             let chain_index = self.chain.read().chain_index().clone();
             let of_chain = chain_index.scrub(&mut time_slice);
             drop(chain_index);
@@ -115,6 +118,23 @@ impl Inner {
                 Err(_) => {}
             }
         }
+    }
+
+    /// Writes the `chain` file and each layer again, if it has been deleted or replaced.
+    fn put_back_lost_files(&self) -> Result<()> {
+        let mut files = u64::from(self.chain_log.put_back()?);
+        let layer_set = self.forest.layer_set.load_full();
+        for lost in layer_set.layers.values().filter(|it| !self.layer_files.has(it)) {
+            let _no_removal = self.pruning.lock();
+            if let Some(layer) = self.forest.layer_set.load().layers.get(&lost.number()) {
+                files += u64::from(self.layer_files.put_back(layer)?);
+            }
+        }
+        if files > 0 {
+            tracing::warn!(files, "wrote files again that were deleted or replaced");
+            self.counters.repairs.fetch_add(files, Relaxed);
+        }
+        Ok(())
     }
 
     /// Runs until the store closes, or the scrub is turned off.

@@ -5,6 +5,7 @@ mod copies;
 mod dead_holder;
 mod fork_servers;
 mod look_ahead;
+mod lost_files;
 mod migrating;
 mod moves;
 mod passing_faults;

@@ -1,8 +1,9 @@
 //! A refused write changes nothing and can be tried again. A failed sync stops the store.
 
 use crate::history::{History, applied, options, quick_options};
+use crate::net::eventually;
 use forkwood_disk::Simulator;
-use forkwood_store::{Command, NoPeers, Store};
+use forkwood_store::{Command, NoPeers, Options, Store};
 use forkwood_trees::{AttemptId, Code, Field, Genesis, TreeId, Write};
 use tempfile::tempdir;
 
@@ -63,6 +64,41 @@ async fn whichever_call_fails_nothing_synced_is_lost_and_nothing_wrong_is_read()
         Store::verify(image.path(), &|_, _| ()).unwrap_or_else(|e| panic!("call {call}: {e}"));
     }
     assert!(latched > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whichever_call_of_a_fold_fails_while_the_scrub_and_the_audit_run_no_leaf_is_harmed() {
+    let history = History::new(22, 60, 10, 4, Field::from_noise).await;
+    for archive in [false, true] {
+        for calls in 0.. {
+            let dir = tempdir().unwrap();
+            let simulator = Simulator::new(dir.path()).unwrap();
+            let (disk, options) = (simulator.disk(), |disk| Options { archive, ..options(disk) });
+            let own = Options { scrub_bytes_per_s: 1 << 40, ..options(disk.clone()) };
+            let mut store = history.create(dir.path(), &own).unwrap();
+            history.run_to(&store, 8).await;
+            simulator.break_path_after(calls);
+            let _may_fail = history.step(&store).await.and(store.prune().await);
+            let Some(path) = simulator.broken_path() else {
+                assert!(calls > 15, "a commit and its fold take only {calls} calls");
+                break;
+            };
+            let passes = || store.stats().scrubs.min(store.stats().audits);
+            let before = passes();
+            eventually("all is checked", async || passes() >= before + 2).await;
+            history.check(&store, 7).await;
+            simulator.mend_path();
+            println!("call {calls} was for {}", path.display());
+            if disk.failure().is_some() {
+                drop(store);
+                store = Store::open(dir.path(), options(simulator.disk())).unwrap();
+            }
+            history.run_to(&store, usize::MAX).await;
+            history.check(&store, 1).await;
+            drop(store);
+            Store::verify(dir.path(), &|_, _| ()).unwrap();
+        }
+    }
 }
 
 #[tokio::test]

@@ -15,6 +15,7 @@ impl Repair<'_> {
     pub(super) fn suspect_piece(&mut self, suspect: Suspect) -> Repaired {
         let (state, piece) = (self.state, suspect.piece);
         let layout = state.base.layout(piece.tree)?;
+        state.base.put_back(piece.part(layout.cut))?;
         let block = suspect.block.filter(|&block| state.can_read(block));
         let stored = state.tree(layout, block.unwrap_or(state.base.started()))?;
         let own = stored.content(piece);
