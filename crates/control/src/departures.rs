@@ -1,6 +1,7 @@
 //! Whether the operator may stop or retire a server that has leaves.
 
 use crate::entry::Entry;
+use crate::map::Holding;
 use crate::plan::unplaceable;
 use crate::situation::Situation;
 use forkwood_trees::{Code, Result, ServerId};
@@ -11,8 +12,12 @@ impl Situation<'_> {
     pub fn check_may_stop(self, holder: ServerId, stopping: &BTreeSet<ServerId>) -> Result<()> {
         let (quorum, needed) = (self.map.floor.quorum, self.extents_at(self.map.floor.fold_to));
         for extent in self.map.extents_of(holder).filter(|it| needed.contains(it)) {
-            let others = self.ready(extent).filter(|it| it.holder != holder);
-            let others = others.filter(|it| !stopping.contains(&it.holder)).count();
+            let others = self.lasting(extent).map(|(it, _)| it.holder);
+            let others = others.filter(|id| *id != holder && !stopping.contains(id)).count();
+            // A surplus may be released for this holder's copy before the planner hears of the stop.
+            let is_seat = |(it, _): (&Holding, _)| it.holder == holder && it.copy.is_some();
+            let own = usize::from(self.lasting(extent).any(is_seat));
+            let others = others.min(usize::from(self.map.settings.copies) - own);
             if others < quorum.into() {
                 return self.refuse(format!(
                     "without server {holder}, {extent} has {others} of the {quorum} copies that the \

@@ -34,7 +34,7 @@ pub enum Entry {
 pub enum Change {
     /// A holder is new, or has moved.
     Join(ServerId, Site),
-    /// A retired holder has stopped.
+    /// [`Change::Dismiss`] as releases up to 0.4.0 logged it, which lets the holder join again.
     Remove(ServerId),
     /// This holder is to keep the extent for that copy. Whoever did so before has a surplus.
     Assign(ExtentId, ServerId, CopyId),
@@ -48,6 +48,8 @@ pub enum Change {
     Floor(Floor),
     /// The settings become those of a strided base.
     Inherit(Migration),
+    /// A retired holder has stopped.
+    Dismiss(ServerId),
 }
 
 impl Map {
@@ -65,6 +67,7 @@ impl Map {
             Entry::SetLevel(level) => self.level = *level,
             Entry::Retire(id) => self.retire(*id),
             Entry::Reinstate(id) => {
+                self.removed.remove(id);
                 self.holders
                     .entry(*id)
                     .and_modify(|holder| (holder.is_retiring, holder.is_given_up) = (false, false));
@@ -119,6 +122,10 @@ impl Map {
                 self.holders.insert(id, holder);
             }
             Change::Remove(id) => _ = self.holders.remove(&id),
+            Change::Dismiss(id) => {
+                self.holders.remove(&id);
+                self.removed.insert(id);
+            }
             Change::Assign(extent, holder, copy) => {
                 for holding in self.holdings_to_change(extent, holder) {
                     holding.copy.take_if(|it| *it == copy);

@@ -2,6 +2,7 @@
 
 use crate::heartbeat::{Capacity, Have};
 use crate::map::Stage;
+use crate::plan::zones_without_room;
 use crate::situation::Situation;
 use forkwood_trees::{ServerId, TreeId};
 use serde::{Deserialize, Serialize};
@@ -31,13 +32,15 @@ pub struct Health {
 }
 
 impl Health {
-    /// That of [`Warning::LowOnRoom`], or 0.
+    /// The room that the warnings ask for.
     pub fn lacking_bytes(&self) -> u64 {
         let lacking = |warning: &Warning| match *warning {
-            Warning::LowOnRoom { lacking_bytes } => lacking_bytes,
+            Warning::LowOnRoom { lacking_bytes } | Warning::UnevenZones { lacking_bytes, .. } => {
+                lacking_bytes
+            }
             _ => 0,
         };
-        self.warnings.iter().map(lacking).sum()
+        self.warnings.iter().map(lacking).max().unwrap_or(0)
     }
 }
 
@@ -46,7 +49,8 @@ impl Health {
 pub struct ExtentCounts {
     /// All of them.
     pub total: usize,
-    /// Those with fewer copies that answer than the setting asks for.
+    /// Those with fewer lasting copies than the setting asks for. No zone counts for more than its
+    /// share among the zones that are up.
     pub short: usize,
     /// Those with no copy that answers.
     pub unreadable: usize,
@@ -85,11 +89,18 @@ pub struct ZoneHealth {
 }
 
 /// Something that the planner cannot put right with the machines that it has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Warning {
     /// The holders cannot keep every copy of a state that is a tenth larger.
     LowOnRoom {
         /// The room that they lack for it.
+        lacking_bytes: u64,
+    },
+    /// Some zones cannot keep their share of the copies, now or once the state is a tenth larger.
+    UnevenZones {
+        /// Which they are.
+        zones: BTreeSet<String>,
+        /// The room that those which are up lack for the larger state.
         lacking_bytes: u64,
     },
     /// A copy has so many holders that requests are slow.
@@ -121,7 +132,7 @@ impl fmt::Display for Warning {
             Self::LowOnRoom { lacking_bytes } => write!(
                 f,
                 "the holders are running out of room, and commits are refused once they are full: \
-                 start holders with at least {} GB of disk in all",
+                 start holders with at least {} GB of disk in all, shared among the zones",
                 Capacity::disk_for(*lacking_bytes).div_ceil(1_000_000_000)
             ),
             Self::Migrating { done, total } => write!(
@@ -139,6 +150,12 @@ impl fmt::Display for Warning {
                 "{copies} copies of extents, on server {holder} and maybe others, have blocks that \
                  this chain lacks, and are kept but not served: restore again from a survivor that \
                  has those blocks, or empty each such holder once no extent is unreadable"
+            ),
+            Self::UnevenZones { zones, .. } => write!(
+                f,
+                "the zones {:?} lack room for their share of the copies, so the loss of another \
+                 may take too many: start holders in them",
+                Vec::from_iter(zones)
             ),
             Self::Wide => write!(
                 f,
@@ -163,13 +180,8 @@ impl Situation<'_> {
         let largest_bytes = sizes().max().unwrap_or(1);
         let copy_bytes: u64 = sizes().sum();
         let grown_bytes = copy_bytes + largest_bytes.max(copy_bytes / 10);
-        // However large a holder is, it keeps at most one copy.
-        let holders = self.sum_up_holders(&mut health, largest_bytes).into_iter();
-        let usable_bytes: u64 = holders.map(|bytes| bytes.min(grown_bytes)).sum();
-        let needed_bytes = grown_bytes * u64::from(self.map.settings.copies);
-        if needed_bytes > usable_bytes {
-            health.warnings.push(Warning::LowOnRoom { lacking_bytes: needed_bytes - usable_bytes });
-        }
+        let holders = self.sum_up_holders(&mut health, largest_bytes);
+        health.warnings.extend(self.lack_of_room(holders, grown_bytes));
         health.warnings.extend((health.width > WIDEST).then_some(Warning::Wide));
         let foreign = Vec::from_iter(self.heartbeats.fresh_holders().flat_map(|(id, report)| {
             report.extents.values().filter(|have| **have == Have::Foreign).map(move |_| id)
@@ -194,7 +206,34 @@ impl Situation<'_> {
         [migrating].into_iter().chain(is_short.then_some(Warning::FewParts { copies })).collect()
     }
 
+    /// `holders` can keep so many bytes in those zones, and one copy takes `copy_bytes`.
+    fn lack_of_room(self, holders: Vec<(String, u64)>, copy_bytes: u64) -> Vec<Warning> {
+        let mut usable: BTreeMap<String, u64> = BTreeMap::new();
+        for (zone, bytes) in holders {
+            // However large a holder is, it keeps at most one copy.
+            *usable.entry(zone).or_default() += bytes.min(copy_bytes);
+        }
+        let needed_bytes = copy_bytes * u64::from(self.map.settings.copies);
+        let lacking_at = |most_bytes: u64| {
+            needed_bytes.saturating_sub(usable.values().map(|&it| it.min(most_bytes)).sum())
+        };
+        let share_bytes = copy_bytes * self.copies_per_living_zone() as u64;
+        let (in_all, lacking_bytes) = (lacking_at(u64::MAX), lacking_at(share_bytes));
+        let mut zones = zones_without_room(self);
+        if lacking_bytes > in_all {
+            zones.extend(usable.into_iter().filter(|it| it.1 < share_bytes).map(|it| it.0));
+        }
+        let low = (in_all > 0).then_some(Warning::LowOnRoom { lacking_bytes: in_all });
+        let uneven = (!zones.is_empty()).then_some(Warning::UnevenZones { zones, lacking_bytes });
+        low.into_iter().chain(uneven).collect()
+    }
+
+    fn copies_per_living_zone(self) -> usize {
+        self.copies_per_zone(|id| !self.has_failed(id))
+    }
+
     fn sum_up_extents(self, health: &mut Health) {
+        let per_zone = self.copies_per_living_zone();
         let needs_holders = self.map.is_spread() || self.is_in_parts() && !self.bases_have_all();
         for extent in self.extents_at(self.map.floor.fold_to) {
             let ready = self.ready(extent).count();
@@ -202,7 +241,7 @@ impl Situation<'_> {
                 Stage::Filling => it.copy.is_some(),
                 stage => stage == Stage::Leaving,
             });
-            let is_short = ready < self.map.settings.copies.into();
+            let is_short = self.lasting_apart(extent, per_zone) < self.map.settings.copies.into();
             let is_unreadable = ready == 0 && needs_holders;
             let is_moving = changing.any(|it| self.report(it.holder).is_some());
             health.extents.total += 1;
@@ -227,8 +266,8 @@ impl Situation<'_> {
         copies.values().map(BTreeSet::len).max().unwrap_or(0)
     }
 
-    /// Returns what each holder that stays has, and has room for.
-    fn sum_up_holders(self, health: &mut Health, largest_bytes: u64) -> Vec<u64> {
+    /// Returns the zone of each holder that stays, with what it has and has room for.
+    fn sum_up_holders(self, health: &mut Health, largest_bytes: u64) -> Vec<(String, u64)> {
         let mut loads: BTreeMap<ServerId, (usize, u64)> = BTreeMap::new();
         for (extent, holding) in self.map.all_holdings() {
             let (count, bytes) = loads.entry(holding.holder).or_default();
@@ -257,7 +296,7 @@ impl Situation<'_> {
                 let room_bytes = indexes.min(free_bytes / largest_bytes) * largest_bytes;
                 zone.spares += usize::from(count == 0 && !is_down);
                 zone.room_bytes += room_bytes;
-                usable_bytes.push(used_bytes + room_bytes);
+                usable_bytes.push((holder.site.zone.clone(), used_bytes + room_bytes));
             }
         }
         usable_bytes

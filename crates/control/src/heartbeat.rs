@@ -22,6 +22,8 @@ pub struct ForkServerReport {
     pub pinned: BlockNumber,
     /// The newest final block that it has on disk. It may need others' layers after that.
     pub synced: BlockNumber,
+    /// The map on its disk has every holding as of this version.
+    pub routed: Version,
     /// Whether it still has a base of its own, or parts of one, from which holders can fetch.
     pub has_base: bool,
     /// Which parts those are, if it lacks others.
@@ -39,8 +41,10 @@ pub struct HolderReport {
     pub version: Version,
     /// The most that it could keep.
     pub capacity: Capacity,
-    /// The longest time for which its folding or its present fetch has made no progress.
+    /// The longest time for which its folding, a release or its present fetch has made no progress.
     pub stalled_ms: u64,
+    /// Whether the operator has been told that it can be stopped for a while.
+    pub is_draining: bool,
     /// Each extent that takes room on its disk.
     pub extents: BTreeMap<ExtentId, Have>,
 }

@@ -27,6 +27,7 @@ mod entry;
 mod heartbeat;
 mod situation;
 
+mod lasting;
 mod old_parts;
 mod orders;
 mod plan;

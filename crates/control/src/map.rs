@@ -3,7 +3,7 @@
 use crate::settings::Settings;
 use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, ServerId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Counts the entries that have changed a [`Map`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,6 +28,10 @@ pub struct Map {
     pub holders: BTreeMap<ServerId, Holder>,
     /// Who has each extent, or is to have it.
     pub extents: BTreeMap<ExtentId, Vec<Holding>>,
+    /// The holders that have retired and stopped. Only [`crate::Entry::Reinstate`] lets one join
+    /// again. Earlier releases stored the map without it, so whoever stores a map adds it.
+    #[serde(skip)]
+    pub removed: BTreeSet<ServerId>,
 }
 
 /// The border between the fork servers' layers and the holders' base. Both blocks are final.
@@ -126,6 +130,11 @@ impl Map {
     pub fn counts_on(&self, id: ServerId) -> bool {
         let holder = self.holders.get(&id);
         holder.is_some_and(|it| !it.is_retiring || self.extents_of(id).next().is_some())
+    }
+
+    /// Whether the operator may have destroyed this holder, or may do so at any time.
+    pub fn has_removed(&self, id: ServerId) -> bool {
+        self.removed.contains(&id) || self.holders.get(&id).is_some_and(|it| it.is_given_up)
     }
 
     /// Whether the base is spread, or there is a holder to spread it over.

@@ -24,6 +24,11 @@ impl<'a> Situation<'a> {
         self.heartbeats.fresh(holder)?.holder.as_ref()
     }
 
+    /// The reports of all holders that answer, but for the removed ones.
+    pub(crate) fn reports(self) -> impl Iterator<Item = (ServerId, &'a HolderReport)> {
+        self.heartbeats.fresh_holders().filter(move |(id, _)| !self.map.removed.contains(id))
+    }
+
     /// Whether a server has been silent for so long that nothing waits for it.
     pub(crate) fn is_dead(self, server: ServerId) -> bool {
         self.heartbeats.silent_ms(server) >= self.map.settings.dead_after_ms
@@ -59,12 +64,6 @@ impl<'a> Situation<'a> {
 
     pub(crate) fn ready(self, extent: ExtentId) -> impl Iterator<Item = &'a Holding> {
         self.map.holdings(extent).iter().filter(move |it| self.folded(extent, it).is_some())
-    }
-
-    /// Whether the extent is ready on the assigned holder of every copy.
-    pub(crate) fn is_settled(self, extent: ExtentId) -> bool {
-        let assigned = self.ready(extent).filter(|holding| holding.copy.is_some());
-        assigned.count() == usize::from(self.map.settings.copies)
     }
 
     pub(crate) fn is_foreign(self, extent: ExtentId, holder: ServerId) -> bool {

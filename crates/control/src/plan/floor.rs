@@ -7,7 +7,7 @@ use crate::entry::Change;
 use crate::heartbeat::ForkServerReport;
 use crate::map::{Floor, Stage};
 use crate::situation::Situation;
-use forkwood_trees::{BlockNumber, ServerId};
+use forkwood_trees::{BlockNumber, ExtentId, ServerId};
 
 /// Holders pull, sync and fold this many blocks at once.
 const BATCH_BLOCKS: u64 = 8;
@@ -31,7 +31,8 @@ pub(super) fn raise(now: Situation) -> Vec<Change> {
 /// It rises only with the copies that exist, or else asking for more would halt the chain.
 fn quorum(now: Situation) -> usize {
     let copies = usize::from(now.map.settings.copies);
-    let fewest = fewest_ready(now, now.map.floor.fold_to).unwrap_or(0);
+    let extents = now.extents_at(now.map.floor.fold_to).into_iter();
+    let fewest = extents.map(|extent| now.lasting(extent).count()).min().unwrap_or(0);
     if !now.map.is_spread() && fewest < copies {
         return 0;
     }
@@ -39,7 +40,13 @@ fn quorum(now: Situation) -> usize {
 }
 
 fn fewest_ready(now: Situation, block: BlockNumber) -> Option<usize> {
-    now.extents_at(block).into_iter().map(|extent| now.ready(extent).count()).min()
+    now.extents_at(block).into_iter().map(|extent| folds(now, extent).count()).min()
+}
+
+/// How far each ready copy is folded. One whose machine may be destroyed saves no block.
+fn folds(now: Situation, extent: ExtentId) -> impl Iterator<Item = BlockNumber> {
+    let kept = now.map.holdings(extent).iter().filter(move |it| !now.map.has_removed(it.holder));
+    kept.filter_map(move |it| now.folded(extent, it))
 }
 
 fn fold_to(now: Situation, quorum: usize) -> BlockNumber {
@@ -66,7 +73,9 @@ fn drop_to(now: Situation, quorum: usize, fold_to: BlockNumber) -> BlockNumber {
         if !is_wanted || now.is_dead_holder(holding.holder) {
             return None;
         }
-        now.last_word(holding).map_or(Some(from), |it| it.extents.get(&extent)?.reached())
+        let word = now.last_word(holding);
+        let reached = word.map_or(Some(from), |it| it.extents.get(&extent)?.reached())?;
+        (!is_passed(now, holding.holder, reached)).then_some(reached)
     });
     let needs = fork_servers_need(now, from, |it| it.synced).chain(holders_need);
     let has_unknown_needs = now.chain.is_being_copied() || now.awaits_old_holders();
@@ -76,22 +85,25 @@ fn drop_to(now: Situation, quorum: usize, fold_to: BlockNumber) -> BlockNumber {
         // A holder's first fetch needs the time to be reported.
         return to.min(now.map.floor.fold_to);
     }
-    let saved = now.extents_at(fold_to).into_iter().map(|extent| {
-        let folds = now.map.holdings(extent).iter().filter_map(|it| now.folded(extent, it));
-        reached_by(quorum, folds).unwrap_or(from)
-    });
+    let extents = now.extents_at(fold_to).into_iter();
+    let saved = extents.map(|extent| reached_by(quorum, folds(now, extent)).unwrap_or(from));
     saved.fold(to, Ord::min)
 }
 
 /// How far a number that stands at `from` may rise, if servers need it to stay at these blocks.
-/// One that has been passed already gains nothing by more waiting.
+/// A need below it keeps it where it is: that report is old, or tells only of the oldest pin.
 fn wait_for(
     now: Situation,
     from: BlockNumber,
     needs: impl Iterator<Item = BlockNumber>,
 ) -> BlockNumber {
-    let least = needs.filter(|&block| block >= from).fold(now.chain.oldest(), Ord::min);
+    let least = needs.fold(now.chain.oldest(), Ord::min);
     least.max(now.chain.overdue()).max(from)
+}
+
+/// Whether a server says now that it lacks layers which have gone. It gains nothing by any waiting.
+fn is_passed(now: Situation, id: ServerId, reached: BlockNumber) -> bool {
+    reached < now.map.floor.drop_to && now.heartbeats.fresh(id).is_some()
 }
 
 /// A fork server that has yet to be heard may need everything after `from`.
@@ -101,7 +113,8 @@ fn fork_servers_need(
     need: fn(ForkServerReport) -> BlockNumber,
 ) -> impl Iterator<Item = BlockNumber> {
     let living = now.chain.fork_servers().into_iter().filter(move |&id| !now.is_dead(id));
-    living.map(move |id| fork_server(now, id).map_or(from, need))
+    let lags = move |id| fork_server(now, id).is_some_and(|it| is_passed(now, id, it.synced));
+    living.filter(move |&id| !lags(id)).map(move |id| fork_server(now, id).map_or(from, need))
 }
 
 fn fork_server(now: Situation, id: ServerId) -> Option<ForkServerReport> {

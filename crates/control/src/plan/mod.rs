@@ -13,7 +13,7 @@ use crate::heartbeat::{Capacity, Heartbeat, Heartbeats, HolderReport};
 use crate::map::{Map, Site, Stage, Version};
 use crate::situation::Situation;
 use forkwood_trees::{Code, Result, ServerId};
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet};
 
 /// Each decides on the map as the ones before it left it. So the floor never counts on a holding
 /// that the same entry releases.
@@ -46,6 +46,14 @@ impl Situation<'_> {
     }
 }
 
+/// The zones in which a further holder would let the planner share some extent's copies more evenly.
+pub(crate) fn zones_without_room(now: Situation) -> BTreeSet<String> {
+    let wanted = now.wanted_extents();
+    let placement = placement::Placement::new(now, &wanted);
+    let zones = wanted.iter().flat_map(|&extent| placement.zones_without_room(extent));
+    BTreeSet::from_iter(zones).into_iter().map(String::from).collect()
+}
+
 /// Fills a [`Map::new`] for a cluster that is founded spread, so that each of these holders can be
 /// seeded with its extents. The same arguments give the same map on every host.
 pub fn deal(
@@ -58,7 +66,8 @@ pub fn deal(
     for (id, site, capacity) in holders {
         map.change(&Change::Join(id, site.clone()));
         let (version, extents) = (Version::default(), Default::default());
-        let report = HolderReport { site, version, capacity, stalled_ms: 0, extents };
+        let report =
+            HolderReport { site, version, capacity, stalled_ms: 0, is_draining: false, extents };
         heartbeats.hear(id, Heartbeat { fork_server: None, holder: Some(report) });
     }
     let wanted = Situation { map: &map, heartbeats: &heartbeats, chain }.wanted_extents().len();

@@ -31,7 +31,7 @@ pub(super) fn assign(now: Situation) -> Vec<Change> {
     let wanted = now.wanted_extents();
     let mut moves = Moves::new(now, &wanted, now.extents_at(now.map.floor.drop_to));
     let mut neediest = Vec::from_iter(wanted.iter().copied());
-    neediest.sort_by_cached_key(|&extent| now.ready(extent).count());
+    neediest.sort_by_cached_key(|&extent| now.lasting(extent).count());
     neediest.into_iter().for_each(|extent| moves.fill_seats(extent));
     let changed: BTreeSet<_> = moves.assigned.iter().map(|(seat, _)| seat.extent).collect();
     for &extent in wanted.difference(&changed) {
@@ -234,7 +234,7 @@ impl<'a> Moves<'a> {
     }
 
     fn urgency(&self, extent: ExtentId) -> Urgency {
-        match self.now.ready(extent).count() {
+        match self.now.lasting(extent).count() {
             ready if ready < self.now.map.floor.quorum.into() => Urgency::NoQuorum,
             ready if ready < self.now.map.settings.copies.into() => Urgency::Short,
             _ => Urgency::None,

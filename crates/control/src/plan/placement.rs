@@ -80,9 +80,6 @@ impl<'a> Placement<'a> {
             let zone = zones[&holder.site.zone];
             Load { id, zone, is_going, capacity, foreign, ..Load::default() }
         });
-        // A zone that is down still counts, so that its share goes back to it when it returns.
-        let staying = now.map.holders.values().filter(|it| !it.is_retiring);
-        let staying_zones = staying.map(|it| &it.site.zone).collect::<BTreeSet<_>>().len();
         let copies = usize::from(now.map.settings.copies);
         let mut this = Self {
             now,
@@ -91,7 +88,8 @@ impl<'a> Placement<'a> {
             members: vec![Vec::new(); copies],
             spares: Vec::new(),
             zones: zones.len(),
-            copies_per_zone: copies.div_ceil(staying_zones.max(1)),
+            // A zone that is down still counts, so that its share goes back to it when it returns.
+            copies_per_zone: now.copies_per_zone(|_| true),
             tree_bytes: BTreeMap::new(),
         };
         for extent in wanted {
@@ -173,7 +171,9 @@ impl<'a> Placement<'a> {
             load.held_bytes + u64::from(more) * bytes <= load.capacity.percent(percent)
                 && load.held_extents + more <= load.capacity.extents
         };
-        let mut candidates = candidates.filter(|load| fits(load, percent)).peekable();
+        // A holder that has the extent gets no fuller by keeping it.
+        let limit = |load: &Load| if stage(load) == Some(Stage::Serving) { 100 } else { percent };
+        let mut candidates = candidates.filter(|load| fits(load, limit(load))).peekable();
         candidates.peek()?;
         let others = self.others_by_zone(seat);
         let members = self.count_by_zone(self.members(copy));
@@ -195,6 +195,26 @@ impl<'a> Placement<'a> {
             let by_size = (load.assigned_bytes, Reverse(load.capacity.disk_bytes));
             (flaws, must_fetch, rank, by_zone, by_size, load.id)
         })
+    }
+
+    /// If the extent's copies crowd a zone, and no holder has room to ease that: the zones that have
+    /// less than their share of them.
+    pub fn zones_without_room(&self, extent: ExtentId) -> Vec<&'a str> {
+        let seats = self.seated(extent).filter(|(_, load)| !load.is_going);
+        let seats = Vec::from_iter(seats.map(|(copy, load)| (Seat { extent, copy }, load)));
+        let counts = self.count_by_zone(seats.iter().map(|(_, load)| *load));
+        let is_stuck = |&(seat, from): &(Seat, &Load)| {
+            let best = || self.best(seat, Capacity::PACKED_PERCENT, self.everyone());
+            counts[from.zone] > self.copies_per_zone
+                && best().is_none_or(|(it, _)| it.crowding >= self.flaws(seat, from).crowding)
+        };
+        if !seats.iter().any(is_stuck) {
+            return Vec::new();
+        }
+        let all = self.now.map.holders.values().zip(&self.loads);
+        let short =
+            all.filter(|(it, load)| !it.is_retiring && counts[load.zone] < self.copies_per_zone);
+        short.map(|(it, _)| it.site.zone.as_str()).collect()
     }
 
     /// How well a holder suits a seat, from 0 for the best.

@@ -1,7 +1,7 @@
 //! A chain at the peak load, and its fork servers.
 
 use crate::world::{MINUTE, STEP};
-use forkwood_control::{Chain, Floor, ForkServerReport};
+use forkwood_control::{Chain, Floor, ForkServerReport, Map, Version};
 use forkwood_trees::{BlockNumber, ServerId, TreeId};
 use std::collections::VecDeque;
 
@@ -32,6 +32,8 @@ pub struct ForkServer {
     /// It sends heartbeats meanwhile, but applies nothing.
     pub hung_until: u64,
     pub pinned_until: u64,
+    /// Without this it votes and sends heartbeats, but its store takes nothing.
+    pub applies: bool,
 }
 
 impl SimChain {
@@ -40,11 +42,13 @@ impl SimChain {
         let report = ForkServerReport {
             pinned: genesis,
             synced: genesis,
+            routed: Version::default(),
             has_base: true,
             share: None,
             migration: None,
         };
-        let server = ForkServer { report, down_until: 0, hung_until: 0, pinned_until: 0 };
+        let server =
+            ForkServer { report, down_until: 0, hung_until: 0, pinned_until: 0, applies: true };
         let servers = vec![server; fork_servers];
         Self { first_leaves, tip: WINDOW, oldest: 0, history: [0].into(), servers }
     }
@@ -66,17 +70,19 @@ impl SimChain {
         has_room
     }
 
-    pub fn step(&mut self, now: u64, floor: Floor) {
+    pub fn step(&mut self, now: u64, map: &Map) {
+        let floor = map.floor;
         self.oldest = self.oldest.max(floor.fold_to.0);
         self.history.push_back(self.oldest);
         if self.history.len() as u64 > PIN_DEADLINE / STEP {
             self.history.pop_front();
         }
-        for server in self.servers.iter_mut().filter(|it| it.down_until.max(it.hung_until) <= now) {
+        let working = self.servers.iter_mut().filter(|it| it.down_until.max(it.hung_until) <= now);
+        for server in working.filter(|it| it.applies) {
             let (report, oldest) = (&mut server.report, BlockNumber(self.oldest));
             let keeps_pin = now < server.pinned_until && report.pinned >= floor.fold_to;
             report.pinned = if keeps_pin { report.pinned } else { oldest };
-            report.synced = oldest;
+            (report.synced, report.routed) = (oldest, map.version);
             report.has_base &= floor.quorum == 0;
         }
     }

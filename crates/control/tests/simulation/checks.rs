@@ -2,6 +2,7 @@
 //! opinion of them.
 
 use crate::chain::BUDGET;
+use crate::holder::SimHolder;
 use crate::world::{HOUR, LONGEST_DELAY, MINUTE, STEP, World};
 use forkwood_control::{Chain, Floor, Have};
 use forkwood_trees::{BlockNumber, ExtentId, ServerId, TreeId};
@@ -34,10 +35,15 @@ impl World {
         trees.flat_map(move |(size, tree)| level.extents(TreeId(tree), size))
     }
 
+    /// A removed holder is told nothing more, so what it has left is neither a copy nor a surplus.
+    fn members(&self) -> impl Iterator<Item = (&ServerId, &SimHolder)> {
+        self.holders.iter().filter(|(id, _)| !self.map.removed.contains(id))
+    }
+
     /// Counts the usable copies on these holders.
     fn count(&self, counts_holder: impl Fn(ServerId) -> bool) -> Counts {
         let mut counts = vec![Vec::new(); 3];
-        for (_, holder) in self.holders.iter().filter(|(id, _)| counts_holder(**id)) {
+        for (_, holder) in self.members().filter(|(id, _)| counts_holder(**id)) {
             for (extent, have) in &holder.disk.extents {
                 let (tree, at): (&mut Vec<_>, _) =
                     (&mut counts[extent.tree.at()], extent.number as usize);
@@ -95,7 +101,7 @@ impl World {
         losses.retain(|&it, (_, at)| counts.of(it) < copies || *led_ms < *at + 4 * LONGEST_DELAY);
 
         let keeps_pace = |id| self.holders[&id].works(now) && self.holders[&id].slow_until <= now;
-        let working = self.count(keeps_pace);
+        let working = self.count(|id| keeps_pace(id) && !self.map.has_removed(id));
         let is_sound = self.has_leader()
             && self.late_until <= now
             && !self.map.holders.is_empty()
@@ -120,7 +126,7 @@ impl World {
 
     /// Whether each extent is on exactly `copies` working holders, none of which is retiring.
     pub fn is_healed(&self) -> bool {
-        let working = || self.holders.iter().filter(|(_, it)| it.works(self.now));
+        let working = || self.members().filter(|(_, it)| it.works(self.now));
         let is_retiring = |id| self.map.holders.get(id).is_some_and(|it| it.is_retiring);
         let counts = self.count(|id| self.holders[&id].works(self.now));
         let (copies, extents) = (usize::from(self.map.settings.copies), &self.map.extents);
@@ -135,7 +141,7 @@ impl World {
     }
 
     /// Stops the builders, and runs until the planner has nothing left to do.
-    pub fn come_to_rest(&mut self, limit: u64) {
+    pub fn fall_quiet(&mut self, limit: u64) {
         self.has_builders = false;
         let quiet_ms = (self.map.settings.dead_after_ms + self.layout.fetch_ms).max(HOUR / 4);
         let mut changed = (self.map.version, self.now);
@@ -145,6 +151,11 @@ impl World {
             }
             world.now - changed.1 > quiet_ms
         });
+    }
+
+    /// [`World::fall_quiet`], after which all must be well. The builders then go on.
+    pub fn come_to_rest(&mut self, limit: u64) {
+        self.fall_quiet(limit);
         assert!(self.is_healed(), "{:#?}", self.health());
         assert_eq!(self.layers(), 0);
         let extents = self.health().extents;

@@ -26,6 +26,7 @@ pub struct SimHolder {
     /// It folds less quickly than blocks come meanwhile.
     pub slow_until: u64,
     pub is_fetching: bool,
+    pub is_draining: bool,
     /// How many extents it has fetched from others.
     pub fetched: usize,
     orders: Option<Orders>,
@@ -45,6 +46,7 @@ impl SimHolder {
             hung_until: 0,
             slow_until: 0,
             is_fetching: false,
+            is_draining: false,
             fetched: 0,
             orders: None,
             deleting: BTreeMap::new(),
@@ -61,6 +63,7 @@ impl SimHolder {
             version,
             capacity: self.capacity,
             stalled_ms: self.stalled_ms,
+            is_draining: self.is_draining,
             extents,
         }
     }

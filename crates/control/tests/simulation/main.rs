@@ -3,7 +3,9 @@
 mod chain;
 mod checks;
 mod holder;
+mod lasting_copies;
 mod nemesis;
+mod old_needs;
 mod random_faults;
 mod scenarios;
 mod stale_news;

@@ -74,6 +74,7 @@ fn endure(world: &mut World, time: u64, mean_gap: u64) {
         heed_warnings(world, MINUTE);
         world.chain.tip > tip + 100 && world.layers() <= 16 && world.is_healed()
     });
+    even_out_the_zones(world);
     world.come_to_rest(48 * HOUR);
 }
 
@@ -83,6 +84,22 @@ fn heed_warnings(world: &mut World, period: u64) {
         && let Some(Warning::LowOnRoom { lacking_bytes }) = world.health().warnings.first()
     {
         world.add_holders(lacking_bytes.div_ceil(world.layout.capacity.disk_bytes) as usize);
+    }
+}
+
+/// The operator also starts machines in the zones that are named, while crowded extents are short.
+fn even_out_the_zones(world: &mut World) {
+    for _ in 0..4 {
+        world.fall_quiet(48 * HOUR);
+        let health = world.health();
+        let uneven = health.warnings.into_iter().find_map(|warning| match warning {
+            Warning::UnevenZones { zones, lacking_bytes } => Some((zones, lacking_bytes)),
+            _ => None,
+        });
+        let Some((zones, bytes)) = uneven.filter(|_| health.extents.short > 0) else { return };
+        for _ in 0..=bytes / world.layout.capacity.disk_bytes {
+            zones.iter().for_each(|zone| world.add_holder(zone.parse().unwrap()));
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Messages that come late, at the moments where that could cost a copy.
 
 use crate::world::{HOUR, Layout, MINUTE, STEP, World};
-use forkwood_control::{Entry, Have, Setting, Stage};
+use forkwood_control::{Chain, Entry, Have, Setting, Stage};
 use forkwood_trees::{ExtentId, ServerId};
 
 /// Three copies have become two, and the third holder has yet to hear that it is to release.
@@ -15,13 +15,17 @@ fn about_to_release() -> (World, ServerId, ExtentId) {
     (world, id, extent)
 }
 
-/// The holders that stay say so, and the leader has yet to act on that.
+/// The voters and the holders that stay say so, and the leader has yet to act on that.
 fn lower_copies(world: &mut World, copies: u8) {
     world.commit(&Entry::Set(vec![Setting::Copies(copies)]));
     for (id, orders) in world.situation().orders() {
         world.holder(id).take(orders);
         let heartbeat = world.heartbeat(id);
         world.heartbeats.hear(id, heartbeat);
+    }
+    world.chain.servers.iter_mut().for_each(|it| it.report.routed = world.map.version);
+    for id in world.chain.fork_servers() {
+        world.heartbeats.hear(id, world.heartbeat(id));
     }
 }
 
@@ -107,7 +111,7 @@ fn the_floor_waits_for_a_majority_of_the_voters_however_overdue_it_is() {
     let synced = world.chain.oldest;
     (0..1000).for_each(|_| _ = world.chain.commit(None));
     world.chain.servers[2..].iter_mut().for_each(|it| it.hung_until = u64::MAX);
-    world.chain.step(world.now, world.map.floor);
+    world.chain.step(world.now, &world.map);
     [1, 2].map(ServerId).into_iter().for_each(|id| world.heartbeats.hear(id, world.heartbeat(id)));
     plan(&mut world);
     assert!(world.map.floor.fold_to.0 <= synced);

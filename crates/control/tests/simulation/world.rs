@@ -195,7 +195,7 @@ impl World {
         if self.has_leader() {
             self.lead();
         }
-        self.chain.step(self.now, self.map.floor);
+        self.chain.step(self.now, &self.map);
         let with_donor = |fetch| (self.has_donor(&fetch), fetch);
         let fetches = self.holders.values().map(|it| it.next_fetch().map(with_donor));
         let fetches =

@@ -186,13 +186,15 @@ impl Args {
         let late_holders = local.late_holders.unwrap_or(drawn.late_holders);
         let workload = self.workload();
         let seed = Some(Seed { seed: 1, leaves: local.leaves });
+        let parts = local.parts.unwrap_or(drawn.parts);
         let cluster = LocalOptions {
             voters: local.voters.unwrap_or(drawn.voters),
             followers: local.followers.unwrap_or(drawn.followers),
             archives: local.archives.unwrap_or(drawn.archives),
-            parts: local.parts.unwrap_or(drawn.parts),
+            parts,
             holders: local.holders.unwrap_or(drawn.holders),
-            copies: local.copies,
+            // The holders are drawn for three copies, however many voters there are.
+            copies: local.copies.or((parts == 1).then_some(3)),
             extent_level: Some(workload.extent_level()),
             history_blocks: local.history_blocks.unwrap_or(drawn.history_blocks),
             genesis: Genesis { seed, ..Genesis::default() },

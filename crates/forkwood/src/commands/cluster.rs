@@ -64,7 +64,7 @@ pub struct Up {
     /// Further servers that only hold. The state is spread over all of them [default: 0]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=2000))]
     holders: Option<u64>,
-    /// How many holders keep each extent, until `admin set` changes that [default: 3; with --parts, one a voter]
+    /// How many holders keep each extent, until `admin set` changes that [default: one a voter if there are that many holders, and at least 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     copies: Option<u8>,
     /// An extent has 2 to this power leaves, from 12 to 24 [default: low enough to spread the seed]

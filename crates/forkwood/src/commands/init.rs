@@ -35,10 +35,10 @@ pub struct Args {
     /// list them as a, b, c, a, b, c
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
     holders: Vec<Address>,
-    /// How many holders keep each extent, until `admin set` changes that [default: 3; with --parts, one a voter]
+    /// How many holders keep each extent, until `admin set` changes that [default: one a voter if there are that many holders, and at least 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     copies: Option<u8>,
-    /// The holders' failure zones [default: 3 if that divides the copies, and else one a copy]
+    /// The holders' failure zones [default: 3, or one a copy if 3 does not divide --copies]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     zones: Option<u8>,
     /// An extent has 2 to this power leaves, for good. Lower it only to spread a small test state

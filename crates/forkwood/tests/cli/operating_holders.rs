@@ -103,6 +103,32 @@ fn a_removal_needs_room_outlasts_its_command_and_works_for_a_dead_holder() {
 }
 
 #[test]
+fn a_holder_that_does_not_answer_is_not_told_to_be_drained() {
+    let shell = three_holders();
+    shell.kill("c/node-2/pid");
+    eventually("it is missed", || row(&shell, 2)["reachable"] == false);
+    shell.fails(&admin("drain 2"), &["server 2 does not answer"]);
+    shell.fails(&admin("undrain 2"), &["server 2 does not answer"]);
+}
+
+#[test]
+fn a_removal_is_remembered_after_the_holder_has_gone_and_the_voter_has_restarted() {
+    let shell = three_holders();
+    shell.ok("cluster add --dir c --holder --zone 1");
+    shell.ok(&admin("set dead_after_ms=5000"));
+    shell.ok(&admin("remove 2"));
+    shell.kill("c/node-2/pid");
+    // A holder that stops later is made up for only when the first has been silent for as long.
+    shell.ok("cluster add --dir c --holder --zone 1");
+    shell.kill("c/node-5/pid");
+    eventually("both are given up", || row(&shell, 5)["extents"] == 0);
+    shell.ok("cluster down --dir c");
+    shell.ok("cluster up --dir c");
+    assert_eq!((row(&shell, 2), shell.extents_in("c/node-2")), (Value::Null, 0));
+    shell.ok(&admin("remove 2"));
+}
+
+#[test]
 fn fewer_copies_must_be_confirmed() {
     let shell = three_holders();
     shell.fails(&admin("set copies=2 width=2"), &["from 3 copies to 2", "not confirmed"]);

@@ -11,7 +11,7 @@ const INTERRUPTIONS: u32 = 3;
 
 /// Each interruption kills the leader, which directs the growth, and any server.
 async fn grow_by_three(rig: &Rig, rng: &mut StdRng) -> Result<()> {
-    let added = [rig.add_holder()?, rig.add_holder()?, rig.add_holder()?];
+    let added = [rig.add_holder().await?, rig.add_holder().await?, rig.add_holder().await?];
     rig.status_when(added[0], |status| status.counters["fetched_extent_bytes"] > 0).await?;
     for _ in 0..INTERRUPTIONS {
         tokio::time::sleep(Duration::from_millis(rng.random_range(0..1500))).await;

@@ -27,7 +27,7 @@ async fn every_holder_is_destroyed_in_turn() -> Result<()> {
         rig.lose_holder(id, turn % 2 == 1).await?;
         // The first is made up for by the holders that there are.
         if turn > 0 {
-            rig.add_holder()?;
+            rig.add_holder().await?;
         }
         rig.become_whole().await?;
     }

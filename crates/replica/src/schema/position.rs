@@ -134,7 +134,9 @@ impl Position {
 
     fn stamp_without_custody(&self) -> Vec<u8> {
         let Self { changes, archives, registry, map, .. } = self;
-        if **map != Map::default() {
+        if !map.removed.is_empty() {
+            codec::encode(&(self, changes, archives, registry.to_json(), map, &map.removed))
+        } else if **map != Map::default() {
             codec::encode(&(self, changes, archives, registry.to_json(), map))
         } else if *registry != Registry::default() {
             codec::encode(&(self, changes, archives, registry.to_json()))
@@ -167,6 +169,9 @@ impl Position {
         }
         if !stamp.is_empty() {
             position.map = codec::take(WHAT, &mut stamp)?;
+        }
+        if !stamp.is_empty() {
+            Arc::make_mut(&mut position.map).removed = codec::take(WHAT, &mut stamp)?;
         }
         Ok(position)
     }
@@ -333,9 +338,9 @@ impl Position {
         self.members().map(|member| member.id).filter(|id| !self.archives.contains(id))
     }
 
-    /// Whether `id` is a holder, and no fork server.
+    /// Whether `id` is a holder or a removed one, and no fork server.
     pub fn only_holds(&self, id: ServerId) -> bool {
-        self.map.holders.contains_key(&id)
+        (self.map.holders.contains_key(&id) || self.map.removed.contains(&id))
             && self.voters.get_node(&id).is_none()
             && !self.followers.contains_key(&id)
     }

@@ -83,7 +83,8 @@ async fn whichever_call_of_a_fold_fails_while_the_scrub_and_the_audit_run_no_lea
                 assert!(calls > 15, "a commit and its fold take only {calls} calls");
                 break;
             };
-            let passes = || store.stats().scrubs.min(store.stats().audits);
+            // The scrub is quicker, but a pass of it that meets the fault is not counted.
+            let passes = || store.stats().audits;
             let before = passes();
             eventually("all is checked", async || passes() >= before + 2).await;
             history.check(&store, 7).await;

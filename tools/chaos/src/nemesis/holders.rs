@@ -20,14 +20,14 @@ impl Nemesis<'_> {
         let victim = members.holders.choose(rng).copied();
         match (fault, victim) {
             (Fault::AddHolder, _) if can_grow => {
-                self.announce(fault, &[testbed.add_holder()?]);
+                self.announce(fault, &[testbed.add_holder().await?]);
                 testbed.set("width", (holders + 1).div_ceil(copies) as u64).await?;
             }
             (Fault::LoseHolder, Some(victim)) if copies > 2 => {
                 self.announce(fault, &[victim]);
                 testbed.lose_holder(victim, rng.random()).await?;
                 if holders == copies || can_grow && rng.random() {
-                    testbed.add_holder()?;
+                    testbed.add_holder().await?;
                 }
             }
             (Fault::RetireHolder, Some(victim)) => {
@@ -56,7 +56,10 @@ impl Nemesis<'_> {
     pub(super) async fn spread_over(&self, count: u64) -> Result<()> {
         let testbed = self.testbed;
         testbed.set("width", count.div_ceil(testbed.copies().await? as u64)).await?;
-        let added = (0..count).map(|_| testbed.add_holder()).collect::<Result<Vec<_>>>()?;
+        let mut added = Vec::new();
+        for _ in 0..count {
+            added.push(testbed.add_holder().await?);
+        }
         self.announce("spread", &added);
         Ok(())
     }

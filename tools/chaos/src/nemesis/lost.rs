@@ -101,7 +101,7 @@ impl Testbed {
             let living =
                 |ids: Vec<_>| Vec::from_iter(ids.into_iter().filter(|id| !dead.contains(id)));
             for _ in living(self.staying_holders()).len()..self.copies().await? {
-                self.add_holder()?;
+                self.add_holder().await?;
             }
             self.extents_are_sound_without(dead).await?;
             self.layers_are_dropped(&living(self.members().fork_servers())).await?;

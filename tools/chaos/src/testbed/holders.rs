@@ -49,16 +49,21 @@ impl Testbed {
     }
 
     /// Starts a machine of the reserve, in the zone that has fewest. Does not wait for it.
-    pub fn add_holder(&self) -> Result<ServerId> {
+    pub async fn add_holder(&self) -> Result<ServerId> {
         let mut counts = BTreeMap::from_iter((1..=FEWEST_ZONES).map(|zone| (zone.to_string(), 0)));
         for zone in self.staying_holders().into_iter().filter_map(|id| self.zone_of(id)) {
             *counts.entry(zone).or_default() += 1;
         }
         self.add_holder_in(counts.into_iter().min_by_key(|(_, count)| *count).map(|(zone, _)| zone))
+            .await
     }
 
-    fn add_holder_in(&self, zone: Option<String>) -> Result<ServerId> {
+    async fn add_holder_in(&self, zone: Option<String>) -> Result<ServerId> {
         let id = self.members.lock().reserve.pop_front().context("no machine is left")?;
+        if self.members().removed_holders.contains(&id) {
+            let readmit = || self.probe.client().administer(AdminCommand::Reinstate(id.0));
+            eventually(readmit).await.with_context(|| format!("readmitting holder {id}"))?;
+        }
         self.cluster.edit_config(id, |config| {
             config.holder = zone.map(|zone| HolderSettings { zone, disk_bytes: None });
         })?;
@@ -78,7 +83,8 @@ impl Testbed {
     /// Starts a successor for a server that only holds, and begins `admin remove` of that.
     /// [`Self::become_whole`] ends it.
     pub async fn retire_holder(&self, id: ServerId) -> Result<()> {
-        self.status_when(self.add_holder_in(self.zone_of(id))?, |status| status.ready).await?;
+        self.status_when(self.add_holder_in(self.zone_of(id)).await?, |status| status.ready)
+            .await?;
         self.members.lock().retiring.push(id);
         let retire = || self.probe.client().administer(AdminCommand::Retire(id.0));
         eventually(retire).await.with_context(|| format!("retiring holder {id}"))
@@ -100,6 +106,7 @@ impl Testbed {
         for id in lost {
             self.empty_disk(id).await?;
             self.move_off(id).await?;
+            self.members.lock().removed_holders.push(id);
             self.members.lock().reserve.push_back(id);
         }
         Ok(())

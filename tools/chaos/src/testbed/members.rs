@@ -16,6 +16,8 @@ pub struct Members {
     pub retiring: Vec<ServerId>,
     /// Former holders, which never come back.
     pub lost: Vec<ServerId>,
+    /// Those that have been removed, and whose ids must be reinstated before they serve again.
+    pub removed_holders: Vec<ServerId>,
     /// Configured as a voter, but outside the cluster and not running.
     pub spare: ServerId,
     /// The same, as holders.

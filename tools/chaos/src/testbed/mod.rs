@@ -114,6 +114,7 @@ impl Testbed {
             mirror: None,
             retiring: Vec::new(),
             lost: Vec::new(),
+            removed_holders: Vec::new(),
             spare: cluster.add(Role::Voter, &Default::default())?.id,
             reserve: (0..reserve).map(|_| Ok(cluster.add_holder()?.id)).collect::<Result<_>>()?,
         };

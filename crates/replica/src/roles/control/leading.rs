@@ -180,8 +180,12 @@ fn hear(
     Ok(briefing)
 }
 
-/// Two servers with one id would each undo what the other reports.
 fn check_may_hold(node: &Node, id: ServerId, address: &String) -> Result<()> {
+    if node.applier.position().map.removed.contains(&id) {
+        let why = format!("server {id} has been removed; `forkwood issue server` gives another id");
+        return Err(Code::InvalidArgument.because(why));
+    }
+    // Two servers with one id would each undo what the other reports.
     let member = node.applier.position().members().find(|it| it.id == id);
     let oversight = node.oversight.lock();
     let holder = oversight.heartbeats.fresh(id).and_then(|it| it.holder.as_ref());

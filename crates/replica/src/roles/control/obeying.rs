@@ -5,11 +5,11 @@ use crate::{
     Role,
     peer::{Briefing, HEARTBEAT_PERIOD, Request, ToLeader},
     roles::holder::{HolderNode, beating},
-    schema::codec,
+    schema::{codec, position::Position},
     state::node::Node,
     upkeep::relay,
 };
-use forkwood_control::{ForkServerReport, Heartbeat, RollCall, Share};
+use forkwood_control::{ForkServerReport, Heartbeat, RollCall, Share, Version};
 use forkwood_store::{Floor, FloorNeeds};
 use forkwood_trees::{Result, ServerId};
 use futures::FutureExt;
@@ -33,7 +33,25 @@ pub async fn run(node: Arc<Node>, holder: Option<Arc<HolderNode>>) {
             tokio::join!(reaching, follow_map(&node, silent.subscribe()), shed_base(&node));
         }
     };
-    tokio::join!(beat(&node, holder.as_ref(), &silent), obey, custody::follow_table(&node));
+    let routed = watch::Sender::default();
+    let beating = beat(&node, holder.as_ref(), &silent, routed.subscribe());
+    tokio::join!(beating, obey, save_routes(&node, &routed), custody::follow_table(&node));
+}
+
+/// Syncs each change of the holdings, and then tells its version. Releases wait for that.
+async fn save_routes(node: &Node, routed: &watch::Sender<Version>) {
+    let newest = |at: &Position| at.map.holders.values().map(|it| it.version).max();
+    loop {
+        node.applier.reach(1).await;
+        let position = node.applier.position();
+        let version = newest(&position);
+        if let Some(version) = version {
+            node.applier.make_durable(position.applied()).await;
+            routed.send_replace(version);
+        }
+        let has_changed = |now: &Position| now.map.version != position.map.version;
+        node.applier.until(|now| has_changed(now) && newest(now) != version).await;
+    }
 }
 
 /// Asks the leader, by way of another voter if it cannot be reached from here.
@@ -51,6 +69,7 @@ async fn beat(
     node: &Node,
     holder: Option<&Arc<HolderNode>>,
     silent: &watch::Sender<BTreeSet<ServerId>>,
+    routed: watch::Receiver<Version>,
 ) {
     // It must not pass for silent once it serves, or its first proposals could be given up.
     let mut about_to_serve = pin!(node.applier.reach(1).then(|_| node.read_index.count()).fuse());
@@ -61,7 +80,8 @@ async fn beat(
             () = node.applier.until(|at| called.max(at.custody.called()) > answered) => {}
         }
         answered = called.max(answered).max(node.applier.position().custody.called());
-        let mut heartbeat = Heartbeat { fork_server: report(node).ok(), holder: None };
+        let fork_server = report(node, *routed.borrow()).ok();
+        let mut heartbeat = Heartbeat { fork_server, holder: None };
         let mut figures = None;
         if let Some(holder) = holder
             && let Ok((report, own)) = beating::take_stock(holder).await
@@ -92,13 +112,20 @@ async fn beat(
     }
 }
 
-fn report(node: &Node) -> Result<ForkServerReport> {
+fn report(node: &Node, routed: Version) -> Result<ForkServerReport> {
     let store = node.applier.store()?;
     let oldest = store.chain().oldest.number;
     node.oversight.lock().note_window(oldest, node.config.store.budgets().pin_deadline);
     let FloorNeeds { pinned, synced, has_base } = store.floor_needs();
     let share = store.share().map(|(of, parts)| Share::new(of, &parts));
-    Ok(ForkServerReport { pinned, synced, has_base, share, migration: node.config.migration })
+    Ok(ForkServerReport {
+        pinned,
+        synced,
+        routed,
+        has_base,
+        share,
+        migration: node.config.migration,
+    })
 }
 
 async fn follow_map(node: &Node, mut silent: watch::Receiver<BTreeSet<ServerId>>) {

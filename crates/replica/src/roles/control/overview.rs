@@ -62,6 +62,7 @@ fn outline(node: &Node) -> ClusterOverview {
             .holders
             .keys()
             .filter(|&&id| !map.counts_on(id))
+            .chain(&map.removed)
             .map(|id| id.0)
             .collect(),
         servers: rows.into_values().collect(),

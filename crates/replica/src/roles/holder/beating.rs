@@ -139,11 +139,11 @@ fn report(
     store: Option<Holder>,
     Contents { extents: all, stats }: &Contents,
 ) -> Result<Option<HolderReport>> {
-    let site = node.own.site.clone();
+    let (site, is_draining) = (node.own.site.clone(), node.drains.lock().is_draining);
     // The word of version 0 counts for no holding, so this only gets it into the map.
     let joining = |site| {
         let (version, capacity, stalled_ms, extents) = Default::default();
-        HolderReport { site, version, capacity, stalled_ms, extents }
+        HolderReport { site, version, capacity, stalled_ms, is_draining, extents }
     };
     let Some(store) = store else { return Ok(Some(joining(site))) };
     if all.iter().any(|it| it.condition == Condition::Unconfirmed) {
@@ -161,9 +161,10 @@ fn report(
     let now = Instant::now();
     let folding_ms = node.folding.lock().ms_at(&[own().map(|it| it.block.0).sum()], now);
     let fetching_ms = node.fetching.lock().ms_at(&[stats.piece_bytes, extent_bytes], now);
-    let stalled_ms = folding_ms.max(fetching_ms);
+    let releasing_ms = node.releasing.lock().ms_at(&[all.len() as u64], now);
+    let stalled_ms = folding_ms.max(fetching_ms).max(releasing_ms);
     let extents = all.iter().map(|it| (it.extent, have(it))).collect();
-    Ok(Some(HolderReport { site, version, capacity, stalled_ms, extents }))
+    Ok(Some(HolderReport { site, version, capacity, stalled_ms, is_draining, extents }))
 }
 
 fn to_leader(question: ToLeader) -> Request {

@@ -56,7 +56,11 @@ async fn release(node: &HolderNode) {
             }
             node.save(|stamp| stamp.version = orders.version).await
         };
-        went_well("a release", released.await).await;
+        node.releasing.lock().begin(Instant::now());
+        match went_well("a release", released.await).await {
+            true => node.releasing.lock().end(),
+            false => node.releasing.lock().fail(Instant::now()),
+        }
     }
 }
 

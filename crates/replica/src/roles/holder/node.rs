@@ -65,6 +65,7 @@ pub struct HolderNode {
     pub is_unlisted: AtomicBool,
     pub folding: Mutex<Stall>,
     pub fetching: Mutex<Stall>,
+    pub releasing: Mutex<Stall>,
     /// Empty but for the founding, which the links put on each message.
     position: watch::Sender<Arc<Position>>,
     saving: tokio::sync::Mutex<()>,
@@ -92,6 +93,7 @@ impl HolderNode {
             is_unlisted: AtomicBool::default(),
             folding: Mutex::default(),
             fetching: Mutex::default(),
+            releasing: Mutex::default(),
             position,
             saving: tokio::sync::Mutex::default(),
             stop: CancellationToken::new(),

@@ -25,6 +25,7 @@ pub async fn check_entry(node: &Node, entry: Entry, accepted: Losses) -> Result<
             let why = format!("is {has}, and a lower value deletes copies; that must be confirmed");
             Ok(BadSetting::unless(!lowers, "copies", why)?)
         }
+        Entry::Retire(id) | Entry::Reinstate(id) if now.map.removed.contains(&id) => Ok(()),
         Entry::Retire(id) | Entry::Reinstate(id) if !now.map.holders.contains_key(&id) => {
             Err(Code::InvalidArgument.because(format!("server {id} is not a holder")))
         }
@@ -121,7 +122,10 @@ pub async fn mark(node: &Node, id: ServerId, attempt: AttemptId, is_draining: bo
     }
     let request = Request::Drain { attempt, is_draining };
     let marked = node.links.call(id, Lane::Control, &request, 2 * HEARTBEAT_PERIOD).await;
-    marked.or_else(|error| {
-        node.oversight.lock().silence.certain().contains(&id).then_some(()).ok_or(error)
+    // It may only be paused or cut off, and would go on with the mark that it had.
+    marked.map_err(|error| match node.oversight.lock().silence.certain().contains(&id) {
+        true => Code::InvalidArgument
+            .because(format!("server {id} does not answer, so the change cannot be recorded")),
+        false => error,
     })
 }

@@ -61,7 +61,7 @@ async fn so_do_a_whole_store_and_an_archive() {
         lose(&dir.path().join("base"), &[".leaves", ".nodes", "part-1/manifest"], is_replaced);
         lose(&dir.path().join("layers"), &[""], is_replaced);
         fs::remove_file(dir.path().join("chain")).unwrap();
-        let old_blocks = dir.path().join("history");
+        let old_blocks = dir.path().join("archive");
         let mut kept = if archive { files(&old_blocks) } else { Vec::new() };
         let words = ["layers.0", "addresses.0", ".leaves"];
         kept.retain(|path| words.iter().any(|word| path.to_str().unwrap().ends_with(word)));

@@ -1,0 +1,120 @@
+//! Nothing counts on a copy that will not stay.
+
+use crate::world::{HOUR, Layout, MINUTE, World};
+use forkwood_control::{Entry, Setting};
+use forkwood_trees::ServerId;
+
+/// The first of the three holders has the copy that stays when there is to be only one.
+fn three_holders() -> (World, [ServerId; 3]) {
+    let world = World::new(Layout::roomy(3, 1), 0);
+    let mut holdings = world.map.extents.values().next().unwrap().clone();
+    holdings.sort_by_key(|it| it.copy);
+    (world, [0, 1, 2].map(|at| holdings[at].holder))
+}
+
+fn replace(world: &mut World, id: ServerId) {
+    world.add_holder(world.holders[&id].site.zone.parse().unwrap());
+    world.commit(&Entry::Retire(id));
+}
+
+#[test]
+fn a_removed_holder_that_returns_gets_no_extent_until_it_is_reinstated() {
+    let mut world = World::new(Layout::roomy(6, 2), 0);
+    let id = *world.in_use().first().unwrap();
+    world.commit(&Entry::GiveUp(id));
+    world.run_until(2 * HOUR, |world| !world.map.counts_on(id));
+    world.stop(id, HOUR);
+    world.run(2 * HOUR);
+    assert!(!world.in_use().contains(&id) && !world.map.counts_on(id));
+    world.commit(&Entry::Reinstate(id));
+    world.run_until(HOUR, |world| world.in_use().contains(&id));
+}
+
+#[test]
+fn the_only_copy_is_not_left_on_a_holder_that_is_given_up() {
+    let (mut world, [gone, ..]) = three_holders();
+    world.commit(&Entry::GiveUp(gone));
+    world.run(MINUTE);
+    let extents = world.health().extents;
+    world.heartbeats.take_over();
+    world.commit(&Entry::Set(vec![Setting::Copies(1)]));
+    world.run_until(2 * HOUR, |world| {
+        assert!(world.fewest_copies(|id| id != gone) > 0);
+        world.is_healed()
+    });
+    assert_eq!(extents.short, extents.total);
+}
+
+#[test]
+fn nor_on_one_that_is_drained() {
+    let (mut world, [drained, ..]) = three_holders();
+    world.holder(drained).is_draining = true;
+    world.commit(&Entry::Set(vec![Setting::Copies(1)]));
+    world.run(5 * MINUTE);
+    assert!(world.fewest_copies(|id| id != drained) > 0);
+    world.holder(drained).is_draining = false;
+    world.run_until(HOUR, |world| world.is_healed());
+}
+
+#[test]
+fn no_layer_goes_on_the_word_of_a_holder_that_is_given_up() {
+    let (mut world, [gone, down, _]) = three_holders();
+    world.commit(&Entry::GiveUp(gone));
+    world.stop(down, 2 * HOUR);
+    world.run(HOUR);
+    assert_eq!(world.fewest_copies(|id| id != gone), 2);
+}
+
+#[test]
+fn copies_that_share_a_zone_are_short_until_the_zones_that_are_named_have_room() {
+    let (mut world, ids) = three_holders();
+    for id in ids {
+        world.holder(id).capacity.extents = world.map.extents.len() as u32;
+    }
+    (0..3).for_each(|_| world.add_holder(0));
+    world.run(MINUTE);
+    let warnings =
+        |world: &World| Vec::from_iter(world.health().warnings.iter().map(|it| it.to_string()));
+    assert!(warnings(&world).concat().contains(r#"the zones ["1", "2"] lack room"#));
+    world.run_until(8 * HOUR, |world| world.health().extents.short > 0);
+    assert_eq!(world.most_in_a_zone(), 3);
+    (1..3).for_each(|zone| world.add_holder(zone));
+    world.come_to_rest(8 * HOUR);
+    assert_eq!((world.most_in_a_zone(), warnings(&world)), (1, Vec::new()));
+}
+
+#[test]
+fn a_holder_may_not_stop_while_a_twin_cannot_fold() {
+    let (mut world, [id, stuck, _]) = three_holders();
+    world.holder(stuck).hung_until = u64::MAX;
+    world.run(2 * MINUTE);
+    let refusal = world.situation().check_may_stop(id, &[].into()).unwrap_err();
+    assert!(refusal.message.contains("has 1 of the 2 copies"));
+    world.situation().check_may_stop(stuck, &[].into()).unwrap();
+}
+
+#[test]
+fn a_removal_ends_though_the_leaver_can_delete_nothing() {
+    let (mut world, [id, ..]) = three_holders();
+    world.holder(id).hung_until = u64::MAX;
+    replace(&mut world, id);
+    world.run_until(2 * HOUR, |world| !world.map.counts_on(id));
+    assert_eq!(world.fewest_copies(|other| other != id), 3);
+    world.come_to_rest(HOUR);
+}
+
+#[test]
+fn a_copy_stays_until_a_majority_of_the_voters_knows_of_its_successor() {
+    let (mut world, [id, ..]) = three_holders();
+    let extents = world.holders[&id].disk.extents.len();
+    world.has_builders = false;
+    world.chain.servers[..3].iter_mut().for_each(|it| it.applies = false);
+    replace(&mut world, id);
+    world.run(2 * HOUR);
+    assert_eq!(
+        (world.fewest_copies(|_| true), world.holders[&id].disk.extents.len()),
+        (4, extents)
+    );
+    world.chain.servers[0].applies = true;
+    world.run_until(MINUTE, |world| !world.map.counts_on(id));
+}

@@ -1,0 +1,17 @@
+# A file that was deleted under a running server still counted
+
+**Found by** an independent model tester.
+
+**How it showed.** Each copy lost its file of leaves in turn, and no scrub noticed. After a restart of all, the leaves were gone.
+
+**Cause.** Every check read through the open descriptor or its mapping, which outlive the name.
+
+**Fix.** Each pass of the scrub begins by comparing the open files with what is under their names. One that was deleted or replaced is copied back from the descriptor, which needs no peer. That covers the columns and manifests of extents, bases and archives' bases, the archives' tapes, the layers and `chain`. A part whose file cannot be put back, as on a full disk, counts as damaged until it can. For the other files such a failure is only logged.
+
+**Not covered.** Key indexes and the chain's index, which a start builds again, and the segments of the voters' log. A deleted directory is not made again, since it may be a volume that is gone.
+
+**Not chosen.** Stopping the server would close the descriptor, which may be the last copy. Opening the part again would leave readers with two tables of ages for the files that stay.
+
+**Cost.** A `stat` or an open for each file and pass. A read of a record reaches its file through its mapping, which is one more pointer. Folds wait while a file is copied.
+
+**Tests.** `faults::extents::lost_files` in the store.

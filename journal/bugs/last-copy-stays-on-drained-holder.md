@@ -1,0 +1,13 @@
+# The only copy was left on a drained holder
+
+**Found by** an independent model tester.
+
+**How it showed.** After `admin drain 4` and `admin set copies=1`, the holders in service deleted everything.
+
+**Cause.** The planner never saw the mark of a drain.
+
+**Fix.** A holder's report has the mark, and no release rests on a draining holder. A server that is a fork server too keeps its mark elsewhere, and does not report it yet.
+
+**Cost.** A removal does not end while a twin is drained, as it does not while one is stopped.
+
+**Test.** `lasting_copies::nor_on_one_that_is_drained` in the planner's simulation.
