@@ -103,6 +103,8 @@ pub enum Warning {
         /// The room that those which are up lack for the larger state.
         lacking_bytes: u64,
     },
+    /// Several holders are all in one zone.
+    OneZone,
     /// A copy has so many holders that requests are slow.
     Wide,
     /// Holders keep copies of extents whose blocks the chain lacks, as after a restore.
@@ -157,6 +159,11 @@ impl fmt::Display for Warning {
                  may take too many: start holders in them",
                 Vec::from_iter(zones)
             ),
+            Self::OneZone => write!(
+                f,
+                "all holders are in one zone, whose loss takes every copy: start holders in others, \
+                 with `issue server --new-zone`"
+            ),
             Self::Wide => write!(
                 f,
                 "a copy is spread over more than {WIDEST} holders, which slows every request: \
@@ -182,6 +189,9 @@ impl Situation<'_> {
         let grown_bytes = copy_bytes + largest_bytes.max(copy_bytes / 10);
         let holders = self.sum_up_holders(&mut health, largest_bytes);
         health.warnings.extend(self.lack_of_room(holders, grown_bytes));
+        let is_one_zone = health.zones.len() == 1 && health.zones.values().all(|it| it.holders > 1);
+        let could_be_apart = self.map.settings.copies > 1;
+        health.warnings.extend((is_one_zone && could_be_apart).then_some(Warning::OneZone));
         health.warnings.extend((health.width > WIDEST).then_some(Warning::Wide));
         let foreign = Vec::from_iter(self.heartbeats.fresh_holders().flat_map(|(id, report)| {
             report.extents.values().filter(|have| **have == Have::Foreign).map(move |_| id)

@@ -8,7 +8,8 @@ use std::{fmt::Display, ops::RangeInclusive, str::FromStr};
 /// The settings that the planner works towards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// How many holders keep each extent, from 1 to 64. More copies serve more reads. Default: 3.
+    /// How many holders keep each extent, from 1 to 64. More copies serve more reads. Default: 3,
+    /// or 5 for five founding voters with as many holders or none.
     pub copies: u8,
     /// How many holders share one copy, if there are that many. It takes more when they are full.
     /// Default: the founding holders over the copies, or 1.

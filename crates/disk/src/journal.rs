@@ -192,8 +192,8 @@ impl Journal {
     }
 
     /// [`File::put_back`], and whether that was needed.
-    pub fn put_back(&mut self) -> io::Result<bool> {
-        Ok(self.file.put_back()?.map(|copy| self.file = copy).is_some())
+    pub fn put_back(&mut self, disk: &Disk) -> io::Result<bool> {
+        Ok(self.file.put_back(disk)?.map(|copy| self.file = copy).is_some())
     }
 
     fn frame(&self, record: &[u8], offset: u64) -> io::Result<Vec<u8>> {

@@ -71,7 +71,7 @@ impl ChainLog {
 
     /// Writes the file again if it has been deleted or replaced, and returns whether it had.
     pub fn put_back(&self) -> Result<bool> {
-        Ok(self.journal.lock().put_back()?)
+        Ok(self.journal.lock().put_back(&self.disk)?)
     }
 
     pub fn adopt(disk: &Disk, path: &Path) -> Result<()> {

@@ -1,6 +1,6 @@
 //! An open file reads on when it is deleted or replaced, so only the next start would miss it.
 
-use crate::{File, Map, PAGE_BYTES, at, parent};
+use crate::{Disk, File, Map, PAGE_BYTES, at, parent};
 use std::io;
 
 const STEP_BYTES: u64 = 1 << 20;
@@ -8,11 +8,11 @@ const STEP_BYTES: u64 = 1 << 20;
 impl File {
     /// If its path no longer leads to this file, durably puts a copy there and returns that, which
     /// must take this one's place. Nothing may write to the file meanwhile. It blocks.
-    pub fn put_back(&self) -> io::Result<Option<Self>> {
-        if self.disk.is_read_only || self.is_at_its_path()? {
+    pub fn put_back(&self, through: &Disk) -> io::Result<Option<Self>> {
+        if through.is_read_only || self.is_at_its_path()? {
             return Ok(None);
         }
-        let (disk, path) = (self.disk.without_reserves(), self.path());
+        let (disk, path) = (through.without_reserves(), self.path());
         let staged = path.with_added_extension("tmp");
         let copied = disk.create(&staged).and_then(|copy| self.copy_to(&copy));
         // Half a copy would keep a full disk full.

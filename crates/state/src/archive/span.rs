@@ -235,7 +235,7 @@ impl Span {
     /// Writes each open file again that has been deleted or replaced.
     fn put_back(&self) -> Result<()> {
         let _writer = self.writer()?;
-        self.base.held().iter().try_for_each(|part| self.base.put_back(part.id))?;
+        self.base.held().iter().try_for_each(|part| part.put_back(&self.disk).map(drop))?;
         let lows = self.lows.iter().flatten().map(|lows| &lows.tape);
         lows.chain([&self.layers, &self.addresses]).try_for_each(Tape::put_back)
     }

@@ -92,7 +92,7 @@ impl Tape {
     pub fn put_back(&self) -> Result<()> {
         for slot in &self.open {
             let Some((number, file)) = slot.lock().clone() else { continue };
-            if let Some(copy) = file.put_back()? {
+            if let Some(copy) = file.put_back(&self.disk)? {
                 tracing::warn!(
                     "wrote {} again, which was deleted or replaced",
                     copy.path().display()

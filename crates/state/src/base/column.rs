@@ -4,7 +4,7 @@ use super::ages::{FileSalt, PageAges, Salt};
 use super::file_layout::FileLayout;
 use super::layout::Column;
 use arc_swap::{ArcSwap, Guard};
-use forkwood_disk::{File, Map, PAGE_BYTES};
+use forkwood_disk::{Disk, File, Map, PAGE_BYTES};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, ops::Deref, sync::Arc};
 
@@ -107,8 +107,8 @@ impl ColumnFile {
 
     /// [`File::put_back`], and whether that was needed. A reader that still has the old file finds
     /// the pages of later folds stale there, and refuses them.
-    pub fn put_back(&self) -> io::Result<bool> {
-        let Some(copy) = self.file().put_back()? else { return Ok(false) };
+    pub fn put_back(&self, disk: &Disk) -> io::Result<bool> {
+        let Some(copy) = self.file().put_back(disk)? else { return Ok(false) };
         self.map.store(Arc::new(map_of(copy.into(), self.layout, None)?));
         Ok(true)
     }

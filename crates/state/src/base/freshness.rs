@@ -5,7 +5,7 @@ use super::layout::{Column, Layout};
 use super::part::Part;
 use super::piece::Piece;
 use super::{HeldParts, PartId};
-use forkwood_disk::PAGE_BYTES;
+use forkwood_disk::{Disk, PAGE_BYTES};
 use forkwood_trees::{Code, Error, Result};
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ impl HeldParts {
     /// so that a part counts as damaged for as long as it fails. It blocks.
     pub fn put_back(&self, id: PartId) -> Result<()> {
         let _writer = self.writer.lock();
-        self.part(id).map_or(Ok(()), |part| put_back(&part))
+        self.part(id).map_or(Ok(()), |part| put_back(&part, &self.disk))
     }
 
     /// Writes again what only the next start would miss: each file that has lost its name, and each
@@ -26,7 +26,7 @@ impl HeldParts {
         for id in self.held().iter().map(|part| part.id) {
             let Some(_writer) = self.writer.try_lock_for(FOLD_TIMEOUT) else { return };
             let Ok(part) = self.part(id) else { continue };
-            if put_back(&part).is_err() {
+            if put_back(&part, &self.disk).is_err() {
                 let of_tree = |it: &Layout| Piece::all_in(it, id, part.size(it.tree));
                 let first = self.layouts.iter().flat_map(of_tree).take(1);
                 first.for_each(|piece| self.suspect(Suspect { piece, block: None }));
@@ -49,11 +49,11 @@ impl HeldParts {
     }
 }
 
-fn put_back(part: &Part) -> Result<()> {
+fn put_back(part: &Part, disk: &Disk) -> Result<()> {
     let lost = |error: Error| {
         error.code.because(format!("a file of {} may be missing: {}", part.id, error.message))
     };
-    if part.put_back().map_err(lost)? {
+    if part.put_back(disk).map_err(lost)? {
         tracing::warn!(part = %part.id, "wrote a file again that was deleted or replaced");
     }
     Ok(())

@@ -234,11 +234,11 @@ impl Part {
     }
 
     /// Writes each open file again that has been deleted or replaced, and returns whether any had.
-    pub(super) fn put_back(&self) -> Result<bool> {
+    pub(crate) fn put_back(&self, disk: &Disk) -> Result<bool> {
         let mut manifest = self.manifest_file.lock();
-        let mut was_lost = manifest.put_back()?.map(|copy| *manifest = copy).is_some();
+        let mut was_lost = manifest.put_back(disk)?.map(|copy| *manifest = copy).is_some();
         for file in &self.files {
-            was_lost |= file.put_back()?;
+            was_lost |= file.put_back(disk)?;
         }
         Ok(was_lost)
     }

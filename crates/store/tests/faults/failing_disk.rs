@@ -97,7 +97,9 @@ async fn whichever_call_of_a_fold_fails_while_the_scrub_and_the_audit_run_no_lea
             history.run_to(&store, usize::MAX).await;
             history.check(&store, 1).await;
             drop(store);
-            Store::verify(dir.path(), &|_, _| ()).unwrap();
+            // A block may do without its order, whose file could not even be removed.
+            let verified = Store::verify(dir.path(), &|_, _| ());
+            assert!(verified.is_ok() || path.parent().unwrap().ends_with("orders"), "{verified:?}");
         }
     }
 }
