@@ -119,6 +119,8 @@ class Run:
                 return shown(fork.write({"nullifiers": [1]}))
             case ["spend_unasked"]:
                 return shown(fork.insert("nullifiers", 1))
+            case ["keys_read"]:
+                return shown(sum(len(keys) for _, keys in fork.keys_read()), str)
             case ["load", word]:
                 return shown(fork.load({MAP: [key(word)]}))
             case ["append", writes, leaves]:
@@ -192,6 +194,8 @@ class Run:
                 self.roots = await self.subject.roots()
             case ["save_attempt"]:
                 self.attempt = self.subject.attempt
+            case ["open_false"]:
+                self.subject = await self.client.view(self.base._replace(metadata=b"7"))
             case ["close"]:
                 self.subject.close().close()
             case ["sleep", ms]:

@@ -47,6 +47,10 @@ export function loadAddon(): Addon {
 
 /** Throws an error of the addon's as one of the client's. */
 export function rethrow(error: unknown): never {
+  // Node-API's own refusal of an argument's type.
+  if (/Expected$|^InvalidArg$/.test((error as { code?: string }).code ?? '')) {
+    throw new ForkwoodError('invalid_argument', (error as Error).message);
+  }
   const [, code, reason] = /^([a-z_]+): (.*)$/s.exec((error as Error).message) ?? [];
   throw code && reason && !(error instanceof ForkwoodError) ? errorNamed(code, reason) : error;
 }

@@ -40,7 +40,8 @@ export class Proposals {
     try {
       return await this.onReader(id, call, routing);
     } catch (error) {
-      const mayBeArchived = hasCode(error, 'fork_not_found') && routing.server === undefined;
+      const mayBeArchived =
+        hasCode(error, 'fork_not_found', 'block_pruned') && routing.server === undefined;
       const found = mayBeArchived && (await this.#onArchives(id, call));
       if (!found) throw error;
       return found.answer;

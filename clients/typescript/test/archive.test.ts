@@ -67,6 +67,22 @@ test('reads, changes and forks outlive the window, also on an archive that joine
   assert.deepEqual(await client.at(10).roots(), (await client.tip()).trees);
 });
 
+test('a client that was idle while the archive was replaced asks the new one', async () => {
+  await using cluster = await LocalCluster.start(...WITH_ARCHIVE);
+  await using idle = await cluster.connect();
+  await forkwood('cluster', 'add', '--dir', cluster.dir, '--archive');
+  await cluster.signal(2, 'SIGKILL');
+  await using builder = await cluster.connect();
+  await prune(builder, 1);
+  await until(() =>
+    builder
+      .at(1, { server: 3 })
+      .roots()
+      .then(Boolean, () => false),
+  );
+  assert.deepEqual(await idle.at(1).roots(), (await builder.header(1)).trees);
+});
+
 test('an archive that is down is known after the other servers have restarted', async () => {
   await using cluster = await LocalCluster.start(...WITH_ARCHIVE);
   await using builder = await cluster.connect();
@@ -86,6 +102,10 @@ test('a committed proposal is forked and read by its id on an archive', async ()
   await prune(client, block.number);
   assert.deepEqual((await client.fork({ proposal })).base, block);
   assert.deepEqual(await client.atProposal(proposal).roots(), block.trees);
+  assert.deepEqual(
+    await client.witness({ proposal }),
+    await client.witness({ block: block.number }),
+  );
   await assert.rejects(client.fork({ proposal, server: 1 }), { code: 'fork_not_found' });
 });
 

@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
 import { inspect } from 'node:util';
-import { ExecutorView, field } from '../src/index.js';
+import { ExecutorView, field, VerifyingView } from '../src/index.js';
 import { LocalCluster } from './support/cluster.js';
 
 const cluster = await LocalCluster.start('--voters', '1');
@@ -130,5 +130,18 @@ test('a view takes a field as a plain Uint8Array, as a fork does', async () => {
   assert.deepEqual(
     await view.trees.lowLeaf('nullifiers', plain),
     await fork.lowLeaf('nullifiers', plain),
+  );
+});
+
+test('slips in settings, signals, trees and callbacks have a code too', async () => {
+  const refused = { code: 'invalid_argument' };
+  await assert.rejects(cluster.connect({ servers: 'localhost:1' as never }), refused);
+  await assert.rejects(client.watchTip({ signal: AbortSignal.abort() } as never).next(), refused);
+  await using view = await ExecutorView.open(client);
+  await assert.rejects(view.dryRun([1], undefined as never), refused);
+  const trees = client.genesis.trees.map((tree) => ({ ...tree, nodeSeparator: 5 as never }));
+  await assert.rejects(
+    VerifyingView.of(Buffer.alloc(0), { trees, parent: view.base.trees }),
+    refused,
   );
 });

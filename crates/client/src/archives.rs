@@ -26,7 +26,10 @@ impl Client {
     ) -> Result<T> {
         if let Some(Parent::Proposal(id)) = at {
             return match self.on_reader_of(id, purpose, &call).await {
-                Err(lost) if lost.code == Code::ForkNotFound && self.asks_archives => {
+                Err(lost)
+                    if matches!(lost.code, Code::ForkNotFound | Code::BlockPruned)
+                        && self.asks_archives =>
+                {
                     Box::pin(self.on_archives_with_proposal(id, &call)).await.unwrap_or(Err(lost))
                 }
                 outcome => outcome,
@@ -75,9 +78,7 @@ impl Client {
         &self,
         call: &impl Fn(Turn) -> F,
     ) -> Option<Result<T>> {
-        if self.archives().is_empty() {
-            self.seek_archives().await;
-        }
+        self.seek_archives().await;
         on_archives(
             self.archives(),
             Duration::from_millis(self.cluster.dialer.config.retry_ms),
@@ -99,7 +100,7 @@ impl Client {
         }
     }
 
-    /// Looks for archives again, since one may have joined since the list was fetched.
+    /// Looks for archives again, since one may have joined or left since the list was fetched.
     async fn seek_archives(&self) {
         let client = self.clone();
         // On a task, or the lock would stay with a caller that is not being polled.

@@ -53,8 +53,12 @@ impl TlsFiles {
         &self,
         load: impl Fn(&Self) -> Result<T> + Send + Sync + 'static,
     ) -> Result<Reloading<T>> {
-        let (loaded, checked) = (self.clone(), self.clone());
-        let followed = Reloading::new(self.paths(), move || load(&loaded))?;
+        // The process may change its directory before they are read again.
+        let fixed = |path: &PathBuf| std::path::absolute(path).map_err(in_file(path));
+        let loaded =
+            Self { ca: fixed(&self.ca)?, cert: fixed(&self.cert)?, key: fixed(&self.key)? };
+        let checked = loaded.clone();
+        let followed = Reloading::new(loaded.paths(), move || load(&loaded))?;
         Ok(followed.checking(move || checked.check_has_not_expired()))
     }
 

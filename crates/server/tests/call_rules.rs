@@ -205,6 +205,9 @@ impl Run {
                 let attempt = self.saved_attempt.unwrap();
                 shown(async move { other.outcome(attempt).await }, ok)
             }
+            (["keys_read"], Subject::View(view)) => {
+                ready(view.keys_read().key_count().to_string()).boxed()
+            }
             (["publish"], Subject::View(view)) => shown(view.publish(), ok),
             (["spend_unasked"], Subject::View(view)) => {
                 shown(ready(view.insert(TreeId::NULLIFIERS, Field::from(1))), ok)
@@ -364,6 +367,11 @@ impl Run {
             ["save_attempt"] => {
                 let Subject::Plain(fork) = &self.subject else { panic!("this fork gives no id") };
                 self.saved_attempt = Some(fork.attempt());
+            }
+            ["open_false"] => {
+                let header = Header { metadata: vec![7], ..self.base.clone() };
+                self.subject =
+                    Subject::View(ExecutorView::at(&self.client, header, <_>::default()).unwrap());
             }
             ["close"] => self.subject = Subject::Closed,
             ["sleep", ms] => sleep(Duration::from_millis(number(ms))).await,

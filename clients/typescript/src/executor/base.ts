@@ -57,6 +57,8 @@ export class Base {
     private readonly state: Promise<View>,
     readonly cache: Cache,
     readonly fetches: Fetches = { roundTrips: 0, keys: 0, misses: 0 },
+    /** Resolves once a server has compared the caller's header with its own. */
+    private readonly headerCheck?: Promise<unknown>,
     /** Set once branches share the cache. */
     private flights?: Flights,
   ) {
@@ -67,7 +69,14 @@ export class Base {
   /** A reader of the same state, which shares this one's cache and requests. */
   branch(): Base {
     this.flights ??= new Map();
-    return new Base(this.genesis, this.state, this.cache.share(), undefined, this.flights);
+    return new Base(
+      this.genesis,
+      this.state,
+      this.cache.share(),
+      undefined,
+      this.headerCheck,
+      this.flights,
+    );
   }
 
   read(key: Key): Value | Promise<Value> {
@@ -133,6 +142,7 @@ export class Base {
   ): Promise<void> {
     const read = async (tree: number, part: Key[]) => {
       const values = await readValues(this.#name(tree), part.map(fieldOf));
+      await this.headerCheck;
       this.fetches.keys += part.length;
       for (const [at, key] of part.entries()) {
         const value = values[at]?.toString('latin1') ?? null;

@@ -81,6 +81,13 @@ export class Cache {
     return next;
   }
 
+  /** The seal between the two was refused, so their reads are of one block. */
+  noteReadBefore(earlier: Cache): void {
+    const keys = [...earlier.read, ...this.read];
+    this.read.clear();
+    for (const key of keys) this.noteRead(key);
+  }
+
   noteRead(key: Key): void {
     if (this.read.size < this.generationKeys) this.read.add(key);
   }

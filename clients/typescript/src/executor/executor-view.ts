@@ -67,10 +67,16 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     this.#base = base;
   }
 
-  static #on(client: Client, fork: Fork, cachedKeys: number, itemsPerWrite: number): ExecutorView {
+  static #on(
+    client: Client,
+    fork: Fork,
+    cachedKeys: number,
+    itemsPerWrite: number,
+    opened?: Promise<unknown>,
+  ): ExecutorView {
     const known = knownOfBase(client.genesis, (fork.proposal ?? fork.base).trees);
     const state = Promise.resolve(client.atParentOf(fork));
-    const base = new Base(client.genesis, state, new Cache(cachedKeys));
+    const base = new Base(client.genesis, state, new Cache(cachedKeys), undefined, opened);
     return new ExecutorView(client, fork, itemsPerWrite, new Overlay(new Map(), known), base);
   }
 
@@ -96,12 +102,12 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    * the fork opens beside the view's first reads.
    *
    * If it cannot be opened, or `base` is not that block's header, every call fails from then on. Any
-   * call that needs the fork, such as `roots`, waits to learn that.
+   * call that needs a server waits to learn that.
    */
   static at(client: Client, base: Header, given: ViewSizes = {}): ExecutorView {
     const sizes = sizesIn(options('`at`', given, 'cachedKeys', 'itemsPerWrite'));
     const [fork, opened] = client.forkAt(base);
-    const view = ExecutorView.#on(client, fork, ...sizes);
+    const view = ExecutorView.#on(client, fork, ...sizes, opened);
     view.#untilOpen = client.atParentOf(fork, { toValidators: true });
     opened.then(
       () => {
@@ -181,12 +187,15 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   #seal(): Promise<Proposal> {
     if (this.depth > 0) throw invalid('the view has an open checkpoint');
     const sealed = this.#writer.act((fork) => fork.seal());
+    const earlier = this.#base.cache;
+    const cache = earlier.moveOnto(this.overlay.values);
     const state = sealed.then(
       (proposal) => this.client.atParentOf({ proposal, base: this.base }),
-      ({ reason }) =>
-        Promise.reject(new ForkwoodError('fork_not_found', `a seal failed: ${reason}`)),
+      ({ reason }) => {
+        cache.noteReadBefore(earlier);
+        throw new ForkwoodError('fork_not_found', `a seal failed: ${reason}`);
+      },
     );
-    const cache = this.#base.cache.moveOnto(this.overlay.values);
     this.#base = new Base(this.genesis, state, cache, this.#base.fetches);
     this.#untilOpen = undefined;
     this.overlay.values.clear();
@@ -214,6 +223,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    */
   async dryRun<T>(transactions: readonly T[], execute: Execute<T>): Promise<void> {
     this.#writer.checkSound();
+    if (typeof execute !== 'function') throw invalid('`execute` must be a function');
     await dryRun(
       this.genesis,
       this.overlay,

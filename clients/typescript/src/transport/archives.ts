@@ -3,7 +3,7 @@
 import { ForkwoodError, hasCode } from '../errors.js';
 import type { Link } from './link.js';
 
-/** After a search for archives has found none, the next waits this long. */
+/** After a search for archives has started, the next waits this long. */
 const SEARCH_PAUSE_MS = 1000;
 
 export type CallOn<T> = (link: Link, maxLagMs?: number) => Promise<T>;
@@ -51,7 +51,7 @@ export class Archives {
 
   /** For a call that the other servers have failed. Nothing if the cluster has no archive. */
   async onAny<T>(call: CallOn<T>): Promise<{ answer: T } | undefined> {
-    if (this.#known().length === 0) await this.#seek();
+    await this.#seek();
     return this.#ask(call, this.retryMs);
   }
 
@@ -59,7 +59,7 @@ export class Archives {
     return this.servers.links().filter((link) => link.isArchive);
   }
 
-  /** One may have joined since the list was fetched. */
+  /** One may have joined or left since the list was fetched. */
   #seek(): Promise<unknown> {
     if (!this.#search || performance.now() - this.#search.startedMs > SEARCH_PAUSE_MS) {
       const done = this.servers.refresh().catch(() => {});

@@ -119,6 +119,10 @@ class Run {
         return write('nullifiers', [field(1)]).then(ok);
       case 'spend_unasked':
         return Promise.resolve((subject as ExecutorView).insert('nullifiers', field(1))).then(ok);
+      case 'keys_read':
+        return Promise.resolve(
+          `${Object.values((subject as ExecutorView).keysRead()).flat().length}`,
+        );
       case 'load':
         return (subject as ExecutorView).load({ [MAP]: [key(first)] }).then(ok);
       case 'append': {
@@ -208,6 +212,12 @@ class Run {
         return;
       case 'save_attempt':
         this.#savedAttempt = (this.subject as Fork).attempt;
+        return;
+      case 'open_false':
+        this.subject = ExecutorView.at(network.client, {
+          ...this.subject.base,
+          metadata: Buffer.of(7),
+        });
         return;
       case 'close':
         return void this.subject.close();

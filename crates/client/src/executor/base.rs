@@ -4,13 +4,13 @@
 //! Misses name the base and not the fork, so they never wait behind the fork's writes. Only those
 //! that the base fails to answer go to the fork.
 
-use super::lists::{TreeKeys, in_order_of, lists_of, read_of, values_in};
-use super::{cache::Cache, flights::Flights, index::Key, items::Items};
+use super::lists::{TreeKeys, by_tree, in_order_of, lists_of, read_of, values_in};
+use super::{cache::Cache, flights::Flights, index::Key, items::Items, keys_read::KeysRead};
 use crate::Client;
 use forkwood_trees::{
     Answer, Code, Error, Field, Genesis, Header, Op, Parent, Result, TreeId, TreeKind, Values,
 };
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::runtime::Handle;
@@ -39,6 +39,9 @@ pub(super) struct BaseReader {
     room_in_flight: Semaphore,
 }
 
+/// Ends once a server has compared the caller's header with its own.
+pub(super) type HeaderCheck = Shared<BoxFuture<'static, Result<()>>>;
+
 #[derive(Clone)]
 pub(super) enum Source {
     Servers(Client),
@@ -49,7 +52,10 @@ pub(super) enum Source {
 struct State {
     /// What the cache holds values of. Each seal replaces it.
     parent: Arc<ParentCell>,
+    header_check: Option<HeaderCheck>,
     cache: Cache,
+    /// The seals that are not known to have succeeded, each with the keys that were read before it.
+    seals: Vec<(Arc<ParentCell>, KeysRead)>,
     /// Set while branches share the cache.
     flights: Option<Flights>,
     /// The misses that have yet to be sent.
@@ -127,8 +133,15 @@ impl BaseReader {
     pub fn of(source: Source, header: Header, parent: Parent, cached_keys: usize) -> Arc<Self> {
         let cache = Cache::new(cached_keys);
         let parent = Arc::new(SetOnce::new_with(Some(Some(parent))));
-        let state =
-            State { parent, cache, flights: None, gathering: None, fetches: <_>::default() };
+        let state = State {
+            parent,
+            header_check: None,
+            cache,
+            seals: Vec::new(),
+            flights: None,
+            gathering: None,
+            fetches: <_>::default(),
+        };
         Self::with(source, header, cached_keys, state)
     }
 
@@ -137,13 +150,39 @@ impl BaseReader {
         let mut own = self.state.lock();
         let (parent, cache) = (own.parent.clone(), own.cache.share());
         let flights = Some(own.flights.get_or_insert_default().clone());
-        let state = State { parent, cache, flights, gathering: None, fetches: <_>::default() };
+        let (header_check, seals) = (own.header_check.clone(), own.seals.clone());
+        let state = State {
+            parent,
+            header_check,
+            cache,
+            seals,
+            flights,
+            gathering: None,
+            fetches: <_>::default(),
+        };
         Self::with(self.source.clone(), self.header.clone(), self.cached_keys, state)
     }
 
     fn with(source: Source, header: Header, cached_keys: usize, state: State) -> Arc<Self> {
         let room_in_flight = Semaphore::new(BATCHES_IN_FLIGHT);
         Arc::new(Self { header, cached_keys, source, state: Mutex::new(state), room_in_flight })
+    }
+
+    /// From now on it gives no value until `check` has passed.
+    pub fn wait_for(&self, check: HeaderCheck) {
+        self.state.lock().header_check = Some(check);
+    }
+
+    /// Call it once the answers have come, so that the check costs no round trip.
+    pub async fn unless_header_is_false(
+        &self,
+        answers: Vec<Result<Answer>>,
+    ) -> Vec<Result<Answer>> {
+        let check = self.state.lock().header_check.clone();
+        match OptionFuture::from(check).await {
+            Some(Err(error)) => vec![Err(error); answers.len()],
+            _ => answers,
+        }
     }
 
     pub fn client(&self) -> &Client {
@@ -177,6 +216,7 @@ impl BaseReader {
     /// Goes on with the state that also has these items of each tree.
     pub fn move_onto(&self, written: Vec<Items>) -> PendingParent {
         let mut state = self.state.lock();
+        let keys_read = state.cache.keys_read.share();
         state.cache.make_own();
         state.flights = None;
         for (tree, items) in (0..).map(TreeId).zip(written) {
@@ -191,7 +231,12 @@ impl BaseReader {
         state.cache.start_block();
         state.gathering = None;
         state.parent = Arc::default();
-        PendingParent(state.parent.clone())
+        let parent = state.parent.clone();
+        let last_made =
+            state.seals.iter().rposition(|(seal, _)| matches!(seal.get(), Some(Some(_))));
+        state.seals.drain(..last_made.map_or(0, |at| at + 1));
+        state.seals.push((parent.clone(), keys_read));
+        PendingParent(parent)
     }
 
     /// What the view reads, unless a seal is under way or has failed.
@@ -210,7 +255,12 @@ impl BaseReader {
     }
 
     pub fn keys_read(&self) -> Vec<TreeKeys> {
-        self.state.lock().cache.keys_read()
+        let state = self.state.lock();
+        let refused = state.seals.iter().rev().take_while(|(seal, _)| seal.get() == Some(&None));
+        let earlier =
+            state.seals[state.seals.len() - refused.count()..].iter().map(|(_, keys)| keys);
+        let all = earlier.chain([&state.cache.keys_read]).flat_map(KeysRead::iter);
+        by_tree(all.take(self.cached_keys))
     }
 
     /// A cached value. The outer `None` is a miss.
@@ -251,7 +301,7 @@ impl BaseReader {
         let base = self.clone();
         async move {
             let value = batch.values.wait().await.as_ref().map_err(Clone::clone)?[place];
-            base.read_cached(&key);
+            base.state.lock().cache.note_answered(key);
             Ok(value)
         }
     }
@@ -320,6 +370,7 @@ impl BaseReader {
     pub async fn read_lists(&self, parent: Parent, lists: &[TreeKeys]) -> Vec<Result<Answer>> {
         self.count_round_trip(lists.iter().map(|(_, keys)| keys.len()).sum());
         let answers = self.client().read_at(parent, lists.iter().map(read_of).collect()).await;
+        let answers = self.unless_header_is_false(answers).await;
         let cached = lists.iter().zip(answers).map(|((tree, keys), answer)| {
             self.remember(parent, *tree, keys, answer?).map(Answer::Values)
         });

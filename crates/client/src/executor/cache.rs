@@ -3,8 +3,8 @@
 //! Branches share the values. Each has its own notes, so its key list tells nothing of the others.
 
 use super::generation::{Generation, Trail};
-use super::index::Key;
-use super::lists::{TreeKeys, by_tree};
+use super::index::{Key, KeySet};
+use super::keys_read::KeysRead;
 use forkwood_trees::{Field, TreeId, Values};
 use parking_lot::RwLock;
 use std::sync::Arc;
@@ -14,6 +14,10 @@ pub(super) struct Cache {
     values: Holder,
     /// By the parity of a generation's serial.
     trails: [Trail; 2],
+    /// A key that was read in two generations comes twice.
+    pub keys_read: KeysRead,
+    /// Those of them whose values never came here.
+    uncached: KeySet,
 }
 
 /// The base's values, in two generations: when the young one is full, the old one is dropped. A hit
@@ -36,6 +40,8 @@ impl Cache {
             generation_keys,
             values: Holder::Own(Generations::default()),
             trails: <_>::default(),
+            keys_read: KeysRead::new(generation_keys),
+            uncached: KeySet::default(),
         }
     }
 
@@ -46,7 +52,13 @@ impl Cache {
             Holder::Shared(values) => values.clone(),
         };
         self.values = Holder::Shared(shared.clone());
-        Self { values: Holder::Shared(shared), trails: self.trails.clone(), ..*self }
+        Self {
+            values: Holder::Shared(shared),
+            trails: self.trails.clone(),
+            keys_read: self.keys_read.share(),
+            uncached: KeySet::default(),
+            ..*self
+        }
     }
 
     /// Ends the sharing, so that this cache can take the values of another state.
@@ -86,13 +98,12 @@ impl Cache {
         });
     }
 
-    /// The keys that were read and are still here, in the order of their first reads. One that was
-    /// read in both generations comes twice.
-    pub fn keys_read(&self) -> Vec<TreeKeys> {
-        self.values.read(|Generations { young, old }| {
-            let keys = [old, young].map(|it| it.keys_read(&self.trails[it.serial % 2]));
-            by_tree(keys.into_iter().flatten().take(self.generation_keys))
-        })
+    /// Counts a miss as read, once it has its answer.
+    pub fn note_answered(&mut self, key: Key) {
+        let has_room = self.uncached.keys.len() < self.generation_keys;
+        if self.read(&key).is_none() && has_room && self.uncached.add(key) {
+            self.keys_read.note(key.tree, key.field);
+        }
     }
 
     pub fn rewind(&mut self) {
@@ -105,12 +116,15 @@ impl Cache {
         let Holder::Own(values) = &mut self.values else { unreachable!("it was made its own") };
         values.young.stop_following();
         values.old.stop_following();
-        self.trails = <_>::default();
+        (self.trails, self.uncached) = <_>::default();
+        self.keys_read = KeysRead::new(self.generation_keys);
     }
 
     #[inline]
     fn read_young(&mut self, key: &Key) -> Option<Option<Field>> {
-        self.values.read(|it| it.young.read(key, &mut self.trails[it.young.serial % 2]))
+        self.values.read(|it| {
+            it.young.read(key, &mut self.trails[it.young.serial % 2], &mut self.keys_read)
+        })
     }
 
     #[cold]
@@ -174,6 +188,6 @@ fn it_keeps_the_keys_in_use_and_no_more_than_twice_its_size() {
     assert_eq!(cache.peek(&key(1)), None);
     assert!((991..999).all(|n| cache.peek(&key(n)) == Some(Some(Field::from(n)))));
     assert_eq!(cache.peek(&Key::new(TreeId(2), Field::ZERO)), None);
-    let [(TreeId(1), read)] = &cache.keys_read()[..] else { panic!("not one list") };
-    assert!(read.iter().all(|key| key.is_zero()));
+    assert!(cache.keys_read.iter().count() > 0);
+    assert!(cache.keys_read.iter().all(|key| key == (TreeId(1), Field::ZERO)));
 }

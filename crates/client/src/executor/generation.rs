@@ -5,6 +5,7 @@
 //! tried first, which spares the index's cache miss.
 
 use super::index::{Index, Key};
+use super::keys_read::KeysRead;
 use forkwood_trees::{Field, TreeId, Values};
 use std::{ops::Range, sync::Arc};
 
@@ -40,10 +41,8 @@ struct List {
 #[derive(Clone, Default)]
 pub(super) struct Trail {
     serial: usize,
-    /// By position, for as many as there were at the last read.
+    /// By a key's first position, for as many as there were at the last read.
     was_read: Vec<bool>,
-    /// The positions that were read, in the order of their first reads.
-    read: Vec<u32>,
     /// The position that is likely to be read next in each followed list, by the list's number.
     /// One that is left over from an earlier list stands for the start.
     next: [u32; FOLLOWED_LISTS],
@@ -64,13 +63,14 @@ impl Generation {
     }
 
     #[inline]
-    pub fn read(&self, key: &Key, trail: &mut Trail) -> Option<Option<Field>> {
+    pub fn read(&self, key: &Key, trail: &mut Trail, read: &mut KeysRead) -> Option<Option<Field>> {
         let (position, value) = self.find(key, trail)?;
         if trail.was_read.len() <= position as usize {
             trail.was_read.resize(self.len(), false);
         }
-        if !std::mem::replace(&mut trail.was_read[position as usize], true) {
-            trail.read.push(position);
+        let first = self.first_positions[position as usize];
+        if !std::mem::replace(&mut trail.was_read[first as usize], true) {
+            read.note(key.tree, key.field);
         }
         Some(value)
     }
@@ -121,18 +121,6 @@ impl Generation {
     /// For when a list has replaced values of an earlier one.
     pub fn stop_following(&mut self) {
         self.first_followed = self.lists.len();
-    }
-
-    /// Each key once, in the order of the first reads.
-    pub fn keys_read(&self, trail: &Trail) -> impl Iterator<Item = (TreeId, Field)> {
-        let read = if trail.serial == self.serial { &trail.read[..] } else { &[] };
-        let mut is_given = vec![false; self.len()];
-        let is_new = move |position: &&u32| {
-            let first = self.first_positions[**position as usize];
-            !std::mem::replace(&mut is_given[first as usize], true)
-        };
-        let places = read.iter().filter(is_new).map(|position| locate(&self.lists, *position));
-        places.map(|(list, at)| (self.lists[list].tree, self.lists[list].keys[at]))
     }
 }
 

@@ -100,12 +100,15 @@ impl Index {
 }
 
 impl KeySet {
-    pub fn add(&mut self, key: Key) {
+    /// Whether it was new.
+    pub fn add(&mut self, key: Key) -> bool {
         let is_at = |position: u32| self.keys[position as usize] == key;
-        if self.index.find(key.hash, is_at).is_none() {
+        let is_new = self.index.find(key.hash, is_at).is_none();
+        if is_new {
             self.index.set(key.hash, is_at, self.keys.len() as u32);
             self.keys.push(key);
         }
+        is_new
     }
 }
 

@@ -120,7 +120,7 @@ impl BaseReader {
             true => writer.ask(reads.map(Op::Read).collect(), (0..lists.len()).collect()).await,
             false => self.client().read_for(Purpose::Fork, parent, reads.collect()).await,
         };
-        let mut answers = answers.into_iter();
+        let mut answers = self.unless_header_is_false(answers).await.into_iter();
         lists.retain(|(tree, keys)| {
             let answer = answers.next().expect("each read has a result");
             let is_loaded =

@@ -13,6 +13,7 @@ mod generation;
 mod index;
 mod items;
 mod key_list;
+mod keys_read;
 mod known;
 mod lists;
 mod overlay;
@@ -39,8 +40,9 @@ use overlay::Overlay;
 use parking_lot::Mutex;
 use std::{future::ready, ops::Range, sync::Arc, time::Duration};
 use submit::misfit;
+use tokio::sync::oneshot;
 use verifying::Verifying;
-use writer::Writer;
+use writer::{Writer, open_within};
 
 /// How much an [`ExecutorView`] caches, and how it batches its writes.
 #[derive(Clone, Copy, Debug)]
@@ -111,7 +113,7 @@ impl ExecutorView {
     /// no round trip: the fork opens beside the view's first reads.
     ///
     /// If it cannot be opened, or `base` is not that block's header, every call fails from then on.
-    /// Any call that needs the fork, such as [`roots`](Self::roots), waits to learn that.
+    /// Any call that needs a server waits to learn that.
     pub fn at(client: &Client, base: Header, options: ViewOptions) -> Result<Self> {
         let why = format!("that is not the header of block {}", base.number);
         let wrong = Code::InvalidArgument.because(why);
@@ -119,17 +121,30 @@ impl ExecutorView {
             return Err(wrong);
         }
         let (opener, expected) = (client.clone(), base.clone());
+        let (tell, checked) = oneshot::channel();
         let opening = async move {
-            let fork = ReplayableFork::open(&opener, Some(expected.number)).await?;
-            if *fork.base() == expected { Ok(fork) } else { Err(wrong) }
+            let open = || ReplayableFork::open(&opener, Some(expected.number));
+            let opened = open_within(options.retry_timeout, open).await;
+            let fork =
+                opened.and_then(|it| if *it.base() == expected { Ok(it) } else { Err(wrong) });
+            _ = tell.send(fork.as_ref().map(drop).map_err(Clone::clone));
+            fork
         };
-        Ok(Self::start(client, maybe_done(opening.boxed()), base, None, options))
+        let view = Self::start(client, maybe_done(opening.boxed()), base, None, options);
+        let closed = |_| Err(Code::ForkNotFound.because("it was closed before it had opened"));
+        view.0.base.wait_for(checked.map(move |it| it.unwrap_or_else(closed)).boxed().shared());
+        Ok(view)
     }
 
-    /// A view on top of `fork`, which must have no writes since it was opened or last sealed.
+    /// A view on top of `fork`, which must have no changes since it was opened or last sealed.
+    /// Otherwise every call is `invalid_argument`, since the view's reads would miss them.
     pub fn of(client: &Client, fork: ReplayableFork, options: ViewOptions) -> Self {
         let (header, proposal) = (fork.base().clone(), fork.proposal().cloned());
-        Self::start(client, MaybeDone::Done(Ok(fork)), header, proposal, options)
+        let fork = match fork.change_count() {
+            0 => Ok(fork),
+            _ => Err(Code::InvalidArgument.because("the view was made of a fork that has changes")),
+        };
+        Self::start(client, MaybeDone::Done(fork), header, proposal, options)
     }
 
     fn start(

@@ -307,3 +307,17 @@ async fn a_view_is_branched_outside_the_runtime_while_its_list_of_servers_is_old
     let branch = std::thread::spawn(move || view.branch()).join().unwrap().unwrap();
     assert_eq!(branch.commit(Vec::new()).await.unwrap().number, BlockNumber(1));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sibling_that_turns_the_cache_over_takes_no_key_from_a_list() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let options = ViewOptions { cached_keys: 4, ..<_>::default() };
+    let view = ExecutorView::at(&client, client.tip().await.unwrap(), options).unwrap();
+    let sibling = view.branch().unwrap();
+    view.get(MAP, Field::from(5000)).await.unwrap();
+    for key in KEYS {
+        sibling.get(MAP, key.into()).await.unwrap();
+    }
+    assert_eq!(view.keys_read(), KeyList(vec![(MAP, [Field::from(5000)].into())]));
+}

@@ -93,3 +93,29 @@ async fn a_view_that_is_only_read_gets_a_new_fork_when_its_server_has_lost_the_o
     .await;
     assert_eq!(view.roots().await.unwrap(), roots);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_of_a_fork_that_has_changes_reads_nothing() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let mut fork = ReplayableFork::open(&client, None).await.unwrap();
+    let item = Item { key: Field::from(1000), value: Field::from(7) };
+    fork.submit(vec![Write::default().with(MAP, [item]).into()]).await;
+    let view = ExecutorView::of(&client, fork, ViewOptions::default());
+    assert_eq!(view.get(MAP, item.key).await.unwrap_err().code, Code::InvalidArgument);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_of_a_header_goes_on_opening_through_an_outage() {
+    let mut cluster = Cluster::of(1).await;
+    let mut config = cluster.client_config("admin", forkwood_server::credentials::Access::Admin);
+    let tip = cluster.admin().await.tip().await.unwrap();
+    (config.retry_ms, config.liveness_ms) = (0, 10_000);
+    let client = Client::connect(&config).await.unwrap();
+    cluster.stop(1).await;
+    let options = ViewOptions { retry_timeout: Duration::from_secs(300), ..<_>::default() };
+    let view = ExecutorView::at(&client, tip.clone(), options).unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.start(1);
+    assert_eq!(view.roots().await, Ok(tip.trees));
+}

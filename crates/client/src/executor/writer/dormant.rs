@@ -1,10 +1,10 @@
 //! A branch's writer before it has a fork: it holds the changes back, and sends nothing.
 
 use super::job::{Job, Ops, Progress, Queue};
-use super::task::RETRY_PAUSE;
+use super::task::open_within;
 use crate::{Fate, ReplayableFork, replay::Recipe};
-use forkwood_trees::{Code, Op, Result};
-use std::time::{Duration, Instant};
+use forkwood_trees::{Op, Result};
+use std::time::Duration;
 use tokio::sync::oneshot;
 
 pub(super) struct Dormant<'a> {
@@ -30,16 +30,7 @@ impl Dormant<'_> {
                 break;
             }
         }
-        let started = Instant::now();
-        loop {
-            match empty.open().await {
-                Err(error)
-                    if matches!(error.code, Code::Unavailable | Code::Overloaded)
-                        && started.elapsed() < self.retry_timeout => {}
-                opened => return opened,
-            }
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
+        open_within(self.retry_timeout, || empty.open()).await
     }
 
     /// Gives the job back if it needs the fork now.

@@ -4,6 +4,8 @@ mod dormant;
 mod job;
 mod task;
 
+pub(super) use task::open_within;
+
 use super::base::{PendingParent, Unanswered};
 use crate::interest::Interest;
 use crate::refusals::Report;
@@ -86,6 +88,9 @@ impl Writer {
             is_open: matches!(origin, Origin::Opening(MaybeDone::Done(_))).into(),
             ..Progress::default()
         });
+        if let Origin::Opening(MaybeDone::Done(Err(error))) = &origin {
+            _ = progress.failure.set(error.clone());
+        }
         let (interest, unwanted) = Interest::new();
         let is_builder = client.cluster.may_publish && client.builds();
         let renewals = renew_while_used(progress.clone(), jobs.clone(), client.renewal_period());

@@ -7,7 +7,7 @@ use crate::replay::{SealAhead, SentAhead, is_unknown};
 use crate::withheld::{Withheld, has_failed_change};
 use crate::{Fate, ReplayableFork};
 use forkwood_proto::wire::CommitTerms;
-use forkwood_trees::{Answer, Error, Header, Op, Proposal, Result};
+use forkwood_trees::{Answer, Code, Error, Header, Op, Proposal, Result};
 use futures::future::OptionFuture;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -15,7 +15,7 @@ use tokio::sync::oneshot::error::TryRecvError;
 
 /// With the default size of a write, this many make a request of about 2.5 MB.
 const MAX_JOBS_PER_REQUEST: usize = 32;
-pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Task {
     fork: ReplayableFork,
@@ -318,6 +318,23 @@ impl Task {
             }
         }
         answers
+    }
+}
+
+/// Opens a view's fork, and tries again while no server can take it.
+pub async fn open_within<F: Future<Output = Result<ReplayableFork>>>(
+    retry_timeout: Duration,
+    open: impl Fn() -> F,
+) -> Result<ReplayableFork> {
+    let started = Instant::now();
+    loop {
+        match open().await {
+            Err(error)
+                if matches!(error.code, Code::Unavailable | Code::Overloaded)
+                    && started.elapsed() < retry_timeout => {}
+            opened => return opened,
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
     }
 }
 
