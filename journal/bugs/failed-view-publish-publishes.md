@@ -13,3 +13,5 @@
 **Test.** The cases under "Publishing" in `crates/client/tests/call-rules.txt`.
 
 **Cost.** Up to two more small messages for each publish, and no round trip. A plain fork's publish now fails behind a refusal that its caller has not heard.
+
+**What the fix missed at first.** The load of `chaos` publishes behind writes that it means to be refused, so its checker took the new refusals for violations. Its plain forks now use `submit_despite_refusals`, which sends what they sent before. Its views use the new request. The checker excuses a publish's `outcome_unknown` wherever it excuses the fork's loss.

@@ -10,6 +10,6 @@
 
 **What else was considered.** To return a `Result` would break every program that calls it.
 
-**Test.** `a_view_of_a_fork_that_has_changes_reads_nothing` in `crates/server/tests/server/view_edges.rs`.
+**Test.** `a_view_of_a_fork_that_has_changes_reads_nothing` in `crates/server/tests/server/view_edges.rs`. The helper of `held_heads.rs` made such a view, and now writes through the view.
 
 **Cost.** None.

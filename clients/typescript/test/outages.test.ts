@@ -58,6 +58,18 @@ test('renewals wait out an outage, and go on after it', async () => {
   await until(() => network.connections > before);
 });
 
+test('a commit and a close end behind a renewal that no server answers', async () => {
+  const impatient = { livenessMs: 10_000, retryMs: 100, resumeMs: 100 };
+  await using network = await Network.before(cluster, impatient);
+  const open = () => network.client.fork({ replayable: true });
+  const [committed, closed] = [await open(), await open()];
+  network.down = true;
+  network.cut();
+  for (const fork of [committed, closed]) void fork.renew();
+  await assert.rejects(committed.commit(), { code: 'fork_not_found' });
+  await closed.close();
+});
+
 test('nothing runs behind a write that a frozen replayable fork has refused', async () => {
   const fork = await direct.fork({ server: 2, replayable: true });
   await (await direct.fork()).commit();

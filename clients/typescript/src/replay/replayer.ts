@@ -17,7 +17,7 @@ import {
 import { errorFromWire, ForkwoodError, hasCode, isAboutContent } from '../errors.js';
 import * as proto from '../generated/forkwood.js';
 import type { Parent, Pipeline } from '../pipeline.js';
-import { isRead, PendingOp } from '../request.js';
+import { isRead, PendingOp, Renewal } from '../request.js';
 import { Unreachable } from '../transport/failure.js';
 import type { Link } from '../transport/link.js';
 import type { Tree } from '../types.js';
@@ -160,7 +160,7 @@ export class Replayer implements Channel {
 
   #send(op: PendingOp | Seal): void {
     const pipeline = this.#current;
-    const counts = () => pipeline === this.#current && !this.#loss;
+    const counts = () => pipeline === this.#current && !this.#loss && this.#forwarded.has(op);
     const reject = (error: unknown) => counts() && this.#lose(error as ForkwoodError);
     if (op instanceof Seal) {
       void this.#sendSeal(op, counts, reject);
@@ -233,7 +233,13 @@ export class Replayer implements Channel {
 
   #startHeld(): void {
     const [job] = this.#held;
-    if (!job || this.#isBusy || (this.#forwarded.size > 0 && !(job instanceof Seal))) return;
+    if (!job || this.#isBusy) return;
+    const [oldest] = this.#forwarded;
+    // A renewal waits out any outage, so no job may wait for it.
+    if (oldest instanceof Renewal && this.#forwarded.delete(oldest)) {
+      oldest.reject(new ForkwoodError('unavailable', 'a call has taken its place'));
+    }
+    if (this.#forwarded.size > 0 && !(job instanceof Seal)) return;
     this.#isBusy = true;
     void this.#run(job).then(() => {
       this.#held.shift();

@@ -1,15 +1,14 @@
 //! A guarded rewind drops no head that a client holds, and a guarded change cannot land late.
 
 use crate::support::*;
-use forkwood_client::{AdminCommand, Client, ExecutorView, ReplayableFork, ViewOptions};
+use forkwood_client::{AdminCommand, Client, ExecutorView};
 use forkwood_server::credentials::Access;
 use forkwood_trees::*;
 
 /// Blocks on one parent with the same `note` are twins.
 async fn commit_if(client: &Client, note: u64, version: ChainVersion) -> Result<u64, Code> {
-    let mut fork = ReplayableFork::open(client, None).await.unwrap();
-    fork.submit(vec![notes(note..note + 1).into()]).await.remove(0).unwrap();
-    let view = ExecutorView::of(client, fork, ViewOptions::default());
+    let view = ExecutorView::open(client, None).await.unwrap();
+    view.submit(vec![notes(note..note + 1).into()]).await.remove(0).unwrap();
     view.commit_if(vec![], version).await.map(|block| block.number.0).map_err(|error| error.code)
 }
 

@@ -8,7 +8,7 @@ use super::{
     window::Window,
 };
 use crate::history::{Call, Calm, Event, Label};
-use forkwood_trees::{Code, Parent, ProposalId, ServerId};
+use forkwood_trees::{Code, Op, Parent, ProposalId, ServerId};
 use std::collections::HashSet;
 
 pub struct Errors<'a> {
@@ -73,6 +73,10 @@ impl<'a> Errors<'a> {
             // The base may leave the window before the other servers have their copies.
             Code::OutcomeUnknown if matches!(event.call, Call::Publish { .. }) => {
                 under_fault() || named.is_some_and(|id| self.may_be_past_copying(id, event))
+            }
+            // A fork's publish says so where its other operations say that it is lost.
+            Code::OutcomeUnknown if only_publishes_are_unknown(&event.call) => {
+                self.is_explained(event, Code::ForkNotFound)
             }
             Code::OutcomeUnknown => {
                 let changes = matches!(
@@ -252,4 +256,10 @@ fn is_behind_a_refusal(fork: &ForkHistory, commit: &Event) -> bool {
         Call::Ops { ops, got, .. } if call.got_us >= commit.sent_us => has_a_failed_write(ops, got),
         _ => false,
     })
+}
+
+fn only_publishes_are_unknown(call: &Call) -> bool {
+    let Call::Ops { ops, got, .. } = call else { return false };
+    let mut others = ops.iter().zip(got).filter(|(op, _)| !matches!(op, Op::Publish));
+    !others.any(|(_, got)| got.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown))
 }

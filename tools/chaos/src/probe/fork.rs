@@ -41,7 +41,7 @@ impl RecordedFork {
 
     /// Submits at the call. The future records the answers, and says whether the fork still lives.
     pub fn submit(&mut self, ops: Vec<Op>) -> impl Future<Output = bool> + use<> {
-        self.calls.ops(ops.clone()).lives_after(self.fork.submit(ops))
+        self.calls.ops(ops.clone()).lives_after(self.fork.submit_despite_refusals(ops))
     }
 
     pub async fn read_some(&mut self, traffic: &mut Traffic) -> bool {
