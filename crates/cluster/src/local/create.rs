@@ -1,10 +1,10 @@
 //! Creates a local cluster's files: one seeded store, its copies, and the configs.
 
 use super::{LocalCluster, ports};
-use crate::layout::{GENESIS_FILE, HOLDERS_FILE, Layout};
+use crate::layout::{GENESIS_FILE, HOLDERS_FILE, Layout, SERVER_FILE};
 use crate::{Dealing, Seeding};
 use anyhow::{Context, Result, ensure};
-use forkwood_client::read_settings;
+use forkwood_client::{ClientConfig, read_settings};
 use forkwood_control::FirstHolders;
 use forkwood_server::{Member, Role, ServerConfig};
 use forkwood_store::load::{Seeded, StripeRoots};
@@ -14,9 +14,11 @@ use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
 use std::io;
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+const PID_FILE: &str = "pid";
 /// A seed is cut into at least this many extents, and this many for each holder, if it can be.
 const FEWEST_EXTENTS: (u64, u64) = (32, 2);
 /// It also bounds a holder's threads, of which a thousand holders would else have too many.
@@ -171,8 +173,23 @@ impl LocalCluster {
     }
 }
 
+/// Whether the client's config at `path` lies in the directory of a local cluster, and is for that.
+pub fn is_of_a_local_cluster(path: &Path, client: &ClientConfig) -> bool {
+    let is_its_cluster = |dir: &Path| {
+        let own = Layout::new(dir).ok()?.server_dir(ServerId(1));
+        let first = ServerConfig::load(own.join(SERVER_FILE)).ok();
+        let first = first.filter(|it| it.pid_file == Some(own.join(PID_FILE)))?;
+        Some(client.servers.contains(&first.member().ok()?.address))
+    };
+    let is_loopback = |at: &String| at.parse().is_ok_and(|at: SocketAddr| at.ip().is_loopback());
+    client.servers.iter().all(is_loopback)
+        && path
+            .canonicalize()
+            .is_ok_and(|it| it.ancestors().any(|dir| is_its_cluster(dir) == Some(true)))
+}
+
 pub(super) fn localize(config: &mut ServerConfig) -> Result<()> {
-    config.pid_file = Some("pid".into());
+    config.pid_file = Some(PID_FILE.into());
     config.monitor = Some(ports::free_address()?.to_string());
     // Everything here runs under the one identity of `client.toml`.
     config.limits.client_share_percent = Some(100);

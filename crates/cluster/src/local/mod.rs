@@ -5,7 +5,7 @@ pub mod pid_file;
 mod ports;
 mod process;
 
-pub use create::{LocalOptions, copy_tree};
+pub use create::{LocalOptions, copy_tree, is_of_a_local_cluster};
 pub use ports::free_address;
 
 use crate::layout::{self, CLIENT_FILE, Holding, Layout};

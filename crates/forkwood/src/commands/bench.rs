@@ -8,11 +8,10 @@ use forkwood_bench::{
 };
 use forkwood_client::{Client, ClientConfig, TlsFiles, read_settings};
 use forkwood_cluster::Authority;
-use forkwood_cluster::local::LocalOptions;
+use forkwood_cluster::local::{LocalOptions, is_of_a_local_cluster};
 use forkwood_server::credentials::Access;
 use forkwood_store::DEFAULT_HISTORY_BLOCKS;
 use forkwood_trees::{Answer, Field, Seed};
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -87,10 +86,10 @@ impl Args {
         // A path that cannot be written is better found before the run than after it.
         self.write_html("")?;
         let report = match &self.cluster {
-            Some(config) => {
-                let config = ClientConfig::load(config)?;
+            Some(path) => {
+                let config = ClientConfig::load(path)?;
                 // The question blocks, so a signal must end the process meanwhile.
-                self.spare_a_real_chain(&config).await?;
+                self.spare_a_real_chain(path, &config).await?;
                 until_stopped(forkwood_bench::run(&workload, &config, &options)).await?
             }
             None => until_stopped(self.run_on_temporary_cluster(workload, options)).await?,
@@ -100,10 +99,10 @@ impl Args {
         report.failure().map_or(Ok(()), |why| bail!(why))
     }
 
-    /// A run cannot be undone, so it asks unless the cluster is local or has only generated leaves.
-    async fn spare_a_real_chain(&self, config: &ClientConfig) -> Result<()> {
-        let is_local = |at: &String| at.parse().is_ok_and(|at: SocketAddr| at.ip().is_loopback());
-        if config.servers.iter().all(is_local) {
+    /// A run cannot be undone, so it asks unless `cluster up` made the cluster, or that has only
+    /// generated leaves. A loopback address may be a tunnel's.
+    async fn spare_a_real_chain(&self, path: &Path, config: &ClientConfig) -> Result<()> {
+        if is_of_a_local_cluster(path, config) {
             return Ok(());
         }
         let client = Client::connect(config).await?;

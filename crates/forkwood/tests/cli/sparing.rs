@@ -9,8 +9,7 @@ fn bench_asks_before_it_buries_an_imported_state_and_obeys_a_signal_meanwhile() 
     let shell = Shell::new();
     shell.commit_blocks("--data source", 1..=1);
     shell.ok("export --data source --to leaves");
-    // A cluster at a loopback address is not spared, so this one goes by a name.
-    let address = free_addresses::<1>()[0].replace("127.0.0.1", "localhost");
+    let [address] = free_addresses();
     shell.ok(&format!("init --dir c --voters {address}"));
     shell.ok("import --from leaves --data c/node-1/data");
     shell.ok("found --config c/node-1/server.toml");
