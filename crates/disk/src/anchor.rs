@@ -84,7 +84,7 @@ impl Anchor {
         &self.root.file
     }
 
-    /// Makes the inner directories this one's. It fails, with no change, while the directory that took
+    /// Makes the inner directories this one's, and locks them. It fails while the directory that took
     /// one last still leads to it. A copy has all the files and links of its original, so only a
     /// path tells the two apart.
     pub fn take_inner(&self) -> io::Result<()> {
@@ -101,12 +101,26 @@ impl Anchor {
                 )));
             }
         }
+        // A path means nothing in another container, and not every file system can note one.
+        let is_taken =
+            |dir: &OpenDir| matches!(dir.file.try_lock(), Err(fs::TryLockError::WouldBlock));
+        if let Some((_, dir, _)) = inner.iter().find(|(_, dir, _)| is_taken(dir)) {
+            let path = dir.path.display();
+            return Err(io::Error::other(format!("{path} is another store's, which has it open")));
+        }
         let Ok(own) = self.root.path.canonicalize() else { return Ok(()) };
         for (_, dir, _) in inner.iter().filter(|(.., owner)| owner.as_ref() != Some(&own)) {
             let _not_every_file_system_has_them =
                 fsetxattr(&dir.file, OWNER, own.as_os_str().as_bytes(), XattrFlags::empty());
         }
         Ok(())
+    }
+
+    /// Ends any lock on [`Anchor::file`], and those of [`Anchor::take_inner`].
+    pub fn unlock(&self) {
+        for dir in self.inner.iter().filter_map(|it| it.opened.get()).chain([&self.root]) {
+            let _freed_by_closing_anyway = dir.file.unlock();
+        }
     }
 
     /// Fails once a directory's path leads elsewhere or nowhere, as when a volume is mounted over it

@@ -13,6 +13,10 @@ fn make_old(shell: &Shell, data: &str) {
     shell.sh(data, "rm -f server-of-*");
 }
 
+fn forget_owner(shell: &Shell, volume: &str) {
+    let _there_may_be_none = rustix::fs::removexattr(shell.path(volume), "user.forkwood.owner");
+}
+
 /// Runs `check` while `data` has the volume of `other` in place of its own.
 fn with_volume_of(shell: &Shell, [data, other, volume]: [&str; 3], check: impl FnOnce()) {
     shell.sh("", &format!("mv {data}/{volume} aside && mv {other}/{volume} {data}/"));
@@ -67,12 +71,62 @@ fn a_voter_that_is_damaged_at_the_upgrade_heals_once_its_operator_vouches_for_it
 
 /// Nothing tells it from another store's of release 0.2.0, and the same goes for its own of then.
 #[test]
-#[should_panic = "its base/ is another store's, or has lost its ties"]
-fn a_server_takes_its_own_volume_that_has_no_ties() {
+fn a_server_takes_its_own_volume_that_has_no_ties_only_on_its_operators_word() {
     let shell = Shell::with_cluster("--voters 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
     shell.ok("cluster down --dir c");
     untie(&shell, "c/node-1/data/base");
+    assert_does_not_start(&shell, "c/node-1", "its base/ is another store's, or has lost its ties");
+    shell.vouch_for_volumes("c/node-1/data", &shell.read("c/node-1/log"));
     shell.ok("cluster up --dir c");
+    assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["block"], 2);
+}
+
+#[test]
+fn an_old_store_takes_a_linked_base_only_on_its_operators_word_though_the_roots_fit() {
+    let shell = Shell::new();
+    shell.commit_blocks("--data data", 1..=2);
+    shell.commit_blocks("--data other", 3..=4);
+    ["data", "other"].iter().for_each(|data| make_old(&shell, data));
+    forget_owner(&shell, "other/base");
+    shell.sh("", "mv data/base own && ln -s ../other/base data/base");
+    let before = files(&shell, "other");
+    shell.fails("run --data data", &["link or mount at its base/"]);
+    assert!(files(&shell, "other") == before);
+
+    shell.sh("", "rm data/base && ln -s ../own data/base");
+    let refusal = String::from_utf8(shell.output("run --data data", b"").stderr).unwrap();
+    shell.vouch_for_volumes("data", &refusal);
+    shell.commit_blocks("--data data", 5..=5);
+    assert!(shell.ok("verify --data data").contains("up to block 3"));
+}
+
+/// `copy` links to the layers of `data`, which do not say whose they are: as on a file system without
+/// extended attributes, or in another container.
+fn copy_of_an_unnoted_volume() -> (Shell, Store) {
+    let shell = Shell::new();
+    shell.commit_blocks("--data data", 1..=2);
+    shell.sh("", "mv data/layers volume && ln -s ../volume data/layers && cp -a data copy");
+    shell.commit_blocks("--data data", 3..=4);
+    let original = Store::open(&shell.path("data"), Options::default()).unwrap();
+    forget_owner(&shell, "volume");
+    (shell, original)
+}
+
+#[test]
+fn a_copy_leaves_an_unnoted_volume_alone_while_its_original_is_open() {
+    let (shell, _original) = copy_of_an_unnoted_volume();
+    let before = files(&shell, "volume");
+    shell.fails("run --data copy", &["is another store's, which has it open"]);
+    assert!(files(&shell, "volume") == before);
+}
+
+#[test]
+#[should_panic = "the original has lost a layer"]
+fn a_copy_leaves_an_unnoted_volume_alone_while_its_original_is_closed() {
+    let shell = copy_of_an_unnoted_volume().0;
+    shell.output("run --data copy", b"");
+    assert!(shell.path("volume/4").exists(), "the original has lost a layer");
 }
 
 #[test]

@@ -30,7 +30,7 @@ pub struct Claim {
 impl Drop for Claim {
     /// Closing is not enough: a child process that is just starting has a copy of the descriptor.
     fn drop(&mut self) {
-        let _freed_by_closing_anyway = self.anchor.file().unlock();
+        self.anchor.unlock();
     }
 }
 

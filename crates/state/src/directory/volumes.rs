@@ -117,6 +117,20 @@ impl Volumes {
         )))
     }
 
+    /// Refuses a link or a mount without a tie. Another store may have the very same state there, so
+    /// that this one opens on it proves nothing.
+    pub(crate) fn check_none_is_a_strangers(&self) -> Result<()> {
+        let is_doubtful = |it: &&Volume| self.is_in_doubt(it.name) && is_attached(&it.path);
+        let Some(first) = self.untied().find(is_doubtful) else { return Ok(()) };
+        Err(Code::InvalidArgument.because(format!(
+            "{} is of release 0.2.0 or earlier, and nothing shows whether the link or mount at its \
+             {}/ is another store's. If its volumes are its own, {}",
+            self.dir.display(),
+            first.name,
+            self.how_to_tie(self.untied())
+        )))
+    }
+
     /// For a directory that is to get another server's `marker`. What lies in it has been copied or
     /// moved with it, but a link or a mount may lead to a volume that its former server still has.
     pub(super) fn check_may_pass_to(&self, marker: &str) -> Result<()> {

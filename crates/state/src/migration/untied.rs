@@ -12,13 +12,14 @@ use std::path::Path;
 /// While this file exists, the drafts of an upgrade from format 1 are the store.
 pub(crate) const UPGRADE_MARKER: &str = "upgrade-checked";
 
-/// Refuses a volume without a tie unless the store opens on it. It only reads, and comes before any
-/// opening that writes.
+/// Refuses a volume without a tie unless it lies in the directory, and the store opens on it. It only
+/// reads, and comes before any opening that writes.
 pub(crate) fn check_volumes_fit(disk: &Disk, dir: &Path) -> Result<()> {
     let volumes = Volumes::of(dir)?;
     if disk.is_read_only() || !volumes.are_in_doubt() {
         return Ok(());
     }
+    volumes.check_none_is_a_strangers()?;
     fit(&disk.reader(), dir, &volumes).or_else(|fault| match fault.code {
         Code::Corrupt => volumes.check_are_tied(&fault),
         _ => Err(fault),
