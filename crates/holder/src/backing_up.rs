@@ -40,7 +40,7 @@ pub struct BackupShare {
 
 impl BackupShare {
     /// Each tree is dealt out in turn, and starts at another share.
-    fn extents(self, block: &Header) -> BTreeSet<ExtentId> {
+    pub fn extents(self, block: &Header) -> BTreeSet<ExtentId> {
         let trees = (0..).map(TreeId).zip(&block.trees);
         let all = trees.flat_map(|(tree, state)| self.level.extents(tree, state.size));
         let share_of = |it: &ExtentId| (it.number + u32::from(it.tree.0)) % u32::from(self.shares);

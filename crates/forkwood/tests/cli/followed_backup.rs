@@ -303,3 +303,21 @@ fn no_server_starts_on_a_followed_backup_or_on_a_share() {
         mv(&shell, "c/node-2/data", backup);
     }
 }
+
+#[test]
+fn a_backup_that_has_lost_files_is_not_called_current() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    for harm in ["rm backup-log/*", "rm base/part-1/0.nodes", "truncate -s 9 layers/2"] {
+        let mut follower = Running::following(&shell);
+        shell.sh("b", harm);
+        let (is_fine, said) = follower.end();
+        assert!(!is_fine && said.contains("can no longer be restored"), "{said}");
+        shell.sh(".", "rm -r b");
+    }
+    let share = format!("backup {CLUSTER} --to b --share 1/1");
+    shell.ok(&share);
+    shell.sh("b/share-1-of-1", "rm -r extents/extent-*");
+    let (is_fine, said) = Running::start(&shell, &format!("{share} --follow")).end();
+    assert!(!is_fine && said.contains("lacks extents"), "{said}");
+}

@@ -1,20 +1,24 @@
 //! Keeping a complete backup current, by adding the voters' log to it.
 
+mod files;
+
 use super::board;
 use super::servers::{REPORT_PERIOD, ask_voter, check_is_of_this_release, tell_voters, voters};
 use crate::{output, shares::Manifest, signals};
 use anyhow::{Context, Result, bail, ensure};
+use files::{Files, check_has_extents};
 use forkwood_access::stopped::reading;
 use forkwood_client::Client;
 use forkwood_disk::Disk;
-use forkwood_replica::backup::{BackupLog, BackupRequest, Batch};
+use forkwood_replica::backup::{BackupLog, BackupRequest, Batch, LoggedBlocks};
 use forkwood_store::Store;
 use forkwood_trees::{Code, Error, Header};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::task::block_in_place;
+use tokio::task::{block_in_place, spawn_blocking};
 
 /// A silent voter is given up soon. While all fail they get longer, in case the link is slow.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,6 +28,9 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A lag that is worth a line.
 const LONG_LAG: Duration = Duration::from_secs(10);
+/// Its files are looked at this often, unless that would take more than one part in so many of the time.
+const WATCH_PERIOD: Duration = Duration::from_secs(1);
+const WATCH_SHARE: u32 = 20;
 
 /// Runs until it is stopped, or can no longer catch up. `dir` has the store of the backup `name`.
 pub async fn follow(client: &Client, dir: &Path, name: &str) -> Result<()> {
@@ -39,6 +46,7 @@ pub async fn follow(client: &Client, dir: &Path, name: &str) -> Result<()> {
         manifest.is_some() || Store::have_every_leaf(std::slice::from_ref(&store)),
         "{shown} lacks the leaves, and is no backup"
     );
+    manifest.iter().try_for_each(|manifest| check_has_extents(dir, manifest, &store))?;
     let (stamp, copied) = (store.stamp(), store.tip());
     drop(store);
     for (_, status) in client.status().await {
@@ -49,18 +57,33 @@ pub async fn follow(client: &Client, dir: &Path, name: &str) -> Result<()> {
         board::say_is_complete(client, name, manifest).await;
     }
 
+    let files = Arc::new(Mutex::new(Files::of(dir)?));
+    let is_dead = || format!("{shown} can no longer be restored; begin a new backup");
     let follower = Follower { client, dir, current_at: None.into() };
     tokio::select! {
         () = signals::stop_request()? => {}
         failed = follower.append_all(log, &copied) => {
             return failed.with_context(|| format!("{shown} is no longer kept current, and keeps what it has"));
         }
+        failed = watch(dir, stamp, files.clone()) => return failed.with_context(is_dead),
         never = follower.report(name) => never,
     }
+    block_in_place(|| files.lock().check()).with_context(is_dead)?;
     let current_at = *follower.current_at.lock();
     let lag =
         current_at.with_context(|| format!("interrupted before {shown} had caught up"))?.elapsed();
     output::line(format_args!("{shown} has all that was acknowledged until {lag:.1?} ago."))
+}
+
+/// Returns once the backup lacks something. The log's new entries do not wait for its reading.
+async fn watch(dir: &Path, stamp: Vec<u8>, files: Arc<Mutex<Files>>) -> Result<()> {
+    let dir = dir.to_owned();
+    spawn_blocking(move || LoggedBlocks::of(&dir, &stamp)).await??;
+    loop {
+        let (began, files) = (Instant::now(), files.clone());
+        spawn_blocking(move || files.lock().check()).await??;
+        tokio::time::sleep(WATCH_PERIOD.max(WATCH_SHARE * began.elapsed())).await;
+    }
 }
 
 struct Follower<'a> {

@@ -1,0 +1,57 @@
+//! Whether a backup that is followed still has its files, so that nobody takes a dead one for current.
+
+use crate::shares::{Manifest, Place};
+use anyhow::{Context, Result, ensure};
+use forkwood_access::stopped::reading;
+use forkwood_store::{BackupShare, EXTENTS, Holder, Store};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use walkdir::WalkDir;
+
+/// A backup's files with their lengths. Once it is complete, none goes or shrinks.
+pub struct Files {
+    dir: PathBuf,
+    lengths: BTreeMap<PathBuf, u64>,
+}
+
+impl Files {
+    /// It blocks.
+    pub fn of(dir: &Path) -> Result<Self> {
+        let mut lengths = BTreeMap::new();
+        let lasts = |it: &walkdir::DirEntry| {
+            it.depth() == 0
+                || it.file_name() != forkwood_disk::LOST_AND_FOUND
+                    && it.path().extension().is_none_or(|it| it != "tmp")
+        };
+        for entry in WalkDir::new(dir).follow_links(true).into_iter().filter_entry(lasts) {
+            let entry = entry?;
+            if entry.file_type().is_file() {
+                lengths.insert(entry.path().into(), entry.metadata()?.len());
+            }
+        }
+        Ok(Self { dir: dir.into(), lengths })
+    }
+
+    /// Fails if one has gone or shrunk, and takes in the new ones. It blocks.
+    pub fn check(&mut self) -> Result<()> {
+        let now = Self::of(&self.dir)?;
+        for (path, length) in &self.lengths {
+            let is_whole = now.lengths.get(path) >= Some(length);
+            ensure!(is_whole, "{} has been deleted, moved or cut short", path.display());
+        }
+        *self = now;
+        Ok(())
+    }
+}
+
+/// Fails unless the share in `dir`, whose store this is, has all its extents. It blocks.
+pub fn check_has_extents(dir: &Path, manifest: &Manifest, store: &Store) -> Result<()> {
+    let lacks = || format!("{} lacks extents, and is no backup", dir.display());
+    let holder = Holder::open(&dir.join(EXTENTS), reading()).with_context(lacks)?;
+    let (Place { share, shares }, not_before) = (manifest.place, store.stats().folded);
+    let own =
+        BackupShare { level: holder.level(), share, shares, not_before, session: manifest.writer };
+    let extents = own.extents(&*store.header(not_before)?);
+    ensure!(extents.into_iter().all(|extent| holder.serves(extent)), lacks());
+    Ok(())
+}

@@ -1,0 +1,15 @@
+# `backup --follow` called a backup current that had lost its files
+
+**Found by** an independent model tester. Rank 1.
+
+**How it showed.** A clean-up deleted the backup's files but no directory. In another case its share lost its extents before a restart. The lag stayed near zero, and the command ended with "has all that was acknowledged". Neither backup could be restored.
+
+**Cause.** It watched only the identity of the log's directory, and its start checked only the store and the log's last segment.
+
+**Fix.** No file of a complete backup goes or shrinks. The command lists them about once a second and at its end, and fails if one has. At its start it checks its share's extents, and reads the whole log beside its other work.
+
+**Still so.** It does not notice wrong bytes, which `verify` finds, or the loss of another writer's share.
+
+**Test.** `cli::followed_backup::a_backup_that_has_lost_files_is_not_called_current`.
+
+**Cost.** At most a twentieth of a core, and the memory for the names, which is about 100 bytes for each archived block.
