@@ -160,8 +160,8 @@ impl Span {
         let is_ours = last == written
             || match header_if_had(chain, written)? {
                 Some(dropped) => self.has_layer_of(&dropped)? == Some(true),
-                // A restore has skipped its number.
-                None => true,
+                // A leap has skipped its number, so it is of the chain that this one has left.
+                None => false,
             };
         Ok((last, if is_ours { Rest::Nothing } else { Rest::Foreign(written) }))
     }

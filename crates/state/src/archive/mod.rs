@@ -204,13 +204,7 @@ impl Archive {
         if self.disk.is_read_only() {
             return Ok(());
         }
-        let aside = self.dir.join(format!("{origin}.set-aside-{:x}", rand::random::<u32>()));
-        self.disk.rename(&self.dir_of(origin), &aside)?;
-        tracing::error!(
-            "{} has blocks that are not this chain's; it is never read",
-            aside.display()
-        );
-        Ok(self.disk.sync_dir(&self.dir)?)
+        self.rename_aside(&origin.to_string())
     }
 
     /// The open spans with their key indexes, by origin.

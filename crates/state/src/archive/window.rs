@@ -3,7 +3,7 @@
 //! A block goes into a span only when it leaves the window, so these are the archive's only copy of
 //! its newest blocks.
 
-use super::compare::final_header;
+use super::compare::{final_header, header_if_had};
 use super::{ARCHIVE, Archive};
 use crate::chain::Chain;
 use crate::layer::Layer;
@@ -53,19 +53,48 @@ impl Archive {
         Layer::parse_checked(bytes.into()).ok().filter(|it| it.check_belongs_to(header).is_ok())
     }
 
-    /// Deletes the taken layers that a span has, or that are of no canonical block. It blocks.
+    /// Deletes the taken layers that a span has, or whose blocks a rewind has dropped. Those of
+    /// blocks that the chain never had are set aside. It blocks.
     pub fn delete_taken(&self, chain: &RwLock<Chain>) -> Result<()> {
         let (oldest, mut is_needed) = (chain.read().oldest().number, false);
+        let mut has_foreign_blocks = false;
         for block in blocks_in(&self.disk, &self.window())? {
-            if block <= oldest
-                && (self.span_with_layer(block).is_some() || final_header(chain, block)?.is_none())
+            if block > oldest
+                || (self.span_with_layer(block).is_none() && final_header(chain, block)?.is_some())
             {
-                self.disk.remove(&self.window().join(block.to_string()))?;
-            } else {
                 is_needed = true;
+            } else if self.is_foreign(chain, block)? {
+                has_foreign_blocks = true;
+            } else {
+                self.disk.remove(&self.window().join(block.to_string()))?;
             }
         }
-        Ok(if is_needed { Ok(()) } else { self.disk.remove_all(&self.window()) }?)
+        match (is_needed, has_foreign_blocks) {
+            (true, _) => Ok(()),
+            (false, true) => self.rename_aside(WINDOW),
+            (false, false) => Ok(self.disk.remove_all(&self.window())?),
+        }
+    }
+
+    /// Whether the taken layer with that number is of another chain. A damaged one is of no use.
+    fn is_foreign(&self, chain: &RwLock<Chain>, block: BlockNumber) -> Result<bool> {
+        let Some(header) = header_if_had(chain, block)? else { return Ok(true) };
+        let bytes = match self.disk.read(&self.window().join(block.to_string())) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => return Ok(false),
+            bytes => bytes?,
+        };
+        Ok(Layer::parse_checked(bytes.into()).is_ok_and(|it| it.check_belongs_to(&header).is_err()))
+    }
+
+    /// Gives a directory of the archive a name under which it is never read.
+    pub(super) fn rename_aside(&self, name: &str) -> Result<()> {
+        let aside = self.dir.join(format!("{name}.set-aside-{:x}", rand::random::<u32>()));
+        self.disk.rename(&self.dir.join(name), &aside)?;
+        tracing::error!(
+            "{} has blocks that are not this chain's; it is never read",
+            aside.display()
+        );
+        Ok(self.disk.sync_dir(&self.dir)?)
     }
 
     fn window(&self) -> PathBuf {

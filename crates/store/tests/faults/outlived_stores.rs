@@ -168,9 +168,10 @@ async fn two_archives_fill_each_others_gaps_after_a_leap_that_drops_an_archived_
         history.push_block(block * 100..block * 100 + 5).await;
     }
     let (olds, net) = ([(); 2].map(|()| tempdir().unwrap()), Net::default());
-    let mut dirs = Vec::new();
+    let (mut dirs, mut tape) = (Vec::new(), Vec::new());
     for (old, joins_after) in olds.iter().zip([8, 18]) {
         drop(archived(&lost, old.path()).await);
+        tape = std::fs::read(old.path().join("archive/0/layers.0")).unwrap();
         dirs.push(replaced(&history, joins_after, old.path()).await);
     }
     history.run_to(&open(dirs[0].path()), 24).await;
@@ -179,7 +180,11 @@ async fn two_archives_fill_each_others_gaps_after_a_leap_that_drops_an_archived_
     assert!(stores.iter().all(|store| ranges(store).len() == 2));
     stores.iter().zip(1..).for_each(|(store, id)| net.join(ServerId(id), store));
     for (store, dir) in stores.iter().zip(&dirs) {
-        until_whole(store, dir.path()).await;
+        until_without_a_gap(store).await;
+        // The lost chain's span stays in place if it alone has the first blocks.
+        let is_in_place = || std::fs::read(dir.path().join("archive/0/layers.0")).unwrap() == tape;
+        eventually("one span is beside it", async || spans(dir.path()).len() == 2).await;
+        assert!(has_set_aside(dir.path(), &tape) || is_in_place());
         check(&history, store, 7).await;
     }
     net.dissolve().await;
@@ -218,7 +223,7 @@ async fn the_archive_of_an_unrelated_chain_that_is_further_is_set_aside_whole() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn after_a_leap_it_gives_up_the_dropped_blocks_and_no_other() {
+async fn after_a_leap_it_serves_the_blocks_that_are_left_and_keeps_the_files_of_the_others() {
     let lost = History::new(34, 60, 24, 4, Field::from_noise).await;
     let mut history = History::new(34, 60, 8, 4, Field::from_noise).await;
     let survivors = canonical(&history.reference);
@@ -229,10 +234,19 @@ async fn after_a_leap_it_gives_up_the_dropped_blocks_and_no_other() {
     for joins_after in [8, 10, 20] {
         let old = tempdir().unwrap();
         drop(archived(&lost, old.path()).await);
+        let tape = std::fs::read(old.path().join("archive/0/layers.0")).unwrap();
+        let newest = lost.reference.tip().number.to_string();
+        let layer = std::fs::read(old.path().join("layers").join(&newest)).unwrap();
+        std::fs::rename(old.path().join("layers"), old.path().join("archive/window")).unwrap();
         let dir = replaced(&history, joins_after, old.path()).await;
         let store = follow(&history, dir.path()).await;
         assert!(survivors.iter().all(|block| has(&store, *block)), "{:?}", ranges(&store));
-        assert_eq!(spans(dir.path()).len(), if joins_after < 20 { 1 } else { 2 });
+        assert_eq!(ranges(&store).len(), if joins_after < 20 { 1 } else { 2 });
+        assert_eq!(store.archive().unwrap().fault, None);
+        let history = dir.path().join("archive");
+        assert!(std::fs::read(history.join("0/layers.0")).unwrap() == tape);
+        let aside = spans(dir.path()).into_iter().find(|it| it.starts_with("window.set-aside"));
+        assert!(std::fs::read(history.join(aside.unwrap()).join(newest)).unwrap() == layer);
     }
 }
 
