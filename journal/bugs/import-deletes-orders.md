@@ -8,6 +8,9 @@
 
 **Fix.** One table serves both, which also brings in `has-history`. So no store is made, founded or copied where one of those names exists.
 
-**Test.** `cli::directories::used_hosts::no_store_is_made_where_a_user_has_one_of_its_names`.
+**Sibling.** A store from before 0.4.0 may already lie beside a user's `orders/`, and its next opening deleted the numbered names there. It is now refused if nothing in that folder can be an order.
+That goes by the names, and outside a server also by the first eight bytes, with room for a crash and a flipped bit. A folder that has both orders and a user's files passes, since a stray file must not stop a server.
 
-**Cost.** None.
+**Tests.** In `cli::directories::used_hosts`: `no_store_is_made_where_a_user_has_one_of_its_names` and `an_old_store_leaves_a_users_orders_alone`.
+
+**Cost.** One listing of `orders/` at each opening.

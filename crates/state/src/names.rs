@@ -10,6 +10,8 @@ pub(crate) const TIE: &str = "store-id-";
 pub(crate) const SET_ASIDE: &str = "set-aside";
 /// In the data directory, or in an archive's own: the order of each block's writes.
 pub const ORDERS: &str = "orders";
+/// Begins each file there.
+pub(crate) const ORDER_MAGIC: [u8; 8] = *b"FKWDORD1";
 
 /// The two numbers in the name of a share's directory in a backup, `share-K-of-N`.
 pub fn share_named(name: &str) -> Option<(u16, u16)> {

@@ -1,5 +1,6 @@
 //! The one place that says what a directory is.
 
+use super::strangers::are_a_strangers;
 use super::volumes::{TIED, Volumes};
 use super::{
     BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, EXTENTS, HAS_HISTORY, HOW_TO_EMPTY, INCOMING,
@@ -8,7 +9,7 @@ use super::{
 use crate::archive::{ARCHIVE, Archive};
 use crate::base::{PartId, manifest};
 use crate::layer::files::LAYERS;
-use crate::names::{is_tie, share_named};
+use crate::names::{ORDERS, is_tie, share_named};
 use forkwood_disk::{Disk, is_attached};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use std::io::ErrorKind;
@@ -230,6 +231,10 @@ impl Inspected {
         }
         if self.contents == Contents::Store || self.is_a_servers() {
             Volumes::of(&self.dir)?.check_are_mounted()?;
+            if are_a_strangers(&self.dir.join(ORDERS), self.is_a_servers())? {
+                let why = format!("has an {ORDERS}/ with files that no store wrote; move it away");
+                return Err(self.refusal(&why));
+            }
         }
         if Archive::exists(&self.dir)? {
             Archive::check_has_no_strangers(&self.dir)?;

@@ -5,6 +5,7 @@
 
 mod claim;
 mod inspect;
+mod strangers;
 mod volumes;
 
 pub use crate::names::INCOMING;

@@ -1,10 +1,10 @@
 //! The bytes of one block's order.
 
+use crate::names::ORDER_MAGIC;
 use bytes::Bytes;
 use forkwood_trees::Header;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const MAGIC: [u8; 8] = *b"FKWDORD1";
 /// The magic, a hash of the block's header, and the checksum.
 const HEAD_BYTES: usize = 24;
 
@@ -42,5 +42,5 @@ fn identity_in(head: &[u8]) -> u64 {
 }
 
 fn head(identity: u64, steps: &[u8]) -> Vec<u8> {
-    [MAGIC, identity.to_le_bytes(), xxh3_64_with_seed(steps, identity).to_le_bytes()].concat()
+    [ORDER_MAGIC, identity.to_le_bytes(), xxh3_64_with_seed(steps, identity).to_le_bytes()].concat()
 }

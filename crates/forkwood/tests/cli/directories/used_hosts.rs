@@ -81,3 +81,15 @@ fn a_survivor_whose_log_is_not_mounted_is_neither_sound_nor_restored() {
     }
     assert!(shell.ok("restore --from c/node-1/data --data d").contains("up to block 2 "));
 }
+
+#[test]
+fn an_old_store_leaves_a_users_orders_alone() {
+    let shell = Shell::new();
+    shell.commit_blocks("--data store", 1..=1);
+    shell.sh("store", "rm -r orders && mkdir -p orders/2026 && echo two apples > orders/1001");
+    let before = files(&shell, "store");
+    shell.fails("run --data store", &["orders/ with files that no store wrote"]);
+    assert!(files(&shell, "store") == before);
+    shell.sh(".", "mv store/orders .");
+    shell.commit_blocks("--data store", 2..=2);
+}
