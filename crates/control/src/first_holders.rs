@@ -18,6 +18,9 @@ const AMPLE: Capacity = Capacity { disk_bytes: 1 << 60, extents: u32::MAX };
 pub struct FirstHolders {
     /// In a file, whose they are: a host that is used again may have an earlier cluster's.
     pub cluster: Option<String>,
+    /// Whether the cluster goes on from a lost one's data, so that no founder may begin at block 0.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_restored: bool,
     /// The size of the extents.
     pub extent_level: ExtentLevel,
     /// The settings to begin with.

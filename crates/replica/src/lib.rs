@@ -29,7 +29,7 @@ pub use durable::survivors::Survivors;
 pub use peer::{ENTRY_BYTES_HEADER, PeerService, RPC_MARK};
 pub use raft::verify_log;
 pub use raft::voters_file::{check_voters_file, newest_voters};
-pub use roles::holder::{HolderServer, KeptExtents};
+pub use roles::holder::{HolderServer, KeptExtents, revoked_on};
 pub use running::founding::{found, found_with};
 pub use running::replica::Replica;
 pub use schema::config::{

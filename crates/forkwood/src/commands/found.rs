@@ -40,6 +40,14 @@ impl Args {
         let bar = progress::seeding(&genesis);
         let progress = |leaves| bar.set_position(leaves);
         let create = |options: &Options| {
+            if first.is_restored {
+                return Err(Code::InvalidArgument.because(format!(
+                    "{dir} is empty, and this cluster takes the clients of a lost one. Run \
+                     `forkwood restore` first. To give them a new chain instead, take `is_restored` \
+                     out of {}",
+                    layout::HOLDERS_FILE
+                )));
+            }
             let source = source(&genesis, &self.config.with_file_name(layout::ROOTS_FILE))?;
             let seeding = Seeding::new(&genesis, history_blocks, source, &first)?;
             seeding.create(&seeding.share_of(member), (&config.data_dir, options), &progress)

@@ -101,7 +101,8 @@ impl Args {
             zones: self.zones,
             extent_level: self.extent_level,
         };
-        let first = dealing.deal(&members)?;
+        let mut first = dealing.deal(&members)?;
+        first.is_restored = self.keep_authority.is_some();
         let read_roots = |path| StripeRoots::read(path, &genesis);
         let known_roots = self.seed_roots.as_deref().map(read_roots).transpose()?;
         layout.write_servers(&members, &first, &genesis, |config| {

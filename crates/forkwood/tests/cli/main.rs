@@ -33,6 +33,7 @@ mod old_data;
 mod one_off;
 mod operating_holders;
 mod restored_voter;
+mod restoring_from_several;
 mod restoring_holders;
 mod scripts;
 mod server_ids;

@@ -19,7 +19,13 @@ pub fn check_is_own(config: &ReplicaConfig) -> Result<()> {
     match Store::stamp_in(&config.data_dir, &config.store) {
         Err(error) if error.code == Code::Corrupt => found.check_is_replaceable(&config.cluster)?,
         stamp => {
-            Position::of_stamp(&stamp?, config)?;
+            if Position::of_stamp(&stamp?, config)?.registry.is_altered {
+                return Err(Code::InvalidArgument.because(format!(
+                    "{} was restored to a state that this cluster may never have had, so only a new \
+                     cluster can be founded on it. To join this one, move it aside",
+                    config.data_dir.display()
+                )));
+            }
             Store::check_volumes(&config.data_dir, &config.store)?;
         }
     }

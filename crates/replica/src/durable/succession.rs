@@ -8,8 +8,10 @@ use crate::{
     ReplicaConfig,
     schema::{codec, position::Position},
 };
+use forkwood_control::Floor;
 use forkwood_store::{Command, Store};
 use forkwood_trees::{BlockNumber, Code, Result};
+use std::sync::Arc;
 
 /// Numbers and versions stay below 2^53, which JSON and JavaScript hold exactly.
 const LAST_SERIES: u32 = (1 << (f64::MANTISSA_DIGITS - u32::BITS)) - 2;
@@ -69,10 +71,13 @@ pub fn keeps_holders(restored: &Position) -> bool {
     *restored.map == restored.map.refounded()
 }
 
-/// The stamp for which [`keeps_holders`] is `keeps`, unless this one will do.
-pub fn marked(stamp: &[u8], keeps: bool) -> Result<Option<Vec<u8>>> {
+/// The stamp for which [`keeps_holders`] is `keeps`, unless this one will do. A holder that is
+/// kept may be behind any later floor than `floor`, which the restore began with.
+pub fn marked(stamp: &[u8], keeps: bool, floor: Floor) -> Result<Option<Vec<u8>>> {
     let position = (!stamp.is_empty()).then(|| Position::from_stamp(stamp)).transpose()?;
     Ok(position.filter(|it| keeps_holders(it) != keeps).map(|mut position| {
+        Arc::make_mut(&mut position.map).floor = floor;
+        position.registry.is_altered = true;
         position.map = if keeps { position.map.refounded().into() } else { <_>::default() };
         position.stamp()
     }))

@@ -22,6 +22,9 @@ pub struct Registry {
     /// The blocks that a restore has given other numbers than the log knows them by.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub renumbered: Option<Renumbered>,
+    /// Whether a restore has made it other than the cluster's own state at this position may be.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_altered: bool,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub limits: LimitValues,
     /// What the operator set before the base was spread.

@@ -5,7 +5,8 @@ use crate::left_out::WitnessesArg;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forkwood_access::progress;
 use forkwood_access::stopped::check_has_history;
-use forkwood_replica::{Renumbered, Survivors};
+use forkwood_control::Map;
+use forkwood_replica::{Renumbered, Survivors, backup::is_followed, revoked_on};
 use forkwood_store::{
     BlockSet, ChainSummary, Floor, Holder, Inspected, Options, RAFT, RAFT_LOG, Shortfall, Stock,
     Store, SurvivingLeaves, restore_state,
@@ -26,6 +27,7 @@ pub struct Donors {
     /// Of the furthest store, or of the last copy.
     pub chain: ChainSummary,
     pub cluster: String,
+    map: Map,
     pub level: ExtentLevel,
     /// Whether the furthest source has left its leaves to its cluster's holders.
     pub is_on_holders: bool,
@@ -34,6 +36,10 @@ pub struct Donors {
     leaves: Option<Result<SurvivingLeaves, Error>>,
     /// The furthest source, if it is [apart from](apart_from) a backup that leads less far.
     past_backup: Option<PathBuf>,
+    /// For [`Self::add_logged_histories`].
+    logged_histories: Vec<(Store, PathBuf)>,
+    /// Whether the chain is to end at a commit that a log has, and not just at some state's tip.
+    pub ends_at_a_commit: bool,
     /// Until some copy has applied their log.
     survivors: Option<Survivors>,
     scratch: PathBuf,
@@ -48,10 +54,10 @@ impl Donors {
         kept: Option<&Holder>,
         scratch: &Path,
     ) -> Result<Self> {
-        let (mut stores, mut stamps) = (Vec::new(), Vec::new());
+        let (mut stores, mut dirs) = (Vec::new(), Vec::new());
         for (at, source) in sources.iter().enumerate() {
             if let Some(store) = source.store(&scratch.join(format!("upgraded-{at}")))? {
-                stamps.push((source.dir.as_path(), store.stamp()));
+                dirs.push(source.dir.as_path());
                 stores.push(store);
             }
         }
@@ -59,15 +65,32 @@ impl Donors {
             !stores.is_empty(),
             "holders have no chain; --from needs a voter, a follower, an archive or a backup"
         );
+        Self::of((stores, dirs), sources, block, kept, scratch).await
+    }
+
+    /// With stores that are open already. Only the holders among `sources` are read.
+    async fn of(
+        (mut stores, dirs): (Vec<Store>, Vec<&Path>),
+        sources: &[Source],
+        block: Option<BlockNumber>,
+        kept: Option<&Holder>,
+        scratch: &Path,
+    ) -> Result<Self> {
         let busy = progress::spinner("Reading logs");
+        let stamps = Vec::from_iter(dirs.iter().copied().zip(stores.iter().map(Store::stamp)));
         let mut survivors = Survivors::read(&stamps)?;
-        let dirs = Vec::from_iter(stamps.iter().map(|(dir, _)| *dir));
         let apart = apart_from(survivors.backup(), &stores, &dirs)?;
         survivors.pass_over(&apart, &dirs);
         drop(busy);
         if let Some(block) = block {
             survivors.stop_at(block, &stores).await?;
         }
+        let furthest = stores[survivors.furthest].chain();
+        let has_a_gap = |&(store, dir): &(&Store, &&Path)| {
+            is_followed(dir) && store.is_archive() && store.tip().number < furthest.tip.number
+        };
+        let logged = stores.iter().zip(&dirs).filter(has_a_gap);
+        let logged_histories = logged.map(|(store, dir)| (store.clone(), dir.into())).collect();
         stores.swap(0, survivors.furthest);
         // The others may have ended a migration, and deleted their parts, after this one stopped.
         let was_migrating = survivors.map().has_floor() && !Store::have_every_leaf(&stores);
@@ -91,6 +114,7 @@ impl Donors {
             chain: stores[0].chain(),
             stores,
             cluster: survivors.cluster().into(),
+            map: survivors.map().clone(),
             level,
             is_on_holders,
             renumbered: survivors.renumbered(),
@@ -98,10 +122,19 @@ impl Donors {
             past_backup: apart
                 .contains(&survivors.furthest)
                 .then(|| dirs[survivors.furthest].into()),
+            logged_histories,
+            ends_at_a_commit: block.is_some_and(|block| block >= furthest.next_number),
             survivors: Some(survivors),
             scratch: scratch.into(),
             shortfall: Shortfall::default(),
         })
+    }
+
+    /// Has the copy keep the revocations that this holder has saved.
+    pub fn add_revocations_of(&mut self, holder: &Holder) -> Result<()> {
+        let revoked = revoked_on(holder, &self.cluster)?;
+        self.survivors.as_mut().expect("no copy has been made yet").revoke(&revoked);
+        Ok(())
     }
 
     pub fn furthest(&self) -> &Store {
@@ -146,6 +179,19 @@ impl Donors {
 
     fn are_holders_ahead(&self) -> bool {
         self.leaves().is_some_and(|leaves| leaves.oldest > self.chain.oldest.number)
+    }
+
+    /// Works out the log of each followed backup that has a history and is not the furthest source.
+    /// That history ends at the backup's copy, and a further source has only its own window.
+    pub async fn add_logged_histories(&mut self) -> Result<()> {
+        for (at, (store, dir)) in self.logged_histories.iter().enumerate() {
+            let backup = (vec![store.clone()], vec![dir.as_path()]);
+            let mut alone = Self::of(backup, &[], None, None, &self.scratch).await?;
+            let options = Options { archive: true, ..Options::default() };
+            alone.copy_to(&self.scratch.join(format!("history-{at}")), &options, false).await?;
+            self.stores.push(alone.stores.swap_remove(0));
+        }
+        Ok(())
     }
 
     /// Makes the store that the new cluster begins with, by way of a temporary one if need be.
@@ -242,7 +288,7 @@ impl Donors {
             // No fold may run under the copies that are made of it.
             store.prune().await?;
         }
-        Survivors::mark(&store, keeps_holders).await?;
+        Survivors::mark(&store, keeps_holders, &self.map).await?;
         self.chain = store.chain();
         self.stores.insert(0, store);
         Ok(())

@@ -11,7 +11,7 @@ use donors::Donors;
 use forkwood_replica::KeptExtents;
 use forkwood_store::{Claim, Contents, EXTENTS, Holder, Options, Stock, Store, Work};
 use forkwood_trees::BlockNumber;
-use report::{Extents, Report};
+use report::{End, Extents, Report};
 use source::Source;
 use std::path::PathBuf;
 use target::Target;
@@ -70,6 +70,9 @@ impl Args {
         // Another backup may have taken the path since a restore from it was cut short.
         clear(&claim)?;
         let block = self.block.map(BlockNumber);
+        let is_a_source =
+            own.is_some() && self.from.iter().any(|dir| dir.canonicalize().ok() == own);
+        let kept = (kept, is_a_source);
         let restored = restore(&sources, block, &target, &claim, kept, self.witnesses).await;
         if restored.is_err() {
             clear(&claim)?;
@@ -87,11 +90,16 @@ async fn restore(
     block: Option<BlockNumber>,
     target: &Target,
     claim: &Claim,
-    kept: Option<Holder>,
+    (kept, is_a_source): (Option<Holder>, bool),
     witnesses: WitnessesArg,
 ) -> Result<Report> {
     let scratch = claim.scratch()?;
     let mut donors = Donors::open(sources, block, kept.as_ref(), scratch.path()).await?;
+    // Every founder must get the same, so a kept holder counts only if all hosts read it.
+    kept.iter().filter(|_| is_a_source).try_for_each(|it| donors.add_revocations_of(it))?;
+    for source in sources {
+        source.holder()?.iter().try_for_each(|it| donors.add_revocations_of(it))?;
+    }
     let keeps_holders = donors.is_on_holders && target.has_holders();
     let passing = match (&kept, target.holder()) {
         (None, _) => None,
@@ -108,6 +116,9 @@ async fn restore(
     let has_share = target.holder().is_some() && kept.is_none() && donors.may_have_leaves();
     let mut left_out = Stock::default();
     if target.has_chain() {
+        if target.options.archive {
+            donors.add_logged_histories().await?;
+        }
         donors.copy_to(&target.dir, &target.options, keeps_holders).await?;
         left_out = donors.left_out(&target.options, witnesses)?;
     } else if has_share && donors.is_behind() {
@@ -132,7 +143,11 @@ async fn restore(
     Ok(Report {
         chain,
         renumbered: donors.renumbered,
-        is_cut: block.is_some(),
+        end: match block {
+            None => End::OfAll,
+            Some(_) if donors.ends_at_a_commit => End::AtACommit,
+            Some(_) => End::OfAState,
+        },
         keeps_holders,
         extents,
         left_out,

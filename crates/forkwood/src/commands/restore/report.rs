@@ -11,11 +11,19 @@ pub struct Report {
     /// `None` for a server that only holds.
     pub chain: Option<ChainSummary>,
     pub renumbered: Option<Renumbered>,
-    /// Whether the operator has named the last block.
-    pub is_cut: bool,
+    pub end: End,
     pub keeps_holders: bool,
     pub extents: Extents,
     pub left_out: Stock,
+}
+
+/// Where the restored chain ends.
+pub enum End {
+    OfAll,
+    /// A log has the commit of the block that the operator has named.
+    AtACommit,
+    /// That block is only the tip of a state, which may have applied more since its commit.
+    OfAState,
 }
 
 pub enum Extents {
@@ -44,13 +52,18 @@ impl Report {
                  once no extent is unreadable.",
             )?;
         }
-        if self.is_cut {
-            return output::line(
-                "Later blocks, rewinds and finalizations are left out. Every revocation that --from \
-                 has is kept.",
-            );
-        }
-        tell_doubts(chain, self.renumbered)
+        let later = match self.end {
+            End::OfAll => return tell_doubts(chain, self.renumbered),
+            End::AtACommit => "Later blocks, rewinds and finalizations are left out.".into(),
+            End::OfAState => format!(
+                "No log in --from has that block's commit, so the chain is as the earliest source \
+                 with that tip has it: readable from block {}, and final up to block {}.",
+                chain.oldest.number, chain.finalized.number
+            ),
+        };
+        output::line(format_args!(
+            "{later} Every revocation and `admin set` that --from has is kept."
+        ))
     }
 }
 

@@ -35,7 +35,7 @@ impl BackupLog {
         if position.cluster != cluster {
             return Err(refusal(&format!("is of the cluster `{}`", position.cluster)));
         }
-        if position.registry.renumbered.is_some() {
+        if position.registry.renumbered.is_some() || position.registry.is_altered {
             return Err(refusal("was restored, and has left the cluster's chain"));
         }
         disk.create_dir(&dir.join(LOG))?;

@@ -17,6 +17,7 @@ use crate::{
         consensus::{self, Action, Entry},
         position::Position,
         registry::Renumbered,
+        revoked::Revocations,
     },
 };
 use forkwood_control::Map;
@@ -42,6 +43,8 @@ pub struct Survivors {
     in_doubt: Vec<Entry>,
     /// If the chain is to end early: what is known of the cluster after the last entry of all.
     newest: Option<Position>,
+    /// What only holders know to be revoked.
+    revoked: Revocations,
 }
 
 impl Survivors {
@@ -90,7 +93,13 @@ impl Survivors {
         }
         let count = committed.iter().position(|entry| Some(entry.log_id) == known);
         let in_doubt = committed.split_off(count.map_or(0, |last| last + 1));
-        Ok(Self { furthest, all, passed_over: Vec::new(), committed, in_doubt, newest: None })
+        let (passed_over, newest, revoked) = Default::default();
+        Ok(Self { furthest, all, passed_over, committed, in_doubt, newest, revoked })
+    }
+
+    /// Keeps these revocations too. A holder may have outlived every state and log.
+    pub fn revoke(&mut self, revoked: &Revocations) {
+        self.revoked.add(&revoked.without(&self.position().registry.revoked));
     }
 
     /// The followed backup whose log reaches furthest.
@@ -212,8 +221,9 @@ impl Survivors {
     }
 
     /// Records in a copy whether the cluster that is founded on it takes the old holders over.
-    pub async fn mark(copy: &Store, keeps_holders: bool) -> Result<()> {
-        if let Some(stamp) = succession::marked(&copy.stamp(), keeps_holders)? {
+    /// `lost` is the [map](Self::map) from before the logs.
+    pub async fn mark(copy: &Store, keeps_holders: bool, lost: &Map) -> Result<()> {
+        if let Some(stamp) = succession::marked(&copy.stamp(), keeps_holders, lost.floor)? {
             copy.apply(stamp, &Command::Nothing, &NoPeers).await??;
         }
         copy.sync().await
@@ -239,7 +249,7 @@ impl Survivors {
 
     /// Whether a copy of the furthest state needs [`Survivors::apply_to`].
     pub fn knows_more(&self) -> bool {
-        self.entries_to_apply() > 0 || self.newest.is_some()
+        self.entries_to_apply() > 0 || self.newest.is_some() || !self.revoked.is_empty()
     }
 
     /// Applies the logs to a copy of the furthest state, and calls `progress` for each entry.
@@ -275,6 +285,7 @@ impl Survivors {
                 .await??;
         }
         replay.apply_all(&self.in_doubt).await?;
+        let (mut end, mut is_altered) = (replay.position.clone(), !self.in_doubt.is_empty());
         let Position { last, mut map, registry, .. } = replay.position;
         if let Some(mut newest) = self.newest.filter(|newest| newest.last != last) {
             Arc::make_mut(&mut map).settings = newest.map.settings;
@@ -282,7 +293,11 @@ impl Survivors {
             (newest.last, newest.map, newest.registry.renumbered) =
                 (last, map, registry.renumbered);
             newest.registry.held_heads = registry.held_heads;
-            store.apply(newest.stamp(), &Command::Nothing, &NoPeers).await??;
+            (end, is_altered) = (newest, true);
+        }
+        if end.registry.revoked.add(&self.revoked) || is_altered {
+            end.registry.is_altered = true;
+            store.apply(end.stamp(), &Command::Nothing, &NoPeers).await??;
         }
         store.sync().await.map(|()| registry.renumbered)
     }
@@ -312,9 +327,7 @@ impl Replay<'_> {
         {
             renumbered.change(&mut submission.action);
         }
-        let (mut next, command) = effect(&self.position, &entry, is_repeat, self.store).await?;
-        // A holder that is kept may be behind any later floor.
-        Arc::make_mut(&mut next.map).floor = self.position.map.floor;
+        let (next, command) = effect(&self.position, &entry, is_repeat, self.store).await?;
         let mut tries = 0..LEAF_READS;
         let verdict = loop {
             match self.store.apply(next.stamp(), &command, &NoPeers).await {

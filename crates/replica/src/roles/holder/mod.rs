@@ -10,7 +10,7 @@ mod stamp;
 mod status;
 
 pub use node::HolderNode;
-pub use stamp::KeptExtents;
+pub use stamp::{KeptExtents, revoked_on};
 
 use crate::{
     ReplicaConfig,

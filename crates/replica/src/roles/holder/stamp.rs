@@ -50,6 +50,11 @@ impl Stamp {
     }
 }
 
+/// What a stopped holder knows to be revoked in that cluster.
+pub fn revoked_on(holder: &Holder, cluster: &str) -> Result<Revocations> {
+    Ok(Stamp::of(holder)?.filter(|it| it.cluster == cluster).unwrap_or_default().revoked)
+}
+
 /// The extents of a lost cluster's holder, on their way to a server of its successor.
 pub struct KeptExtents {
     holder: Holder,

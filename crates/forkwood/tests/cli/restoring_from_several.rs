@@ -1,0 +1,103 @@
+//! A further source never makes a restore give less, and what is restored is what the log gave.
+
+use crate::directories::assert_does_not_start;
+use crate::followed_backup::{NEW, Running, until_covered};
+use crate::restoring_holders::restore;
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
+use forkwood_store::{Options, Store};
+use serde_json::json;
+
+#[test]
+fn a_survivor_that_went_back_to_the_block_brings_no_later_finality_into_a_cut() {
+    let shell = Shell::with_cluster("--voters 1");
+    let follower = Running::following(&shell);
+    shell.commit_blocks(CLUSTER, 1..=6);
+    until_covered(&shell, "b", 6);
+    for command in ["rewind --to 4", "finalize 4", "admin history 1"] {
+        shell.ok(&format!("{command} --yes {CLUSTER}"));
+    }
+    drop(follower);
+    shell.ok("cluster down --dir c");
+
+    let said = shell.ok("restore --from b c/node-1/data --block 4 --data both");
+    let chain = Store::open(&shell.path("both"), Options::default()).unwrap().chain();
+    assert_eq!([chain.oldest, chain.finalized, chain.tip].map(|it| it.number.0), [0, 0, 4]);
+    assert!(said.contains("finalizations are left out"), "{said}");
+    let said = shell.ok("restore --from c/node-1/data --block 4 --data alone");
+    assert!(said.contains("final up to block 4") && !said.contains("left out"), "{said}");
+}
+
+#[test]
+fn a_survivor_costs_a_followed_backup_none_of_its_history() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 4");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    let follower = Running::following(&shell);
+    shell.commit_blocks(CLUSTER, 9..=40);
+    until_covered(&shell, "b", 40);
+    let reads = Vec::from_iter((0..=40).map(|block| json!({"op": "roots", "block": block})));
+    let roots = shell.script(CLUSTER, &reads);
+    assert!(roots.iter().all(|answer| answer.get("error").is_none()), "{roots:?}");
+    drop(follower);
+    eventually("the voter has folded", || !shell.path("c/node-1/data/layers/12").exists());
+    shell.ok("cluster down --dir c");
+    shell.ok("restore --from b c/node-1/data --data gathered");
+    assert_eq!(shell.script("--data gathered", &reads), roots);
+    shell.ok("verify --data gathered");
+}
+
+#[test]
+fn a_cluster_that_takes_a_lost_ones_clients_is_not_founded_without_its_data() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    shell.ok(&format!("init --dir new --keep-authority c --voters {}", free_addresses::<1>()[0]));
+    shell.fails(&restore("not-mounted", "new", 2), &["holds no complete backup"]);
+    shell.fails("found --config new/node-2/server.toml", &["Run `forkwood restore` first"]);
+    shell.ok(&restore("b", "new", 2));
+    shell.ok("found --config new/node-2/server.toml");
+}
+
+#[test]
+fn a_revocation_that_only_a_holder_has_is_kept() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1 --holders 1 --copies 1");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    shell.ok("issue client bob --role committer --dir c --out bob");
+    shell.kill("c/node-2/pid");
+    shell.ok(&format!("admin revoke bob {CLUSTER}"));
+    eventually("the holder has saved it", || {
+        let files = shell.path("c/node-3/data/extents").read_dir().unwrap().flatten();
+        let mut files = files.filter_map(|file| std::fs::read(file.path()).ok());
+        files.any(|bytes| bytes.windows(4).any(|it| it == b"\x03bob"))
+    });
+    shell.ok("cluster down --dir c");
+    shell.ok(&format!("init --dir new --keep-authority c --voters {}", free_addresses::<1>()[0]));
+    shell.ok(&restore("c/node-2/data c/node-3/data", "new", 4));
+    shell.ok("found --config new/node-4/server.toml");
+    let mut server = shell.serve("new/node-4");
+    eventually("it serves", || shell.output(&format!("tip {NEW}"), b"").status.success());
+    shell.write("bob/new.toml", shell.read("new/client.toml").replace("admin.", "bob."));
+    shell.fails("tip --cluster bob/new.toml", &["revoked"]);
+    assert!(server.wait().unwrap().success());
+}
+
+#[test]
+fn a_server_that_is_filled_from_a_followed_backup_has_the_clusters_map() {
+    let shell = Shell::with_cluster("--holders 2 --copies 1 --leaves 500 --history-blocks 2");
+    let follower = Running::following(&shell);
+    shell.ok(&format!("admin set copies=2 {CLUSTER}"));
+    shell.commit_blocks(CLUSTER, 1..=6);
+    until_covered(&shell, "b", 6);
+    drop(follower);
+    shell.kill("c/node-3/pid");
+    let refill = |from| {
+        std::fs::remove_dir_all(shell.path("c/node-3/data")).unwrap();
+        shell.ok(&restore(from, "c", 3));
+    };
+    refill("b --block 4");
+    assert_does_not_start(&shell, "c/node-3", "only a new cluster");
+    refill("b");
+    shell.ok("cluster up --dir c");
+    let hand_over = format!("admin hand-over 3 {CLUSTER}");
+    eventually("it leads", || shell.output(&hand_over, b"").status.success());
+    assert_eq!(shell.json(&format!("admin settings --json {CLUSTER}"))["settings"]["copies"], 2);
+}

@@ -1,0 +1,15 @@
+# `restore` dropped the revocations that only holders had
+
+**Found by** an independent model tester. Rank 1.
+
+**How it showed.** The surviving voter had stopped before a revocation, which the holders in `--from` had saved. With `--keep-authority`, the revoked client committed in the new cluster.
+
+**Cause.** Only the stamps of stores were read.
+
+**Fix.** The restored state also gets the revocations of every holder in `--from`.
+
+**Still so.** A kept holder that is not named in `--from` adds none. Founders must agree, and only its own host can read it.
+
+**Test.** `cli::restoring_from_several::a_revocation_that_only_a_holder_has_is_kept`.
+
+**Cost.** A holder in `--from` that cannot be opened is now refused even if its leaves are not needed.

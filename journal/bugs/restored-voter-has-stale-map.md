@@ -1,0 +1,17 @@
+# A server that was filled from a followed backup had another map
+
+**Found by** an independent model tester. Rank 1.
+
+**How it showed.** A voter's lost disk was filled by `restore` with its own config. Once it led, an acknowledged `copies=5` read 3 and holders deleted copies. The manual orders the same steps for a further archive.
+
+**Cause.** [The restore skipped the map's entries](kept-holders-lose-logged-settings.md), so its state had the newest position with the map of the backup's copy.
+
+**Fix.** A restore applies every entry as a server does. Where it must go beyond that, it marks the state, and a server of the old cluster refuses a marked state. That is so for a cut, for entries in doubt, for added revocations and for a map that keeps the holders.
+
+**Wrong guess.** That the floor could simply follow the log too. A kept holder may be behind any later floor, and would then count as unusable. So a restore that keeps the holders puts the floor back.
+
+**Not done.** Servers still do not compare their maps, so one that 0.4.0 filled in this way stays wrong until it is emptied. The changelog says so.
+
+**Test.** `cli::restoring_from_several::a_server_that_is_filled_from_a_followed_backup_has_the_clusters_map`.
+
+**Cost.** None.
