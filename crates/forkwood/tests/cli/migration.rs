@@ -1,7 +1,7 @@
 //! A strided base goes over to holders after `upgrade` and a start, wherever it was stopped.
 
 use crate::old_data::{
-    RELEASES, Release, WITH_TIES, assert_released_answers, move_to_addresses, ready_servers,
+    Release, WITH_PARTS, WITH_TIES, assert_released_answers, move_to_addresses, ready_servers,
     unpack_file,
 };
 use crate::restoring_holders::{found_and_serve, init, mv, restore};
@@ -119,10 +119,10 @@ fn migrates(release: Release, layout: &str, copies: usize) {
 #[test]
 fn each_release_keeps_its_answers_and_its_number_of_copies() {
     std::thread::scope(|scope| {
-        for release in RELEASES {
+        for release in WITH_PARTS {
             scope.spawn(move || migrates(release, "spread", 3));
         }
-        migrates(RELEASES[0], "all-keys", 1);
+        migrates(WITH_PARTS[0], "all-keys", 1);
     });
 }
 

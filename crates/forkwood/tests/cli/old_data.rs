@@ -17,8 +17,11 @@ const FORMAT_1: Release = Release("0.1.0");
 const FORMAT_2: Release = Release("0.2.0");
 /// The first whose volumes are tied to their directory.
 pub const WITH_TIES: Release = Release("0.3.0");
-const OF_FORMAT_2: [Release; 2] = [FORMAT_2, WITH_TIES];
-pub const RELEASES: [Release; 3] = [FORMAT_1, FORMAT_2, WITH_TIES];
+/// The first whose holders have extents, and whose blocks have witnesses.
+const WITH_EXTENTS: Release = Release("0.4.0");
+const OF_FORMAT_2: [Release; 3] = [FORMAT_2, WITH_TIES, WITH_EXTENTS];
+pub const WITH_PARTS: [Release; 3] = [FORMAT_1, FORMAT_2, WITH_TIES];
+const RELEASES: [Release; 4] = [FORMAT_1, FORMAT_2, WITH_TIES, WITH_EXTENTS];
 
 #[test]
 fn voters_and_a_follower_with_a_whole_base() {
@@ -139,7 +142,7 @@ fn a_backup_of_format_1_that_has_lost_a_part_does_not_verify() {
 
 #[test]
 fn a_released_holder_verifies_by_its_config_unless_it_has_lost_a_part() {
-    for release in RELEASES {
+    for release in WITH_PARTS {
         let shell = unpack(release, "spread/node-4");
         let config = "spread/node-4/other.toml";
         std::fs::rename(shell.path("spread/node-4/server.toml"), shell.path(config)).unwrap();
@@ -378,6 +381,10 @@ fn serves_the_released_answers(release: Release, layout: &str) {
             "--cluster one.toml",
             first..first_change(release),
         );
+    }
+    if release == WITH_EXTENTS {
+        shell.ok("witness get --cluster client.toml --block 313 --to w");
+        shell.ok("witness check w --cluster client.toml --block 313");
     }
     assert_released_answers(release, &shell, "--cluster client.toml", first..);
 
