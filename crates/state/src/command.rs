@@ -94,6 +94,10 @@ pub enum Command {
     /// Commits a proposal and its uncommitted ancestors as one block. If one of those has become
     /// the tip meanwhile, it is `unavailable`, and its attempt is left free to offer the rest.
     Squash(Candidate, Box<Squash>),
+    /// A [`Command::Squash`] with a version, which may absorb nothing. The version guards only a new
+    /// block, so a proposal that is committed gets the verdict of a [`Command::Recommit`]. The logs
+    /// of release 0.4.0 have the commands above in its place, which test the version first.
+    CommitProposalIf(Candidate, Box<Squash>),
 }
 
 /// The proposals whose writes a [`Command::Squash`] has.
@@ -133,16 +137,26 @@ pub enum Setting {
 }
 
 impl Command {
-    /// With a version, a commit is refused unless the chain still has that one.
+    /// With a version, a commit makes no block unless the chain still has that one.
     pub fn if_version(self, version: Option<ChainVersion>) -> Self {
-        match (self.links(), self, version) {
-            (links, Self::Commit(candidate) | Self::CommitLinked(candidate, _), Some(version)) => {
-                Self::CommitIf(candidate, links.into(), version)
+        let (Some(candidate), Some(wanted)) = (self.candidate().cloned(), version) else {
+            return self;
+        };
+        let (links, absorbed) = (self.links(), self.absorbed().to_vec());
+        match links.id {
+            Some(_) => {
+                Self::CommitProposalIf(candidate, Squash { links, absorbed, version }.into())
             }
-            (_, Self::Squash(candidate, squash), Some(_)) => {
-                Self::Squash(candidate, Squash { version, ..*squash }.into())
-            }
-            (_, command, _) => command,
+            None => Self::CommitIf(candidate, links.into(), wanted),
+        }
+    }
+
+    /// `None` unless the command's block would absorb proposals.
+    pub fn squash(&self) -> Option<&Squash> {
+        match self {
+            Self::Squash(_, squash) => Some(squash),
+            Self::CommitProposalIf(_, squash) if !squash.absorbed.is_empty() => Some(squash),
+            _ => None,
         }
     }
 
@@ -150,14 +164,14 @@ impl Command {
     pub(crate) fn version(&self) -> Option<ChainVersion> {
         match self {
             Self::CommitIf(.., version) | Self::RewindIf { version, .. } => Some(*version),
-            Self::Squash(_, squash) => squash.version,
+            Self::Squash(_, squash) | Self::CommitProposalIf(_, squash) => squash.version,
             _ => None,
         }
     }
 
     /// The proposals that the command's block would absorb, oldest first.
     pub fn absorbed(&self) -> &[ProposalId] {
-        if let Self::Squash(_, squash) = self { &squash.absorbed } else { &[] }
+        self.squash().map_or(&[], |squash| &squash.absorbed)
     }
 
     /// Where the verdict on giving up a proposal is kept, so that its commit can look for it.
@@ -182,7 +196,8 @@ impl Command {
             Self::Commit(candidate)
             | Self::CommitLinked(candidate, _)
             | Self::CommitIf(candidate, ..)
-            | Self::Squash(candidate, _) => Some(candidate),
+            | Self::Squash(candidate, _)
+            | Self::CommitProposalIf(candidate, _) => Some(candidate),
             _ => None,
         }
     }
@@ -193,7 +208,8 @@ impl Command {
             Self::Commit(candidate)
             | Self::CommitLinked(candidate, _)
             | Self::CommitIf(candidate, ..)
-            | Self::Squash(candidate, _) => Some(candidate),
+            | Self::Squash(candidate, _)
+            | Self::CommitProposalIf(candidate, _) => Some(candidate),
             _ => None,
         }
     }
@@ -202,7 +218,7 @@ impl Command {
     pub fn links(&self) -> Links {
         match *self {
             Self::CommitLinked(_, ref links) | Self::CommitIf(_, ref links, _) => **links,
-            Self::Squash(_, ref squash) => squash.links,
+            Self::Squash(_, ref squash) | Self::CommitProposalIf(_, ref squash) => squash.links,
             Self::Recommit { proposal, .. } | Self::GiveUp { proposal } => {
                 Links { id: Some(proposal), parent: None }
             }
@@ -218,6 +234,7 @@ impl Command {
             | Self::Recommit { attempt, .. }
             | Self::CommitIf(Candidate { attempt, .. }, ..)
             | Self::Squash(Candidate { attempt, .. }, _)
+            | Self::CommitProposalIf(Candidate { attempt, .. }, _)
             | Self::Rewind { attempt, .. }
             | Self::RewindIf { attempt, .. }
             | Self::Administer { attempt, .. }

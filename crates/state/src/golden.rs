@@ -147,10 +147,12 @@ fn what_names_a_proposal() {
     let stored = format!("08b42405{stored_trees}01aa01bb01410142");
     assert_stored_as(Command::CommitLinked(candidate.clone(), links.into()), &stored);
     let absorbed = vec![ProposalId(0x43), ProposalId(0x44)];
-    let squash = Squash { links, absorbed: absorbed.clone(), version: None };
+    let version = Some(forkwood_trees::ChainVersion(9));
+    let squash = Squash { links, absorbed: absorbed.clone(), version };
     let squash = Command::Squash(candidate, squash.into());
     let stored = format!("0db42405{stored_trees}01aa01bb014101420243440109");
-    assert_stored_as(squash.if_version(Some(forkwood_trees::ChainVersion(9))), &stored);
+    assert_stored_as(squash.clone(), &stored);
+    assert_stored_as(squash.if_version(version), &stored.replacen("0d", "0e", 1));
     assert_stored_as(Refusal::Absorbed(BlockNumber(7)), "0d07");
     assert_stored_as(Refusal::AncestorAbsorbed(BlockNumber(7)), "0e07");
     assert_stored_as(Refusal::AncestorGivenUp, "0f");

@@ -33,14 +33,18 @@ impl Chain {
             } => block,
             _ => self.tip().number,
         };
+        let is_stale = command.version().is_some_and(|version| version != self.version());
+        let stale = Refusal::StaleVersion { tip: self.tip().number };
         let accepted = match *command {
-            _ if command.version().is_some_and(|version| version != self.version()) => {
-                Err(Refusal::StaleVersion { tip: self.tip().number })
+            Command::CommitProposalIf(ref candidate, ref squash) if is_stale => {
+                self.accept_settled(candidate.attempt, squash.links.id)?.unwrap_or(Err(stale))
             }
+            _ if is_stale => Err(stale),
             Command::CommitLinked(ref candidate, _) | Command::CommitIf(ref candidate, ..) => {
                 self.accept_linked(candidate, command.links())?
             }
-            Command::Squash(ref candidate, ref squash) => {
+            Command::Squash(ref candidate, ref squash)
+            | Command::CommitProposalIf(ref candidate, ref squash) => {
                 match self.accept_squash(candidate, squash)? {
                     Some(decision) => decision,
                     None => return Ok((Event::Nothing, Err(Code::Unavailable.because(OVERTAKEN)))),
@@ -75,6 +79,7 @@ impl Chain {
             Command::CommitLinked(..)
             | Command::CommitIf(..)
             | Command::Squash(..)
+            | Command::CommitProposalIf(..)
             | Command::Recommit { .. }
             | Command::GiveUp { .. } => {
                 unreachable!("commands that name proposals are decided apart")

@@ -224,7 +224,7 @@ impl Inner {
         }
         let mut prepared = self.prepared.lock();
         if !prepared.as_ref().is_some_and(|p| p.base == base && p.trees == *trees) {
-            if let Command::Squash(_, squash) = command
+            if let Some(squash) = command.squash()
                 && !view.clone().find_content(trees)
             {
                 drop(prepared);

@@ -59,7 +59,7 @@ impl Store {
     /// The disk that a commit's layer will take, if a fork or a proposal here has made it.
     pub fn layer_bytes_of(&self, command: &Command) -> Option<u64> {
         let candidate = command.candidate()?;
-        if let Command::Squash(_, squash) = command {
+        if let Some(squash) = command.squash() {
             return self.inner.squashed_layer_bytes(candidate, squash);
         }
         self.inner.drafting_of(candidate, command)?.disk_bytes()

@@ -182,6 +182,20 @@ async fn the_absorbed_and_their_other_children_are_stale_for_good_and_read_as_be
 }
 
 #[tokio::test]
+async fn a_guarded_commit_that_loses_to_its_own_proposal_is_told_that_block() {
+    for place in [0, 2] {
+        let world = World::new(&Genesis::default(), 8);
+        let (store, (ids, _pair)) = (world.store(), three(&world).await);
+        let version = Some(store.chain().version);
+        let guarded = async || squash_command(store, ids[place]).await.if_version(version);
+        for racer in [guarded().await, guarded().await] {
+            assert_eq!(apply(store, racer).await, Ok(1));
+        }
+        assert_eq!(apply(store, guarded().await).await, Ok(1));
+    }
+}
+
+#[tokio::test]
 async fn a_squash_needs_the_parent_of_the_oldest_as_the_tip_and_a_refusal_absorbs_nothing() {
     let world = World::new(&Genesis::default(), 8);
     let (store, ([first, _, last], _pair)) = (world.store(), three(&world).await);

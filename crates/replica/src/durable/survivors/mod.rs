@@ -361,7 +361,9 @@ impl Renumbered {
     fn change_command(self, command: &mut Command) {
         let version = match command {
             Command::CommitIf(.., version) | Command::RewindIf { version, .. } => Some(version),
-            Command::Squash(_, squash) => squash.version.as_mut(),
+            Command::Squash(_, squash) | Command::CommitProposalIf(_, squash) => {
+                squash.version.as_mut()
+            }
             _ => None,
         };
         if let Some(version) = version {
@@ -371,7 +373,8 @@ impl Renumbered {
             Command::Commit(candidate)
             | Command::CommitLinked(candidate, _)
             | Command::CommitIf(candidate, ..)
-            | Command::Squash(candidate, _) => vec![&mut candidate.base],
+            | Command::Squash(candidate, _)
+            | Command::CommitProposalIf(candidate, _) => vec![&mut candidate.base],
             Command::Rewind { from, to, .. } | Command::RewindIf { from, to, .. } => vec![from, to],
             Command::Finalize { block }
             | Command::Administer {
