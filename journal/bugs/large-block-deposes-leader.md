@@ -12,7 +12,12 @@ Putting a queue of 10 ms on the leader's link while a block of 32 MiB crosses it
 
 **Wrong guess.** That the entry's time, at 2 MiB/s, would cover it. The first test's link was slower than that, the leader was judged slow after 20 s, and [the block never committed](slow-leader-never-passes-its-block-on.md).
 
-**Not chosen.** Never to compare servers that share a process, which an earlier tester had judged a weaker test. That test is unchanged.
+**Not chosen.** Never to compare servers that share a process, which an earlier tester had judged a weaker test.
+
+**A second wrong guess,** that this would end that test's failures. It failed in the next full run: the leader was judged slow at 7.8 ms against a median of 3.7, and handed over within 60 ms, so the entry had not reached it.
+The test's three servers share one process and eight cores, on which the origin had just hashed 4 million notes. On its own machine the leader would have been idle, and a leader whose cores another program takes is promised to hand over.
+To have the origin announce its block would only shorten that gap, unless any large fork turned the probe off for the whole cluster.
+So the test now allows one change of term before the block is on the links, and only if the old leader reports itself slow. From then on it allows none, as before, and machines are still compared.
 
 **Test.** `faults::large_blocks::a_leader_is_not_slow_for_the_queue_that_a_large_block_makes_on_its_link`, on real processes.
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use forkwood_chaos::network::{Party, crosses};
 use forkwood_chaos::probe::eventually;
 use forkwood_client::{Client, ClientConfig, ServerStatus};
-use forkwood_trees::{Code, Field, LeafIndex, Op, TreeId, Write};
+use forkwood_trees::{Code, Field, LeafIndex, Op, ServerId, TreeId, Write};
 use std::time::Duration;
 
 /// Each block takes several election timeouts to cross the link.
@@ -29,6 +29,16 @@ async fn patiently<T, F: Future<Output = Result<T>>>(wait: impl Fn() -> F) -> Re
         }
     }
     wait().await
+}
+
+/// Ends once so many more bytes have crossed the links of this server.
+fn until_sent(rig: &Rig, id: ServerId, bytes: u64) -> impl Future<Output = ()> {
+    let goal = rig.network.peer_bytes(id) + bytes;
+    async move {
+        while rig.network.peer_bytes(id) < goal {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
 }
 
 fn notes(numbers: std::ops::Range<u64>) -> Write {
@@ -70,11 +80,9 @@ async fn commit_through_a_queue(count: u64) -> Result<u64> {
     let leader = rig.voters_by_rank().await?[0];
     let term = rig.status_when(leader, |_| true).await?.term;
     rig.network.throttle(|from, _| from == Party::Server(leader), count * 32 / 13);
-    let under_way = rig.network.peer_bytes(leader) + (256 << 10);
+    let under_way = until_sent(&rig, leader, 256 << 10);
     let queue = async {
-        while rig.network.peer_bytes(leader) < under_way {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
+        under_way.await;
         rig.network.delay(|from, to| crosses(&[leader], from, to), Duration::from_millis(10));
         Ok(())
     };
@@ -140,7 +148,17 @@ async fn the_leader_stays_while_the_largest_block_crosses_slow_links_and_disks()
     let term = rig.status_when(leader, |_| true).await?.term;
     rig.network.throttle(|from, _| from != Party::Clients, SLOW_BYTES_PER_S);
     servers.iter().for_each(|server| server.disk.slow_down(SLOW_BYTES_PER_S, SLOW_SYNC));
-    let block = patiently(|| async { Ok(eventually(|| fork.commit(vec![])).await?) }).await?;
+    // The origin builds the block on the leader's own cores, which may rightly make that machine
+    // slow. No other reason ends the term before the block is on its way, and none at all after that.
+    let under_way = until_sent(&rig, origin, SLOW_BYTES_PER_S / 2);
+    let crossing = async {
+        under_way.await;
+        let status = rig.status_when(leader, |status| status.leader.is_some()).await?;
+        assert!(status.term == term || status.counters["slow_by_us"] > 0);
+        Ok(status.term)
+    };
+    let commit = patiently(|| async { Ok(eventually(|| fork.commit(vec![])).await?) });
+    let (block, term) = tokio::try_join!(commit, crossing)?;
     assert_eq!(block.trees, roots);
     for id in voters {
         let status = patiently(|| rig.status_when(id, |status| status.tip == 1)).await?;
