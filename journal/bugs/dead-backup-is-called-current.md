@@ -8,7 +8,9 @@
 
 **Fix.** No file of a complete backup goes or shrinks. The command lists them about once a second and at its end, and fails if one has. At its start it checks its share's extents, and reads the whole log beside its other work.
 
-**Still so.** It does not notice wrong bytes, which `verify` finds, or the loss of another writer's share.
+**Its sibling.** The list was only in memory, so a service that started the command again called the backup current once more, as an independent model tester found (`restarted-follow-forgets-loss`). The first run now saves the list of the copy's files.
+
+**Still so.** It does not notice wrong bytes, which `verify` finds, the loss of another writer's share, or every file that went before the backup was first followed.
 
 **Test.** `cli::followed_backup::a_backup_that_has_lost_files_is_not_called_current`.
 

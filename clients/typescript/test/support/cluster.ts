@@ -105,10 +105,17 @@ export class LocalCluster implements AsyncDisposable {
   /** Makes the one stopped server a new cluster, with the same address and certificates. */
   async refound(name: string): Promise<void> {
     const path = join(this.dir, 'node-1/server.toml');
-    await writeFile(path, stringify({ ...parse(await readFile(path, 'utf8')), cluster: name }));
+    await this.#rename(name);
     await rm(join(this.dir, 'node-1/data'), { recursive: true });
     await forkwood('found', '--config', path);
     await this.up();
+  }
+
+  async #rename(cluster: unknown): Promise<void> {
+    for (const file of ['server.toml', 'first-holders.toml']) {
+      const path = join(this.dir, 'node-1', file);
+      await writeFile(path, stringify({ ...parse(await readFile(path, 'utf8')), cluster }));
+    }
   }
 
   /** Copies the one server's data, and gives where to. */
@@ -131,9 +138,7 @@ export class LocalCluster implements AsyncDisposable {
     const [config, survivor] = [parse(await readFile(path, 'utf8')), join(this.dir, 'survivor')];
     const refound = async (cluster: unknown, from: string) => {
       await rename(data, survivor);
-      await writeFile(path, stringify({ ...config, cluster }));
-      const holders = join(this.dir, 'node-1/first-holders.toml');
-      await writeFile(holders, stringify({ ...parse(await readFile(holders, 'utf8')), cluster }));
+      await this.#rename(cluster);
       await forkwood('restore', '--from', from, '--config', path);
       await forkwood('found', '--config', path);
       await rm(survivor, { recursive: true });

@@ -315,6 +315,13 @@ fn a_backup_that_has_lost_files_is_not_called_current() {
         assert!(!is_fine && said.contains("can no longer be restored"), "{said}");
         shell.sh(".", "rm -r b");
     }
+    // No start reads this file.
+    drop(Running::following(&shell));
+    shell.sh("b", "rm orders/1");
+    let (is_fine, said) = Running::start(&shell, &follow()).end();
+    assert!(!is_fine && said.contains("orders/1 has been deleted"), "{said}");
+    shell.sh(".", "rm -r b");
+
     let share = format!("backup {CLUSTER} --to b --share 1/1");
     shell.ok(&share);
     shell.sh("b/share-1-of-1", "rm -r extents/extent-*");

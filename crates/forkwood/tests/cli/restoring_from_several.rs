@@ -23,6 +23,7 @@ fn a_survivor_that_went_back_to_the_block_brings_no_later_finality_into_a_cut() 
     let chain = Store::open(&shell.path("both"), Options::default()).unwrap().chain();
     assert_eq!([chain.oldest, chain.finalized, chain.tip].map(|it| it.number.0), [0, 0, 4]);
     assert!(said.contains("finalizations are left out"), "{said}");
+    assert!(said.contains("Every revocation and limit that --from has is kept"), "{said}");
     let said = shell.ok("restore --from c/node-1/data --block 4 --data alone");
     assert!(said.contains("final up to block 4") && !said.contains("left out"), "{said}");
 }

@@ -61,9 +61,7 @@ impl Report {
                 chain.oldest.number, chain.finalized.number
             ),
         };
-        output::line(format_args!(
-            "{later} Every revocation and `admin set` that --from has is kept."
-        ))
+        output::line(format_args!("{later} Every revocation and limit that --from has is kept."))
     }
 }
 

@@ -87,6 +87,7 @@ fn an_old_store_leaves_a_users_orders_alone() {
     let shell = Shell::new();
     shell.commit_blocks("--data store", 1..=1);
     shell.sh("store", "rm -r orders && mkdir -p orders/2026 && echo two apples > orders/1001");
+    shell.write("store/orders/1002", "");
     let before = files(&shell, "store");
     shell.fails("run --data store", &["orders/ with files that no store wrote"]);
     assert!(files(&shell, "store") == before);

@@ -10,7 +10,7 @@ mod writing;
 
 pub use board::{Note, Notice, Stage};
 pub use reading::LoggedBlocks;
-pub use segments::is_followed;
+pub use segments::{is_followed, is_of_the_log};
 pub use writing::BackupLog;
 
 use crate::schema::codec;

@@ -17,6 +17,11 @@ pub fn is_followed(dir: &Path) -> bool {
     dir.join(FOLLOWED).is_file() || dir.join(LOG).is_dir()
 }
 
+/// Whether this path within a backup is of its log, and not of its copy of the state.
+pub fn is_of_the_log(path: &Path) -> bool {
+    path.starts_with(LOG) || path.starts_with(FOLLOWED)
+}
+
 pub fn name(first: u64) -> String {
     format!("{first:020}")
 }

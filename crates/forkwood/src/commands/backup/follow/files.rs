@@ -3,10 +3,15 @@
 use crate::shares::{Manifest, Place};
 use anyhow::{Context, Result, ensure};
 use forkwood_access::stopped::reading;
+use forkwood_disk::{Disk, LOST_AND_FOUND};
+use forkwood_replica::backup::is_of_the_log;
 use forkwood_store::{BackupShare, EXTENTS, Holder, Store};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use walkdir::WalkDir;
+
+/// Lists the files of the backup's copy as they were when it was first followed.
+const LIST: &str = "followed-files.json";
 
 /// A backup's files with their lengths. Once it is complete, none goes or shrinks.
 pub struct Files {
@@ -15,18 +20,31 @@ pub struct Files {
 }
 
 impl Files {
-    /// It blocks.
-    pub fn of(dir: &Path) -> Result<Self> {
+    /// Fails if a file of the copy has gone or shrunk since the first call for `dir`. The log shows
+    /// its gaps itself. It blocks.
+    pub fn since_first_followed(dir: &Path) -> Result<Self> {
+        let (list, disk) = (dir.join(LIST), Disk::default());
+        if !list.try_exists()? {
+            let mut lengths = Self::of(dir)?.lengths;
+            lengths.retain(|path, _| !is_of_the_log(path));
+            disk.write_atomic(&list, &serde_json::to_vec(&lengths)?)?;
+        }
+        let lengths = serde_json::from_slice(&disk.read(&list)?).context(LIST)?;
+        let mut files = Self { dir: dir.into(), lengths };
+        files.check().map(|()| files)
+    }
+
+    fn of(dir: &Path) -> Result<Self> {
         let mut lengths = BTreeMap::new();
         let lasts = |it: &walkdir::DirEntry| {
             it.depth() == 0
-                || it.file_name() != forkwood_disk::LOST_AND_FOUND
+                || it.file_name() != LOST_AND_FOUND
                     && it.path().extension().is_none_or(|it| it != "tmp")
         };
         for entry in WalkDir::new(dir).follow_links(true).into_iter().filter_entry(lasts) {
             let entry = entry?;
             if entry.file_type().is_file() {
-                lengths.insert(entry.path().into(), entry.metadata()?.len());
+                lengths.insert(entry.path().strip_prefix(dir)?.into(), entry.metadata()?.len());
             }
         }
         Ok(Self { dir: dir.into(), lengths })

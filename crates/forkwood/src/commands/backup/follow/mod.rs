@@ -57,8 +57,8 @@ pub async fn follow(client: &Client, dir: &Path, name: &str) -> Result<()> {
         board::say_is_complete(client, name, manifest).await;
     }
 
-    let files = Arc::new(Mutex::new(Files::of(dir)?));
     let is_dead = || format!("{shown} can no longer be restored; begin a new backup");
+    let files = Arc::new(Mutex::new(Files::since_first_followed(dir).with_context(is_dead)?));
     let follower = Follower { client, dir, current_at: None.into() };
     tokio::select! {
         () = signals::stop_request()? => {}
