@@ -7,7 +7,7 @@ use forkwood_state::layer::Layer;
 use forkwood_transfer::peers::Link;
 use forkwood_transfer::slice::{Checked, Crown, Slice, layer_of};
 use forkwood_trees::{Code, Result};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 impl Journal {
     pub fn layer(&self) -> Result<Layer> {
@@ -66,6 +66,10 @@ impl Inner {
 
     fn fold(&self, journal: &Journal, layer: &Arc<Layer>) -> Result<()> {
         let mut copies = self.copies(|entry| !matches!(entry.standing, Standing::Unusable(_)));
+        // An extent whose release waits for this fold misses it, so no index may go on claiming it.
+        let kept = BTreeSet::from_iter(copies.iter().map(|copy| copy.part.id));
+        let leaving = self.here.held().into_iter().filter(|part| !kept.contains(&part.id));
+        leaving.for_each(|part| self.here.set_part(part.id, None));
         copies.retain(|copy| journal.crown_for(copy).is_some());
         let _no_lending = self.folding.write();
         let parts = Vec::from_iter(copies.iter().map(|copy| copy.part.clone()));

@@ -135,7 +135,10 @@ impl Inner {
     pub(crate) fn set_aside_the_wrong(&self, copies: Vec<ExtentCopy>) -> Result<()> {
         let check = |copy: ExtentCopy| {
             let crown = copy.crown.as_ref().filter(|_| !copy.folding().is_under_way())?;
-            let stripes = crown.contradicted(&self.here, &copy.part);
+            let mut stripes = crown.contradicted(&self.here, &copy.part);
+            if copy.extent.number == 0 && !stripes.contains(&0) && self.begins_wrongly(&copy) {
+                stripes.push(0);
+            }
             (!stripes.is_empty()).then_some((copy.extent, stripes))
         };
         let set_aside = |(extent, stripes)| {
@@ -147,7 +150,22 @@ impl Inner {
         wrong.into_iter().map(set_aside).fold(Ok(()), Result::and)
     }
 
-    /// Repairs those stripes, as far as twins have them. The caller holds `work`.
+    /// Whether the tree's first stripe has a wrong record with a sound checksum. Its topmost nodes
+    /// do not show what was written for a smaller tree, which had no such nodes.
+    fn begins_wrongly(&self, copy: &ExtentCopy) -> bool {
+        let tree = copy.extent.tree;
+        let (layout, own) =
+            (&self.here.layouts[tree.at()], self.content(copy, Piece::stripe(tree, 0)));
+        let Some(own) = own.filter(|it| it.row.iter().all(Option::is_some)) else { return false };
+        let is_readable = |record: Record| {
+            copy.part
+                .with_record(layout, record, |stored| record.check(layout.kind, stored).is_ok())
+        };
+        let proved = own.prove(&self.here.hashers[tree.at()]);
+        proved.is_none_or(|proved| !self.faults(copy, &proved, is_readable).is_empty())
+    }
+
+    /// Repairs the wrong stripes, as far as twins have them. The caller holds `work`.
     pub(crate) fn repair_the_wrong(&self, link: &Link) {
         for copy in self.copies(|it| it.standing == Standing::Good && !it.wrong_stripes.is_empty())
         {

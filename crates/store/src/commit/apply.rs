@@ -247,7 +247,9 @@ impl Inner {
             Content::Staged(it) => (self.layer_files.install(header, it.file)?, it.keys),
         };
         let roots = layer.trees().map(|tree| layer.root(tree)).collect::<Result<_>>()?;
-        self.forest.index_prepared(&layer, keys)?;
+        // It reads the keys of older layers too.
+        let indexed = self.forest.index_prepared(&layer, keys);
+        indexed.map_err(|error| self.forest.base.record_corruption(error))?;
         // This cannot be undone, so it comes after all that can fail and leave the number unused.
         for (tree, positions) in layer.trees().zip(positions) {
             self.forest.latest_writers(tree).add(header.number, layer.size(tree), positions);

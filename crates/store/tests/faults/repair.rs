@@ -274,3 +274,47 @@ async fn a_damaged_leaf_that_a_much_later_layer_replaces_stops_no_fold() {
         Store::verify(dir.path(), &|_, _| ()).unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_key_that_only_the_next_block_reads_is_repaired_without_the_scrub() {
+    use forkwood_store::{Command, NoPeers};
+    use forkwood_trees::{AttemptId, Write};
+    let history = History::new(9, 500, 0, 20, Field::from_noise).await;
+    let (net, dirs) = (Net::default(), [tempdir().unwrap(), tempdir().unwrap()]);
+    let create = |dir: &TempDir| history.create(dir.path(), &quick_options(dir.path())).unwrap();
+    let [store, peer] = dirs.each_ref().map(create);
+    net.join(ServerId(1), &store);
+    net.join(ServerId(2), &peer);
+    let commit = async |count: u64| {
+        let mut fork = peer.fork(None).unwrap();
+        let keys = (0..count).map(|at| Field::from_noise((1 << 50) + at));
+        fork.run_one(Write::default().with(TreeId::NULLIFIERS, keys)).await.unwrap();
+        Command::Commit(
+            fork.propose(AttemptId((1 << 50) + u128::from(count)), vec![]).await.unwrap(),
+        )
+    };
+    let apply = async |command: Command| {
+        for store in [&peer, &store] {
+            store.apply(store.stamp(), &command, &NoPeers).await.unwrap().unwrap();
+        }
+    };
+    apply(commit(10).await).await;
+    let dropped = store.tip();
+    let path = dirs[0].path().join(format!("layers/{}", dropped.number));
+    let (bytes, key) = (std::fs::read(&path).unwrap(), Field::from_noise(1 << 50));
+    let _pin = store.snapshot(dropped.number).unwrap();
+    let _peers_pin = peer.snapshot(dropped.number).unwrap();
+    flip(&path, bytes.windows(32).rposition(|it| it == key.as_bytes()).unwrap() as u64 + 20);
+    apply(Command::Rewind {
+        attempt: AttemptId(1 << 51),
+        from: dropped.number,
+        to: dropped.parent,
+    })
+    .await;
+    let again = commit(11).await;
+    let is_applied = async || store.apply(store.stamp(), &again, &NoPeers).await.is_ok();
+    eventually("the block with the same keys is applied", is_applied).await;
+    eventually("that took a repair", async || store.stats().repairs > 0).await;
+    drop(peer);
+    net.dissolve().await;
+}

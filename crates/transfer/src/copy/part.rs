@@ -145,8 +145,19 @@ impl PartCopy<'_> {
         Ok(disk.write_atomic(&dir.join(manifest::FILE_NAME), &manifest.encode())?)
     }
 
-    /// A tree's files, by column. They are new unless some of its pieces are done.
-    fn open_files(&self, dir: &Path, tree: TreeId, progress: &PartProgress) -> Result<Vec<File>> {
+    /// A tree's files, by column. They are new unless some of its pieces are done, and none is if a
+    /// file has been lost.
+    fn open_files(
+        &self,
+        dir: &Path,
+        tree: TreeId,
+        progress: &mut PartProgress,
+    ) -> Result<Vec<File>> {
+        for &column in part::columns(progress.manifest.part) {
+            if !self.disk.exists(&part::column_path(dir, tree, column))? {
+                (progress.pieces_done, progress.done_ahead) = (0, BTreeSet::new());
+            }
+        }
         let is_new = progress.pieces_done == 0 && progress.done_ahead.is_empty();
         let open = |&column: &Column| {
             let path = part::column_path(dir, tree, column);

@@ -61,7 +61,7 @@ pub fn cut_slice(state: DiskState, request: &SliceRequest) -> Result<Slice> {
     if state.base.top_written_to() > block {
         return Err(pruned());
     }
-    paths?;
+    paths.map_err(|error| state.base.record_corruption(error))?;
     Ok(Slice { block, trees: state.header(block)?.trees.clone(), extents })
 }
 

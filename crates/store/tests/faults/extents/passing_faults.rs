@@ -2,10 +2,13 @@
 
 use super::{Site, WHOLE, extent};
 use crate::history::History;
+use crate::net::eventually;
 use forkwood_disk::{Disk, Simulator};
-use forkwood_state::base::{Cut, layout::Layout, layout::stripe_records, part::Part};
+use forkwood_state::base::{Cut, Record, layout::Layout, layout::stripe_records, part::Part};
+use forkwood_state::{base::PartId, base::index::keys_path, keys::FoldedKeys};
 use forkwood_store::Condition;
 use forkwood_trees::{ExtentId, Field, Result, ServerId, TreeId};
+use std::sync::{Arc, atomic::AtomicU64, atomic::Ordering::Relaxed};
 use tempfile::tempdir;
 
 impl Site {
@@ -93,6 +96,16 @@ async fn whichever_call_of_a_fetch_or_an_admission_fails_every_leaf_is_served_af
 /// That is what the repair of release 0.4.0 could leave.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stripe_that_is_old_under_sound_checksums_is_not_served_until_a_twin_has_mended_it() {
+    mend_old_records(|_| true).await;
+}
+
+/// That repair wrote no node above the tree as it had been.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_is_a_trees_first_stripe_whose_upper_nodes_are_right() {
+    mend_old_records(|record| matches!(record, Record::Group(_))).await;
+}
+
+async fn mend_old_records(is_old: fn(&Record) -> bool) {
     let (site, _) = Site::before_a_fold(None).await;
     let (notes, genesis) = (extent(TreeId::NOTES, 0), &site.history.genesis);
     let kind = genesis.tree(notes.tree).unwrap().kind;
@@ -100,7 +113,7 @@ async fn a_stripe_that_is_old_under_sound_checksums_is_not_served_until_a_twin_h
     let dir = site.fleet.disks[&11].0.path().join(notes.to_string());
     let open = || Part::open(&Disk::default(), &dir, notes.into(), genesis).unwrap();
     let part = open();
-    let records = stripe_records(kind, 0, part.size(notes.tree));
+    let records = stripe_records(kind, 0, part.size(notes.tree)).filter(is_old);
     let old = Vec::from_iter(records.map(|it| (it, part.with_record(&layout, it, <[u8]>::to_vec))));
     site.fleet.start(11).await;
     site.fleet.follow(11).await;
@@ -118,4 +131,47 @@ async fn a_stripe_that_is_old_under_sound_checksums_is_not_served_until_a_twin_h
     site.fleet.follow(11).await;
     site.assert_serves_all(11);
     assert_eq!([site.folded_leaves(); 2], *site.end().await);
+}
+
+/// After a crash the extent is back, and catches up by itself, which adds nothing to the index.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_index_does_not_claim_an_extent_that_missed_a_fold_while_its_release_waited() {
+    let mut site = Site::with_copies(super::growing(72, 16).await, 12, &[11]).await;
+    site.run_to(8).await;
+    site.commit_to(16).await;
+    let (holder, leaving) = (site.fleet.holder(11), extent(TreeId::NULLIFIERS, 1));
+    let (dir, disk) = (site.fleet.disks[&11].0.path(), &site.fleet.disks[&11].1);
+    let hang = disk.hang_under(&dir.join("folding.tmp"));
+    let before = holder.stats().slice_bytes;
+    let release = async {
+        eventually("the fold has begun", async || holder.stats().slice_bytes > before).await;
+        holder.release(leaving).await.unwrap();
+    };
+    let go_on = async {
+        let waits = async || matches!(site.state(11, leaving), Some((Condition::Unusable(_), _)));
+        eventually("the release waits", waits).await;
+        drop(hang);
+    };
+    tokio::join!(site.fleet.follow(11), release, go_on);
+    let keys = FoldedKeys::open(&Disk::read_only(), &keys_path(dir, leaving.tree)).unwrap();
+    assert_eq!(keys.block(), site.fleet.floor.fold_to);
+    assert!(!keys.scope().parts.contains(&PartId::from(leaving).0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fetch_that_has_lost_a_file_begins_again() {
+    let mut site = Site::with_copies(super::growing(73, 0).await, 13, &[12]).await;
+    site.fleet.seed(11, &[]).await;
+    let (notes, pieces) = (extent(TreeId::NOTES, 0), AtomicU64::new(0));
+    *site.fleet.net.tap.lock() = Some(Arc::new(move |_, request, reply| {
+        let is_lost = request[0] == super::PIECE && pieces.fetch_add(1, Relaxed) > 0;
+        if is_lost { Default::default() } else { reply }
+    }));
+    site.catch_up(Some(notes)).await.unwrap_err();
+    *site.fleet.net.tap.lock() = None;
+    let file = site.fleet.disks[&11].0.path().join(format!("{notes}.incoming/0.leaves"));
+    std::fs::remove_file(file).unwrap();
+    site.catch_up(Some(notes)).await.unwrap();
+    assert_eq!(site.state(11, notes).unwrap().0, Condition::Serving);
+    site.end().await;
 }
