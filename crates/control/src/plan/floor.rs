@@ -33,10 +33,18 @@ fn quorum(now: Situation) -> usize {
     let copies = usize::from(now.map.settings.copies);
     let extents = now.extents_at(now.map.floor.fold_to).into_iter();
     let fewest = extents.map(|extent| now.lasting(extent).count()).min().unwrap_or(0);
-    if !now.map.is_spread() && fewest < copies {
+    if !now.map.is_spread() && (fewest < copies || needs_old_parts(now)) {
         return 0;
     }
     majority(fewest).max(now.map.floor.quorum.into()).min(majority(copies))
+}
+
+/// Whether a pin from before the first floor still reads other servers' parts, and is not overdue.
+fn needs_old_parts(now: Situation) -> bool {
+    let from = now.map.floor.fold_to;
+    let report = |id| now.heartbeats.fresh(id)?.fork_server;
+    let mut reports = now.chain.fork_servers().into_iter().filter_map(report);
+    now.is_in_parts() && now.chain.overdue() < from && reports.any(|it| it.pinned < from)
 }
 
 fn fewest_ready(now: Situation, block: BlockNumber) -> Option<usize> {

@@ -35,3 +35,16 @@ fn the_floor_passes_a_servers_later_pins_only_as_each_is_overdue() {
     assert!(world.map.floor.fold_to > pinned);
     assert!(world.chain.oldest - world.map.floor.fold_to.0 >= BUDGET - 1);
 }
+
+#[test]
+fn a_migration_waits_for_a_pin_that_is_older_than_its_first_floor_until_that_is_overdue() {
+    let layout = Layout { holders: 0, is_dealt: false, fetch_ms: 1, ..Layout::roomy(3, 1) };
+    let mut world = World::new(layout, 0);
+    let server = &mut world.chain.servers[7];
+    (server.report.has_base, server.applies) = (false, false);
+    world.run(MINUTE);
+    world.add_holders(3);
+    world.run(5 * MINUTE);
+    assert_eq!((world.health().extents.short, world.map.is_spread()), (0, false));
+    world.run_until(10 * MINUTE, |world| world.map.is_spread());
+}

@@ -42,6 +42,22 @@ fn fewer_copies_leave_one_though_the_holder_that_was_to_stay_has_just_been_lost(
 }
 
 #[test]
+fn fewer_copies_leave_none_to_a_drained_voter_alone() {
+    let shell = Shell::with_cluster("--parts 2 --leaves 20000 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=12);
+    shell.until_dropped_to(8);
+    let extents = || (1..=6).map(|id| shell.extents_in(&format!("c/node-{id}"))).sum::<usize>();
+    let (before, drained) = (extents(), shell.extents_in("c/node-1"));
+    shell.ok(&format!("admin drain 1 {CLUSTER}"));
+    shell.ok(&format!("admin set copies=1 --yes {CLUSTER}"));
+    eventually("the others' extents have one copy", || extents() <= before / 3 + 2 * drained);
+    sleep(A_WHILE / 3);
+    assert_eq!(extents(), before / 3 + 2 * drained);
+    shell.ok(&format!("admin undrain 1 {CLUSTER}"));
+    eventually("all have one", || extents() == before / 3);
+}
+
+#[test]
 fn a_base_is_not_given_to_a_holder_that_nobody_can_call() {
     let (shell, [address]) =
         (Shell::with_cluster(&format!("{ONE_VOTER} --copies 1")), free_addresses());

@@ -344,6 +344,12 @@ impl Replica {
         Box::pin(submit::submit_by(&self.node, action, self.client.as_deref())).await.map(drop)
     }
 
+    /// Has its heartbeats say whether it may be stopped, if it keeps extents.
+    pub fn set_draining(&self, is_draining: bool) {
+        let holding = self.owner.holding.lock();
+        holding.iter().for_each(|holding| holding.0.drains.lock().is_draining = is_draining);
+    }
+
     /// The holders as the leader sees them.
     pub async fn holders_health(&self) -> Result<Health> {
         ask_leader(&self.node, ToLeader::Health).await

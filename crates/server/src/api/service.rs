@@ -99,6 +99,7 @@ impl Service {
                 let mut drains = self.0.drains.lock();
                 if drains.insert(attempt) {
                     self.0.draining.store(draining, Relaxed);
+                    self.0.replica.set_draining(draining);
                 }
                 return Ok(());
             }

@@ -140,8 +140,9 @@ async fn follow_map(node: &Node, mut silent: watch::Receiver<BTreeSet<ServerId>>
             if map.is_spread() {
                 store.set_routes(map.level, routes);
             }
-            // A top alone that has joined a migration reads the old parts, which are folded no further.
-            let obeys = if store.is_top_only() { map.is_spread() } else { map.has_floor() };
+            // A server that migrates reads the old parts, which are folded no further.
+            let lacks_leaves = store.is_top_only() || store.share().is_some();
+            let obeys = if lacks_leaves { map.is_spread() } else { map.has_floor() };
             store.set_floor(obeys.then_some(floor));
         }
         tokio::select! {
