@@ -42,9 +42,8 @@ fn quorum(now: Situation) -> usize {
 /// Whether a pin from before the first floor still reads other servers' parts, and is not overdue.
 fn needs_old_parts(now: Situation) -> bool {
     let from = now.map.floor.fold_to;
-    let report = |id| now.heartbeats.fresh(id)?.fork_server;
-    let mut reports = now.chain.fork_servers().into_iter().filter_map(report);
-    now.is_in_parts() && now.chain.overdue() < from && reports.any(|it| it.pinned < from)
+    let mut pins = fork_servers_need(now, from, |it| it.pinned);
+    now.is_in_parts() && now.chain.overdue() < from && pins.any(|pinned| pinned < from)
 }
 
 fn fewest_ready(now: Situation, block: BlockNumber) -> Option<usize> {

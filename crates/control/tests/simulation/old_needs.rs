@@ -42,6 +42,8 @@ fn a_migration_waits_for_a_pin_that_is_older_than_its_first_floor_until_that_is_
     let mut world = World::new(layout, 0);
     let server = &mut world.chain.servers[7];
     (server.report.has_base, server.applies) = (false, false);
+    // It keeps up with the chain, but never lets go of its pin.
+    server.report.synced.0 = u64::MAX;
     world.run(MINUTE);
     world.add_holders(3);
     world.run(5 * MINUTE);

@@ -298,7 +298,7 @@ async fn a_damaged_key_that_only_the_next_block_reads_is_repaired_without_the_sc
             store.apply(store.stamp(), &command, &NoPeers).await.unwrap().unwrap();
         }
     };
-    apply(commit(10).await).await;
+    apply(commit(400).await).await;
     let dropped = store.tip();
     let path = dirs[0].path().join(format!("layers/{}", dropped.number));
     let (bytes, key) = (std::fs::read(&path).unwrap(), Field::from_noise(1 << 50));
@@ -311,7 +311,9 @@ async fn a_damaged_key_that_only_the_next_block_reads_is_repaired_without_the_sc
         to: dropped.parent,
     })
     .await;
-    let again = commit(11).await;
+    let again = commit(401).await;
+    let refusal = store.apply(store.stamp(), &again, &NoPeers).await.unwrap_err();
+    assert_eq!(refusal.code, Code::Corrupt);
     let is_applied = async || store.apply(store.stamp(), &again, &NoPeers).await.is_ok();
     eventually("the block with the same keys is applied", is_applied).await;
     eventually("that took a repair", async || store.stats().repairs > 0).await;
