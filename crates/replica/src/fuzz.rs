@@ -57,7 +57,14 @@ fn messages_and_stamps() {
             accepted: <_>::default(),
             leader_before: ServerId(1),
         })),
-        encode(&Feed { entries: Some(entries()), committed: 3, in_touch: true, leader: None }),
+        encode(&Feed {
+            entries: Some(entries()),
+            previous: None,
+            membership: 0,
+            committed: 3,
+            in_touch: true,
+            leader: None,
+        }),
         position.stamp(),
     ];
     let (mut rng, mut accepted) = (StdRng::seed_from_u64(1), 0);

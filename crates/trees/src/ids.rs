@@ -41,14 +41,14 @@ impl BlockNumber {
     /// The numbers of a chain from version 0.3.0 or earlier may leap by multiples of this.
     pub const LEAP: u64 = 10_000_000;
 
-    /// The number's low half, which counts a chain's blocks. A restore changes only the high half,
+    /// The number's low half, which counts a chain's blocks. A leap changes only the high half,
     /// so within one chain this tells blocks apart and orders them as their numbers do.
     #[inline]
     pub const fn serial(self) -> u32 {
         self.0 as u32
     }
 
-    /// The number's high half. It is 0 until the chain is restored into a new cluster.
+    /// The number's high half. It is 0 until a restore or `admin lost` makes the numbers leap.
     pub const fn series(self) -> u32 {
         (self.0 >> u32::BITS) as u32
     }

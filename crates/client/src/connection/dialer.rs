@@ -70,6 +70,10 @@ impl Dialer {
         Ok(Arc::new(Self { config: config.clone(), cluster, membership: Arc::default(), tls }))
     }
 
+    pub fn membership(&self) -> u64 {
+        self.membership.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     pub fn liveness(&self) -> Duration {
         Duration::from_millis(self.config.liveness_ms)
     }

@@ -178,7 +178,8 @@ impl Command {
                 let consequence = format!(
                     "The other voters go on without {ids:?}. That loses no block, unless so many \
                      of them were put back from older copies that, with {ids:?}, they are no \
-                     minority. In that case use `forkwood restore`."
+                     minority. In that case use `forkwood restore`. Block numbers leap by a \
+                     multiple of 2^32, so programs must keep them in 64 bits."
                 );
                 confirmation.ask(&consequence, "lost")?;
                 send(&voter, command).await?;

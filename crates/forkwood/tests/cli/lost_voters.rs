@@ -1,5 +1,8 @@
 //! `admin lost`, on real processes.
 
+use crate::followed_backup::{Running, until_covered};
+use crate::mirror::{self, MIRROR};
+use crate::spread::answers;
 use crate::support::{CLUSTER, Shell, eventually};
 use forkwood_cluster::local::copy_tree;
 use std::process::{Child, Command};
@@ -31,14 +34,15 @@ fn after_a_power_cut_with_one_voter_dead_the_command_that_status_names_resumes_t
     // The second time shows that the first is not remembered.
     for block in [2, 3] {
         let servers = start_waiting(&shell, [1, 2], "`forkwood admin lost 3`");
-        shell.fails(&format!("admin lost 3 {CLUSTER}"), &["older copies", "not confirmed"]);
+        shell.fails(&format!("admin lost 3 {CLUSTER}"), &["older copies", "2^32", "not confirmed"]);
         shell.fails(&format!("admin lost 3 7 {CLUSTER} --yes"), &["server 7 is not a voter"]);
         shell.ok(&format!("admin lost 3 {CLUSTER} --yes"));
         shell.commit_blocks(CLUSTER, block..=block);
         kill(servers);
     }
     shell.ok("cluster up --dir c");
-    assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["block"], 3);
+    let tip = shell.json(&format!("tip {CLUSTER} --json"));
+    assert_eq!((tip["block"].as_u64().unwrap() as u32, &tip["height"]), (3, &3.into()));
 }
 
 /// Voters 1 and 2 go on without 3. Then 2 is put back to before that, and tries again with 3.
@@ -110,8 +114,7 @@ fn so_it_is_if_the_voters_have_forgotten_that_follower_too() {
 
 /// Voters 2 and 3 save block 2. Then 3 is lost, and 2 is put back to just before that block.
 #[test]
-#[should_panic = "a number was given twice"]
-fn a_data_directory_from_the_last_seconds_does_not_pass_for_a_sound_one() {
+fn a_whole_machine_that_was_put_back_gives_no_number_twice() {
     let shell = Shell::with_cluster("");
     shell.commit_blocks(CLUSTER, 1..=1);
     shell.ok("cluster down --dir c");
@@ -122,14 +125,49 @@ fn a_data_directory_from_the_last_seconds_does_not_pass_for_a_sound_one() {
     eventually("the others lead", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
     shell.commit_blocks(CLUSTER, 2..=2);
     (2..=3).for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
-    // With its voters file, which stays as it is for up to 10 s.
     std::fs::remove_dir_all(&machine).unwrap();
     std::fs::rename(snapshot, machine).unwrap();
 
     let _servers = start_waiting(&shell, [1, 2], "[3] have not answered");
-    if shell.output(&format!("admin lost 3 {CLUSTER} --yes"), b"").status.success() {
-        shell.commit_blocks(CLUSTER, 3..=3);
-        let tip = shell.json(&format!("tip {CLUSTER} --json"));
-        assert_ne!(tip["block"], 2, "a number was given twice");
+    shell.ok(&format!("admin lost 3 {CLUSTER} --yes"));
+    shell.commit_blocks(CLUSTER, 3..=3);
+    let tip = shell.json(&format!("tip {CLUSTER} --json"));
+    assert!(tip["block"].as_u64() > Some(1 << 32), "a number was given twice: {tip}");
+    shell.fails(&format!("block {CLUSTER} 2"), &["block_"]);
+}
+
+#[test]
+fn cursors_archives_mirrors_and_followed_backups_go_on_across_the_leap() {
+    let shell = Shell::with_cluster("--leaves 30000 --history-blocks 2");
+    shell.ok("cluster add --dir c --archive");
+    let _mirror = [shell.serve(&mirror::set_up(&shell))];
+    mirror::until_ready(&shell);
+    let _backup = Running::following(&shell);
+    shell.commit_blocks(CLUSTER, 1..=2);
+    let cursor =
+        shell.json(&format!("events {CLUSTER} --after-block 0 --count 1"))["cursor"].take();
+
+    (1..=3).for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
+    let _servers = start_waiting(&shell, [1, 2], "`forkwood admin lost 3`");
+    shell.ok(&format!("admin lost 3 {CLUSTER} --yes"));
+    let tip = |of: &str| shell.json(&format!("tip {of} --json"))["block"].as_u64().unwrap();
+    shell.commit_blocks(CLUSTER, 3..=3);
+    let (leapt, expected) = (tip(CLUSTER), answers(&shell, CLUSTER));
+    assert!(leapt > 1 << 32);
+    shell.commit_blocks(CLUSTER, 4..=9);
+
+    // The second is as release 0.3.0 gave it.
+    for cursor in [cursor.to_string(), (cursor.as_u64().unwrap() as u32).to_string()] {
+        let events = shell.ok(&format!("events {CLUSTER} --cursor {cursor} --count 6"));
+        assert!(events.contains(&leapt.to_string()), "{events}");
     }
+    for block in [2, leapt] {
+        let roots = shell.script(CLUSTER, &[serde_json::json!({"op": "roots", "block": block})]);
+        assert!(roots[0].get("error").is_none(), "{roots:?}");
+    }
+    mirror::until_ready(&shell);
+    assert_eq!(tip(MIRROR), leapt + 6);
+    until_covered(&shell, "b", leapt + 6);
+    shell.ok(&format!("restore --from b --block {leapt} --data restored"));
+    assert_eq!(answers(&shell, "--data restored"), expected);
 }

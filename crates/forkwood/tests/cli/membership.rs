@@ -120,3 +120,25 @@ fn a_removed_server_that_still_runs_lists_the_members_without_itself() {
         assert!(metrics.contains("role=\"non-member\""), "{metrics}");
     }
 }
+
+#[test]
+fn a_new_client_that_reaches_a_later_voter_does_not_believe_an_earlier_one() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("cluster down --dir c");
+    shell.sh("", "cp -a c/node-1 earlier");
+    shell.ok("cluster up --dir c");
+    shell.ok("cluster add --dir c --voter");
+    let mut both: toml::Table = shell.read("c/client.toml").parse().unwrap();
+    let later = shell.status()["servers"][1]["address"].take();
+    both["servers"].as_array_mut().unwrap().push(later.as_str().unwrap().into());
+    shell.write("c/both.toml", both.to_string());
+    shell.ok(&format!("admin remove 1 {CLUSTER}"));
+    shell.kill("c/node-1/pid");
+    shell.commit_blocks("--cluster c/both.toml", 1..=1);
+
+    let _earlier = [shell.serve("earlier")];
+    eventually("it leads", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
+    for _ in 0..20 {
+        assert_eq!(shell.json("tip --cluster c/both.toml --json")["block"], 1);
+    }
+}

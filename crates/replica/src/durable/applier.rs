@@ -62,6 +62,7 @@ pub struct Applier {
     trouble: Mutex<Option<Error>>,
     /// The digests of the newest positions, oldest first.
     digests: Mutex<VecDeque<Digest>>,
+    opened_at: Mutex<Option<LogId>>,
 }
 
 /// What a store holds after a count of entries. Sound replicas agree on it.
@@ -85,6 +86,11 @@ impl Applier {
 
     pub fn applied(&self) -> u64 {
         self.position.borrow().applied()
+    }
+
+    /// The last entry that the present store had when it was opened.
+    pub fn opened_at(&self) -> Option<LogId> {
+        *self.opened_at.lock()
     }
 
     pub fn store(&self) -> Result<Store> {
@@ -111,7 +117,8 @@ impl Applier {
     pub fn install(&self, store: Store, position: Position) {
         self.durable.store(position.applied(), Ordering::SeqCst);
         *self.trouble.lock() = None;
-        self.recent.send_replace(Recent::after(position.applied()));
+        self.recent.send_replace(Recent::after(position.last));
+        *self.opened_at.lock() = position.last;
         self.digests.lock().clear();
         self.note_digest(&store, &position);
         self.enforce(&position);
@@ -129,6 +136,7 @@ impl Applier {
     pub fn discard(&self) -> Option<Store> {
         self.want(self.applied());
         self.durable.store(0, Ordering::SeqCst);
+        *self.opened_at.lock() = None;
         *self.trouble.lock() = None;
         self.digests.lock().clear();
         self.position.send_modify(|position| Arc::make_mut(position).last = None);

@@ -6,17 +6,12 @@
 
 use crate::{
     ReplicaConfig,
-    schema::{codec, position::Position},
+    schema::{codec, leaps, position::Position},
 };
 use forkwood_control::Floor;
 use forkwood_store::{Command, Store};
 use forkwood_trees::{BlockNumber, Code, Result};
 use std::sync::Arc;
-
-/// Numbers and versions stay below 2^53, which JSON and JavaScript hold exactly.
-const LAST_SERIES: u32 = (1 << (f64::MANTISSA_DIGITS - u32::BITS)) - 2;
-/// A leap takes at most this share of the series that are left, so later restores have room too.
-const SHARE: u32 = 8;
 
 /// A founder's first position, and the command that it is saved with.
 pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Command)> {
@@ -87,13 +82,7 @@ pub fn marked(stamp: &[u8], keeps: bool, floor: Floor) -> Result<Option<Vec<u8>>
 pub fn leap(next: BlockNumber, seed: &[u8]) -> Result<u64> {
     let hash = blake3::hash(seed);
     let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
-    let choices = LAST_SERIES.saturating_sub(next.series()).div_ceil(SHARE);
-    let drawn = hash.checked_rem(choices.into()).ok_or_else(|| {
-        let why =
-            "this chain has been restored too often to leap again; export and import its state";
-        Code::InvalidArgument.because(why)
-    })?;
-    Ok((drawn + 1) << u32::BITS)
+    Ok(u64::from(leaps::draw(next.series(), leaps::SHARE_OF_A_RESTORE, hash)?) << u32::BITS)
 }
 
 #[test]
@@ -104,5 +93,5 @@ fn a_hundred_restores_in_a_row_keep_the_serial_and_stay_exact_in_json() {
         assert!(later.series() > next.series() && later.serial() == 77 && later.0 < 1 << 53);
         next = later;
     }
-    assert!(leap(BlockNumber(u64::from(LAST_SERIES) << 32), b"").is_err());
+    assert!(leap(BlockNumber(u64::from(leaps::LAST_SERIES) << 32), b"").is_err());
 }

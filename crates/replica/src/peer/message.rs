@@ -59,8 +59,8 @@ pub enum Request {
         /// The client who asks, of whose revocation the sender may not know yet.
         by: Option<String>,
     },
-    /// A count of entries that covers all that was acknowledged before the request: `u64`.
-    ReadIndex { leader_only: bool },
+    /// An entry that is not before any that was acknowledged before the request: `LogId`.
+    ReadIndex(Asker),
     /// To the leader: the count of entries after which it has taken effect, as `u64`.
     Admin(Order),
     /// Committed entries, waiting briefly for the first: [`Feed`].
@@ -129,6 +129,15 @@ impl Request {
     }
 }
 
+/// Who wants a [`Request::ReadIndex`], and what must be true of the history that it is given for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Asker {
+    /// Only the leader may answer. Its log must have the entry at which this store was opened.
+    Voter { opened_at: Option<LogId> },
+    /// The voters must be no earlier than those of the entry with this index.
+    Follower { membership: u64 },
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Ballot {
     /// `None` if the voter abstains.
@@ -149,6 +158,10 @@ pub struct Health {
 pub struct Feed {
     /// `None` if the sender no longer has the first entry asked for.
     pub entries: Option<Vec<Entry>>,
+    /// The entry before those, if the sender has it. An asker that has another is of another history.
+    pub previous: Option<LogId>,
+    /// The index of the entry that named the sender's voters.
+    pub membership: u64,
     /// The count of entries that the sender knows to be committed.
     pub committed: u64,
     /// Whether the sender hears the leader and can ask it, directly or through its own relay.

@@ -6,9 +6,11 @@ use crate::{
 };
 use forkwood_disk::Disk;
 use forkwood_store::{RAFT, RAFT_LOG as LOG};
+use parking_lot::Mutex;
 use std::{
     io,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 /// The last log that failed a checksum, for an operator to look at.
@@ -21,6 +23,8 @@ pub struct Files {
     disk: Disk,
     dir: PathBuf,
     segment_bytes: u64,
+    /// Held while the voters file is written, which may outlast the task that asked for it.
+    pub(super) recording: Arc<Mutex<()>>,
 }
 
 impl Files {
@@ -29,6 +33,7 @@ impl Files {
             disk: config.store.disk.clone(),
             dir: config.data_dir.join(RAFT),
             segment_bytes: (config.log_keep_bytes / 4).clamp(4 << 10, 16 << 20),
+            recording: Arc::default(),
         }
     }
 

@@ -398,9 +398,14 @@ impl Incarnation {
 
     /// On the leader: the committed entries, once a majority has confirmed that it still leads.
     pub async fn confirmed_count(&self) -> Result<u64> {
+        Ok(self.confirmed_entry().await?.index + 1)
+    }
+
+    /// The last of those.
+    pub async fn confirmed_entry(&self) -> Result<LogId> {
         let confirmed = self.raft()?.get_read_linearizer(ReadPolicy::ReadIndex).await;
         let unconfirmed = |error| Code::Unavailable.because(format!("no leader confirms: {error}"));
-        Ok(confirmed.map_err(unconfirmed)?.read_log_id().index() + 1)
+        Ok(*confirmed.map_err(unconfirmed)?.read_log_id().log_id())
     }
 
     /// `None` if the log no longer reaches back to `from`.

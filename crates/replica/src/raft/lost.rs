@@ -5,19 +5,17 @@
 
 use super::{
     Incarnation,
+    followers::Furthest,
     probe::{self, probe},
     survey::{self, Floor, Heard, Standing},
 };
 use crate::{
-    durable::applier::Digest,
     peer::{Lane, Request},
-    schema::consensus::{LogId, Vote},
+    schema::{consensus::Vote, leaps},
     state::node::Node,
-    upkeep::learning::learn_members,
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::{join_all, try_join_all};
-use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -41,10 +39,9 @@ pub async fn declare(
         return Err(refused("no voter is named".into()));
     }
     // Asked first, so that a sound majority has this entry by the time that it answers.
-    let furthest = furthest_applied(node, run, lost).await;
-    let reports = node.load_reports.recent();
+    let furthest = Furthest::ask(node, run, lost).await;
     let first = hear_all(node, run).await;
-    let vote = survey::fence(&first, lost).map_err(refused)?;
+    let vote = survey::fence(&first, lost, draw_leap(node, &first)?).map_err(refused)?;
     // A repeat must not depose the leader that the first has made possible.
     let longest = survey::floor(&first).last;
     if first.values().all(|it| it.caught_up || it.floor.is_some_and(|it| it.last <= longest)) {
@@ -53,16 +50,7 @@ pub async fn declare(
     if first.values().any(|standing| !runs.contains(&standing.run)) {
         return Err(restarted());
     }
-    let asked = furthest.filter(|(entry, _)| Some(*entry) > longest).map(|(_, id)| id);
-    // The voters may have lost the entry that added a follower, but it still calls them.
-    let told = reports.into_iter().find(|(_, it)| it.next_entry > Some(longest.next_index()));
-    if let Some(id) = asked.or(told.map(|(id, _)| id)) {
-        return Err(refused(format!(
-            "server {id} has committed entries that all the voters that answer lack, so those that \
-             are silent or have lost data are no minority. If they cannot be brought back, {}",
-            survey::RESTORE
-        )));
-    }
+    furthest.check_is_in(longest).map_err(refused)?;
 
     tracing::warn!(?lost, "an operator says that these voters are lost; fencing them off");
     let fence_one = async |(id, standing): (&ServerId, &Standing)| {
@@ -81,25 +69,13 @@ pub async fn declare(
     join_all(first.iter().map(resume_one)).await.into_iter().collect()
 }
 
-/// The newest entry that another member has applied. A follower has no vote, but may be the only
-/// one to show that voters have gone back in time.
-async fn furthest_applied(
-    node: &Node,
-    run: &Incarnation,
-    lost: &BTreeSet<ServerId>,
-) -> Option<(LogId, ServerId)> {
-    let answering = Vec::from_iter(run.answers.lock().keys().copied());
-    learn_members(node, answering).await;
-    let members = node.roster.members(&node.applier.position(), &node.config);
-    let others =
-        members.iter().map(|it| it.id).filter(|id| *id != node.me.id && !lost.contains(id));
-    let others = Vec::from_iter(others);
-    let request = &Request::Digest { applied: u64::MAX };
-    let ask = |id| async move {
-        let digest = node.links.call::<Option<Digest>>(id, Lane::Control, request, probe::TIMEOUT);
-        Some((digest.await.ok()??.last?, id))
-    };
-    join_all(others.into_iter().map(ask)).await.into_iter().flatten().max()
+/// By how many series the numbers leap. It is random, since the voters may have forgotten an earlier
+/// leap, or another part of them may make one too.
+fn draw_leap(node: &Node, heard: &Heard) -> Result<u32> {
+    let own = node.applier.store().map_or(0, |store| store.chain().next_number.series());
+    let terms = heard.values().filter_map(|it| it.vote).map(|vote| vote.leader_id.term);
+    let series = terms.map(leaps::series_of).fold(own, Ord::max);
+    leaps::draw(series, leaps::SHARE_OF_A_FENCE, rand::random())
 }
 
 async fn hear_all(node: &Node, run: &Incarnation) -> Heard {

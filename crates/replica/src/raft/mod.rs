@@ -2,6 +2,7 @@
 
 mod backlog;
 mod files;
+mod followers;
 mod incarnation;
 mod intake;
 pub mod lost;

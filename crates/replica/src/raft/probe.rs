@@ -3,6 +3,7 @@
 
 use super::{
     Incarnation,
+    followers::Furthest,
     survey::{self, Floor, Heard, Standing},
 };
 use crate::{
@@ -124,7 +125,7 @@ pub async fn probe(
 pub async fn survey(node: &Node, run: &Incarnation) -> (Floor, Heard) {
     loop {
         let heard = heard(node, run);
-        match survey::decide(&heard).or_else(|why| run.floor().ok_or(why)) {
+        match decide(node, run, &heard).await.or_else(|why| run.floor().ok_or(why)) {
             Err(why) => report(node, &heard, why),
             Ok(floor) => {
                 tracing::info!(heard = ?heard.keys(), "heard enough to start Raft");
@@ -137,11 +138,30 @@ pub async fn survey(node: &Node, run: &Incarnation) -> (Floor, Heard) {
     }
 }
 
+/// [`survey::decide`], which also hears the followers if it has only the voters' disks to go by.
+async fn decide(node: &Node, run: &Incarnation, heard: &Heard) -> Result<Floor, String> {
+    let floor = survey::decide(heard)?;
+    if !survey::is_vouched_for(heard) {
+        let furthest = Furthest::ask(node, run, &heard.keys().copied().collect()).await;
+        // The others may have gone on meanwhile.
+        let newest = survey::newest_entry(heard).max(survey::newest_entry(&self::heard(node, run)));
+        if let Err(why) = furthest.check_is_in(newest) {
+            tokio::time::sleep(EVERY).await;
+            return Err(why);
+        }
+    }
+    Ok(floor)
+}
+
 /// The floor may include an entry that was never committed, and that its only holder has lost
 /// since. No log would ever reach it, so a voter that is below its floor goes on surveying.
-pub fn survey_again(node: &Node, run: &Incarnation, present: Floor) {
+pub async fn survey_again(node: &Node, run: &Incarnation, present: Floor) {
     let heard = heard(node, run);
-    match survey::decide(&heard) {
+    let decided = match survey::decide(&heard) {
+        Ok(floor) if floor.last < present.last => decide(node, run, &heard).await,
+        no_lower => no_lower,
+    };
+    match decided {
         Ok(floor) => run.set_floor(floor),
         Err(why) if !node.in_touch() && survey::floor(&heard).last < present.last => {
             return report(node, &heard, why);

@@ -4,7 +4,10 @@
 //! `docs/reference/internals.md` argues each clause.
 
 use crate::{
-    schema::consensus::{LogId, Vote, Voters, are_majority},
+    schema::{
+        consensus::{LogId, Vote, Voters, are_majority},
+        leaps,
+    },
     state::room::Room,
 };
 use forkwood_trees::{Error, ServerId};
@@ -65,6 +68,11 @@ impl Standing {
         self.knows_voters() || self.purged <= longest.last
     }
 
+    /// Whether nothing shows that it has lost data.
+    fn is_sound(&self) -> bool {
+        self.intact && self.last >= self.reached
+    }
+
     pub fn leaves_out(&self, id: ServerId) -> bool {
         self.knows_voters() && self.voters.get_node(&id).is_none()
     }
@@ -116,18 +124,16 @@ fn longest(heard: &Heard) -> Result<&Standing, String> {
     Ok(longest)
 }
 
-/// The floor, if enough voters have been heard to be sure of it. Otherwise why not.
-pub fn decide(heard: &Heard) -> Result<Floor, String> {
-    let longest = longest(heard)?;
-    let memberships = in_force(longest, heard);
-    let sets = Vec::from_iter(memberships.iter().flat_map(|voters| voters.get_joint_config()));
-    let meets_every_majority = |counts: fn(&Standing) -> bool| {
-        let vouches = |s: &&Standing| counts(s) && s.hides_nothing_from(longest);
-        let count =
-            |set: &VoterSet| set.iter().filter_map(|id| heard.get(id)).filter(vouches).count();
-        sets.iter().all(|set| count(set) >= enough(set))
-    };
+/// Whether the answers for which `counts` holds include one from every majority.
+fn meets_every_majority(heard: &Heard, longest: &Standing, counts: fn(&Standing) -> bool) -> bool {
+    let vouches = |s: &&Standing| counts(s) && s.hides_nothing_from(longest);
+    let count = |set: &VoterSet| set.iter().filter_map(|id| heard.get(id)).filter(vouches).count();
+    let mut sets = in_force(longest, heard).into_iter().flat_map(|it| it.get_joint_config());
+    sets.all(|set| count(set) >= enough(set))
+}
 
+/// Whether voters that are caught up vouch for all that was committed, so that no disk has to.
+pub fn is_vouched_for(heard: &Heard) -> bool {
     // A leader that is not heard may still be counting on something that this voter told it.
     // So may the one before it, and only a log with an entry of the newer one makes up for that.
     let has_written =
@@ -136,13 +142,41 @@ pub fn decide(heard: &Heard) -> Result<Floor, String> {
         .is_some_and(|vote| {
             heard.contains_key(&vote.leader_id.node_id) && has_written(vote.leader_id)
         });
-    if leader_is_heard && meets_every_majority(|standing| standing.caught_up) {
+    leader_is_heard
+        && longest(heard).is_ok_and(|it| meets_every_majority(heard, it, |s| s.caught_up))
+}
+
+/// The newest entry in any of the logs.
+pub fn newest_entry(heard: &Heard) -> Option<LogId> {
+    heard.values().filter_map(|standing| standing.last).max()
+}
+
+/// A voters file names only a committed entry, so some log of a sound majority has it. But one
+/// that got that far without a change of voters which another records is of a second chain.
+fn check_logs_reach_the_files(heard: &Heard) -> Result<(), String> {
+    let change = heard.values().map(|standing| standing.recorded.log_id()).max();
+    let mut files = heard.iter().filter(|(_, it)| Some(it.recorded.log_id()) == change);
+    match files.find(|(_, standing)| standing.reached > newest_entry(heard)) {
+        Some((id, _)) => Err(format!(
+            "the `voters_file` of server {id} shows committed entries that every log lacks, so a \
+             majority has older data than it had. If the newer cannot be put back, {RESTORE}"
+        )),
+        None => Ok(()),
+    }
+}
+
+/// The floor, if enough voters have been heard to be sure of it. Otherwise why not.
+pub fn decide(heard: &Heard) -> Result<Floor, String> {
+    let longest = longest(heard)?;
+    if is_vouched_for(heard) {
         return Ok(floor(heard));
     }
 
+    let memberships = in_force(longest, heard);
     let silent = silent_members(&memberships, heard);
     if !silent.is_empty() {
-        let needed = sets.iter().copied().map(enough).max().unwrap_or(0);
+        let sets = memberships.iter().flat_map(|voters| voters.get_joint_config());
+        let needed = sets.map(enough).max().unwrap_or(0);
         let cure = match check_are_spared(heard, &silent) {
             Ok(()) => &format!("`forkwood admin lost {}` ends the wait", silent.iter().join(" ")),
             Err(_) => RESTORE,
@@ -153,24 +187,26 @@ pub fn decide(heard: &Heard) -> Result<Floor, String> {
             Vec::from_iter(&silent)
         ));
     }
-    if !meets_every_majority(|standing| standing.intact) {
+    if !meets_every_majority(heard, longest, Standing::is_sound) {
         return Err(format!(
-            "no majority of the voters has its log and its voters file, so acknowledged blocks \
-             may be lost. If those cannot be put back, {RESTORE}"
+            "no majority of the voters has its log and its voters file, with a log that is as new \
+             as that file, so acknowledged blocks may be lost. If those cannot be put back, \
+             {RESTORE}"
         ));
     }
-    Ok(floor(heard))
+    check_logs_reach_the_files(heard).map(|()| floor(heard))
 }
 
 /// The vote that all of `heard` must sync to go on without the `lost` members. Otherwise why they
 /// may not.
 ///
 /// A member that is called lost may only be cut off, and lead. It may count a copy that a starting
-/// voter has forgotten, so no more of its entries may reach the others.
-pub fn fence(heard: &Heard, lost: &VoterSet) -> Result<Vote, String> {
+/// voter has forgotten, so no more of its entries may reach the others. And the operator may be
+/// wrong, so the block numbers `leap` by so many series.
+pub fn fence(heard: &Heard, lost: &VoterSet, leap: u32) -> Result<Vote, String> {
     check_are_spared(heard, lost)?;
     let highest = highest_vote(heard.values()).map_or(0, |vote| vote.leader_id.term);
-    Ok(Vote::new(highest + 1, NOBODY))
+    Ok(Vote::new(leaps::term_after(highest, leap), NOBODY))
 }
 
 /// [`decide`] without the `lost` members. The same runs gave the answers behind [`fence`], all
@@ -196,12 +232,10 @@ fn check_are_spared(heard: &Heard, lost: &VoterSet) -> Result<(), String> {
         return Err(format!("server {id} has not answered either; start it, or name it too"));
     }
     let is_sound = |id: &ServerId| {
-        heard
-            .get(id)
-            .is_some_and(|s| s.intact && s.last >= s.reached && s.hides_nothing_from(longest))
+        heard.get(id).is_some_and(|s| s.is_sound() && s.hides_nothing_from(longest))
     };
     let Some(voters) = memberships.iter().find(|voters| !are_majority(voters, is_sound)) else {
-        return Ok(());
+        return check_logs_reach_the_files(heard);
     };
     let unsound = Vec::from_iter(voters.voter_ids().filter(|id| !is_sound(id)));
     Err(format!(

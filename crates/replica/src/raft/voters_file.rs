@@ -142,6 +142,7 @@ pub fn check_voters_file(config: &ReplicaConfig) -> Result<()> {
 pub fn write(config: &ReplicaConfig, files: &Files, recorded: &Recorded) -> io::Result<()> {
     // A write that outlived its replica could replace the file of the next one in this process.
     let _locked = config.store.claim.upgrade().ok_or(io::ErrorKind::Interrupted)?;
+    let _turn = files.recording.lock();
     check_voters_file(config).map_err(io::Error::other)?;
     let body = codec::encode(&(&config.cluster, &recorded.voters, recorded.reached));
     let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();

@@ -8,6 +8,7 @@ use crate::{
     schema::{
         codec,
         consensus::{self, Entry},
+        position::Position,
     },
     upkeep::{pulls::Pulls, relay},
 };
@@ -50,7 +51,7 @@ async fn step(node: &Arc<Host>, short_since: &mut Option<Instant>) -> bool {
     let position = node.applier.position();
     let (mut is_short, mut has_leader, mut all_answer) = (false, false, true);
     for relay in relay::upstream(node) {
-        match ask(node, relay, position.applied()).await {
+        match ask(node, relay, &position).await {
             Ok(Feed { entries: None, .. }) if position.followers.contains_key(&relay) => {}
             Ok(Feed { entries: None, in_touch, .. }) => {
                 (is_short, has_leader) = (true, has_leader || in_touch);
@@ -85,9 +86,20 @@ async fn step(node: &Arc<Host>, short_since: &mut Option<Instant>) -> bool {
     false
 }
 
-async fn ask(node: &Host, relay: ServerId, from: u64) -> Result<Feed> {
-    let reply = node.links.fetch(relay, Lane::Log, &Request::Entries { from }, TIMEOUT).await?;
-    codec::decode("a relay's entries", &reply.bytes().await?)
+/// Entries of another history must not be applied to this one, whichever of the two was given up.
+async fn ask(node: &Host, relay: ServerId, own: &Position) -> Result<Feed> {
+    let request = Request::Entries { from: own.applied() };
+    let reply = node.links.fetch(relay, Lane::Log, &request, TIMEOUT).await?;
+    let feed: Feed = codec::decode("a relay's entries", &reply.bytes().await?)?;
+    // A relay hands an entry on while it is still applying it.
+    let lacks_voters = node.me.role == Role::Follower
+        && feed.membership < own.membership()
+        && feed.committed != own.membership() + 1;
+    if lacks_voters || feed.previous.zip(own.last).is_some_and(|(theirs, own)| theirs != own) {
+        return Err(Code::Unavailable
+            .because(format!("server {relay} has another history, or earlier voters")));
+    }
+    Ok(feed)
 }
 
 /// True unless the relay had nothing to offer and cannot expect to.
@@ -133,16 +145,19 @@ pub async fn answer(node: &Host, from: u64) -> Result<Feed> {
 }
 
 pub async fn answer_at_once(node: &Host, from: u64) -> Result<Feed> {
-    let (mut entries, committed) = {
+    let (mut entries, mut previous, committed) = {
         let recent = node.applier.recent.borrow();
-        (recent.message(from), recent.committed())
+        (recent.message(from), recent.before(from), recent.committed())
     };
     // A voter's `None` makes the asker give up its state, so only the log itself may say it.
     if entries.is_none() && node.me.role == Role::Voter {
-        entries = node.run()?.committed_entries(from).await?;
+        let run = node.run()?;
+        entries = run.committed_entries(from).await?;
+        previous = run.log.index().before(from);
         drop_refused_steps(node, entries.as_deref_mut().unwrap_or_default()).await?;
     }
-    Ok(Feed { entries, committed, in_touch: node.can_relay(), leader: *node.leader.borrow() })
+    let (membership, in_touch) = (node.applier.position().membership(), node.can_relay());
+    Ok(Feed { entries, previous, membership, committed, in_touch, leader: *node.leader.borrow() })
 }
 
 /// An attempt keeps its first verdict, so one that this server has refused makes no block anywhere.

@@ -58,7 +58,7 @@ impl Answerer for Door {
             Request::Ping => encode(&node.health()),
             Request::Roster => encode(&Roster::of(&node.applier.position(), &node.config)),
             Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
-            Request::ReadIndex { .. } => encode(&confirm::answer(node, false).await?),
+            Request::ReadIndex(asker) => encode(&confirm::answer(node, asker).await?),
             // What a voter keeps for this is bounded, and the same for any number of askers.
             Request::HoldLog => {
                 node.oversight.lock().mirror_copied_at = Some(std::time::Instant::now());

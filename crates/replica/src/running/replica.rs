@@ -13,7 +13,7 @@ use crate::{
         mirror, revoke, submit,
     },
     running::{lifecycle, service::Roles},
-    schema::consensus::Action,
+    schema::{consensus::Action, leaps, position::Position},
     state::node::{Node, joined},
 };
 use forkwood_control::{Custody, Entry, Fate, Health, Map};
@@ -125,6 +125,14 @@ impl Replica {
     /// every handle and fork of the old one is dropped.
     pub fn watch_store(&self) -> watch::Receiver<Option<Store>> {
         self.node.applier.store.subscribe()
+    }
+
+    /// Whether a replica's store is of a cluster that was restored from another. Its numbers have then
+    /// leapt further than its own log made them.
+    pub fn was_restored(store: &Store) -> Result<bool> {
+        let series = store.chain().next_number.series();
+        let last = Position::from_stamp(&store.stamp())?.last;
+        Ok(series > last.map_or(0, |entry| leaps::series_of(entry.leader_id.term)))
     }
 
     /// The store, once it has everything that was acknowledged before this call.
@@ -244,7 +252,8 @@ impl Replica {
 
     /// Reaches the other servers within a few seconds.
     pub fn report_load(&self, load_report: LoadReport) {
-        self.node.load_reports.post(self.node.me.id, load_report);
+        let applied_term = self.node.applier.position().last.map_or(0, |it| it.leader_id.term);
+        self.node.load_reports.post(self.node.me.id, LoadReport { applied_term, ..load_report });
     }
 
     /// For [`LoadReport::copy`].

@@ -145,7 +145,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             Some(whole) => encode(&Some(Box::pin(answer(node, from, whole)).await?)),
             None => encode(&None::<Bytes>),
         },
-        Request::ReadIndex { leader_only } => encode(&confirm::answer(node, leader_only).await?),
+        Request::ReadIndex(asker) => encode(&confirm::answer(node, asker).await?),
         Request::Admin(order) => encode(&voter::administer(node, order).await?),
         Request::LogTail { from, last } => encode(&tail::answer(&*node.run()?, from, last).await?),
         Request::Entries { from } => encode(&feed::answer(node, from).await?),

@@ -32,6 +32,8 @@ pub struct LoadReport {
     pub slow_by_us: u32,
     /// The first entry that a follower has yet to apply, which the voters keep for it.
     pub next_entry: Option<u64>,
+    /// The term of the last entry that it has applied. The replica fills this in.
+    pub applied_term: u64,
 }
 
 impl LoadReport {

@@ -6,6 +6,7 @@ pub mod consensus;
 pub mod goal;
 pub mod held_heads;
 pub mod histories;
+pub mod leaps;
 pub mod load_reports;
 pub mod position;
 pub mod registry;

@@ -6,13 +6,14 @@ use crate::{
         codec,
         consensus::{self, Action, Entry, Leadership, LogId, Voters},
         goal::Goal,
+        leaps,
         registry::Registry,
         voter_sets::VoterSets,
     },
 };
 use forkwood_control::{Custody, Limit, Map};
 use forkwood_store::{Command, Setting, Store};
-use forkwood_trees::{BlockNumber, Code, Result, ServerId};
+use forkwood_trees::{Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -286,11 +287,9 @@ impl Position {
         (next, command)
     }
 
-    /// A log of version 0.3.0 or earlier may leap by billions of terms, where an operator let the
-    /// voters drop blocks. The block numbers leap with it, and no election gets that far.
+    /// How far the block numbers leap at the next entry.
     pub fn numbers_skipped_by(&self, next: LogId) -> u64 {
-        let billions = |entry: LogId| entry.leader_id.term / 1_000_000_000;
-        billions(next).saturating_sub(self.last.map_or(0, billions)) * BlockNumber::LEAP
+        leaps::numbers_between(self.last, next)
     }
 
     fn set_voters(&mut self, voters: Voters) {

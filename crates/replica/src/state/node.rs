@@ -318,7 +318,7 @@ impl Node {
             reason,
             is_joining: !has_joined,
             leader: leader.map(|leader| leader.node_id).filter(|_| self.follows_leader()),
-            term: leader.map_or(0, |leader| leader.term),
+            term: leader.map_or(0, |leader| crate::schema::leaps::elections_of(leader.term)),
             applied_entries: self.applier.applied(),
             log_bytes: log.as_ref().map_or(0, |log| log.index().bytes()),
             purged_entries: log.map_or(0, |log| log.index().purged.map_or(0, |id| id.index + 1)),

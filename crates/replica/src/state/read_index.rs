@@ -1,5 +1,6 @@
 //! Learns how many entries cover everything acknowledged so far, once for all who ask meanwhile.
 
+use crate::schema::consensus::LogId;
 use forkwood_trees::{Error, Result};
 use parking_lot::Mutex;
 use std::{
@@ -13,8 +14,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub struct ReadIndex {
     rounds_begun: AtomicU64,
-    /// The last round that succeeded, and its count. Each asker holds a receiver.
-    answered: watch::Sender<(u64, u64)>,
+    /// The last round that succeeded, and its entry. Each asker holds a receiver.
+    answered: watch::Sender<(u64, Option<LogId>)>,
     asked: Notify,
     /// Since when every round has failed, and why the last did.
     failing: Mutex<Option<(Instant, Error)>>,
@@ -23,25 +24,30 @@ pub struct ReadIndex {
 impl ReadIndex {
     /// Waits for as long as there is no majority.
     pub async fn count(&self) -> u64 {
+        self.entry().await.index + 1
+    }
+
+    /// The last of those entries.
+    pub async fn entry(&self) -> LogId {
         let mut answers = self.answered.subscribe();
         // A round that is under way may have missed something acknowledged a moment ago.
         let too_old = self.rounds_begun.load(Ordering::SeqCst);
         self.asked.notify_one();
         let answer = answers.wait_for(|(round, _)| *round > too_old).await;
-        answer.expect("the sender is part of this read index").1
+        answer.expect("the sender is part of this read index").1.expect("a round has succeeded")
     }
 
-    /// Runs a round whenever someone waits for one. `ask` learns the count.
-    pub async fn serve<F: Future<Output = Result<u64>>>(&self, ask: impl Fn() -> F) {
+    /// Runs a round whenever someone waits for one. `ask` learns the entry.
+    pub async fn serve<F: Future<Output = Result<LogId>>>(&self, ask: impl Fn() -> F) {
         loop {
             self.asked.notified().await;
             // After a failure it goes on unasked, to learn when the server is ready again.
             while self.answered.receiver_count() > 0 || self.failing.lock().is_some() {
                 let round = self.rounds_begun.fetch_add(1, Ordering::SeqCst) + 1;
                 match ask().await {
-                    Ok(count) => {
+                    Ok(entry) => {
                         *self.failing.lock() = None;
-                        self.answered.send_replace((round, count));
+                        self.answered.send_replace((round, Some(entry)));
                         break;
                     }
                     Err(error) => {

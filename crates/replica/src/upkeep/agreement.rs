@@ -121,11 +121,12 @@ async fn agrees_with(node: &Node, peer: ServerId) -> Option<bool> {
     Some(own == theirs)
 }
 
-/// A peer that has gone back to before this voter was added is the one that must give way.
+/// A peer that has gone back to before this voter was added, or to before a follower's voters, is
+/// the one that must give way.
 async fn may_contradict(node: &Node, peer: ServerId) -> bool {
     let (me, position) = (node.me.id, node.applier.position());
     let roster = node.links.call::<Roster>(peer, Lane::Control, &Request::Roster, PEER_TIMEOUT);
-    !position.is_voter(me) || roster.await.is_ok_and(|it| !it.is_from_before_voter(me, &position))
+    roster.await.is_ok_and(|it| !it.is_from_before_voter(me, &position))
 }
 
 /// Compares with committed voters that this server has only been told of. They may be too far ahead

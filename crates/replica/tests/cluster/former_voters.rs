@@ -22,7 +22,7 @@ fn snapshot_dir(cluster: &Cluster, id: ServerId) -> PathBuf {
     cluster.dir.path().join(format!("before/{id}"))
 }
 
-async fn take_snapshots(cluster: &Cluster, of: &[ServerId]) {
+pub async fn take_snapshots(cluster: &Cluster, of: &[ServerId]) {
     for &id in of {
         cluster.kill(id).await;
         let snapshot = snapshot_dir(cluster, id);
@@ -33,7 +33,7 @@ async fn take_snapshots(cluster: &Cluster, of: &[ServerId]) {
     cluster.start_all(of.to_vec()).await;
 }
 
-async fn put_snapshots_back(cluster: &Cluster, of: &[ServerId]) {
+pub async fn put_snapshots_back(cluster: &Cluster, of: &[ServerId]) {
     for &id in of {
         cluster.wipe(id).await;
         copy_dir(&snapshot_dir(cluster, id).join("data"), &cluster.data_dir(id));

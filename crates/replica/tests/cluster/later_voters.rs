@@ -1,6 +1,9 @@
 //! Earlier voters that have come back as whole machines give way once they hear of later ones.
 
-use crate::former_voters::{add, grown_with_founders_put_back, ids, put_voters_files_back};
+use crate::former_voters::{
+    add, grown_with_founders_put_back, ids, put_snapshots_back, put_voters_files_back,
+    take_snapshots,
+};
 use crate::harness::{Cluster, member};
 use forkwood_replica::{AdminCommand, Phase, Replica, Role};
 use forkwood_trees::{Header, ServerId};
@@ -135,4 +138,40 @@ async fn founders_that_have_yet_to_give_way_stop_no_later_voter() {
     cluster.until("it has read its log", || cluster.status(ServerId(7)).log_bytes > 0).await;
     cluster.wire.heal();
     assert_give_way(&cluster, 3, &header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn founders_that_are_a_majority_stop_no_follower_of_the_true_chain() {
+    let (cluster, founders) = (Cluster::founded(3, 1, |_| {}).await, ids(1..=3));
+    let (follower, added) = (ServerId(4), ServerId(5));
+    cluster.start_all(1..=4).await;
+    take_snapshots(&cluster, &founders).await;
+    cluster.start(added).await;
+    cluster.admin(FIRST, add(5)).await.unwrap();
+    let tip = cluster.commit(FIRST).await;
+    cluster.assert_all_at(&tip).await;
+    cluster.shut_down(follower).await;
+    cluster.kill(added).await;
+    put_snapshots_back(&cluster, &founders).await;
+    put_voters_files_back(&cluster, &founders);
+    cluster.start_all(1..=3).await;
+    for _ in 0..20 {
+        cluster.commit(FIRST).await;
+    }
+    // They answer, but can ask nobody whether they have gone back.
+    cluster.wire.cut_calls(&founders, &ids(1..=5));
+    cluster.start(follower).await;
+    // Longer than a tie lasts.
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    assert_eq!(cluster.replica(follower).store().map(|store| store.tip()), Ok(tip));
+    assert!(cluster.replica(follower).current().await.is_err());
+}
+
+/// They are bit for bit the cluster of that time, and nothing that knows better reaches them.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a second chain")]
+async fn founders_that_hear_of_nothing_later_give_no_old_tip() {
+    let (cluster, tip) = with_a_second_chain(1, 3).await;
+    let given = cluster.replica(FIRST).current().await.map(|store| store.tip());
+    assert!(given.is_err() || given == Ok(tip), "they lead a second chain");
 }

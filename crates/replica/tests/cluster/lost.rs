@@ -25,7 +25,7 @@ impl Cluster {
         AdminCommand::Lost { voters, runs: runs.into_iter().collect() }
     }
 
-    async fn declare(&self, rest: &[ServerId], lost: &[ServerId]) -> Result<()> {
+    pub async fn declare(&self, rest: &[ServerId], lost: &[ServerId]) -> Result<()> {
         self.admin(rest[0], self.lost_command(rest, lost).await).await
     }
 
@@ -39,7 +39,7 @@ impl Cluster {
         assert_eq!(self.replica(id).current().await.err().unwrap().code, Code::Unavailable);
     }
 
-    async fn restart_together(&self, ids: &[ServerId]) {
+    pub async fn restart_together(&self, ids: &[ServerId]) {
         for id in ids {
             self.kill(*id).await;
         }
@@ -47,6 +47,22 @@ impl Cluster {
             self.start(*id).await;
         }
     }
+}
+
+/// Nothing is between the two, and the second is of a later series.
+fn assert_follows_with_a_leap(first: &Header, second: &Header) {
+    assert_eq!((second.parent, second.number.serial()), (first.number, first.number.serial() + 1));
+    assert!(second.number.series() > first.number.series(), "{}", second.number);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leap_outlasts_a_restart_of_all_before_any_has_led() {
+    let (cluster, ids @ [short, long, _], kept) = declared_with_logs_of_two_lengths().await;
+    cluster.kill(short).await;
+    cluster.kill(long).await;
+    cluster.wire.heal();
+    cluster.start_all(ids).await;
+    assert_follows_with_a_leap(&kept, &*cluster.commit(short).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -61,7 +77,7 @@ async fn a_running_leader_is_fenced_too_and_the_numbers_go_on() {
     cluster.declare(&[restarted, leader], &[dead]).await.unwrap();
 
     let second = cluster.commit(restarted).await;
-    assert_eq!((second.parent, second.number.0), (first.number, first.number.0 + 1));
+    assert_follows_with_a_leap(&first, &second);
     cluster.until("a later term", || cluster.status(leader).term > term).await;
     cluster.start_all([dead]).await;
     cluster.assert_all_at(&second).await;
@@ -290,7 +306,7 @@ async fn a_repeated_command_does_not_begin_the_recovery_again() {
         next = cluster.commit(short) => next,
         never = repeat => never,
     };
-    assert_eq!((next.parent, next.number.0), (kept.number, kept.number.0 + 1));
+    assert_follows_with_a_leap(&kept, &next);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -14,6 +14,7 @@ mod failover;
 mod floor;
 mod followers;
 mod former_voters;
+mod gone_back;
 mod handover;
 mod hangs;
 mod harness;

@@ -1,5 +1,6 @@
 //! Cursors as clients see them: a store's own, with a tag above it that names the cluster.
 
+use forkwood_replica::Replica;
 use forkwood_store::Store;
 use forkwood_trees::{Code, EventCursor, EventsPage, Result};
 
@@ -27,7 +28,7 @@ impl ClusterTag {
     /// Releases before 0.4.0 gave cursors no tag. Such a one is not a restored cluster's own.
     pub fn take_off(self, cursor: EventCursor, store: &Store) -> Result<EventCursor> {
         let tag = cursor.0 >> Store::CURSOR_BITS;
-        if tag == self.0 || (tag == 0 && store.chain().next_number.series() == 0) {
+        if tag == self.0 || (tag == 0 && !Replica::was_restored(store)?) {
             return Ok(EventCursor(cursor.0 ^ tag << Store::CURSOR_BITS));
         }
         Err(Code::InvalidArgument.because(format!(

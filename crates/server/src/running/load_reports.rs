@@ -25,6 +25,7 @@ pub(crate) fn report_load(node: &Node) {
         probe_us: node.probe_us.load(Relaxed),
         slow_by_us: node.slow_by_us.load(Relaxed),
         next_entry: node.replica.next_entry(),
+        ..LoadReport::default()
     });
 }
 

@@ -106,6 +106,12 @@ impl Index {
             || self.slots(id.index..).next().is_some_and(|slot| slot.id == id)
     }
 
+    /// The entry before the one at `index`, if the log has it or ends its purged ones with it.
+    pub fn before(&self, index: u64) -> Option<LogId> {
+        let held = self.slots(index.checked_sub(1)?..index).map(|slot| slot.id);
+        held.chain(self.purged).find(|id| id.index + 1 == index)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

@@ -35,7 +35,7 @@ impl Cluster {
             .then_some(())?;
         let mut first = [None; MOST_SERVERS];
         self.survivors().for_each(|id| first[id] = Some(state.report(id)));
-        let fence = survey::fence(&self.heard(state, &first), &members(self.lost)).ok()?;
+        let fence = survey::fence(&self.heard(state, &first), &members(self.lost), 0).ok()?;
         let answers = if self.rule == Rule::WithoutLaterAnswers { first } else { <_>::default() };
         let bound = self.survivors().map(|id| 1 << id).sum();
         state.declaration = Some(Declaration { fence: modelled(fence), bound, fenced: 0, answers });

@@ -41,6 +41,8 @@ enum Rule {
     WithoutWitnesses,
     /// Also the whole rule, on machines whose voters file goes back in time with their data.
     WithoutTheVotersFile,
+    /// Version 0.4.0: a survey ignores how far the voters files say that the log had got.
+    WithoutTheRecordedEntry,
     /// The voters that are called lost only count as empty.
     WithoutTheFence,
     WithoutFencingTheCaughtUp,
@@ -51,6 +53,18 @@ enum Rule {
     WithoutBindingTheRuns,
     /// The whole rule, and an operator who names a voter though others have old disks.
     WithoutASoundMajority,
+}
+
+/// What a server that stops leaves in its voters file.
+#[derive(Clone, Copy, PartialEq)]
+enum Stops {
+    /// No entry, which is the least that a crash leaves.
+    Sudden,
+    /// The newest committed entry in its log, which is the most.
+    Clean,
+    /// What it has committed as a leader, which is the least that a clean stop leaves. Any number
+    /// of data directories may then go back.
+    CleanOnAnyDisks,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +78,7 @@ struct Cluster {
     from_the_founding: bool,
     terms: u8,
     crashes: u8,
+    stops: Stops,
     /// The servers that may restart.
     crashing: Set,
     /// The servers that survey one peer at a time. For the others a survey is one step.
@@ -90,6 +105,7 @@ impl Cluster {
             from_the_founding: false,
             terms,
             crashes,
+            stops: Stops::Sudden,
             crashing,
             stepwise,
             tells_leavers: false,
@@ -146,6 +162,7 @@ impl Cluster {
             state.note_catching_up();
         }
         self.has_a_winner(&state, Set::MAX)
+            || self.stops == Stops::CleanOnAnyDisks && !self.can_spare(&state, 0)
     }
 
     fn has_a_winner(&self, state: &State, among: Set) -> bool {
@@ -262,6 +279,22 @@ const HOLDER_ELECTED: &[&[Step]] = &[&[append(0, 4, 1)], &elect(4, [2, 3]), &[ap
 fn three_voters_lose_nothing_even_if_all_restart() {
     Cluster::of(3, 2, crashes(3)).holds();
     Cluster::of(3, 3, crashes(1)).holds();
+}
+
+#[test]
+fn after_clean_stops_no_number_of_old_data_directories_loses_a_block() {
+    for (voters, terms, restarts) in [(2, 2, 2), (3, 1, 3), (3, 2, 3)] {
+        let any = Cluster { stops: Stops::CleanOnAnyDisks, ..Cluster::of(voters, terms, restarts) };
+        any.holds();
+        any.with(Rule::WithoutTheRecordedEntry).breaks(REMEMBERS);
+    }
+}
+
+#[test]
+fn the_recorded_entry_never_stops_a_sound_majority() {
+    let three = Cluster { stops: Stops::Clean, ..Cluster::of(3, 2, crashes(2)) };
+    three.holds();
+    Cluster { lost: 1, ..three }.holds();
 }
 
 #[test]

@@ -50,6 +50,7 @@ pub struct Report {
     /// Whether the newest change of voters in its log is committed, so that it may have applied it.
     pub applied: bool,
     pub recorded: Entry,
+    pub reached: Entry,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -62,6 +63,8 @@ pub struct Server {
     pub empty: bool,
     /// The entry that names the members in its voters file.
     pub recorded: Entry,
+    /// The committed entry in its voters file.
+    pub reached: Entry,
     /// The longest log that it has ever acknowledged. No server can see this.
     pub promised: Entry,
     pub role: Role,
@@ -174,7 +177,7 @@ impl State {
     }
 
     /// The last entry that each leader has committed.
-    fn commits(&self) -> impl Iterator<Item = Entry> {
+    pub fn commits(&self) -> impl Iterator<Item = Entry> {
         (0..).zip(&self.terms).map(|(number, term)| (number, term.committed)).filter(|c| c.1 > 0)
     }
 
@@ -183,11 +186,11 @@ impl State {
     }
 
     pub fn report(&self, id: usize) -> Report {
-        let Server { vote, log, phase, empty, recorded, .. } = self.servers[id];
+        let Server { vote, log, phase, empty, recorded, reached, .. } = self.servers[id];
         let applied = self.contains(self.committed(), self.last_change(log).0);
         // An empty disk may be a new machine's, which is taken to write the file as it catches up.
         let recorded = if empty { (0, 0) } else { recorded };
-        Report { vote, log, caught_up: phase == Phase::CaughtUp, empty, applied, recorded }
+        Report { vote, log, caught_up: phase == Phase::CaughtUp, empty, applied, recorded, reached }
     }
 
     pub fn note_catching_up(&mut self) {

@@ -1,8 +1,10 @@
 //! What can happen next in the model, and what it does.
 
 use super::{
-    Cluster, Rule,
-    state::{Config, Entry, MOST_SERVERS, Phase, Report, Role, Server, Set, Stage, State, Vote},
+    Cluster, Rule, Stops,
+    state::{
+        Config, Entry, MOST_SERVERS, Phase, Report, Role, Server, Set, Stage, State, Term, Vote,
+    },
 };
 use crate::{
     raft::{
@@ -92,7 +94,10 @@ impl Cluster {
                 steps.extend(sets.map(|heard| Step::Conclude { by: id, heard }));
             } else if self.is_voter(state.config(server.log), id) {
                 let is_free = |term: &u8| {
-                    state.terms[*term as usize].candidate.is_none_or(|other| other == id as u8)
+                    let Term { candidate, base, .. } = state.terms[*term as usize];
+                    // A term that all have forgotten is won again, which is no other than a new one.
+                    let is_spent = self.stops == Stops::CleanOnAnyDisks && base.is_some();
+                    !is_spent && candidate.is_none_or(|other| other == id as u8)
                 };
                 let terms = (server.vote.0 + 1..=self.terms).filter(is_free);
                 steps.extend(terms.map(|term| Step::Campaign { by: id, term }));
@@ -139,7 +144,7 @@ impl Cluster {
     fn list_restarts(&self, state: &State, server: usize, steps: &mut Vec<Step>) {
         let Server { vote, log, empty, .. } = state.servers[server];
         steps.push(Step::Restart { server, vote, log, empty });
-        if !self.can_spare(state, 1 << server) {
+        if !self.can_spare(state, 1 << server) && self.stops != Stops::CleanOnAnyDisks {
             return;
         }
         steps.push(Step::Restart { server, vote: Vote::default(), log: (0, 0), empty: true });
@@ -151,6 +156,17 @@ impl Cluster {
                 empty,
             });
         }
+    }
+
+    fn reached_at_a_stop(&self, state: &State, id: usize) -> Entry {
+        let is_known = |entry: &Entry| match self.stops {
+            Stops::Sudden => false,
+            Stops::Clean => true,
+            Stops::CleanOnAnyDisks => state.terms[entry.0 as usize].candidate == Some(id as u8),
+        };
+        let Server { log, reached, .. } = state.servers[id];
+        let held = state.commits().filter(|entry| state.contains(log, *entry));
+        held.filter(is_known).fold(reached, Ord::max)
     }
 
     /// `None` if the step is refused.
@@ -169,6 +185,7 @@ impl Cluster {
             Step::ChangeVoters { leader } => self.change_voters(state, leader)?,
             Step::Restart { server, vote, log, empty } => {
                 let Server { forgetful, promised, recorded, .. } = state.servers[server];
+                let reached = self.reached_at_a_stop(state, server);
                 let kept = (vote, log) == (state.servers[server].vote, state.servers[server].log);
                 let forgetful = forgetful || empty || !kept;
                 let phase =
@@ -181,6 +198,7 @@ impl Cluster {
                     empty,
                     promised,
                     recorded,
+                    reached,
                     ..Server::default()
                 };
                 state.servers.iter_mut().for_each(|surveyor| surveyor.met &= !(1 << server));
@@ -363,7 +381,8 @@ impl Cluster {
     }
 
     fn standing(&self, state: &State, report: Report) -> Standing {
-        let Report { vote: (term, stage), log, caught_up, empty, applied, recorded } = report;
+        let Report { vote: (term, stage), log, caught_up, empty, applied, recorded, reached } =
+            report;
         let leadership = |term: u8| Leadership {
             term: SPACING * u64::from(term),
             node_id: ServerId(state.terms[term as usize].candidate.unwrap_or(0).into()),
@@ -374,8 +393,10 @@ impl Cluster {
             _ => consensus::Vote { leader_id: leadership(term), committed: stage == Stage::Won },
         });
         let recorded = self.voters(id(recorded).filter(|_| recorded > (0, 0)), Config::Old);
+        let is_heeded = reached > (0, 0) && self.rule != Rule::WithoutTheRecordedEntry;
+        let reached = id(reached).filter(|_| is_heeded);
         let standing =
-            Standing { caught_up, intact: !empty, vote, recorded, ..Standing::default() };
+            Standing { caught_up, intact: !empty, vote, recorded, reached, ..Standing::default() };
         if empty && log == (0, 0) {
             return standing;
         }

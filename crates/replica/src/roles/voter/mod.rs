@@ -28,6 +28,9 @@ pub async fn supervise(node: Arc<Host>) {
     while !node.stop.is_cancelled() {
         let Err(error) = node.unless_stopped(one_run(&node)).await;
         if let Some(run) = node.replace_run(None) {
+            if node.progress.lock().leaving && run.is_caught_up() {
+                upkeep::record_at_a_stop(&node, &run).await;
+            }
             run.close().await;
         }
         if node.stop.is_cancelled() {

@@ -24,6 +24,7 @@ const STUCK_PATIENCE: Duration = Duration::from_secs(2);
 const RECORD_CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A copy of the data directory that is older than this, or than an election, is known to be old.
 const RECORD_LOG_EVERY: Duration = Duration::from_secs(10);
+const LAST_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 const CHORES_EVERY: Duration = Duration::from_millis(500);
 /// Disks tend to fill together, and a successor that has not noticed yet could not save its vote.
 const ROUNDS_BEFORE_HANDING_OVER: u64 = 2;
@@ -83,7 +84,7 @@ async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let is_below = |floor: Floor| run.log.index().last() < floor.last;
     let mut stuck = None;
     while let Some(floor) = run.floor().filter(|floor| is_below(*floor)) {
-        probe::survey_again(node, run, floor);
+        probe::survey_again(node, run, floor).await;
         let is_stuck = tail::stuck_holder(node.me.id, floor, &probe::heard(node, run)).is_some();
         let last = run.log.index().last();
         stuck.take_if(|(at, _)| !is_stuck || *at != last);
@@ -110,12 +111,14 @@ async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     Ok(())
 }
 
-/// Brings the voters file up to the voters that are committed, and to `reached`. It never goes back.
+/// Brings the voters file up to the voters that are committed, and to `reached`. It goes back only
+/// from an entry that this log lacks though it has caught up, which was of a chain that has ended.
 async fn record(node: &Host, run: &Incarnation, reached: Option<LogId>) -> Result<()> {
     let (config, files) = (node.config.clone(), run.files.clone());
     let before = run.recorded.lock().clone();
     let voters = max_by_key(run.committed_voters(node), before.voters.clone(), |it| *it.log_id());
-    let now = Recorded { voters, reached: reached.max(before.reached) };
+    let kept = before.reached.filter(|entry| Some(*entry) <= run.log.index().last());
+    let now = Recorded { voters, reached: reached.max(kept) };
     let written = blocking(move || match now != before {
         true => voters_file::write(&config, &files, &now).map(|()| now),
         // The file may be from before this data directory.
@@ -124,6 +127,18 @@ async fn record(node: &Host, run: &Incarnation, reached: Option<LogId>) -> Resul
     let written = written.await??;
     *run.recorded.lock() = written;
     Ok(())
+}
+
+/// After this, any older copy of the data directory is known to be old.
+pub async fn record_at_a_stop(node: &Host, run: &Incarnation) {
+    let recorded = async {
+        let committed = run.log.index().committed;
+        run.log.flush().await?;
+        record(node, run, committed).await
+    };
+    if !matches!(tokio::time::timeout(LAST_RECORD_TIMEOUT, recorded).await, Ok(Ok(()))) {
+        tracing::warn!("stopping with a voters file that may lack the last seconds");
+    }
 }
 
 async fn keep_recording(node: &Host, run: &Incarnation) -> Result<()> {

@@ -1,0 +1,109 @@
+//! Beyond the assumptions: a majority has gone back in time. Nobody goes on from a state that
+//! anything in reach shows to be old, and no two histories are mixed.
+
+use crate::former_voters::{ids, put_snapshots_back, put_voters_files_back, take_snapshots};
+use crate::harness::Cluster;
+use forkwood_replica::Phase;
+use forkwood_trees::ServerId;
+
+const FIRST: ServerId = ServerId(1);
+const FOLLOWER: ServerId = ServerId(4);
+
+async fn assert_wait(cluster: &Cluster, voters: &[ServerId], words: &str) {
+    for &id in voters {
+        cluster.start(id).await;
+    }
+    for &id in voters {
+        let has_decided = || {
+            let status = cluster.status(id);
+            assert!(status.phase != Phase::Serving, "voter {id} goes on");
+            status.reason.contains(words)
+        };
+        cluster.until("it says why it waits", has_decided).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn voters_wait_if_all_their_data_is_from_just_before_a_clean_stop() {
+    for count in [1, 3] {
+        let (cluster, voters) = (Cluster::of(count).await, ids(1..=count));
+        take_snapshots(&cluster, &voters).await;
+        cluster.assert_all_at(&*cluster.commit(FIRST).await).await;
+        for &id in &voters {
+            cluster.shut_down(id).await;
+        }
+        put_snapshots_back(&cluster, &voters).await;
+        assert_wait(&cluster, &voters, "as new as that file").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_voters_file_is_enough_to_show_that_every_log_is_old() {
+    let (cluster, voters) = (Cluster::of(3).await, ids(1..=3));
+    take_snapshots(&cluster, &voters).await;
+    cluster.assert_all_at(&*cluster.commit(FIRST).await).await;
+    for &id in &voters {
+        cluster.shut_down(id).await;
+    }
+    put_snapshots_back(&cluster, &voters).await;
+    put_voters_files_back(&cluster, &voters[..2]);
+    assert_wait(&cluster, &voters, "the `voters_file` of server 3 shows").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_is_a_follower() {
+    let (cluster, voters) = (Cluster::founded(3, 1, |_| {}).await, ids(1..=3));
+    cluster.start_all(1..=4).await;
+    take_snapshots(&cluster, &voters).await;
+    cluster.assert_all_at(&*cluster.commit(FIRST).await).await;
+    put_snapshots_back(&cluster, &voters).await;
+    put_voters_files_back(&cluster, &voters);
+    assert_wait(&cluster, &voters, "server 4 has committed entries").await;
+}
+
+/// Voter 1 and the follower have `lost` blocks, and the others have made `since` in their place.
+async fn a_server_with_lost_blocks_gives_no_tip(returns: ServerId, lost: u64, since: u64) {
+    let cluster = Cluster::founded(3, 1, |config| config.log_keep_bytes = 1 << 26).await;
+    let rest = ids(2..=3);
+    cluster.start_all(1..=4).await;
+    take_snapshots(&cluster, &rest).await;
+    for _ in 0..lost {
+        cluster.commit(FIRST).await;
+    }
+    for id in [FOLLOWER, FIRST] {
+        cluster.current(id).await;
+        cluster.shut_down(id).await;
+    }
+    put_snapshots_back(&cluster, &rest).await;
+    put_voters_files_back(&cluster, &rest);
+    cluster.restart_together(&rest).await;
+    cluster.declare(&rest, &[FIRST]).await.unwrap();
+    for _ in 0..since {
+        cluster.commit(rest[0]).await;
+    }
+
+    cluster.start(returns).await;
+    let tip = cluster.replica(returns).current().await.map(|store| store.tip().number);
+    assert!(tip.is_err(), "server {returns} gives {tip:?} as the tip");
+    cluster.until_says(returns, "has diverged").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_with_a_longer_lost_history_gives_no_tip() {
+    a_server_with_lost_blocks_gives_no_tip(FOLLOWER, 20, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_with_a_shorter_lost_history_gives_no_tip() {
+    a_server_with_lost_blocks_gives_no_tip(FOLLOWER, 2, 20).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_with_a_longer_lost_history_gives_no_tip() {
+    a_server_with_lost_blocks_gives_no_tip(FIRST, 20, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_with_a_shorter_lost_history_gives_no_tip() {
+    a_server_with_lost_blocks_gives_no_tip(FIRST, 2, 20).await;
+}
