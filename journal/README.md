@@ -65,6 +65,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [mirrors](mirrors.md) | How another company runs a fork server, with no trust either way |
 | | [catching-up](catching-up.md) | When a restarted voter may vote |
 | | [lost-voters](lost-voters.md) | How a sound majority goes on without the voters that it waits for |
+| | [leaping-numbers](leaping-numbers.md) | Why block numbers leap after `admin lost`, and how the term carries that |
 | | [earlier-voters](earlier-voters.md) | How no minority can lead a second chain |
 | | [restoring-from-survivors](restoring-from-survivors.md) | How a lost cluster's servers found a new one |
 | | [continuous-backups](continuous-backups.md) | How a backup stays current, and how several machines write one |

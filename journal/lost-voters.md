@@ -48,6 +48,8 @@ a committed entry that the log has synced, written after each election and every
 A whole machine that was put back is not, and the servers then see exactly what they see after a power cut. The command says so before it asks. The override
 made the numbers leap in that case, and `admin lost` does not: a number can be given twice, and the named voter exits as diverged when it returns.
 
+Since 0.5.0 [it does](leaping-numbers.md).
+
 ## What is left of eras
 
 A log of 0.3.0 may hold an override's entry that its server has yet to apply. The leap follows from the terms of that entry and of the one before, so two lines

@@ -32,3 +32,32 @@ test('a removed voter that is restored as it was refuses only a client that know
     await once(restored, 'exit');
   }
 });
+
+test('a new client that reaches a later voter does not believe an earlier one', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1');
+  const machine = join(cluster.dir, 'earlier');
+  await cluster.down();
+  await cp(join(cluster.dir, 'node-1'), machine, { recursive: true });
+  await cluster.up();
+  await using unaware = await cluster.connect({ retryMs: 0 });
+  await forkwood('cluster', 'add', '--dir', cluster.dir, '--voter');
+  await using knowing = await cluster.connect();
+  const servers = knowing.servers.map(({ address }) => address);
+  await forkwood('admin', 'remove', '1', '--cluster', cluster.configPath);
+  await cluster.signal(1, 'SIGKILL');
+
+  const restored = spawn(FORKWOOD, ['serve', '--config', join(machine, 'server.toml')]);
+  try {
+    await until(() => unaware.tip().then(Boolean, () => false));
+    for (let round = 0; round < 20; round++) {
+      await using fresh = await cluster.connect({ servers });
+      assert.deepEqual(
+        fresh.servers.map(({ id }) => id),
+        [2],
+      );
+    }
+  } finally {
+    restored.kill();
+    await once(restored, 'exit');
+  }
+});

@@ -110,13 +110,17 @@ export class Cluster {
     // every start.
     const ask = (link: Link, maxLagMs?: number) =>
       link.unary('Describe', [], proto.Description, link.server.id ? maxLagMs : undefined);
+    const askAny = (links: Link[], withinMs = 0) =>
+      this.#goRound(() => this.#ranked(links, {}), ask, withinMs);
     const askSeeds = async () => {
       const seed = (address: string) =>
         new Link({ id: 0, address, voter: false }, this.settings, this.#facts);
       const seeds = this.settings.servers.map(seed);
       for (const link of seeds) this.#seeds.add(link);
       try {
-        return await this.#goRound(() => this.#ranked(seeds, {}), ask, timeoutMs);
+        const first = await askAny(seeds, timeoutMs);
+        this.#facts.id ??= first.clusterId;
+        return (await this.#describeAtLaterVoters(first, seeds, askAny)) ?? first;
       } finally {
         for (const link of seeds) this.#seeds.delete(link) && link.close();
       }
@@ -137,6 +141,24 @@ export class Cluster {
       .map((link) => link.distance.locate(link.server.address));
     await Promise.race([Promise.all(located), sleep(LOOKUP_PATIENCE_MS, 0, { ref: false })]);
     return described;
+  }
+
+  /**
+   * Voters that have gone back in time do not know those that came later. So each seed that `first`
+   * leaves out is asked too, and its membership then bars the earlier voters.
+   */
+  async #describeAtLaterVoters(
+    first: proto.Description,
+    seeds: Link[],
+    askAny: (links: Link[]) => Promise<proto.Description>,
+  ): Promise<proto.Description | undefined> {
+    const listed = new Set(first.servers.map(({ address }) => address));
+    const unlisted = seeds.filter((link) => !listed.has(link.server.address));
+    if (seeds.length === 1 || unlisted.length === 0) return undefined;
+    const before = this.#facts.membership;
+    const all = Promise.allSettled(unlisted.map((link) => askAny([link])));
+    await Promise.race([all, sleep(this.settings.livenessMs, 0, { ref: false })]);
+    return this.#facts.membership === before ? undefined : askAny(unlisted).catch(() => undefined);
   }
 
   /** Fetches a list that is older than this again, without waiting. */
