@@ -25,7 +25,7 @@ After a thousand uses a restore still has over 10,000 choices. When none is left
 ## What we got wrong
 
 We took a restore's leap to be all that readers needed. But a leap also forgot the kept events, so a sound `admin lost` would have ended the cursors of indexers that lagged. The test
-across the leap found that. A leap by whole series now keeps them. And a cursor of 0.3.0, which has no tag, was refused after any leap; it is now refused only if the numbers have leapt further than the log made them.
+across the leap found that. So this leap is a command of its own, `SkipSeries`, which keeps them. Keeping them at a restore too changed what an indexer gets there. And a cursor of 0.3.0, which has no tag, was refused after any leap; it is now refused only if the numbers have leapt further than the log made them.
 
 ## Costs, and what stands
 
@@ -41,4 +41,5 @@ across the leap found that. A leap by whole series now keeps them. And a cursor 
 | Test | Change |
 |---|---|
 | `lost::a_running_leader_is_fenced_too_…`, `a_repeated_command_…`, `cli::lost_voters::after_a_power_cut_…` | They asked for the next number. They now ask for the same parent and the next serial or height, and the first two for a later series |
+| `cli::migration::one_copy_may_be_dead` | Its one new block must have the released serial, height and roots, where it had the released number |
 | `cli::lost_voters::a_data_directory_from_the_last_seconds_…`, which was expected to fail | It is `a_whole_machine_that_was_put_back_gives_no_number_twice`, and passes |

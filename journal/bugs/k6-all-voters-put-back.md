@@ -8,7 +8,7 @@
 
 **Fix.** Both now share the tests. Unless caught-up voters vouch for the log, a voter whose log ends before its file's entry counts as having lost data, and no survey ends while a file or a follower is past the longest log. Followers are compared by term first, so one with a longer history that was overruled stops nobody. The file is also written at a clean stop.
 
-**A wrong guess.** We first believed every file. But a voter that led a second chain and was emptied still has that chain's entry, and seven voters waited for it for good in `founders_that_have_yet_to_give_way_…`. So a file does not count if it lacks a change of voters that another records, and a voter that has caught up drops an entry that its log lacks.
+**A wrong guess.** We first believed every file. But a voter that led a second chain and was emptied still has that chain's entry, and seven voters waited for it for good in `founders_that_have_yet_to_give_way_…`. So a file does not count if it lacks a change of voters that another records, and a voter drops its entry when it learns that it had gone back, or has caught up without it.
 
 **Cost.** After a restart of all voters, silent followers are waited for, together for up to 1.5 s. A stop takes one more sync, and waits up to 2 s for a disk that hangs.
 

@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import { spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { cp } from 'node:fs/promises';
+import { cp, readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { test } from 'node:test';
 import { FORKWOOD, forkwood, LocalCluster, until } from './support/cluster.js';
@@ -39,16 +39,22 @@ test('a new client that reaches a later voter does not believe an earlier one', 
   await cluster.down();
   await cp(join(cluster.dir, 'node-1'), machine, { recursive: true });
   await cluster.up();
-  await using unaware = await cluster.connect({ retryMs: 0 });
   await forkwood('cluster', 'add', '--dir', cluster.dir, '--voter');
   await using knowing = await cluster.connect();
-  const servers = knowing.servers.map(({ address }) => address);
+  const [first = '', later = ''] = knowing.servers.map(({ address }) => address);
   await forkwood('admin', 'remove', '1', '--cluster', cluster.configPath);
   await cluster.signal(1, 'SIGKILL');
+  // At its old address the later voter would call it, and it would stop. So it takes its monitor's.
+  const file = join(machine, 'server.toml');
+  const config = await readFile(file, 'utf8');
+  const [line = '', elsewhere = ''] = /^monitor = "(.*)"$/m.exec(config) ?? [];
+  await writeFile(file, config.replace(line, '').replaceAll(first, elsewhere));
+  const servers = [elsewhere, later];
 
-  const restored = spawn(FORKWOOD, ['serve', '--config', join(machine, 'server.toml')]);
+  const restored = spawn(FORKWOOD, ['serve', '--config', file]);
   try {
-    await until(() => unaware.tip().then(Boolean, () => false));
+    await using unaware = await cluster.connect({ servers: [elsewhere], retryMs: 60_000 });
+    await unaware.tip();
     for (let round = 0; round < 20; round++) {
       await using fresh = await cluster.connect({ servers });
       assert.deepEqual(

@@ -98,6 +98,11 @@ pub enum Command {
     /// block, so a proposal that is committed gets the verdict of a [`Command::Recommit`]. The logs
     /// of release 0.4.0 have the commands above in its place, which test the version first.
     CommitProposalIf(Candidate, Box<Squash>),
+    /// [`Command::SkipNumbers`] for a chain that has most likely lost nothing, so its cursors resume.
+    SkipSeries {
+        /// How many [series](BlockNumber::series) to leave out.
+        count: u32,
+    },
 }
 
 /// The proposals whose writes a [`Command::Squash`] has.
@@ -243,6 +248,7 @@ impl Command {
             Self::Finalize { .. }
             | Self::SetHistory { .. }
             | Self::SkipNumbers { .. }
+            | Self::SkipSeries { .. }
             | Self::Nothing => None,
         }
     }

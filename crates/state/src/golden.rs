@@ -46,6 +46,7 @@ fn commands() {
     assert_stored_as(Command::Fence { attempt: ATTEMPT }, "03b424");
     assert_stored_as(Command::SetHistory { blocks: 8 }, "0408");
     assert_stored_as(Command::SkipNumbers { count: 9 }, "0509");
+    assert_stored_as(Command::SkipSeries { count: 9 }, "0f09");
     assert_stored_as(Command::Nothing, "06");
     let administer = |setting| Command::Administer { attempt: ATTEMPT, setting };
     assert_stored_as(administer(Setting::History(8)), "07b4240008");
@@ -106,6 +107,7 @@ fn later_events() {
     assert_stored_as(Event::HistorySet { blocks: 8 }, "0508");
     assert_stored_as(Event::Nothing, "06");
     assert_stored_as(Event::NumbersSkipped { count: 9 }, "0709");
+    assert_stored_as(Event::SeriesSkipped { count: 9 }, "0c09");
     let (setting, tip) = (Setting::History(8), BlockNumber(7));
     assert_stored_as(Event::Administered { attempt: ATTEMPT, setting, tip }, "08b424000807");
 }

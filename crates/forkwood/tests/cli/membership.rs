@@ -128,16 +128,20 @@ fn a_new_client_that_reaches_a_later_voter_does_not_believe_an_earlier_one() {
     shell.sh("", "cp -a c/node-1 earlier");
     shell.ok("cluster up --dir c");
     shell.ok("cluster add --dir c --voter");
-    let mut both: toml::Table = shell.read("c/client.toml").parse().unwrap();
-    let later = shell.status()["servers"][1]["address"].take();
-    both["servers"].as_array_mut().unwrap().push(later.as_str().unwrap().into());
-    shell.write("c/both.toml", both.to_string());
+    let address = |at: usize| shell.status()["servers"][at]["address"].to_string();
+    // At its old address the later voter would call it, and it would stop.
+    let ([elsewhere], [first, later]) = (crate::support::free_addresses(), [0, 1].map(address));
+    let elsewhere = format!("{elsewhere:?}");
+    let listing = |file: &str, servers: &str| shell.read(file).replace(&first, servers);
+    shell.write("earlier/server.toml", listing("earlier/server.toml", &elsewhere));
+    shell.write("c/first.toml", listing("c/client.toml", &elsewhere));
+    shell.write("c/both.toml", listing("c/client.toml", &format!("{elsewhere}, {later}")));
     shell.ok(&format!("admin remove 1 {CLUSTER}"));
     shell.kill("c/node-1/pid");
     shell.commit_blocks("--cluster c/both.toml", 1..=1);
 
     let _earlier = [shell.serve("earlier")];
-    eventually("it leads", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
+    eventually("it leads", || shell.output("tip --cluster c/first.toml", b"").status.success());
     for _ in 0..20 {
         assert_eq!(shell.json("tip --cluster c/both.toml --json")["block"], 1);
     }

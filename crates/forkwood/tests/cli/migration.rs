@@ -1,8 +1,8 @@
 //! A strided base goes over to holders after `upgrade` and a start, wherever it was stopped.
 
 use crate::old_data::{
-    Release, WITH_PARTS, WITH_TIES, assert_released_answers, move_to_addresses, ready_servers,
-    unpack_file,
+    Release, WITH_PARTS, WITH_TIES, assert_released_answers, assert_released_answers_after_a_leap,
+    move_to_addresses, ready_servers, unpack_file,
 };
 use crate::restoring_holders::{found_and_serve, init, mv, restore};
 use crate::support::{Shell, eventually, free_addresses};
@@ -17,6 +17,7 @@ struct Old {
     dirs: Vec<String>,
     servers: Vec<Child>,
     shell: Shell,
+    has_leapt: bool,
 }
 
 impl Old {
@@ -37,7 +38,7 @@ impl Old {
                 shell.read(&config).replace("[migration]", "[migration]\nextent_level = 12");
             shell.write(&config, small);
         }
-        Self { release, dirs, servers: Vec::new(), shell }
+        Self { release, dirs, servers: Vec::new(), shell, has_leapt: false }
     }
 
     fn start(&mut self) {
@@ -100,7 +101,10 @@ impl Old {
         eventually("no part is left", || self.count("base", "part-") == 0);
         eventually("all serve", || ready_servers(&self.shell, "client.toml") == self.dirs.len());
         eventually("no copy is surplus", || self.count("extents", "extent-1-0") == copies);
-        assert_released_answers(self.release, &self.shell, CLIENT, ..);
+        match self.has_leapt {
+            true => assert_released_answers_after_a_leap(self.release, &self.shell, CLIENT),
+            false => assert_released_answers(self.release, &self.shell, CLIENT, ..),
+        }
         self.shell.commit_blocks(CLIENT, 900..=924);
         eventually("the layers go", || self.count("layers", "") < 20 * self.dirs.len());
         self.stop();
@@ -142,6 +146,7 @@ fn one_copy_may_be_dead() {
     old.start();
     old.until_status_says("admin lost");
     old.shell.ok(&format!("admin lost 3 --yes {CLIENT}"));
+    old.has_leapt = true;
     eventually("no part is left", || old.count("base", "part-") == 0);
     old.shell.ok(&format!("admin set dead_after_ms=20000 {CLIENT}"));
     old.assert_migrates_to(3);

@@ -341,6 +341,19 @@ where
     }
 }
 
+/// [`assert_released_answers`] of all, where the numbers have leapt since the release.
+pub fn assert_released_answers_after_a_leap(release: Release, shell: &Shell, target: &str) {
+    let mut questions = lines_of(release, "questions.jsonl");
+    // The last block's fork, write, commit and roots.
+    let fork = questions.len() - 4;
+    assert_released_answers(release, shell, target, ..fork);
+    let mut answers = shell.script(target, &questions[fork..fork + 3]);
+    let number = answers[2]["block"].as_u64().unwrap();
+    (questions[fork + 3]["block"], answers[2]["block"]) = (json!(number), json!(number as u32));
+    answers.extend(shell.script(target, &questions[fork + 3..]));
+    assert_eq!(answers, lines_of(release, "answers.jsonl")[fork..]);
+}
+
 /// Starts every server of a kept cluster, reads from each, and commits one more block.
 fn serves_the_released_answers(release: Release, layout: &str) {
     let shell = unpack(release, layout);

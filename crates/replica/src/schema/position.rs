@@ -13,7 +13,7 @@ use crate::{
 };
 use forkwood_control::{Custody, Limit, Map};
 use forkwood_store::{Command, Setting, Store};
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -271,6 +271,9 @@ impl Position {
             }
             None => Cow::Owned(match self.numbers_skipped_by(entry.log_id) {
                 0 => Command::Nothing,
+                count if BlockNumber(count).serial() == 0 => {
+                    Command::SkipSeries { count: BlockNumber(count).series() }
+                }
                 count => Command::SkipNumbers { count },
             }),
         };

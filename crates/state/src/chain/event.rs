@@ -24,6 +24,7 @@ pub enum Event {
     ProposalCommitted { attempt: AttemptId, header: Arc<Header>, proposal: ProposalId },
     Recommitted { attempt: AttemptId, header: Arc<Header> },
     Squashed { attempt: AttemptId, header: Arc<Header>, last: ProposalId, absorbed: Ids },
+    SeriesSkipped { count: u32 },
 }
 
 impl Event {

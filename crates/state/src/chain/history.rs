@@ -24,13 +24,9 @@ impl History {
         }
     }
 
-    /// A leap into another series leaves the events as they are: `admin lost` loses none, and a
-    /// restored cluster refuses the old one's cursors by their tag. After a leap of release 0.3.0,
-    /// events that were lost may have had the next cursors, so none of those resumes.
+    /// Events that were lost may have had the next cursors, so none of those resumes. A restore
+    /// leaves the cursors as they are, and its servers refuse the old cluster's by their tag.
     pub(crate) fn skip(&mut self, blocks: u64) {
-        if BlockNumber(blocks).serial() == 0 {
-            return;
-        }
         self.first += self.events.len() as u64 + EVENTS_PER_BLOCK * blocks;
         self.events.clear();
     }

@@ -41,7 +41,7 @@ impl From<Refusal> for Error {
             Refusal::BelowFinalized { to, finalized } => Code::Finalized
                 .because(format!("block {to} is below the finalized block {finalized}")),
             Refusal::Skipped(block) => Code::BlockPruned.because(format!(
-                "if there was a block {block}, it was lost when the cluster was restored"
+                "if there was a block {block}, it was lost before a restore or an `admin lost`"
             )),
             Refusal::ParentUncommitted { tip } => Code::StaleBase
                 .because(format!("the tip is block {tip}, and the parent is not committed")),

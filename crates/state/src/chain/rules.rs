@@ -111,6 +111,7 @@ impl Chain {
                 Ok((Event::Administered { attempt, setting, tip: tip.number }, tip))
             }
             Command::SkipNumbers { count } => Ok((Event::NumbersSkipped { count }, tip)),
+            Command::SkipSeries { count } => Ok((Event::SeriesSkipped { count }, tip)),
             Command::Nothing => Ok((Event::Nothing, tip)),
         }
     }
@@ -267,6 +268,7 @@ impl Chain {
                 self.history_blocks = blocks
             }
             Event::Administered { setting: Setting::Version, .. } => self.version_raises += 1,
+            Event::SeriesSkipped { count } => self.numbering.skip(u64::from(count) << u32::BITS),
             Event::NumbersSkipped { count } => {
                 self.numbering.skip(count);
                 self.history.skip(count);

@@ -385,6 +385,7 @@ impl Renumbered {
             | Command::Fence { .. }
             | Command::SetHistory { .. }
             | Command::SkipNumbers { .. }
+            | Command::SkipSeries { .. }
             | Command::Nothing
             | Command::Recommit { .. }
             | Command::GiveUp { .. } => Vec::new(),

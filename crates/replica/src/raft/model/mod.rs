@@ -225,7 +225,9 @@ impl Model for Cluster {
             cluster.old == cluster.new || state.config(state.committed()) == Config::New
         };
         vec![
-            Property::always(SAFE, |_, state: &State| state.leaders_are_complete()),
+            Property::always(SAFE, |it: &Self, state: &State| {
+                state.leaders_are_complete(it.stops != Stops::CleanOnAnyDisks)
+            }),
             Property::always(REMEMBERS, |_, state: &State| state.caught_up_voters_remember()),
             Property::always(LIVE, Self::can_elect),
             Property::always(RESUMES, Self::can_resume),

@@ -203,9 +203,14 @@ impl State {
         }
     }
 
-    pub fn leaders_are_complete(&self) -> bool {
+    /// Unless `of_all`, it leaves out a leader that has committed nothing, and that all have forgotten.
+    pub fn leaders_are_complete(&self, of_all: bool) -> bool {
+        let counts = |(number, term): &(u8, &Term)| {
+            of_all || term.committed > 0 || self.servers.iter().any(|it| it.log.0 == *number)
+        };
         let later_leaders_have = |entry: Entry| {
-            let mut bases = self.terms[entry.0 as usize + 1..].iter().filter_map(|term| term.base);
+            let later = (0..).zip(&self.terms).skip(entry.0 as usize + 1).filter(counts);
+            let mut bases = later.filter_map(|(_, term)| term.base);
             bases.all(|base| self.contains(base, entry))
         };
         !self.won_twice && self.commits().all(later_leaders_have)

@@ -5,7 +5,7 @@ use crate::{
     raft::{
         Host, Incarnation,
         probe::{self, probe},
-        voters_file,
+        voters_file::{self, Recorded},
     },
     schema::consensus::Voters,
     state::node::blocking,
@@ -91,11 +91,9 @@ async fn survey_again(node: &Host, run: &Incarnation, later: &Voters) {
     if let Ok(raft) = run.raft() {
         let _it_has_stopped_already = raft.shutdown().await;
     }
-    let recorded = {
-        let mut recorded = run.recorded.lock();
-        recorded.voters.clone_from(later);
-        recorded.clone()
-    };
+    // How far it has got since it went back says nothing of the true chain.
+    let recorded = Recorded { voters: later.clone(), reached: None };
+    run.recorded.lock().clone_from(&recorded);
     let (config, files) = (node.config.clone(), run.files.clone());
     if let Ok(Err(error)) = blocking(move || voters_file::write(&config, &files, &recorded)).await {
         tracing::error!(%error, "the voters file cannot be written, so it must be told again");
