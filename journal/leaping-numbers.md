@@ -41,5 +41,6 @@ across the leap found that. So this leap is a command of its own, `SkipSeries`, 
 | Test | Change |
 |---|---|
 | `lost::a_running_leader_is_fenced_too_…`, `a_repeated_command_…`, `cli::lost_voters::after_a_power_cut_…` | They asked for the next number. They now ask for the same parent and the next serial or height, and the first two for a later series |
+| The checker of `forkwood chaos` | It asked for the next number. It now asks for the next serial, and allows one leap for each command that was sent |
 | `cli::migration::one_copy_may_be_dead` | Its one new block must have the released serial, height and roots, where it had the released number |
 | `cli::lost_voters::a_data_directory_from_the_last_seconds_…`, which was expected to fail | It is `a_whole_machine_that_was_put_back_gives_no_number_twice`, and passes |

@@ -29,8 +29,7 @@ pub async fn start(probe: &Probe) -> anyhow::Result<Start> {
     };
     ensure!(kinds(&genesis) == kinds(&Default::default()), "the load needs the five usual trees");
     let tip = eventually(|| probe.client().tip()).await.context("asking for the tip")?;
-    let first =
-        if tip.number.0 == 0 { None } else { Some(probe.client().header(BlockNumber(1)).await?) };
+    let first = probe.client().header_from(BlockNumber(1)).await?.filter(|_| tip.number.0 > 0);
     ensure!(
         [first, Some(tip.clone())]
             .iter()
@@ -94,7 +93,9 @@ async fn audit(
     newest: impl Future<Output = Result<Header>>,
 ) -> Result<()> {
     let newest = newest.await?.number;
-    let headers = (0..newest.0).map(|block| eventually(move || probe.header(BlockNumber(block))));
+    let numbers = eventually(|| probe.numbers_to(newest)).await?;
+    let blocks = Vec::from_iter((0..newest.serial()).map(|serial| numbers.of(serial)));
+    let headers = blocks.into_iter().map(|block| eventually(move || probe.header(block)));
     stream::iter(headers).buffer_unordered(16).try_for_each(async |_| Ok(())).await?;
 
     for tree in (0..probe.client().genesis().trees.len() as u8).map(TreeId) {
@@ -122,13 +123,18 @@ async fn read_archive(
     start: &Start,
     ranges: Vec<RangeInclusive<BlockNumber>>,
 ) -> Result<()> {
-    let blocks = ranges.into_iter().flat_map(|it| it.start().max(&start.block).0..=it.end().0);
-    let read = |block| {
+    let newest = ranges.iter().map(|it| *it.end()).max().unwrap_or_default();
+    let numbers = eventually(|| probe.numbers_to(newest)).await?;
+    let serials = |it: &RangeInclusive<BlockNumber>| {
+        it.start().max(&start.block).serial()..=it.end().serial()
+    };
+    let blocks = Vec::from_iter(ranges.iter().flat_map(serials).map(|serial| numbers.of(serial)));
+    let read = |block: BlockNumber| {
         eventually(move || async move {
-            probe.read_old_block(BlockNumber(block), &mut Traffic::new(1, block)).await
+            probe.read_old_block(block, &mut Traffic::new(1, block.serial().into())).await
         })
     };
-    stream::iter(Vec::from_iter(blocks)).map(read).buffer_unordered(16).try_collect().await
+    stream::iter(blocks).map(read).buffer_unordered(16).try_collect().await
 }
 
 /// The canonical block just behind the window must be gone.

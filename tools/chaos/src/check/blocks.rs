@@ -44,6 +44,12 @@ impl<'a> Blocks<'a> {
         self.seen.get(&block).map(|&(header, _)| header)
     }
 
+    /// Whether the numbers have leapt over this one.
+    pub fn is_skipped(&self, block: BlockNumber) -> bool {
+        self.after(block).next().is_some_and(|(next, _)| next.number.serial() <= block.serial())
+            && self.header(block).is_none()
+    }
+
     pub fn after(&self, block: BlockNumber) -> impl Iterator<Item = (&'a Header, &'a Event)> {
         self.seen.range(BlockNumber(block.0 + 1)..).map(|(_, &seen)| seen)
     }

@@ -48,6 +48,7 @@ pub fn check(events: &[Event], clock_error: Duration) -> anyhow::Result<Report> 
     let attempts = &attempts::gather(events, violations);
     attempts::check_commits(attempts, blocks, start.number, violations);
     let states = &timeline::rebuild(start, blocks, attempts, violations);
+    timeline::check_leaps(start.number, blocks, events, violations);
     let forks = forks::gather_forks(events, violations);
     let proposals =
         &proposals::Proposals::gather(events, &forks, blocks, attempts, start.number, violations);

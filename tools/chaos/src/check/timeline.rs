@@ -8,7 +8,7 @@ use super::{
     attempts::{Attempt, Attempts},
     blocks::Blocks,
 };
-use crate::history::{Call, attempt_of};
+use crate::history::{Call, Event, attempt_of};
 use forkwood_trees::{BlockNumber, Header, Height};
 use std::collections::HashMap;
 
@@ -40,7 +40,7 @@ pub fn rebuild<'a>(
             (tip, cause) = (to, Some(rewind));
         } else if let Some((header, seen)) = commits.next() {
             let Header { number, parent, .. } = *header;
-            if number.0 != newest.0 + 1 {
+            if number.serial() != newest.serial() + 1 {
                 let what = format!("block {number} exists, but no server showed the one before");
                 violations.push(Promise::Saved.broken(seen, what));
             } else if parent != tip {
@@ -60,6 +60,25 @@ pub fn rebuild<'a>(
         violations.push(Promise::Saved.broken(attempt.sent, what));
     }
     states
+}
+
+/// The numbers leap at most once for each `admin lost` that was sent before.
+pub fn check_leaps(
+    start: BlockNumber,
+    blocks: &Blocks,
+    events: &[Event],
+    violations: &mut Vec<Violation>,
+) {
+    let mut commands = events.iter().filter(|it| matches!(it.call, Call::DeclaredLost {}));
+    let mut series = start.series();
+    for (Header { number, .. }, seen) in blocks.after(start) {
+        if std::mem::replace(&mut series, number.series()) != number.series()
+            && commands.next().is_none_or(|it| it.host == seen.host && it.sent_us > seen.got_us)
+        {
+            let what = format!("the numbers leap to block {number}, and no command explains it");
+            violations.push(Promise::Saved.broken(seen, what));
+        }
+    }
 }
 
 type Rewind<'a> = (BlockNumber, &'a Attempt<'a>);

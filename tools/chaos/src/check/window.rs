@@ -20,7 +20,9 @@ impl Window<'_> {
                     let what = format!("block {block} was finalized, and is not canonical");
                     violations.push(Promise::Finality.broken(event, what));
                 }
-                (&Call::Header { block, .. }, Some(Code::BlockPruned)) => {
+                (&Call::Header { block, .. }, Some(Code::BlockPruned))
+                    if !blocks.is_skipped(block) =>
+                {
                     let what = format!("the header of block {block} was not kept");
                     violations.push(Promise::Saved.broken(event, what));
                 }
@@ -72,7 +74,8 @@ impl Window<'_> {
         };
         let is_dropped = branch_point.number != block;
         self.has_left(branch_point.height, state)
-            || is_dropped && block.0 + self.history_blocks <= state.newest.0
+            || is_dropped
+                && u64::from(block.serial()) + self.history_blocks <= state.newest.serial().into()
     }
 
     fn may_be_below_final(&self, block: BlockNumber, answered: &Event, events: &[Event]) -> bool {

@@ -236,6 +236,8 @@ pub enum Call {
     DiskFull {},
     /// The machine under the cluster stood still from `sent_us` to `got_us`.
     Stall {},
+    /// An operator is about to send `admin lost`, after which the block numbers may leap once.
+    DeclaredLost {},
     /// The event's server ended, though nothing had ended it.
     Crash {
         what: String,
@@ -331,6 +333,7 @@ impl Call {
                 | Self::Disturbed { .. }
                 | Self::DiskFull {}
                 | Self::Stall {}
+                | Self::DeclaredLost {}
                 | Self::Crash { .. }
                 | Self::Reached { .. }
                 | Self::Stuck { .. }

@@ -53,9 +53,11 @@ async fn ancestor(shared: &Shared, probe: &Probe, of: &Header, depth: u64) -> Op
 pub async fn read_history(shared: Arc<Shared>) {
     let mut traffic = shared.traffic();
     let probe = shared.probe.as_reader(&mut traffic.rng).anywhere(&mut traffic.rng);
-    let newest = shared.probe.newest_seen().0;
-    let oldest = newest.saturating_sub(shared.history_blocks * 3 / 2).max(shared.start.0);
-    let block = BlockNumber(traffic.rng.random_range(oldest..=newest + 1));
+    let newest = shared.probe.newest_seen().max(shared.start);
+    let Ok(numbers) = shared.probe.numbers_to(newest).await else { return };
+    let oldest = newest.serial().saturating_sub(shared.history_blocks as u32 * 3 / 2);
+    let serials = oldest.max(shared.start.serial())..=newest.serial() + 1;
+    let block = numbers.of(traffic.rng.random_range(serials));
     let Ok(header) = probe.header(block).await else { return };
     drop(probe.read(block, traffic.reads(12, &header.trees)).await);
     let key = header.keys().choose(&mut traffic.rng).expect("every block has metadata");
@@ -77,7 +79,8 @@ pub async fn read_archive(shared: Arc<Shared>, archive: ServerId) {
     drop(reader.on(archive).archived_blocks().await);
     let probe = if traffic.rng.random() { reader.on(archive) } else { reader };
     let newest = shared.probe.newest_seen().max(shared.start);
-    let block = BlockNumber(traffic.rng.random_range(shared.start.0..=newest.0));
+    let Ok(numbers) = shared.probe.numbers_to(newest).await else { return };
+    let block = numbers.of(traffic.rng.random_range(shared.start.serial()..=newest.serial()));
     if block > shared.start
         && traffic.rng.random_ratio(1, 4)
         && let Ok(header) = probe.header(block).await

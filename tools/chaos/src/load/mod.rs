@@ -209,9 +209,9 @@ impl Shared {
     }
 
     fn keep(&self, traffic: &mut Traffic, fork: RecordedFork) {
-        let age = self.probe.newest_seen().0.saturating_sub(fork.base().number.0);
+        let age = self.probe.newest_seen().serial().saturating_sub(fork.base().number.serial());
         let mut held = self.held.lock();
-        held.extend((age < self.workload.held_blocks).then_some(fork));
+        held.extend((u64::from(age) < self.workload.held_blocks).then_some(fork));
         if held.len() > self.workload.held_forks {
             let at = traffic.rng.random_range(0..held.len());
             held.remove(at);

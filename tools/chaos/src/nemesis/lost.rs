@@ -1,7 +1,7 @@
 //! An operator says that voters are lost, truly or not, while others wait for them.
 
 use super::{Log, millis};
-use crate::{network::Party, probe::eventually, testbed::Testbed};
+use crate::{history::Call, network::Party, probe::eventually, testbed::Testbed};
 use anyhow::{Context, Result};
 use forkwood_trees::ServerId;
 use futures::future::try_join_all;
@@ -113,6 +113,7 @@ impl Testbed {
         let named = Vec::from_iter(named.iter().map(|id| id.0));
         let declare = async || {
             let (voter, command) = self.probe.client().prepare_lost(&named).await?;
+            self.probe.recorder().note(Call::DeclaredLost {});
             voter.administer(command).await
         };
         eventually(declare).await?;

@@ -3,12 +3,14 @@
 mod archives;
 mod executor;
 mod fork;
+mod numbers;
 mod proposals;
 mod replayable;
 mod witnesses;
 
 pub use executor::RecordedView;
 pub use fork::RecordedFork;
+pub use numbers::Numbers;
 pub use replayable::RecordedReplayable;
 
 use crate::history::{Call, Caller, Got, Label, Recorder, digests, each, find_all};
@@ -56,6 +58,7 @@ struct Shared {
     /// With a reader of its owner's, since it knows none of the cluster's identities.
     mirror: OnceLock<(ServerId, Client)>,
     newest_seen: AtomicU64,
+    numbers: parking_lot::Mutex<Numbers>,
     rewinds_won: AtomicU64,
 }
 
@@ -63,8 +66,8 @@ impl Probe {
     /// The probe acts as the admin, until it is told otherwise.
     pub fn new(identities: Identities, recorder: Arc<Recorder>) -> Self {
         let admin = identities.admin.clone();
-        let (mirror, newest_seen, rewinds_won) = Default::default();
-        let shared = Shared { identities, mirror, newest_seen, rewinds_won };
+        let (mirror, newest_seen, numbers, rewinds_won) = Default::default();
+        let shared = Shared { identities, mirror, newest_seen, numbers, rewinds_won };
         Self {
             identity: admin.clone(),
             client: admin,

@@ -105,3 +105,18 @@ fn a_branch_has_what_its_parent_wrote_before_it_and_nothing_later() {
         assert_eq!(story.broken(), vec![Promise::ForkOrder; broken]);
     }
 }
+
+#[test]
+fn a_leap_needs_its_command_and_hides_no_lost_block() {
+    for (commands, serial, holds) in [(1, 2, true), (0, 2, false), (1, 1, false), (1, 3, false)] {
+        let mut story = Story::new();
+        story.commit(0);
+        (0..commands).for_each(|_| _ = story.then(Call::DeclaredLost {}));
+        let base = u64::from(serial > 1);
+        let fork = story.fork(base);
+        let mut header = story.next_block(base, fork);
+        header.number.0 = (7 << 32) + serial;
+        story.then(Call::Commit { fork, turn: 9, attempt: fork, got: Ok(header) });
+        assert_eq!(story.broken(), Vec::from_iter((!holds).then_some(Promise::Saved)));
+    }
+}
