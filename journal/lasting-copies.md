@@ -6,7 +6,7 @@
 
 | Decision | Counts |
 |---|---|
-| A release | Lasting copies on the assigned holders, of which none is draining |
+| A release | Lasting copies on the assigned holders, of which most are not draining |
 | A drain, or a removal that drops copies | Lasting copies on the holders that are not stopping |
 | The end of the whole bases, and the urgency of a fetch | Lasting copies |
 | Short extents | Lasting copies, up to each zone's share |

@@ -8,10 +8,14 @@
 
 **Fix.** Each pass of the scrub begins by comparing the open files with what is under their names. One that was deleted or replaced is copied back from the descriptor, which needs no peer. That covers the columns and manifests of extents, bases and archives' bases, the archives' tapes, the layers and `chain`. A part whose file cannot be put back, as on a full disk, counts as damaged until it can. For the other files such a failure is only logged.
 
-**Not covered.** Key indexes and the chain's index, which a start builds again, and the segments of the voters' log. A deleted directory is not made again, since it may be a volume that is gone.
+**Not covered.** Key indexes and the chain's index, which a start builds again. A part's own directory is made again, but none further up, since it may be a volume that is gone.
 
 **Not chosen.** Stopping the server would close the descriptor, which may be the last copy. Opening the part again would leave readers with two tables of ages for the files that stay.
 
 **Cost.** A `stat` or an open for each file and pass. A read of a record reaches its file through its mapping, which is one more pointer. Folds wait while a file is copied.
 
 **Tests.** `faults::extents::lost_files` in the store.
+
+## The log, and a part's directory
+
+A second independent model tester showed two siblings that the first fix had left. Each voter in turn lost the open segment of its log, and after a kill of all, two acknowledged blocks were gone. Now every sync of the log checks the segment's name, and puts it back before anything is acknowledged. That costs two `stat` calls for each sync, and is tested by `durable::log::tests::no_entry_is_acknowledged_…`. The other was a base that had lost a part's whole directory, and was never mended.

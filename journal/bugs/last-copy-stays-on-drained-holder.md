@@ -6,8 +6,8 @@
 
 **Cause.** The planner never saw the mark of a drain.
 
-**Fix.** A holder's report has the mark, and no release rests on a draining holder.
+**Fix.** A holder's report has the mark, and a release needs a majority of the copies on holders that are not draining.
 
-**Cost.** A removal does not end while a twin is drained, as it does not while one is stopped.
+**Cost.** Such a release waits until the holder is back.
 
 **Test.** `lasting_copies::nor_on_one_that_is_drained` in the planner's simulation, and `cli::failing_holders::fewer_copies_leave_none_…` for a server with both roles.

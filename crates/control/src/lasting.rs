@@ -34,11 +34,12 @@ impl<'a> Situation<'a> {
         usize::from(self.map.settings.copies).div_ceil(zones.len().max(1))
     }
 
-    /// Whether the assigned holder of every copy has a lasting one, and is not about to stop.
+    /// Whether the assigned holder of every copy has a lasting one, and most are not about to stop.
     pub(crate) fn is_settled(self, extent: ExtentId) -> bool {
         let is_draining = |id| self.report(id).is_some_and(|it| it.is_draining);
         let lasting = self.lasting(extent).map(|(holding, _)| holding);
-        let assigned = lasting.filter(|it| it.copy.is_some() && !is_draining(it.holder));
-        assigned.count() == usize::from(self.map.settings.copies)
+        let assigned = Vec::from_iter(lasting.filter(|it| it.copy.is_some()));
+        let draining = assigned.iter().filter(|it| is_draining(it.holder)).count();
+        assigned.len() == usize::from(self.map.settings.copies) && 2 * draining < assigned.len()
     }
 }

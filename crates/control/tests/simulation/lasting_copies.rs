@@ -118,3 +118,11 @@ fn a_copy_stays_until_a_majority_of_the_voters_knows_of_its_successor() {
     world.chain.servers[0].applies = true;
     world.run_until(MINUTE, |world| !world.map.counts_on(id));
 }
+
+#[test]
+fn a_removal_ends_beside_a_drained_twin() {
+    let (mut world, [id, twin, _]) = three_holders();
+    world.holder(twin).is_draining = true;
+    replace(&mut world, id);
+    world.run_until(2 * HOUR, |world| !world.map.counts_on(id));
+}

@@ -236,6 +236,11 @@ impl Part {
     /// Writes each open file again that has been deleted or replaced, and returns whether any had.
     pub(crate) fn put_back(&self, disk: &Disk) -> Result<bool> {
         let mut manifest = self.manifest_file.lock();
+        let dir = manifest.path().parent().expect("it is in the part's directory");
+        // Any directory further up may be a volume that is gone.
+        if !disk.exists(dir)? && dir.parent().map_or(Ok(false), |it| disk.exists(it))? {
+            disk.create_dir(dir)?;
+        }
         let mut was_lost = manifest.put_back(disk)?.map(|copy| *manifest = copy).is_some();
         for file in &self.files {
             was_lost |= file.put_back(disk)?;

@@ -79,8 +79,13 @@ impl Segments {
         Ok(())
     }
 
+    /// Nothing is durable in a file that has lost its name, so that is written again first.
     pub fn sync(&mut self) -> io::Result<()> {
-        self.journal()?.sync()
+        self.journal()?.sync()?;
+        if self.journal.as_mut().expect("it is open by now").put_back(&self.disk)? {
+            tracing::warn!("wrote the log's last segment again, which was deleted or replaced");
+        }
+        Ok(())
     }
 
     fn journal(&mut self) -> io::Result<&mut Journal> {

@@ -267,3 +267,18 @@ async fn what_raft_gathers_to_apply_holds_no_submission_but_every_change_of_vote
     assert!(gathered.iter().map(outline).eq(entries[10..].iter().map(outline)));
     assert!(gathered.iter().all(|entry| consensus::submission(entry).is_none()));
 }
+
+#[tokio::test]
+async fn no_entry_is_acknowledged_in_a_segment_that_has_been_deleted() {
+    let dir = TempDir::new().unwrap();
+    let open = || Log::open(&Disk::default(), dir.path(), SEGMENT_BYTES).unwrap();
+    let mut log = open();
+    log.blocking_append([entry(1, 0)]).await.unwrap();
+    std::fs::remove_file(dir.path().join("000000000000")).unwrap();
+    for index in 1..3 {
+        log.blocking_append([entry(1, index)]).await.unwrap();
+    }
+    let acknowledged = contents(&mut log).await;
+    log.close().await;
+    assert_eq!(contents(&mut open()).await, acknowledged);
+}

@@ -125,7 +125,7 @@ pub async fn mark(node: &Node, id: ServerId, attempt: AttemptId, is_draining: bo
     // It may only be paused or cut off, and would go on with the mark that it had.
     marked.map_err(|error| match node.oversight.lock().silence.certain().contains(&id) {
         true => Code::InvalidArgument
-            .because(format!("server {id} does not answer, so the change cannot be recorded")),
+            .because(format!("server {id} does not answer; it may take this change when it wakes, so look at `status` then")),
         false => error,
     })
 }

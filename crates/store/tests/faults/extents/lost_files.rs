@@ -61,6 +61,9 @@ async fn so_do_a_whole_store_and_an_archive() {
         lose(&dir.path().join("base"), &[".leaves", ".nodes", "part-1/manifest"], is_replaced);
         lose(&dir.path().join("layers"), &[""], is_replaced);
         fs::remove_file(dir.path().join("chain")).unwrap();
+        if !is_replaced {
+            fs::remove_dir_all(dir.path().join("base/part-1")).unwrap();
+        }
         let old_blocks = dir.path().join("archive");
         let mut kept = if archive { files(&old_blocks) } else { Vec::new() };
         let words = ["layers.0", "addresses.0", ".leaves"];
