@@ -16,7 +16,7 @@ and a view's failure that overwrote its calls' own answers.
 | A record has a change only if the caller got its answer | `Undo`, `Provisional` | Calls cannot be cancelled |
 | Any failure of a change but for its content ends the fork | As before | `Refusable`, `#endIfLacking` |
 | What outlasts the fork is refused behind an unheard refusal, and keeps its own answer | `pipeline/publish.rs` | `Publish`, `Writer.act` |
-| Reads and renewals fail alone | As before | `Renewal`, `#mayReturnAfter` |
+| Reads and renewals fail alone | `pipeline/renewal.rs` | `Renewal`, `#mayReturnAfter` |
 
 The cases are in `crates/client/tests/call-rules.txt`, which all three clients already ran against real
 servers. It gained publishes, loads, saved ids and closed forks. What only one language can do, such as
@@ -36,5 +36,6 @@ a signal or a forked process, is tested in that language.
 No native call can know whether Python delivered its result, since a handler may raise at the next
 instruction. `rebuild()` therefore says what it kept, and an event has its cursor.
 
-A server knows a reused id only by the chain's state, so it checks commits, rewinds and finalizations,
-and not `RaiseVersion` or the operator's commands.
+A verdict does not keep its command. A server checks a commit's or a rewind's success against the
+chain, and logs the chain's settings under ids of their own. [Two cases](bugs/reused-attempt-gives-other-success.md)
+of a reused id remain.

@@ -6,7 +6,7 @@
 
 **Cause.** Ids came from the calling thread's generator, which each child inherits in the same state. And the log gives an id its first verdict whatever command comes under it, which only commits checked.
 
-**Fix.** Attempt ids and resume tokens come from the operating system. A server gives a rewind or a finalization a success only if the chain shows its effect, and otherwise refuses it as `invalid_argument`. `RaiseVersion` and `Administer` are not checked so: they still rely on fresh ids.
+**Fix.** Attempt ids and resume tokens come from the operating system. A server gives a rewind or a finalization a success only if the chain shows its effect, and otherwise refuses it as `invalid_argument`. Settings were [mended later](reused-attempt-gives-other-success.md), in another way.
 
 **What else was considered.** Reseeding in Python's hook for `fork` would miss Rust programs that fork. Storing each command's digest with its verdict would cover every command, but changes the chain's format.
 

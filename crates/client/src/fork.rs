@@ -212,8 +212,17 @@ impl Fork {
         /// Like a [`commit`](Self::commit), it is refused behind a refusal that you have yet to
         /// hear. After `outcome_unknown` the fork may be published.
         fn publish() -> () { Op::Publish, Answer::Written => () }
-        /// Renews the lease once, as any operation does.
-        fn keep_alive() -> () { Read::Sizes, Answer::Sizes(_) => () }
+    }
+
+    /// Renews the lease once, as any operation does. Unlike those, it fails alone if the fork's
+    /// server is out of reach, and the fork is not given up.
+    pub fn keep_alive(&self) -> impl Future<Output = Result<()>> + Send + use<> {
+        let (reply, replied) = oneshot::channel();
+        self.send(Job::Renew(reply));
+        self.0.interest.in_answer(async {
+            let answers = replied.await.map_err(|_| stopped())?.deliver();
+            answers.into_iter().try_for_each(|answer| answer.map(drop))
+        })
     }
 
     /// Makes the writes since the fork's base a proposal, on which the fork then goes on.

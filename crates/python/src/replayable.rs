@@ -5,8 +5,7 @@ use crate::open::Open;
 use crate::state::{Writable, Writer};
 use crate::turns::InTurns;
 use forkwood_client::ReplayableFork as RustFork;
-use forkwood_trees::{Op, Read};
-use futures::TryFutureExt;
+use forkwood_trees::Op;
 use pyo3::prelude::*;
 use std::sync::Arc;
 
@@ -60,7 +59,7 @@ impl ReplayableFork {
     }
 
     fn keep_alive(&self, py: Python) -> Returned {
-        self.context.wait(py, self.fork.turn()?.run(Read::Sizes.into()).map_ok(drop))
+        self.context.wait(py, self.fork.turn()?.keep_alive())
     }
 
     fn rebuild(&self, py: Python) -> Returned {

@@ -58,6 +58,10 @@ impl Turn {
         self.call(|fork| only(fork.submit(vec![op]).boxed()).boxed())
     }
 
+    pub fn keep_alive(self) -> Later<Result<Provisional<()>>> {
+        self.call(|fork| fork.keep_alive().boxed())
+    }
+
     pub fn seal(self) -> Later<Result<Provisional<Proposal>>> {
         self.call(|fork| fork.seal().boxed())
     }

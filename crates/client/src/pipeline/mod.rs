@@ -3,6 +3,7 @@
 mod known_writes;
 pub(crate) mod publish;
 mod recovery;
+mod renewal;
 mod seal;
 
 pub(crate) use seal::Seal;
@@ -63,6 +64,7 @@ pub(crate) enum Job {
         first_unheard: u64,
         reply: Reply,
     },
+    Renew(Reply),
     Commit(Commit),
     Fate(oneshot::Sender<Fate>),
     Seal(Seal),
@@ -87,12 +89,22 @@ struct Unanswered {
     interest: Option<Interest>,
     /// Every copy of a publish has this `acked`. A later one would let it pass a refusal.
     publish_acked: Option<u64>,
+    is_renewal: bool,
 }
 
 impl Unanswered {
     fn new(ops: Vec<Op>, bytes: usize, replies: SmallVec<[(usize, Reply); 1]>) -> Self {
         let (ops, sent) = (Arc::new(ops), Instant::now());
-        Self { ops, bytes, sent_bytes: 0, sent, replies, interest: None, publish_acked: None }
+        Self {
+            ops,
+            bytes,
+            sent_bytes: 0,
+            sent,
+            replies,
+            interest: None,
+            publish_acked: None,
+            is_renewal: false,
+        }
     }
 }
 
@@ -259,6 +271,7 @@ impl Pipeline {
             Some(Job::Publish { first_unheard, reply }) => {
                 self.start_publish(first_unheard, reply).await
             }
+            Some(Job::Renew(reply)) => self.start_renewal(reply).await,
             Some(Job::Seal(seal)) => self.start_seal(seal),
             Some(Job::Commit(commit)) => self.start_commit(commit),
             Some(Job::Fate(reply)) => drop(reply.send(self.fate.clone())),

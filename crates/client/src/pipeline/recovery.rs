@@ -30,6 +30,27 @@ pub(super) struct Stall {
 impl Pipeline {
     /// Takes the fork up on a new stream, or says why it is lost.
     pub(super) async fn resume(&mut self, failure: Failure) -> Result<()> {
+        let last_run = loop {
+            let only_renews = self.only_renews();
+            if !only_renews {
+                self.count_resume(&failure)?;
+            }
+            let last = match self.reattach(failure.clone(), false).await {
+                Ok(last_run) => break last_run,
+                Err(last) => last,
+            };
+            // A certificate that has expired may be renewed in time.
+            let may_pass = last.kind().rule().resumes || last.kind() == FailureKind::Distrusted;
+            let outage = Error::from(last);
+            if !(only_renews && may_pass && self.rest(&outage).await) {
+                return Err(Code::ForkNotFound.because(outage.message));
+            }
+        };
+        self.resend_after(last_run).await;
+        Ok(())
+    }
+
+    fn count_resume(&mut self, failure: &Failure) -> Result<()> {
         let acked = self.acked;
         self.stall.take_if(|stall| stall.acked != acked);
         let stall = self.stall.get_or_insert(Stall { acked, since: Instant::now(), resumes: 0 });
@@ -37,12 +58,10 @@ impl Pipeline {
             return Err(Code::ForkNotFound.because(format!(
                 "one request was broken off {} times, last with \"{}\"; on a slow link, split it",
                 stall.resumes + 1,
-                Error::from(failure).message
+                Error::from(failure.clone()).message
             )));
         }
         stall.resumes += 1;
-        let last_run = self.reattach(failure, false).await?;
-        self.resend_after(last_run).await;
         Ok(())
     }
 
@@ -64,7 +83,7 @@ impl Pipeline {
     }
 
     /// Gives the last request that has run. With `close` the server ends the fork, and says so.
-    async fn reattach(&mut self, mut failure: Failure, close: bool) -> Result<u64> {
+    async fn reattach(&mut self, mut failure: Failure, close: bool) -> Result<u64, Failure> {
         let dialer = self.client.cluster.dialer.clone();
         let limit = Duration::from_millis(dialer.config.resume_ms);
         let mut waited = Duration::ZERO;
@@ -92,7 +111,7 @@ impl Pipeline {
         if !matches!(failure, Failure::Refused(_)) {
             self.seat.0.health.penalise(failure.kind().rule().penalise);
         }
-        Err(Code::ForkNotFound.because(Error::from(failure).message))
+        Err(failure)
     }
 
     /// Gives the fork up if its server cannot tell a commit's outcome though the others can, as
@@ -137,7 +156,7 @@ impl Pipeline {
                 Some(Job::Ops { ops, reply, .. }) => {
                     drop(reply.send(vec![Err(lost.clone()); ops.len()].into()))
                 }
-                Some(Job::Publish { reply, .. }) => {
+                Some(Job::Publish { reply, .. } | Job::Renew(reply)) => {
                     drop(reply.send(vec![Err(lost.clone())].into()))
                 }
                 Some(Job::Seal(seal)) => drop(seal.reply.send(Err(lost.clone()).into())),

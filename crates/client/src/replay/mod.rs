@@ -138,11 +138,36 @@ impl ReplayableFork {
         self.fork.expect_known_writes();
     }
 
-    /// A fork that its server has lost is rebuilt now, as its base may be gone by the next call.
+    /// Like [`Fork::keep_alive`]. It leaves a server that is silent or has lost the fork as any call
+    /// does, since the base may be gone by the next.
+    pub async fn keep_alive(&mut self) -> Result<()> {
+        self.start_call(false);
+        let prepared = self.prepare().await;
+        self.note_if_lost(&prepared);
+        prepared?;
+        if self.may_have_won() {
+            return self.fork.keep_alive().await;
+        }
+        let elsewhere = async {
+            self.server_falls_silent().await;
+            self.record.replay(&self.client, self.base()).await
+        };
+        let renewed = tokio::select! {
+            biased;
+            renewed = self.fork.keep_alive() => renewed.map(|()| None),
+            Ok(fork) = elsewhere => Ok(Some(fork)),
+        };
+        if is_lost(&renewed) {
+            return self.submit(vec![Read::Sizes.into()]).await.remove(0).map(drop);
+        }
+        renewed.map(|rebuilt| rebuilt.into_iter().for_each(|fork| self.move_to(fork)))
+    }
+
+    /// A commit's repeat must not wait behind this.
     pub(crate) async fn renew_lease(&mut self) {
         match self.may_have_won() {
             true => drop(self.fork.keep_alive()),
-            false => drop(self.submit(vec![Read::Sizes.into()]).await),
+            false => drop(self.keep_alive().await),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Commands that calls put into the log. An identity has only a few under way, so that a flood of
 //! its calls holds up nobody else's.
 
-use super::effects::Effect;
+use super::effects::{attempt_to_set, check_rewound};
 use crate::{
     gauges::lag::MaxLag,
     settings::credentials::{Identity, Revoked},
@@ -60,14 +60,22 @@ impl Node {
 
     /// Submits a command, unless this server lags. Once submitted, a command cannot be taken back,
     /// so a caller is sent on before that or never.
-    pub async fn submit(&self, command: Command, caller: &Caller, max_lag: MaxLag) -> Verdict {
+    pub async fn submit(&self, mut command: Command, caller: &Caller, max_lag: MaxLag) -> Verdict {
         if max_lag.0.is_some() {
             self.current(max_lag).await?;
         }
-        let effect = Effect::of(&command);
+        if let Command::Administer { attempt, setting } = &mut command {
+            *attempt = attempt_to_set(*attempt, *setting);
+        }
+        let rewind = match command {
+            Command::Rewind { from, to, .. } | Command::RewindIf { from, to, .. } => {
+                Some((from, to))
+            }
+            _ => None,
+        };
         let tip = self.submit_in_turn(command, caller, ()).await?;
-        if let Some(effect) = effect {
-            effect.check(self, &tip).await?;
+        if let Some((from, to)) = rewind {
+            check_rewound(self, from, to, &tip).await?;
         }
         Ok(tip)
     }

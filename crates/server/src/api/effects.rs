@@ -1,63 +1,54 @@
-//! Checks that a success is the command's own.
+//! Keeps a command from getting another's success.
 //!
 //! The log gives an attempt its first verdict, whichever command comes under that id later, and
-//! keeps no command to compare with. But what a rewind or a finalization did is never undone, so
-//! the chain shows whether it has happened.
+//! keeps no command to compare with.
 
 use crate::state::node::Node;
-use forkwood_store::{Command, Setting, Store};
-use forkwood_trees::{BlockNumber, Code, Header, Result};
+use forkwood_store::{Setting, Store};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Header, Result};
 
-#[derive(Clone, Copy)]
-pub(super) enum Effect {
-    Rewound { from: BlockNumber, to: BlockNumber },
-    Finalized(BlockNumber),
+/// The id under which a setting is logged. A repeat has the same, and no other command has.
+///
+/// A commit or a rewind must keep its client's id, by which `Outcome` is asked.
+pub(super) fn attempt_to_set(given: AttemptId, setting: Setting) -> AttemptId {
+    let (kind, value): (u8, u64) = match setting {
+        Setting::Finalize(block) => (0, block.0),
+        Setting::Oldest(block) => (1, block.0),
+        Setting::History(blocks) => (2, blocks),
+        Setting::Members => (3, 0),
+        Setting::Version => (4, 0),
+    };
+    let hash = blake3::hash(&[&given.0.to_be_bytes()[..], &[kind], &value.to_be_bytes()].concat());
+    AttemptId(u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
 }
 
-impl Effect {
-    pub fn of(command: &Command) -> Option<Self> {
-        match *command {
-            Command::Rewind { from, to, .. } | Command::RewindIf { from, to, .. } => {
-                Some(Self::Rewound { from, to })
-            }
-            Command::Administer { setting: Setting::Finalize(block), .. } => {
-                Some(Self::Finalized(block))
-            }
-            _ => None,
-        }
+/// Checks the success of a rewind, whose verdict has `tip`. A dropped block never returns, so the
+/// chain shows whether it has happened.
+pub(super) async fn check_rewound(
+    node: &Node,
+    from: BlockNumber,
+    to: BlockNumber,
+    tip: &Header,
+) -> Result<()> {
+    let reused = || Code::InvalidArgument.because("its attempt has been used for something else");
+    if tip.number != to {
+        return Err(reused());
     }
+    let shows = async |store: Store| store.look_up(move |it| is_dropped(it, from)).await?;
+    if from == to || async { shows(node.replica.store()?).await }.await == Ok(true) {
+        return Ok(());
+    }
+    // The verdict may be a peer's, and this server behind it.
+    match async { shows(node.replica.current().await?).await }.await {
+        Ok(true) => Ok(()),
+        Err(error) if error.code != Code::BlockNotFound => {
+            Err(Code::OutcomeUnknown.because(error.message))
+        }
+        _ => Err(reused()),
+    }
+}
 
-    /// `tip` is the header that the attempt's verdict has.
-    pub async fn check(self, node: &Node, tip: &Header) -> Result<()> {
-        let tip = tip.number;
-        let shows = async |store: Store| store.look_up(move |it| self.shows_in(it, tip)).await?;
-        if let Ok(store) = node.replica.store()
-            && shows(store).await == Ok(true)
-        {
-            return Ok(());
-        }
-        // The verdict may be a peer's, and this server behind it.
-        match async { shows(node.replica.current().await?).await }.await {
-            Ok(true) => Ok(()),
-            Err(error) if error.code != Code::BlockNotFound => {
-                Err(Code::OutcomeUnknown.because(error.message))
-            }
-            _ => Err(Code::InvalidArgument.because("its attempt has been used for something else")),
-        }
-    }
-
-    fn shows_in(self, store: &Store, tip: BlockNumber) -> Result<bool> {
-        let is_canonical = |block: &Header| -> Result<bool> {
-            Ok(store.canonical_at(block.height)?.is_some_and(|it| it.number == block.number))
-        };
-        Ok(match self {
-            Self::Rewound { from, to } => {
-                tip == to && (from == to || !is_canonical(&*store.header(from)?)?)
-            }
-            Self::Finalized(block) => {
-                let block = store.header(block)?;
-                block.height <= store.chain().finalized.height && is_canonical(&block)?
-            }
-        })
-    }
+fn is_dropped(store: &Store, block: BlockNumber) -> Result<bool> {
+    let canonical = store.canonical_at(store.header(block)?.height)?;
+    Ok(canonical.is_none_or(|it| it.number != block))
 }

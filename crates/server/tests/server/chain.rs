@@ -122,10 +122,16 @@ async fn a_rewind_or_finalization_does_not_get_the_success_of_another_with_its_i
     assert_eq!(rewind(commits[2], 4, 3).await, Err(Code::InvalidArgument));
 
     let mut stub = ForkwoodClient::new(cluster.channel("admin", Access::Admin).await);
-    for (number, is_its_own) in [(1, true), (1, true), (2, false)] {
-        let answer = stub.finalize(FinalizeRequest { number, attempt: vec![7; 16] }).await;
-        assert_eq!(answer.is_ok(), is_its_own, "{answer:?}");
+    let attempt = used.0.to_be_bytes().to_vec();
+    for number in [1, 1, 2] {
+        stub.finalize(FinalizeRequest { number, attempt: attempt.clone() }).await.unwrap();
     }
+    assert_eq!(rewind(AttemptId(used.0 + 1), 4, 1).await, Err(Code::Finalized));
+
+    let fork = client.fork(None).await.unwrap();
+    let id = fork.attempt().0.to_be_bytes().to_vec();
+    stub.raise_version(forkwood_client::proto::Attempt { id }).await.unwrap();
+    assert_eq!(fork.commit(vec![]).await.unwrap().parent, BlockNumber(4));
 }
 
 #[tokio::test(flavor = "multi_thread")]

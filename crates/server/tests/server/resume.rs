@@ -148,3 +148,24 @@ async fn a_reader_cannot_resume_the_fork_of_a_committer_of_its_name() {
     fork.send(1, [raw_notes(vec![1; 32])]);
     assert_eq!(fork.next().await.unwrap().seq, 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewal_that_meets_an_outage_fails_alone() {
+    let cluster = Cluster::of(1).await;
+    let mut config = cluster.client_config("a", Access::Committer);
+    (config.liveness_ms, config.resume_ms) = (3000, 0);
+    let client = Client::connect(&config).await.unwrap();
+    let plain = client.fork(None).await.unwrap();
+    let mut replayable = forkwood_client::ReplayableFork::open(&client, None).await.unwrap();
+    plain.write(notes(1..3)).await.unwrap();
+
+    cluster.proxy(1).freeze();
+    for _ in 0..2 {
+        let (first, second) = tokio::join!(plain.keep_alive(), replayable.keep_alive());
+        assert_eq!([first, second].map(|it| it.unwrap_err().code), [Code::Unavailable; 2]);
+    }
+    cluster.proxy(1).thaw();
+    until(async || plain.keep_alive().await.is_ok()).await;
+    assert!(replayable.submit(vec![notes(1..2).into()]).await[0].is_ok());
+    assert_eq!(plain.commit(vec![]).await.unwrap().trees[TreeId::NOTES.at()].size, 2);
+}
