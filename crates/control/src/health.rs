@@ -105,6 +105,13 @@ pub enum Warning {
     },
     /// Several holders are all in one zone.
     OneZone,
+    /// What room is lacking is, on some holders, memory and not disk.
+    LowOnMemory {
+        /// One of them.
+        holder: ServerId,
+        /// What each extent needs.
+        extent_bytes: u64,
+    },
     /// A copy has so many holders that requests are slow.
     Wide,
     /// Holders keep copies of extents whose blocks the chain lacks, as after a restore.
@@ -164,6 +171,12 @@ impl fmt::Display for Warning {
                 "all holders are in one zone, whose loss takes every copy: start holders in others, \
                  with `issue server --new-zone`"
             ),
+            Self::LowOnMemory { holder, extent_bytes } => write!(
+                f,
+                "server {holder} has no memory for further extents, whatever its disk: each needs \
+                 {} MB of half its `memory_bytes`, or of three quarters if it only holds",
+                extent_bytes.div_ceil(1_000_000)
+            ),
             Self::Wide => write!(
                 f,
                 "a copy is spread over more than {WIDEST} holders, which slows every request: \
@@ -189,6 +202,8 @@ impl Situation<'_> {
         let grown_bytes = copy_bytes + largest_bytes.max(copy_bytes / 10);
         let holders = self.sum_up_holders(&mut health, largest_bytes);
         health.warnings.extend(self.lack_of_room(holders, grown_bytes));
+        let lacks_room = !health.warnings.is_empty();
+        health.warnings.extend(self.lack_of_memory(wanted.len()).filter(|_| lacks_room));
         let is_one_zone = health.zones.len() == 1 && health.zones.values().all(|it| it.holders > 1);
         let could_be_apart = self.map.settings.copies > 1;
         health.warnings.extend((is_one_zone && could_be_apart).then_some(Warning::OneZone));
@@ -236,6 +251,19 @@ impl Situation<'_> {
         let low = (in_all > 0).then_some(Warning::LowOnRoom { lacking_bytes: in_all });
         let uneven = (!zones.is_empty()).then_some(Warning::UnevenZones { zones, lacking_bytes });
         low.into_iter().chain(uneven).collect()
+    }
+
+    /// Of a holder that has all the extents that its memory allows, and not a whole copy's.
+    fn lack_of_memory(self, per_copy: usize) -> Option<Warning> {
+        let (holder, _) = self.heartbeats.fresh_holders().find(|(id, it)| {
+            let most = it.capacity.extents as usize;
+            let is_measured = it.capacity != Capacity::default();
+            is_measured && most <= per_copy && most <= it.extents.len() && self.map.counts_on(*id)
+        })?;
+        Some(Warning::LowOnMemory {
+            holder,
+            extent_bytes: Capacity::memory_per_extent(self.map.level),
+        })
     }
 
     fn copies_per_living_zone(self) -> usize {

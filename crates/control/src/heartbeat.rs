@@ -2,7 +2,7 @@
 
 use crate::map::{Site, Version};
 use crate::migration::{Migration, Share};
-use forkwood_trees::{BlockNumber, ExtentId, ServerId};
+use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, ServerId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -68,6 +68,11 @@ impl Capacity {
     /// How full a disk is packed. The rest is for slices, for fetching a damaged extent again
     /// beside itself, and for the time that an operator needs to add machines.
     pub(crate) const PACKED_PERCENT: u64 = 75;
+
+    /// The memory that an extent is given. A key index takes 12.5 bytes a leaf, and its filters 1.2.
+    pub fn memory_per_extent(level: ExtentLevel) -> u64 {
+        level.leaves() * 137 / 10
+    }
 
     /// The disk on which extents of this size fit.
     pub fn disk_for(extent_bytes: u64) -> u64 {

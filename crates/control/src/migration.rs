@@ -56,12 +56,22 @@ impl Migration {
         self
     }
 
+    /// How many extents such a `share` of the state at `tip` has.
+    pub fn extents(self, tip: &Header, share: f64) -> u64 {
+        (self.counts(tip).sum::<u64>() as f64 * share).ceil() as u64
+    }
+
+    fn counts(self, tip: &Header) -> impl Iterator<Item = u64> {
+        let leaves = self.extent_level.leaves();
+        tip.trees.iter().map(move |tree| (tree.size + leaves / 2).div_ceil(leaves))
+    }
+
     /// The room that is given to the extents of such a `share` of the state at `tip`. They are
     /// whole, and each tree's next is reserved.
     pub fn extent_bytes(self, genesis: &Genesis, tip: &Header, share: f64) -> u64 {
         let leaves = self.extent_level.leaves();
         let sizes = || genesis.trees.iter().map(|tree| leaf_bytes(tree.kind) * leaves);
-        let counts = tip.trees.iter().map(|tree| (tree.size + leaves / 2).div_ceil(leaves));
+        let counts = self.counts(tip);
         let copy_bytes: u64 = sizes().zip(counts).map(|(bytes, count)| bytes * count).sum();
         (copy_bytes as f64 * share) as u64 + sizes().max().unwrap_or(0)
     }

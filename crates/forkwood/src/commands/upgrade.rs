@@ -96,6 +96,17 @@ fn report_room(config: &ServerConfig, dir: &Path) -> Result<()> {
             holder.zone
         ))?;
     }
+    let needed_bytes = migration.extents(&store.tip(), share)
+        * Capacity::memory_per_extent(migration.extent_level);
+    if needed_bytes > config.index_memory_bytes() {
+        output::line(format_args!(
+            "Its share's extents need {} of memory, and it has {} for them. Raise `memory_bytes` \
+             in proportion, or start another holder in zone {}.",
+            DecimalBytes(needed_bytes),
+            DecimalBytes(config.index_memory_bytes()),
+            holder.zone
+        ))?;
+    }
     Ok(())
 }
 

@@ -188,6 +188,21 @@ fn with_too_little_room_it_says_what_to_add_and_serves_from_the_old_parts_meanwh
 }
 
 #[test]
+fn with_too_little_memory_both_upgrade_and_status_name_that() {
+    let mut old = Old::upgraded(WITH_TIES, "spread", &[]);
+    for file in old.dirs.iter().map(|dir| format!("{dir}/server.toml")) {
+        let mut config: toml::Table = old.shell.read(&file).parse().unwrap();
+        config["migration"].as_table_mut().unwrap().remove("extent_level");
+        config.insert("limits".into(), toml::toml!(memory_bytes = 1_073_741_824).into());
+        old.shell.write(&file, config.to_string());
+        let said = old.shell.ok(&format!("upgrade --config {file}"));
+        assert!(said.contains("Raise `memory_bytes`"), "{said}");
+    }
+    old.start();
+    old.until_status_says("has no memory for");
+}
+
+#[test]
 fn a_server_that_joins_meanwhile_keeps_the_layers_that_the_old_parts_need() {
     let mut old = Old::stalled();
     old.stop();
@@ -284,16 +299,17 @@ fn the_holders_are_kept_though_the_only_survivor_still_has_its_parts() {
     let mut old = Old::stalled();
     old.assert_reads(CLIENT);
     old.stop();
-    keeps_the_holders_with_server_3_as_it_is(old);
+    keeps_the_holders_with_server_3_as_it_is(old, "survivor");
 }
 
 #[test]
-#[should_panic(expected = "needs a holder of each part")]
 fn the_holders_are_kept_though_the_only_survivor_has_missed_the_whole_migration() {
-    keeps_the_holders_with_server_3_as_it_is(Old::upgraded(WITH_TIES, "spread", &[]));
+    // Only a holder can show that there was a migration, and tell the size of its extents.
+    let old = Old::upgraded(WITH_TIES, "spread", &[]);
+    keeps_the_holders_with_server_3_as_it_is(old, "survivor one-holder");
 }
 
-fn keeps_the_holders_with_server_3_as_it_is(mut old: Old) {
+fn keeps_the_holders_with_server_3_as_it_is(mut old: Old, from: &str) {
     // As before its first orders.
     old.shell.sh("", "cp -a spread/node-3/data survivor && rm -rf survivor/extents/*");
     old.upgrade_with(FULL, AMPLE);
@@ -305,9 +321,10 @@ fn keeps_the_holders_with_server_3_as_it_is(mut old: Old) {
     for (dir, id) in old.dirs.iter().zip(2..) {
         mv(shell, &format!("{dir}/data/extents"), &format!("new/node-{id}/data/extents"));
     }
+    shell.sh("", "cp -a new/node-2/data one-holder");
     shell.ok("restore --from survivor new/node-2/data new/node-5/data --data whole");
     old.assert_reads("--data whole");
-    (1..=7).for_each(|id| drop(shell.ok(&restore("survivor", "new", id))));
+    (1..=7).for_each(|id| drop(shell.ok(&restore(from, "new", id))));
     let _servers = found_and_serve(shell, "new", 1..=7);
     old.assert_reads("--cluster new/client.toml");
 }

@@ -8,7 +8,7 @@ use crate::{
     ReplicaConfig,
     schema::{codec, leaps, position::Position},
 };
-use forkwood_control::Floor;
+use forkwood_control::Map;
 use forkwood_store::{Command, Store};
 use forkwood_trees::{BlockNumber, Code, Result};
 use std::sync::Arc;
@@ -67,11 +67,15 @@ pub fn keeps_holders(restored: &Position) -> bool {
 }
 
 /// The stamp for which [`keeps_holders`] is `keeps`, unless this one will do. A holder that is
-/// kept may be behind any later floor than `floor`, which the restore began with.
-pub fn marked(stamp: &[u8], keeps: bool, floor: Floor) -> Result<Option<Vec<u8>>> {
+/// kept may be behind any later floor than that of `lost`, which the restore began with.
+pub fn marked(stamp: &[u8], keeps: bool, lost: &Map) -> Result<Option<Vec<u8>>> {
     let position = (!stamp.is_empty()).then(|| Position::from_stamp(stamp)).transpose()?;
     Ok(position.filter(|it| keeps_holders(it) != keeps).map(|mut position| {
-        Arc::make_mut(&mut position.map).floor = floor;
+        let map = Arc::make_mut(&mut position.map);
+        if !map.has_floor() {
+            (map.level, map.settings) = (lost.level, lost.settings);
+        }
+        map.floor = lost.floor;
         position.registry.is_altered = true;
         position.map = if keeps { position.map.refounded().into() } else { <_>::default() };
         position.stamp()

@@ -5,7 +5,7 @@ use crate::left_out::WitnessesArg;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forkwood_access::progress;
 use forkwood_access::stopped::check_has_history;
-use forkwood_control::Map;
+use forkwood_control::{Map, Settings};
 use forkwood_replica::{Renumbered, Survivors, backup::is_followed, revoked_on};
 use forkwood_store::{
     BlockSet, ChainSummary, Floor, Holder, Inspected, Options, RAFT, RAFT_LOG, Shortfall, Stock,
@@ -28,6 +28,8 @@ pub struct Donors {
     pub chain: ChainSummary,
     pub cluster: String,
     map: Map,
+    /// Whether that is from before the first holder of a migration.
+    lacks_settings: bool,
     pub level: ExtentLevel,
     /// Whether the furthest source has left its leaves to its cluster's holders.
     pub is_on_holders: bool,
@@ -92,20 +94,31 @@ impl Donors {
         let logged = stores.iter().zip(&dirs).filter(has_a_gap);
         let logged_histories = logged.map(|(store, dir)| (store.clone(), dir.into())).collect();
         stores.swap(0, survivors.furthest);
-        // The others may have ended a migration, and deleted their parts, after this one stopped.
-        let was_migrating = survivors.map().has_floor() && !Store::have_every_leaf(&stores);
-        let lacks_leaves = stores[0].is_top_only() || was_migrating;
         let has_shares = sources.iter().any(Source::is_a_share);
+        let mut holders = Vec::new();
+        if stores[0].is_top_only() || !Store::have_every_leaf(&stores) {
+            // A backup's extents have a size of their own, so no holder's can be read beside them.
+            for source in sources.iter().filter(|source| source.is_a_share() == has_shares) {
+                holders.extend(source.holder()?);
+            }
+            holders.extend(kept.filter(|_| !has_shares).cloned());
+        }
+        // The others may have ended a migration, and deleted their parts, after this one stopped.
+        let mut map = survivors.map().clone();
+        let unknown_holder = holders.first().filter(|_| !has_shares && !map.has_floor());
+        if let Some(holder) = unknown_holder {
+            let oldest = stores[0].chain().oldest.number;
+            (map.level, map.floor.fold_to, map.floor.drop_to) = (holder.level(), oldest, oldest);
+        }
+        let lacks_settings = unknown_holder.is_some();
+        let was_migrating = map.has_floor() || lacks_settings;
+        let lacks_leaves =
+            stores[0].is_top_only() || was_migrating && !Store::have_every_leaf(&stores);
         // A server that was restored from a backup has no holders, and its fellows must agree.
         let has_run = Inspected::of(dirs[survivors.furthest])?.is_a_servers();
         let is_on_holders = lacks_leaves && !has_shares && (has_run || survivors.keeps_holders());
-        let (mut level, mut leaves) = (survivors.map().level, None);
+        let (mut level, mut leaves) = (map.level, None);
         if lacks_leaves {
-            // A backup's extents have a size of their own, so no holder's can be read beside them.
-            let lenders = sources.iter().filter(|source| source.is_a_share() == has_shares);
-            let holders = lenders.map(Source::holder).collect::<Result<Vec<_>>>()?;
-            let kept = kept.filter(|_| !has_shares).cloned();
-            let holders = Vec::from_iter(holders.into_iter().flatten().chain(kept));
             level = holders.first().filter(|_| has_shares).map_or(level, Holder::level);
             let found = SurvivingLeaves::find(&holders, level, &stores[0]);
             leaves = Some(found.inspect(|leaves| leaves.lend_to(&stores[0])));
@@ -114,7 +127,8 @@ impl Donors {
             chain: stores[0].chain(),
             stores,
             cluster: survivors.cluster().into(),
-            map: survivors.map().clone(),
+            map,
+            lacks_settings,
             level,
             is_on_holders,
             renumbered: survivors.renumbered(),
@@ -135,6 +149,13 @@ impl Donors {
         let revoked = revoked_on(holder, &self.cluster)?;
         self.survivors.as_mut().expect("no copy has been made yet").revoke(&revoked);
         Ok(())
+    }
+
+    /// Takes the new cluster's settings, if the furthest source has never heard of the old one's.
+    pub fn default_to(&mut self, settings: Settings) {
+        if self.lacks_settings {
+            self.map.settings = settings;
+        }
     }
 
     pub fn furthest(&self) -> &Store {

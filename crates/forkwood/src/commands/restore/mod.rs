@@ -95,6 +95,7 @@ async fn restore(
 ) -> Result<Report> {
     let scratch = claim.scratch()?;
     let mut donors = Donors::open(sources, block, kept.as_ref(), scratch.path()).await?;
+    donors.default_to(target.first.settings);
     // Every founder must get the same, so a kept holder counts only if all hosts read it.
     kept.iter().filter(|_| is_a_source).try_for_each(|it| donors.add_revocations_of(it))?;
     for source in sources {

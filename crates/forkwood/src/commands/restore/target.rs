@@ -14,7 +14,7 @@ pub struct Target {
     pub dir: PathBuf,
     pub options: Options,
     config: Option<ServerConfig>,
-    first: FirstHolders,
+    pub first: FirstHolders,
 }
 
 impl Target {

@@ -223,7 +223,7 @@ impl Survivors {
     /// Records in a copy whether the cluster that is founded on it takes the old holders over.
     /// `lost` is the [map](Self::map) from before the logs.
     pub async fn mark(copy: &Store, keeps_holders: bool, lost: &Map) -> Result<()> {
-        if let Some(stamp) = succession::marked(&copy.stamp(), keeps_holders, lost.floor)? {
+        if let Some(stamp) = succession::marked(&copy.stamp(), keeps_holders, lost)? {
             copy.apply(stamp, &Command::Nothing, &NoPeers).await??;
         }
         copy.sync().await

@@ -20,9 +20,6 @@ use std::{
 };
 use tokio::time::{sleep, timeout};
 
-/// A key index takes 12.5 bytes a leaf, and its filters 1.2.
-const INDEX_BYTES_PER_TEN_LEAVES: u64 = 137;
-
 /// For a server that only holds.
 pub async fn run(node: Arc<HolderNode>) {
     let mut last_failure = None;
@@ -153,7 +150,7 @@ fn report(
     let extent_bytes: u64 = own().map(|it| it.bytes).sum();
     let free_bytes = node.config.store.disk.free_bytes(&node.config.data_dir)?;
     let disk_bytes = free_bytes.saturating_add(extent_bytes + stats.index_bytes);
-    let index_bytes = store.level().leaves() * INDEX_BYTES_PER_TEN_LEAVES / 10;
+    let index_bytes = Capacity::memory_per_extent(store.level());
     let capacity = Capacity {
         disk_bytes: disk_bytes.min(node.own.disk_bytes.unwrap_or(u64::MAX)),
         extents: (node.own.index_memory_bytes / index_bytes).try_into().unwrap_or(u32::MAX),

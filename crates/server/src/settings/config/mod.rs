@@ -207,6 +207,11 @@ impl ServerConfig {
         self.member().is_ok_and(|me| me.role == Role::Holder)
     }
 
+    /// The memory in which a holder's key indexes must fit.
+    pub fn index_memory_bytes(&self) -> u64 {
+        self.memory_bytes() / 4 * if self.only_holds() { 3 } else { 2 }
+    }
+
     pub(crate) fn busy_span(&self) -> Duration {
         self.busy_span.unwrap_or(BUSY_SPAN)
     }
@@ -259,14 +264,13 @@ impl ServerConfig {
         config.former_voters_file = self.former_voters_file.clone();
         config.dial = self.dial.clone();
         config.migration = self.migration;
-        let Member { address, role, .. } = self.member()?;
+        let Member { address, .. } = self.member()?;
         config.holder = self.holder.clone().map(|HolderSettings { zone, disk_bytes }| {
-            let quarters = if *role == Role::Holder { 3 } else { 2 };
             let site = Site { zone, address: address.clone() };
             HolderConfig {
                 site,
                 disk_bytes,
-                index_memory_bytes: self.memory_bytes() / 4 * quarters,
+                index_memory_bytes: self.index_memory_bytes(),
                 process: <_>::default(),
             }
         });
