@@ -100,6 +100,19 @@ describe('reorgs', { concurrency: 4 }, () => {
     });
   }
 
+  test('a node that was stopped and cleared follows its next reorg', {
+    todo: true,
+  }, async (context) => {
+    const { start, rivals, dir } = await rigFor(context);
+    const [first, [a, b]] = [await start('node'), await rivals()];
+    await poll(first, a);
+    await first.stop();
+    fs.rmSync(`${dir}/node`, { recursive: true });
+    const cleared = await start('node');
+    for (const chain of [a, b]) await poll(cleared, chain);
+    assert.equal(await cleared.hashAt(2), b[1].hash);
+  });
+
   test('an embedded store follows its node back to a branch', async (context) => {
     const { start, build, rivals } = await rigFor(context, { isEmbedded: true });
     const [node, [a, b]] = [await start('node'), await rivals()];

@@ -1,0 +1,110 @@
+"""Bugs that stand. Each test fails for its own bug's reason, and for no other."""
+
+import socket
+import subprocess
+import tomllib
+from contextlib import contextmanager
+
+import forkwood
+import grpc
+import pytest
+from cluster import FORKWOOD, PATIENT, REPOSITORY, command, running
+
+
+class KnownIssue(Exception):
+    pass
+
+
+pytestmark = pytest.mark.xfail(raises=KnownIssue, strict=True)
+
+
+@contextmanager
+def known_to_fail(words):
+    try:
+        yield
+    except forkwood.ForkwoodError as error:
+        if words in str(error):
+            raise KnownIssue from error
+        raise
+
+
+def test_a_verifying_view_checks_a_block_that_read_with_values(client):
+    fork = client.fork()
+    fork.write({"public_data": {1000 * n: n for n in range(1, 200)}})
+    parent, built = fork.commit(), client.view()
+
+    def execute(view):
+        view.append("notes", view.values("public_data", [70_000])[0])
+
+    execute(built)
+    keys, roots = built.publish_keys(), built.publish()
+    view = client.verifying_view(parent, roots, keys)
+    with known_to_fail("the witness lacks"):
+        execute(view)
+    assert view.roots() == roots
+
+
+def test_events_pass_a_dropped_block_while_the_archive_is_down():
+    with running("--voters", 1, "--archives", 1, "--history-blocks", 4) as cluster:
+        client = forkwood.connect(cluster.config, **PATIENT)
+        indexer = forkwood.connect(cluster.config, **PATIENT | {"retry_ms": 1000})
+        cluster.kill(2)
+        client.fork().commit()
+        events = indexer.events(changes=True)
+        for _ in range(8):
+            dropped = client.fork().commit()
+            client.rewind(dropped.number, dropped.parent)
+        tip = client.fork().commit()
+        with known_to_fail("only an archive can have"):
+            while next(events).block != tip:
+                pass
+
+
+def test_every_server_reads_a_published_proposal_whose_base_has_left_the_window():
+    with running("--voters", 1, "--followers", 3, "--history-blocks", 4) as cluster:
+        client = forkwood.connect(cluster.config, **PATIENT)
+        proposal = client.on(1).fork().seal()
+        client.publish_proposal(proposal.id)
+        for _ in range(8):
+            client.fork().commit()
+        for server in client.servers:
+            client.on(server).tip()
+            with known_to_fail("cannot copy it"):
+                assert client.on(server).at(proposal.id).roots() == proposal.trees
+
+
+def test_a_refused_commit_ends_no_proposal_of_a_mirror(cluster, client, tmp_path):
+    command("issue", "client", "acme", "--role", "mirror", "--dir", cluster.directory)
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+    identity, home = cluster.directory / "clients/acme/client.toml", tmp_path / "mirror"
+    command("mirror", address, "--of", identity, "--dir", home)
+    config = next(home.glob("node-*/server.toml"))
+    lines = [it for it in config.read_text().splitlines() if not it.startswith("monitor =")]
+    config.write_text("\n".join(['monitor = "127.0.0.1:0"', *lines]))
+    with subprocess.Popen([FORKWOOD, "serve", "--config", config]) as mirror:
+        try:
+            user = forkwood.connect(home / "client.toml", **PATIENT)
+            secret = user.fork().seal()
+            with pytest.raises(forkwood.ForkNotFoundError):
+                client.commit_proposal(secret.id)
+            assert client.fork().commit() == user.tip()
+            with known_to_fail("given up"):
+                assert user.at(secret.id).roots() == secret.trees
+        finally:
+            mirror.kill()
+
+
+def test_an_empty_proposal_does_not_win_as_its_parent_under_a_used_id(cluster, client, monkeypatch):
+    monkeypatch.syspath_prepend(REPOSITORY / "crates/proto")
+    pb, services = grpc.protos_and_services("forkwood.proto")
+    fork = client.fork()
+    used, parent, empty = fork.attempt, fork.commit(), client.fork().seal()
+    commit = pb.Commit(attempt=bytes.fromhex(used))
+    request = pb.CommitProposalRequest(proposal=bytes.fromhex(empty.id), commit=commit)
+    files = tomllib.loads(cluster.config.read_text())["tls"]
+    tls = [(cluster.directory / files[it]).read_bytes() for it in ("ca", "key", "cert")]
+    with grpc.secure_channel(client.servers[1], grpc.ssl_channel_credentials(*tls)) as channel:
+        answer = services.ForkwoodStub(channel).CommitProposal.future(request)
+        if not answer.exception() and answer.result().number == parent.number:
+            raise KnownIssue

@@ -1,0 +1,63 @@
+// The adapter's bugs that stand. Each test asserts what ought to happen.
+
+import assert from 'node:assert/strict';
+import { after, type TestContext, test } from 'node:test';
+import { BlockNumber } from '@aztec/foundation/branded-types';
+import { ForkwoodWorldState } from '../../src/aztec/index.js';
+import { Client } from '../../src/index.js';
+import { BlockMaker, type Built, execute, stopHasher } from '../support/aztec.js';
+import { LocalCluster } from '../support/cluster.js';
+
+const maker = new BlockMaker('known issues');
+after(stopHasher);
+
+const sync = (on: ForkwoodWorldState, { block, messages }: Built) =>
+  on.handleL2BlockAndMessages(block, messages);
+
+/** An admin's node and one of `role`, which have both synced block 1. */
+async function twoNodes(context: TestContext, role: string, ...args: string[]) {
+  const cluster = await LocalCluster.start('--voters', '1', '--profile', 'aztec', ...args);
+  const admin = await ForkwoodWorldState.open(await cluster.connect());
+  const other = await ForkwoodWorldState.open(
+    await Client.connect(await cluster.issue('other', role)),
+  );
+  context.after(async () => {
+    await Promise.allSettled([admin.close(), other.close()]);
+    await cluster[Symbol.asyncDispose]();
+  });
+  const { built } = await build(admin, 1);
+  for (const node of [admin, other]) await sync(node, built);
+  return { admin, other };
+}
+
+async function build(on: ForkwoodWorldState, height: number) {
+  const [built, fork] = [await maker.draft(height, { txs: 1 }), await on.fork()];
+  await execute(fork, built);
+  return { built, fork };
+}
+
+test("a committer's block that loses halts no node", { todo: true }, async (context) => {
+  const { admin, other: builder } = await twoNodes(context, 'committer');
+  // The rival is of the slot before.
+  const [rival, own] = [await build(admin, 2), await build(builder, 2)];
+  await own.fork.commit();
+  await builder.unwindBlocks(BlockNumber(1));
+  await Promise.allSettled([sync(builder, rival.built)]);
+  await sync(admin, rival.built);
+});
+
+test('a fork does not commit after a later block has come and gone', {
+  todo: true,
+}, async (context) => {
+  const { admin, other: builder } = await twoNodes(context, 'admin');
+  const [own, rival] = [await build(builder, 2), await build(admin, 2)];
+  await sync(admin, rival.built);
+  await admin.unwindBlocks(BlockNumber(1));
+  await assert.rejects(own.fork.commit(), { code: 'stale_base' });
+});
+
+test('a node that falls a window behind keeps its tip', { todo: true }, async (context) => {
+  const { admin, other: stalled } = await twoNodes(context, 'admin', '--history-blocks', '2');
+  for (let height = 2; height <= 6; height++) await sync(admin, (await build(admin, height)).built);
+  assert.equal((await stalled.getStatusSummary()).unfinalizedBlockNumber, 1);
+});
