@@ -18,6 +18,7 @@ Putting a queue of 10 ms on the leader's link while a block of 32 MiB crosses it
 The test's three servers share one process and eight cores, on which the origin had just hashed 4 million notes. On its own machine the leader would have been idle, and a leader whose cores another program takes is promised to hand over.
 To have the origin announce its block would only shorten that gap, unless any large fork turned the probe off for the whole cluster.
 So the test now allows one change of term before the block is on the links, and only if the old leader reports itself slow. From then on it allows none, as before, and machines are still compared.
+An independent model tester agreed that the old test was wrong, and that the new one is as strict once 16 MiB have left the origin. If the origin itself takes over before that, the run does not test the hop from the origin to the leader.
 
 **Test.** `faults::large_blocks::a_leader_is_not_slow_for_the_queue_that_a_large_block_makes_on_its_link`, on real processes.
 

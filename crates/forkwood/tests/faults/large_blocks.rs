@@ -154,7 +154,7 @@ async fn the_leader_stays_while_the_largest_block_crosses_slow_links_and_disks()
     let crossing = async {
         under_way.await;
         let status = rig.status_when(leader, |status| status.leader.is_some()).await?;
-        assert!(status.term == term || status.counters["slow_by_us"] > 0);
+        assert!(status.term <= term + u64::from(status.counters["slow_by_us"] > 0));
         Ok(status.term)
     };
     let commit = patiently(|| async { Ok(eventually(|| fork.commit(vec![])).await?) });

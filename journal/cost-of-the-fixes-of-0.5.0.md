@@ -1,0 +1,32 @@
+# What the fixes of 0.5.0 cost the slot
+
+## The question
+
+Several fixes lie on the slot's path. A commit copies its steps once more, and a proposal's steps get a digest. A block's order is written before its layer. A view's publish is a request of its own, and its first read of a key stores that key. Each write to the disk takes a read lock.
+
+## Method
+
+Release builds of fb0c3737 (0.4.0) and d4702cd7 ran in turn, three times each, on an idle machine with 32 AMD EPYC cores and no IFMA. Each run made new clusters:
+
+```sh
+forkwood cluster up --dir c --voters 3 --leaves 1000000 --history-blocks 4    # spread: --holders 6 --copies 3
+forkwood bench --cluster c/client.toml --json \
+  --set={pace=flat,hold_share=0,history_depth=2,finalize_lag=2,slots=3,seed=91}    # views: --set={execution=transfers,key_skew=1}
+```
+
+No answer was wrong, of 293,000 that each run checked. The cells are the three runs' medians in ms, and then the worst of all slots.
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| Default slot, whole | 4,010, 3,622, 3,644; 4,061 | 4,056, 3,743, 3,580; 4,136 |
+| Its commit | 11, 8, 9; 12 | 13, 11, 10; 15 |
+| Skewed transfers on views, whole | 1,822, 2,144, 1,388; 2,369 | 1,716, 1,385, 1,678; 2,158 |
+| Their commit | 13, 18, 12; 18 | 13, 11, 11; 26 |
+| The same, spread | 2,582, 2,347, 2,413; 2,718 | 2,275, 2,194, 2,098; 2,359 |
+| Their commit | 17, 14, 12; 20 | 18, 13, 13; 27 |
+
+## Result
+
+No slot became slower by more than the runs differ. The default commit took 1 to 3 ms longer in every pair, and the worst commits 3 to 8 ms longer. The spread slots were faster in every pair, and we do not know why.
+
+Not timed: later commits, among them the checks of certificates; the Python and TypeScript clients; and the log entry that each Aztec sync now waits for.
