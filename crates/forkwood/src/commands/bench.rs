@@ -107,18 +107,14 @@ impl Args {
         }
         let client = Client::connect(config).await?;
         let (tip, genesis) = (client.tip().await?, client.genesis());
-        // An imported state is block 0 too.
-        let mut trees = genesis.trees.iter().zip(&tip.trees);
-        let is_new = tip.number.0 == 0
-            && (genesis.seed.is_some()
-                || trees.all(|(spec, has)| has.root == spec.prefilled_root()));
-        if is_new || Recipe::is_generated(&tip.metadata) {
+        let is_a_seed = tip.number.0 == 0 && genesis.seed.is_some();
+        if is_a_seed || Recipe::is_generated(&tip.metadata) {
             return Ok(());
         }
-        let consequence = format!(
-            "Block {} is another client's. The run would bury it under junk, for good.",
-            tip.number
-        );
+        let whose =
+            if tip.number.0 == 0 { "may begin a real chain" } else { "is another client's" };
+        let consequence =
+            format!("Block {} {whose}. The run would bury it under junk, for good.", tip.number);
         self.confirmation.ask(&consequence, "bury")
     }
 

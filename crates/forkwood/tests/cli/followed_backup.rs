@@ -328,3 +328,14 @@ fn a_backup_that_has_lost_files_is_not_called_current() {
     let (is_fine, said) = Running::start(&shell, &format!("{share} --follow")).end();
     assert!(!is_fine && said.contains("lacks extents"), "{said}");
 }
+
+#[test]
+fn a_strangers_file_may_come_and_go_in_a_followed_backup() {
+    let shell = Shell::with_cluster("--voters 1");
+    drop(Running::following(&shell));
+    shell.write("b/notes.txt", "an operator's");
+    let mut follower = Running::following(&shell);
+    shell.sh(".", &format!("rm b/notes.txt && kill {}", follower.0.id()));
+    let (is_fine, said) = follower.end();
+    assert!(is_fine && said.contains("has all that was acknowledged"), "{said}");
+}

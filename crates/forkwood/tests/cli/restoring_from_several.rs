@@ -102,3 +102,22 @@ fn a_server_that_is_filled_from_a_followed_backup_has_the_clusters_map() {
     eventually("it leads", || shell.output(&hand_over, b"").status.success());
     assert_eq!(shell.json(&format!("admin settings --json {CLUSTER}"))["settings"]["copies"], 2);
 }
+
+#[test]
+#[should_panic = "the donor is behind an earlier one"]
+fn a_backup_in_shares_is_restored_beside_an_archive_that_stopped_within_its_log() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --leaves 30000 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=4);
+    let follow = format!("backup {CLUSTER} --to b --share 1/1");
+    shell.ok(&follow);
+    let follower = Running::start(&shell, &format!("{follow} --follow"));
+    shell.commit_blocks(CLUSTER, 5..=40);
+    let folded =
+        || shell.json(&format!("status {CLUSTER} --json"))["servers"][1]["folded"].as_u64();
+    eventually("the archive has folded", || folded() > Some(10));
+    shell.kill("c/node-2/pid");
+    shell.commit_blocks(CLUSTER, 41..=41);
+    until_covered(&shell, "b", 41);
+    drop(follower);
+    shell.ok("restore --from b c/node-2/data --data gathered");
+}

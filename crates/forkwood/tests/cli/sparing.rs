@@ -29,6 +29,15 @@ fn bench_asks_before_it_buries_an_imported_state_and_obeys_a_signal_meanwhile() 
 }
 
 #[test]
+fn bench_asks_before_it_buries_a_new_chain() {
+    let shell = Shell::new();
+    shell.ok(&format!("init --dir c --voters {}", free_addresses::<3>().join(",")));
+    let _servers = shell.found_and_serve("c");
+    let bench = format!("bench {CLUSTER} --set slots=1 --set validators=1 --set txs_per_block=5");
+    shell.fails(&bench, &["may begin a real chain", "not confirmed"]);
+}
+
+#[test]
 fn a_renewal_changes_only_the_certificate_in_its_file_and_follows_a_link() {
     let shell = Shell::new();
     shell.ok("init --dir c --voters a.example");

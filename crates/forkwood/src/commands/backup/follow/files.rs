@@ -50,13 +50,14 @@ impl Files {
         Ok(Self { dir: dir.into(), lengths })
     }
 
-    /// Fails if one has gone or shrunk, and takes in the new ones. It blocks.
+    /// Fails if one has gone or shrunk, and takes in the log's new ones. It blocks.
     pub fn check(&mut self) -> Result<()> {
-        let now = Self::of(&self.dir)?;
+        let mut now = Self::of(&self.dir)?;
         for (path, length) in &self.lengths {
             let is_whole = now.lengths.get(path) >= Some(length);
             ensure!(is_whole, "{} has been deleted, moved or cut short", path.display());
         }
+        now.lengths.retain(|path, _| self.lengths.contains_key(path) || is_of_the_log(path));
         *self = now;
         Ok(())
     }
