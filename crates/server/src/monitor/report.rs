@@ -82,11 +82,10 @@ struct Tree {
 impl Report {
     fn add_overview(&mut self, mut overview: ClusterOverview) {
         // The monitor may ask for no certificate, so it names no client.
-        overview
-            .servers
-            .iter_mut()
-            .flat_map(|row| &mut row.status)
-            .for_each(|it| it.revoked.clear());
+        for status in overview.servers.iter_mut().flat_map(|row| &mut row.status) {
+            status.revoked.clear();
+            status.held_heads.clear();
+        }
         self.holders = overview.notable_holders().into_iter().cloned().collect();
         self.unlisted_holders = overview.holders().count() - self.holders.len();
         let ClusterOverview { mut servers, spread, settings, .. } = overview;

@@ -148,3 +148,13 @@ async fn a_reader_can_neither_hold_a_head_nor_raise_the_version() {
     assert_eq!(hold(&reader, 0).await.unwrap_err().code, Code::PermissionDenied);
     assert_eq!(reader.raise_version().await.unwrap_err().code, Code::PermissionDenied);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_monitor_names_no_client_that_holds_a_head() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.client("secret-node", Access::Committer).await;
+    hold(&client, commit(&client, 1).await).await.unwrap();
+    assert_eq!(cluster.admin().await.status_of(1).await.unwrap().held_heads.len(), 1);
+    let public = monitor_page(&cluster, "status.json").await;
+    assert!(public.contains("\"tip\"") && !public.contains("secret-node"), "{public}");
+}
