@@ -62,7 +62,7 @@ pub struct Applier {
     trouble: Mutex<Option<Error>>,
     /// The digests of the newest positions, oldest first.
     digests: Mutex<VecDeque<Digest>>,
-    opened_at: Mutex<Option<LogId>>,
+    joints: Mutex<Vec<LogId>>,
 }
 
 /// What a store holds after a count of entries. Sound replicas agree on it.
@@ -88,9 +88,10 @@ impl Applier {
         self.position.borrow().applied()
     }
 
-    /// The last entry that the present store had when it was opened.
-    pub fn opened_at(&self) -> Option<LogId> {
-        *self.opened_at.lock()
+    /// The entries after which the present store may have gone on in another history: its last when
+    /// it was opened, and that before each leap since.
+    pub fn joints(&self) -> Vec<LogId> {
+        self.joints.lock().clone()
     }
 
     pub fn store(&self) -> Result<Store> {
@@ -118,7 +119,7 @@ impl Applier {
         self.durable.store(position.applied(), Ordering::SeqCst);
         *self.trouble.lock() = None;
         self.recent.send_replace(Recent::after(position.last));
-        *self.opened_at.lock() = position.last;
+        *self.joints.lock() = Vec::from_iter(position.last);
         self.digests.lock().clear();
         self.note_digest(&store, &position);
         self.enforce(&position);
@@ -136,7 +137,7 @@ impl Applier {
     pub fn discard(&self) -> Option<Store> {
         self.want(self.applied());
         self.durable.store(0, Ordering::SeqCst);
-        *self.opened_at.lock() = None;
+        self.joints.lock().clear();
         *self.trouble.lock() = None;
         self.digests.lock().clear();
         self.position.send_modify(|position| Arc::make_mut(position).last = None);
@@ -224,6 +225,9 @@ impl Applier {
         if position.last >= Some(entry.log_id) {
             let (id, last) = (entry.log_id, position.last);
             return Err(Code::Corrupt.because(format!("entry {id} cannot follow entry {last:?}")));
+        }
+        if timed.is_none() && position.numbers_skipped_by(entry.log_id) > 0 {
+            self.joints.lock().extend(position.last);
         }
         timed.get_or_insert_with(|| self.applying.begin());
         let (store, submission) = (self.store()?, consensus::submission(entry));

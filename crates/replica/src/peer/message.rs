@@ -130,10 +130,10 @@ impl Request {
 }
 
 /// Who wants a [`Request::ReadIndex`], and what must be true of the history that it is given for.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Asker {
-    /// Only the leader may answer. Its log must have the entry at which this store was opened.
-    Voter { opened_at: Option<LogId> },
+    /// Only the leader may answer. Its log must have these entries of the asker's store.
+    Voter { joints: Vec<LogId> },
     /// The voters must be no earlier than those of the entry with this index.
     Follower { membership: u64 },
 }

@@ -28,8 +28,8 @@ pub async fn answer(node: &Host, request: &[u8]) -> Result<Bytes> {
     }
     let malformed = |_| Code::InvalidArgument.because("that request is no part of a backup");
     let reply = match codec::decode("a backup's request", request).map_err(malformed)? {
-        BackupRequest::Entries { founding, from, newest } => {
-            codec::encode(&batch(node, founding, from, newest).await?)
+        BackupRequest::Entries { founding, from, newest, last_term } => {
+            codec::encode(&batch(node, founding, (from, last_term), newest).await?)
         }
         BackupRequest::HoldLog => {
             node.oversight.lock().copied_at = Some(Instant::now());
@@ -47,7 +47,7 @@ pub async fn answer(node: &Host, request: &[u8]) -> Result<Bytes> {
 async fn batch(
     node: &Host,
     founding: Vec<u8>,
-    from: u64,
+    (from, last_term): (u64, u64),
     newest: (BlockNumber, Vec<TreeState>),
 ) -> Result<Batch> {
     node.applier.store()?;
@@ -67,6 +67,9 @@ async fn batch(
     }
     if confirmed.is_some() || feed.entries.as_ref().is_some_and(|it| !it.is_empty()) {
         node.within(APPLY_TIMEOUT, check_has_block(node, from, newest)).await?;
+    }
+    if feed.previous.is_some_and(|entry| entry.leader_id.term != last_term) {
+        return Err(another_chain("its last entry is not the cluster's"));
     }
     let purged = || Code::BlockPruned.because(format!("its log no longer has entry {from}"));
     let mut entries = Vec::new();

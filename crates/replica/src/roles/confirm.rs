@@ -41,7 +41,9 @@ async fn ask_upstream(node: &Host) -> Result<LogId> {
     if leader.node_id == node.me.id {
         return node.run()?.confirmed_entry().await;
     }
-    let asker = Asker::Voter { opened_at: node.applier.opened_at() };
+    // The last comes first, since a leap may follow it at any moment.
+    let last = node.applier.position().last;
+    let asker = Asker::Voter { joints: node.applier.joints().into_iter().chain(last).collect() };
     tokio::select! {
         entry = call(leader.node_id, asker) => entry,
         _ = node.leader_other_than(Some(leader)) => Err(Code::Unavailable.because("a new leader")),
@@ -56,8 +58,11 @@ pub async fn answer(node: &Host, asker: Asker) -> Result<LogId> {
             return refuse("does not lead");
         }
         // Raft compares no entry that a voter has applied, and goes on from there.
-        Asker::Voter { opened_at: Some(entry) } if !node.run()?.log.index().continues(entry) => {
-            return Err(another_history());
+        Asker::Voter { joints } => {
+            let run = node.run()?;
+            if !joints.into_iter().all(|entry| run.log.index().continues(entry)) {
+                return Err(another_history());
+            }
         }
         Asker::Follower { membership } if membership > node.applier.position().membership() => {
             return refuse("has earlier voters than the asker");

@@ -3,8 +3,9 @@
 
 use crate::former_voters::{ids, put_snapshots_back, put_voters_files_back, take_snapshots};
 use crate::harness::Cluster;
-use forkwood_replica::Phase;
-use forkwood_trees::ServerId;
+use forkwood_replica::{Phase, backup::BackupLog};
+use forkwood_store::{Command, Store};
+use forkwood_trees::{EventsFrom, ServerId};
 
 const FIRST: ServerId = ServerId(1);
 const FOLLOWER: ServerId = ServerId(4);
@@ -106,4 +107,55 @@ async fn a_voter_with_a_longer_lost_history_gives_no_tip() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_with_a_shorter_lost_history_gives_no_tip() {
     a_server_with_lost_blocks_gives_no_tip(FIRST, 2, 20).await;
+}
+
+/// Voter 1 runs on, cut off, with `lost` blocks and a finalization that the others have lost. They
+/// have made 8 blocks since. Returns its store.
+async fn after_a_mistaken_command(lost: u64) -> (Cluster, Store) {
+    let cluster = Cluster::founded(3, 0, |config| config.log_keep_bytes = 1 << 26).await;
+    let rest = ids(2..=3);
+    cluster.start_all(1..=3).await;
+    let kept = cluster.commit(FIRST).await;
+    cluster.assert_all_at(&kept).await;
+    take_snapshots(&cluster, &rest).await;
+    for _ in 0..lost {
+        cluster.commit(FIRST).await;
+    }
+    cluster.settle(FIRST, Command::Finalize { block: kept.number }).await.unwrap();
+    let store = cluster.current(FIRST).await;
+    cluster.wire.cut(&[FIRST], &rest);
+    put_snapshots_back(&cluster, &rest).await;
+    put_voters_files_back(&cluster, &rest);
+    cluster.restart_together(&rest).await;
+    cluster.declare(&rest, &[FIRST]).await.unwrap();
+    for _ in 0..8 {
+        cluster.commit(rest[0]).await;
+    }
+    (cluster, store)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_named_voter_that_never_stopped_gives_no_lost_tip() {
+    let (cluster, _) = after_a_mistaken_command(2).await;
+    cluster.wire.heal();
+    let tip = cluster.replica(FIRST).current().await.map(|store| store.tip().number);
+    assert!(tip.is_err(), "it gives {tip:?} as the tip");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_with_a_lost_finalization_is_told_that_it_is_of_another_chain() {
+    let ((cluster, store), dir) = (after_a_mistaken_command(0).await, tempfile::tempdir().unwrap());
+    let log = BackupLog::open(<_>::default(), dir.path(), &store.stamp(), "test").unwrap();
+    let request = log.request(&store.tip()).encode();
+    let refusal = cluster.replica(ServerId(2)).answer_backup(&request).await.unwrap_err();
+    assert!(refusal.message.contains("another chain"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a lost event's cursor resumes")]
+async fn the_cursor_of_a_lost_event_is_refused() {
+    let (cluster, store) = after_a_mistaken_command(2).await;
+    let from = EventsFrom::Cursor(store.event_cursor());
+    let page = cluster.current(ServerId(2)).await.events(from);
+    assert!(page.is_err(), "a lost event's cursor resumes");
 }

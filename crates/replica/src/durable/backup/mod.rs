@@ -27,8 +27,9 @@ pub enum BackupRequest {
     /// It fails as `BlockPruned` if the voter's log no longer has them.
     ///
     /// A cluster that is founded anew from the same files has the same digest, so it must also have
-    /// the backup's `newest` block.
-    Entries { founding: Vec<u8>, from: u64, newest: (BlockNumber, Vec<TreeState>) },
+    /// the backup's `newest` block. And its entry before `from` must be of `last_term`,
+    /// as the backup's is.
+    Entries { founding: Vec<u8>, from: u64, newest: (BlockNumber, Vec<TreeState>), last_term: u64 },
     /// Keeps the log for a few seconds more, as for a server that copies the state: `()`.
     HoldLog,
     /// The backup of this name has all that was acknowledged until `lag` ago: `()`.

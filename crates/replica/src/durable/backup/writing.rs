@@ -2,7 +2,7 @@
 
 use super::segments::{self, FOLLOWED, LOG, MAGIC, Segments, VERSION};
 use super::{BackupRequest, Batch, Decided};
-use crate::schema::{codec, position::Position};
+use crate::schema::{codec, consensus::LogId, position::Position};
 use forkwood_disk::{Disk, Journal};
 use forkwood_trees::{BlockNumber, Code, Header, Result, TreeState};
 use std::{
@@ -21,6 +21,8 @@ pub struct BackupLog {
     journal: Journal,
     /// The index of the entry that it takes next.
     next: u64,
+    /// The entry before that.
+    last: Option<LogId>,
     /// `None` while the log has no block.
     newest: Option<(BlockNumber, Vec<TreeState>)>,
     _lock: File,
@@ -55,8 +57,9 @@ impl BackupLog {
                 Code::Corrupt => damaged(error.message),
                 _ => error,
             })?;
-        let (founding, next) = (position.founding, first + count);
-        let mut log = Self { disk, dir: dir.into(), founding, journal, next, newest: None, _lock };
+        let (founding, next, last) = (position.founding, first + count, position.last);
+        let mut log =
+            Self { disk, dir: dir.into(), founding, journal, next, last, newest: None, _lock };
         for &first in found.firsts.iter().rev() {
             let entries = segments::read(dir, first).map_err(|error| damaged(error.message))?;
             entries.iter().for_each(|decided| log.note(decided));
@@ -68,6 +71,7 @@ impl BackupLog {
     }
 
     fn note(&mut self, decided: &Decided) {
+        self.last = self.last.max(Some(decided.entry.log_id));
         if decided.block > self.newest.as_ref().map(|(block, _)| *block) {
             self.newest = decided.state();
         }
@@ -76,7 +80,13 @@ impl BackupLog {
     /// The request for what it lacks. `copied` is the tip of the backup's store.
     pub fn request(&self, copied: &Header) -> BackupRequest {
         let newest = self.newest.clone().unwrap_or_else(|| (copied.number, copied.trees.clone()));
-        BackupRequest::Entries { founding: self.founding.clone(), from: self.next, newest }
+        let last_term = self.last.map_or(0, |entry| entry.leader_id.term);
+        BackupRequest::Entries {
+            founding: self.founding.clone(),
+            from: self.next,
+            newest,
+            last_term,
+        }
     }
 
     /// The batch is durable on return.

@@ -1,0 +1,13 @@
+# A followed backup went on in another history
+
+**Found by** an independent model tester.
+
+**How it showed.** A mistaken `admin lost` lost only a finalization, which a followed backup had. The backup took the new entries on top, without the one that leaps, and looked current. `restore` called it corrupt.
+
+**Cause.** A voter compared only the backup's newest block and the length of its log.
+
+**Fix.** The backup names the term of its last entry, and a voter whose entry there has another refuses it as another chain's. The command then fails, and what it has stays restorable.
+
+**Cost.** A backup must follow with this release's program.
+
+**Test.** `replica::gone_back::a_backup_with_a_lost_finalization_is_told_that_it_is_of_another_chain`.
