@@ -10,6 +10,6 @@
 
 **Not chosen.** To leave out only the damaged block. A read at a later one may pass through its layer.
 
-**Cost.** No block of such a span counts until it is repaired. A restart forgets damage until a read or the scrub meets it again.
+**Cost.** No block of such a span counts until it is repaired. At first [a restart forgot the damage](restart-forgets-archives-damage.md).
 
 **Test.** `cli::inventories::an_archive_with_a_damaged_block_is_not_counted_on`.

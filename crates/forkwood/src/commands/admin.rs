@@ -29,6 +29,9 @@ pub enum Command {
         /// Do not move the old voter's data off first, which leaves it with one copy fewer
         #[arg(long)]
         drop_copies: bool,
+        /// Go on though no other archive has the old voter's old blocks, which are then lost
+        #[arg(long)]
+        drop_history: bool,
         #[command(flatten)]
         cluster: ClusterArg,
     },
@@ -124,9 +127,9 @@ impl Command {
                 send(&cluster.connect().await?, AdminCommand::AddVoter(voter(id, address))).await?;
                 format!("Server {id} is a voter.")
             }
-            Self::ReplaceVoter { old_id, new_id, address, drop_copies, cluster } => {
+            Self::ReplaceVoter { old_id, new_id, address, drop_copies, drop_history, cluster } => {
                 let change = Replacement { old: old_id, new: Some(voter(new_id, address)) };
-                let losses = Losses { copies: drop_copies, history: false };
+                let losses = Losses { copies: drop_copies, history: drop_history };
                 let command = AdminCommand::ReplaceVoter(change);
                 take_out(&cluster.connect().await?, old_id, command, losses).await?;
                 format!("Server {new_id} has replaced server {old_id}.")

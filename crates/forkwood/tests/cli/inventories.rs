@@ -149,3 +149,49 @@ fn a_damaged_witness_fails_a_backup_and_a_restore_unless_another_source_has_it()
     let said = shell.ok("restore --from flawed --config new/node-1/server.toml");
     assert!(said.contains("Left out of the archives' history: blocks 0 to 6."), "{said}");
 }
+
+#[test]
+fn a_restore_passes_over_no_history_that_does_not_open() {
+    let shell = with_archives(1);
+    shell.kill("c/node-2/pid");
+    shell.sh("c/node-2", "mv data ../../old; rm ../../old/archive/0/base/top/manifest");
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 9..=108);
+    until_status(&shell, 2, "folded", json!(107));
+    shell.ok("cluster down --dir c");
+    // Its next start has begun another span.
+    assert_eq!(witnessed_blocks(&shell, "old"), [8]);
+    shell.fails("restore --from old c/node-2/data --data d", &["blocks 0 to 6"]);
+}
+
+#[test]
+#[should_panic = "the history is lost"]
+fn an_only_archives_history_outlives_its_data_directory() {
+    let shell = with_archives(1);
+    shell.kill("c/node-2/pid");
+    fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
+    shell.ok("cluster up --dir c");
+    let answers = shell.script(CLUSTER, &[json!({"op": "roots", "block": 3})]);
+    assert!(answers[0].get("error").is_none(), "the history is lost");
+}
+
+#[test]
+fn a_dead_archive_goes_once_another_has_what_the_log_remembers() {
+    let shell = with_archives(0);
+    (0..2).for_each(|_| _ = shell.ok("cluster add --dir c --archive"));
+    shell.commit_blocks(CLUSTER, 9..=12);
+    shell.kill("c/node-2/pid");
+    until_status(&shell, 3, "folded", json!(11));
+    eventually("it has all", || shell.path("c/node-3/data/archive/orders/8").exists());
+    remove_once_it_may_go(&shell, 2);
+}
+
+#[test]
+fn a_backup_that_was_begun_without_the_archive_is_resumed_with_it() {
+    let shell = with_archives(1);
+    shell.kill("c/node-2/pid");
+    shell.sh("c/node-1/data", "rm orders/8");
+    shell.fails(&format!("backup {CLUSTER} --to b --allow-missing-history"), &["not complete"]);
+    shell.ok("cluster up --dir c");
+    assert!(shell.ok(&format!("backup {CLUSTER} --to b")).contains("its history from block 0"));
+}

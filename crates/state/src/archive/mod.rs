@@ -16,6 +16,7 @@ mod read;
 mod renew;
 mod span;
 mod strangers;
+mod suspects;
 mod tape;
 mod verify;
 mod window;
@@ -24,6 +25,7 @@ mod write;
 pub use frozen::{BaseFile, Seed, files_of};
 pub use held::{Held, KeyRoute, Keys};
 pub use span::{GoOn, Span};
+pub use suspects::Suspects;
 
 use crate::chain::Chain;
 use crate::disk_state::DiskState;

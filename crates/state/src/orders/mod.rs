@@ -140,6 +140,16 @@ impl Orders {
         outcome.map(|()| damaged)
     }
 
+    /// The blocks whose files were damaged or unreadable when they were last read.
+    pub fn faulty(&self) -> BlockSet {
+        self.shelves().fold(BlockSet::default(), |all, shelf| all.with(&shelf.faulty()))
+    }
+
+    /// Notices the files that another program has deleted or added.
+    pub fn list_again(&self) -> Result<()> {
+        self.shelves().try_for_each(|shelf| shelf.list().map(drop))
+    }
+
     /// The inventory of the orders alone. Only the first call lists the files.
     pub fn inventory(&self, chain: &RwLock<Chain>) -> Result<Inventory> {
         let tip = chain.read().tip().number;

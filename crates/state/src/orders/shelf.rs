@@ -53,11 +53,22 @@ impl Shelf {
         if known.is_listed { Ok(known) } else { self.list() }
     }
 
-    /// Adds the files that are there now. A read finds out that one has gone.
+    pub fn faulty(&self) -> BlockSet {
+        let known = self.known.lock();
+        known.damaged.with(&known.unreadable)
+    }
+
     pub fn list(&self) -> Result<Known> {
         let names = if self.disk.exists(&self.dir)? { self.disk.list(&self.dir)? } else { vec![] };
         let blocks = names.iter().filter_map(|name| name.parse().ok().map(BlockNumber));
         let listed = BlockSet::from_iter(blocks.map(|block| block..=block));
+        // Some may have been written since the listing.
+        let unlisted = self.known.lock().files.without(&listed);
+        for block in unlisted.numbers() {
+            if !self.disk.exists(&self.path(block))? {
+                self.note(block, Found::Nothing);
+            }
+        }
         let mut known = self.known.lock();
         known.files.extend(listed.ranges());
         known.is_listed = true;

@@ -2,12 +2,13 @@
 
 mod backfill;
 mod feed;
+mod suspects;
 
 use crate::{Blocks, Inner, Store};
 use arc_swap::ArcSwapOption;
 use forkwood_forks::block::{Block, Past};
 use forkwood_forks::trail::TrailedBlock;
-use forkwood_state::archive::{Archive, ArchiveSummary, Held, Keys, Span};
+use forkwood_state::archive::{Archive, ArchiveSummary, Held, Keys, Span, Suspects};
 use forkwood_state::chain::Chain;
 use forkwood_state::inventory::BlockSet;
 use forkwood_state::layer::Layer;
@@ -40,13 +41,17 @@ pub(crate) struct Archived {
     pub(crate) awaits_spans: AtomicBool,
     /// As of the last round of gathering orders.
     pub(crate) unwitnessed: Mutex<BlockSet>,
+    saved_suspects: Mutex<Suspects>,
+    /// Until those of the last run have been read again, nothing counts as sound.
+    pub(crate) has_unread_suspects: AtomicBool,
 }
 
 impl Archived {
-    pub(crate) fn new(archive: Archive, opened_at: BlockNumber) -> Self {
+    pub(crate) fn new(archive: Archive, opened_at: BlockNumber) -> Result<Self> {
+        let suspects = archive.saved_suspects()?;
         let (present, open, unrepaired, backfill_error, changing_spans, awaits_spans, unwitnessed) =
             Default::default();
-        Self {
+        Ok(Self {
             archive: Arc::new(archive),
             opened_at,
             present,
@@ -56,7 +61,9 @@ impl Archived {
             changing_spans,
             awaits_spans,
             unwitnessed,
-        }
+            has_unread_suspects: (suspects != Suspects::default()).into(),
+            saved_suspects: suspects.into(),
+        })
     }
 
     /// The store may fold up to this block.

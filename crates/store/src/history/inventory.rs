@@ -4,17 +4,23 @@ use crate::Store;
 use forkwood_state::inventory::{Inventory, Stock};
 use forkwood_transfer::copy::canonical_among;
 use forkwood_trees::Result;
+use std::sync::atomic::Ordering::SeqCst;
 
 impl Store {
     /// The blocks of its archive, if it has one, and the orders of writes that witnesses need.
     pub async fn inventory(&self) -> Result<Inventory> {
         let take = |Self { inner, .. }: &Self| {
+            let is_in_doubt = inner.archived.iter().any(|it| it.has_unread_suspects.load(SeqCst));
             let mut inventory = inner.orders.inventory(&inner.chain)?;
             if let Some(archived) = &inner.archived {
                 let takes_blocks = inner.failures.pruning.lock().is_none();
                 archived.archive.add_to(&mut inventory, takes_blocks);
             }
-            Ok(inventory)
+            Ok(if is_in_doubt {
+                Inventory { sound: Stock::default(), ..inventory }
+            } else {
+                inventory
+            })
         };
         self.look_up(take).await?
     }

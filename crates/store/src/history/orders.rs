@@ -10,9 +10,11 @@ use forkwood_transfer::copy::{OrderCopy, order_from_peers};
 use forkwood_trees::{BlockNumber, Code, Header, Result};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const GATHERING_PAUSE: Duration = Duration::from_secs(1);
+/// As a multiple of the time that a listing takes. The scrub may take days to miss a file.
+const LISTING_PERIOD: u32 = 100;
 
 impl Inner {
     /// A block's order, from this store's file or else from a peer's, which is then kept here.
@@ -41,8 +43,12 @@ impl Inner {
     /// Runs until the store closes.
     pub(crate) fn keep_gathering_orders(&self, open: &AtomicBool) {
         let Some(archived) = &self.archived else { return };
-        let mut told = None;
+        let (mut told, mut list_at) = (None, Instant::now());
         loop {
+            let began = Instant::now();
+            if began >= list_at && self.orders.list_again().is_ok() {
+                list_at = began + LISTING_PERIOD * began.elapsed();
+            }
             let news = self.gather_orders(archived, open).transpose();
             match &news {
                 _ if news == told || !open.load(Relaxed) => {}

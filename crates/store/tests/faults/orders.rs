@@ -4,7 +4,7 @@ use crate::history::{History, quick_options};
 use crate::net::{Net, eventually};
 use forkwood_disk::Simulator;
 use forkwood_store::peers::{Request, copy::CopyRequest, decode, encode};
-use forkwood_store::{BlockSet, Options, Store, copy_state};
+use forkwood_store::{BlockSet, Options, Stock, Store, copy_state};
 use forkwood_trees::{BlockNumber, Field, Height, ServerId, TreeId, WitnessOf, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -145,4 +145,45 @@ async fn no_block_is_taken_without_its_order_which_may_use_the_reserve() {
     simulator.set_room_taken(true);
     commit(&store, 1).await;
     assert_eq!(witnessed(&store).await, [9, 10, 11]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn known_damage_does_not_count_as_sound_after_a_restart_until_it_is_gone() {
+    let dir = tempdir().unwrap();
+    let options = || archive_options(dir.path());
+    drop(with_ten_blocks(dir.path(), options()).await);
+    let flip = || {
+        for path in ["archive/orders/5", "archive/0/layers.0"].map(|it| dir.path().join(it)) {
+            let mut bytes = std::fs::read(&path).unwrap();
+            *bytes.iter_mut().rfind(|byte| **byte & !1 != 0).unwrap() ^= 1;
+            std::fs::write(path, bytes).unwrap();
+        }
+    };
+    let sound = async |store: &Store| store.inventory().await.unwrap().sound;
+    let knows = |it: Stock| it.blocks.is_empty() && !it.orders.contains(BlockNumber(5));
+    flip();
+    let store =
+        Store::open(dir.path(), Options { scrub_bytes_per_s: 1 << 30, ..options() }).unwrap();
+    eventually("the scrub has found both", async || knows(sound(&store).await)).await;
+    drop(store);
+
+    let store = Store::open(dir.path(), options()).unwrap();
+    assert!(knows(sound(&store).await));
+    eventually("the rest counts", async || !sound(&store).await.is_empty()).await;
+    assert!(knows(sound(&store).await));
+    drop(store);
+
+    flip();
+    let store = Store::open(dir.path(), options()).unwrap();
+    let has_it = |it: Stock| it.blocks.within(&it.orders).contains(BlockNumber(5));
+    eventually("it counts again", async || has_it(sound(&store).await)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_misses_a_deleted_order_without_the_scrub() {
+    let dir = tempdir().unwrap();
+    let store = with_ten_blocks(dir.path(), archive_options(dir.path())).await;
+    std::fs::remove_file(dir.path().join("archive/orders/5")).unwrap();
+    let orders = async || store.inventory().await.unwrap().sound.orders.to_string();
+    eventually("it is missed", async || orders().await == "blocks 1 to 4, 6 to 10").await;
 }

@@ -295,7 +295,12 @@ async fn with_gaps(history: &History, dir: &Path, absences: &[Range<usize>]) {
 
 pub fn spans(dir: &Path) -> Vec<String> {
     let names = Disk::default().list(&dir.join("archive")).unwrap();
-    names.into_iter().filter(|name| name != "orders" && !name.starts_with("history-id-")).collect()
+    names
+        .into_iter()
+        .filter(|name| {
+            name != "orders" && !name.starts_with("suspects") && !name.starts_with("history-id-")
+        })
+        .collect()
 }
 
 pub async fn until_whole(store: &Store, dir: &Path) {

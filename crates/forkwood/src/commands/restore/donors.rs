@@ -336,13 +336,13 @@ impl Donors {
             restore_state(dir, options, self.stores.clone(), move |bytes| bar.inc(bytes));
         let restored = restored.await.map_err(|error| self.explain(error))?;
         if history.is_some() {
-            check_has_history(Store::open(dir, options.clone())?, &self.archived()?)?;
+            check_has_history(Store::open(dir, options.clone())?, &self.archived().await?)?;
         }
         Ok(restored)
     }
 
     /// The blocks of all the histories, but for those that were dropped after one had stopped.
-    fn archived(&self) -> Result<Vec<RangeInclusive<BlockNumber>>> {
+    async fn archived(&self) -> Result<Vec<RangeInclusive<BlockNumber>>> {
         let mut blocks = Vec::new();
         for store in &self.stores {
             let Some(history) = store.archive() else { continue };
@@ -350,7 +350,10 @@ impl Donors {
             while last.height.0 > 0 && !self.is_canonical(&last)? {
                 last = store.header(last.parent)?;
             }
-            blocks.extend(history.blocks.iter().map(|it| *it.start()..=last.number.min(*it.end())));
+            let shown = BlockSet::from_iter(history.blocks.clone());
+            let unopened = store.inventory().await?.possible.blocks.without(&shown);
+            let ranges = history.blocks.into_iter().chain(unopened.ranges());
+            blocks.extend(ranges.map(|it| *it.start()..=last.number.min(*it.end())));
         }
         Ok(blocks)
     }
