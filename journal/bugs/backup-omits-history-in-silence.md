@@ -6,7 +6,7 @@
 
 **Cause.** The command knew only of the archives that answered.
 
-**Fix.** A voter says what all archives may have, by the log and by their answers. The backup takes that from as many archives as it needs, or fails. With `--server`, `--share` or `--allow-missing-history` it names what it leaves out. Its marker no longer names the donor's kind, so one that was begun without an archive can be resumed with one. See [the inventory](../inventories.md).
+**Fix.** A voter says what all archives may have, by the log and by their answers. The backup takes that from as many archives as it needs, or fails. With `--server`, `--share` or `--allow-missing-history` it names what it leaves out. See [the inventory](../inventories.md).
 
 **Cost.** A backup waits up to 3 s for a silent archive, and by default fails while the only one is down.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The marker named the donor's kind, and each run chooses its donor anew.
 
-**Fix.** It names only the cluster. A directory that has part of a history still needs an archive.
+**Fix.** An archive may resume one that was begun without a history. A first fix let any server resume any, which `cut_short::a_backup` refused: a backup of an archive must not end without its history.
 
-**Cost.** An unfinished backup of release 0.4.0 must be begun again.
+**Cost.** None.
 
 **Test.** `cli::inventories::a_backup_that_was_begun_without_the_archive_is_resumed_with_it`.

@@ -30,7 +30,7 @@ impl WitnessesArg {
 
 pub fn tell_left_out(Stock { blocks, orders }: &Stock) -> Result<()> {
     if !blocks.is_empty() {
-        output::line(format_args!("Left out of the archives' history: {blocks}."))?;
+        output::line(format_args!("It leaves out the archives' {blocks}."))?;
     }
     if !orders.is_empty() {
         output::line(format_args!("It has no witness of {orders}."))?;

@@ -23,19 +23,19 @@ pub async fn copy(client: &Client, to: &Path, choice: Choice) -> Result<()> {
     let archived = history::archived(client).await?;
     let left_out = choice.check_blocks(&archived, &lenders)?;
     let history = Vec::from_iter(lenders.iter().flat_map(history_of));
-    let source = format!("a server of the cluster `{}`", client.cluster_name().await?);
+    let cluster = client.cluster_name().await?;
+    let [plain, of_archive] = ["a server that is no archive", "an archive"]
+        .map(|kind| format!("{kind} of the cluster `{cluster}`"));
+    let source = if history.is_empty() { &plain } else { &of_archive };
 
     // A copy replaces whatever store it finds, and a backup must never do that.
     let mut options = Options::default();
     let claim = options.claim(to)?;
-    if !claim.resume(Work::Backup, &source)? {
+    // One that was begun without a history may gain one, but not the other way round.
+    if !claim.resume(Work::Backup, source).or_else(|_| claim.resume(Work::Backup, &plain))? {
         claim.inspect()?.check_is_empty()?;
-        claim.begin(Work::Backup, &source)?;
     }
-    ensure!(
-        !history.is_empty() || !Store::has_history(to)?,
-        "{name} has part of a history, so only an archive can complete it"
-    );
+    claim.begin(Work::Backup, source)?;
     let bar = progress::bytes("Copying", status.disk_bytes);
     let donors = Donors::all(client);
     let incomplete =
