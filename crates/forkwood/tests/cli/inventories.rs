@@ -107,7 +107,7 @@ fn a_backup_lacks_a_silent_archives_history_only_if_it_is_told_to() {
         [("b", "--allow-missing-history"), ("d", "--server 1"), ("e", "--share 1/1")]
     {
         let said = shell.ok(&format!("backup {CLUSTER} --to {to} {choice}"));
-        assert!(said.contains("Left out of the archives' history: blocks 0 to 6."), "{said}");
+        assert!(said.contains("It leaves out the archives' blocks 0 to 6."), "{said}");
     }
 }
 
@@ -147,7 +147,7 @@ fn a_damaged_witness_fails_a_backup_and_a_restore_unless_another_source_has_it()
 
     shell.ok(&format!("init --dir new --voters {}", free_addresses::<1>()[0]));
     let said = shell.ok("restore --from flawed --config new/node-1/server.toml");
-    assert!(said.contains("Left out of the archives' history: blocks 0 to 6."), "{said}");
+    assert!(said.contains("It leaves out the archives' blocks 0 to 6."), "{said}");
 }
 
 #[test]

@@ -101,11 +101,6 @@ impl Store {
         self.inner.archived.is_some()
     }
 
-    /// Whether the store in `dir`, which need not be complete, has begun an archive.
-    pub fn has_history(dir: &std::path::Path) -> Result<bool> {
-        Archive::exists(dir)
-    }
-
     /// Refuses the directory of a server that has had a history, if that seems not to be mounted yet.
     pub fn check_awaits_no_history(dir: &std::path::Path) -> Result<()> {
         Archive::check_awaits_no_volume(dir)

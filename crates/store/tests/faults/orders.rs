@@ -152,10 +152,14 @@ async fn known_damage_does_not_count_as_sound_after_a_restart_until_it_is_gone()
     let dir = tempdir().unwrap();
     let options = || archive_options(dir.path());
     drop(with_ten_blocks(dir.path(), options()).await);
+    let [order, tape] = ["archive/orders/5", "archive/0/layers.0"].map(|it| dir.path().join(it));
+    // The notes 3 and 4. Damage to a layer's links would be repaired with no peer.
+    let notes = [&[3][..], &[0; 31], &[4]].concat();
+    let note = std::fs::read(&tape).unwrap().windows(33).position(|it| it == notes).unwrap();
     let flip = || {
-        for path in ["archive/orders/5", "archive/0/layers.0"].map(|it| dir.path().join(it)) {
-            let mut bytes = std::fs::read(&path).unwrap();
-            *bytes.iter_mut().rfind(|byte| **byte & !1 != 0).unwrap() ^= 1;
+        for (path, at) in [(&order, 20), (&tape, note)] {
+            let mut bytes = std::fs::read(path).unwrap();
+            bytes[at] ^= 1;
             std::fs::write(path, bytes).unwrap();
         }
     };
