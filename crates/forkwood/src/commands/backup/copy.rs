@@ -32,10 +32,14 @@ pub async fn copy(client: &Client, to: &Path, choice: Choice) -> Result<()> {
     let mut options = Options::default();
     let claim = options.claim(to)?;
     // One that was begun without a history may gain one, but not the other way round.
-    if !claim.resume(Work::Backup, source).or_else(|_| claim.resume(Work::Backup, &plain))? {
+    let gain_history = |refusal| match claim.resume(Work::Backup, &plain) {
+        Ok(true) => claim.begin(Work::Backup, source).map(|()| true),
+        _ => Err(refusal),
+    };
+    if !claim.resume(Work::Backup, source).or_else(gain_history)? {
         claim.inspect()?.check_is_empty()?;
+        claim.begin(Work::Backup, source)?;
     }
-    claim.begin(Work::Backup, source)?;
     let bar = progress::bytes("Copying", status.disk_bytes);
     let donors = Donors::all(client);
     let incomplete =
