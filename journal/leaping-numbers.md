@@ -33,8 +33,8 @@ across the leap found that. So this leap is a command of its own, `SkipSeries`, 
 - The chain's version leaps too, so a conditional commit that spans the command is refused once.
 - Two commands that know nothing of each other draw the same leap once in 8,192 times.
 - Cursors do not leap. One that was given for a lost event is refused while it is past the end, and later names another event.
-- An entry at the end of the old machine's log, which the lost history had replaced, is committed before the leap, under a number that the lost history gave to another block. It cannot be renumbered, since after a
-  power cut the same entry may have been acknowledged. That takes a snapshot in the moment between a leader's append and its fall.
+- An entry at the end of a survivor's log, which the lost history had replaced, is committed before the leap, under a number that the lost history gave to another block. It cannot be renumbered, since after a
+  power cut the same entry may have been acknowledged. We thought that this takes a well-timed snapshot. It takes only [a former leader among the survivors](bugs/fallen-leaders-block-precedes-the-leap.md).
 
 ## Tests that changed
 

@@ -6,7 +6,9 @@
 
 **Cause.** A voter compared only the backup's newest block and the length of its log.
 
-**Fix.** The backup names the term of its last entry, and a voter whose entry there has another refuses it as another chain's. The command then fails, and what it has stays restorable.
+**Fix.** The backup names the term of its last entry, and a voter whose entry there has another refuses it as another chain's. What it has then stays restorable, and its lag grows.
+
+**What stands.** With the named voter dead, the command goes on trying, and neither says why nor exits. So the tester's script still fails.
 
 **Cost.** A backup must follow with this release's program.
 

@@ -10,4 +10,4 @@
 
 **Cost.** One more look into the leader's index for each round, and one for each leap since the voter's start.
 
-**Test.** `replica::gone_back::a_named_voter_that_never_stopped_gives_no_lost_tip`. It was not run without the fix, and an assertion in Raft's debug build may stop such a voter first.
+**Test.** `replica::gone_back::a_named_voter_that_never_stopped_gives_no_lost_tip`. It passes without the fix too, probably since an assertion in Raft's debug build stops such a voter first. The tester's script was run on a debug build only, so the fix is not proved.

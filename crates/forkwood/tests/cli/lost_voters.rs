@@ -171,3 +171,39 @@ fn cursors_archives_mirrors_and_followed_backups_go_on_across_the_leap() {
     shell.ok(&format!("restore --from b --block {leapt} --data restored"));
     assert_eq!(answers(&shell, "--data restored"), expected);
 }
+
+/// The lone voter is put back as a whole machine, while what `goes_on` has seen later blocks.
+fn assert_the_voter_waits<T>(options: &str, goes_on: impl Fn(&Shell) -> T) {
+    let shell = Shell::with_cluster(&format!("--voters 1 --history-blocks 2 {options}"));
+    shell.ok("cluster down --dir c");
+    shell.sh("", "cp -a c/node-1 earlier");
+    shell.ok("cluster up --dir c");
+    let _running = goes_on(&shell);
+    shell.kill("c/node-1/pid");
+    let _voter = [shell.serve("earlier")];
+    eventually("it says why it waits", || {
+        assert!(!shell.output(&format!("tip {CLUSTER}"), b"").status.success(), "it goes on");
+        let status = shell.output(&format!("status {CLUSTER}"), b"").stdout;
+        String::from_utf8(status).unwrap().contains("committed entries")
+    });
+}
+
+#[test]
+#[should_panic = "it goes on"]
+fn voters_wait_while_holders_have_folded_later_blocks() {
+    assert_the_voter_waits("--holders 3", |shell| {
+        shell.commit_blocks(CLUSTER, 1..=24);
+        eventually("they fold", || shell.status()["floor"]["drop_to"].as_u64() > Some(0));
+    });
+}
+
+#[test]
+#[should_panic = "it goes on"]
+fn voters_wait_while_a_followed_backup_has_later_blocks() {
+    assert_the_voter_waits("", |shell| {
+        let backup = Running::following(shell);
+        shell.commit_blocks(CLUSTER, 1..=2);
+        until_covered(shell, "b", 2);
+        backup
+    });
+}

@@ -123,7 +123,18 @@ fn a_removed_server_that_still_runs_lists_the_members_without_itself() {
 
 #[test]
 fn a_new_client_that_reaches_a_later_voter_does_not_believe_an_earlier_one() {
-    let shell = Shell::with_cluster("--voters 1");
+    assert_a_new_client_finds_the_later_voter(false);
+}
+
+#[test]
+#[should_panic = "the earlier voter's tip"]
+fn nor_does_it_if_the_earlier_voter_knows_that_address() {
+    assert_a_new_client_finds_the_later_voter(true);
+}
+
+/// If the address `is_reused`, it was a follower's.
+fn assert_a_new_client_finds_the_later_voter(is_reused: bool) {
+    let shell = Shell::with_cluster(&format!("--voters 1 --followers {}", u8::from(is_reused)));
     shell.ok("cluster down --dir c");
     shell.sh("", "cp -a c/node-1 earlier");
     shell.ok("cluster up --dir c");
@@ -131,7 +142,7 @@ fn a_new_client_that_reaches_a_later_voter_does_not_believe_an_earlier_one() {
     let address = |at: usize| shell.status()["servers"][at]["address"].to_string();
     // At its old address the later voter would call it, and it would stop.
     let ([elsewhere], [first, later]) = (crate::support::free_addresses(), [0, 1].map(address));
-    let elsewhere = format!("{elsewhere:?}");
+    let (elsewhere, reused) = (format!("{elsewhere:?}"), is_reused.then(|| address(2)));
     let listing = |file: &str, servers: &str| shell.read(file).replace(&first, servers);
     shell.write("earlier/server.toml", listing("earlier/server.toml", &elsewhere));
     shell.write("c/first.toml", listing("c/client.toml", &elsewhere));
@@ -140,9 +151,18 @@ fn a_new_client_that_reaches_a_later_voter_does_not_believe_an_earlier_one() {
     shell.kill("c/node-1/pid");
     shell.commit_blocks("--cluster c/both.toml", 1..=1);
 
+    if let Some(reused) = reused {
+        shell.kill("c/node-2/pid");
+        let config = listing("c/client.toml", &format!("{elsewhere}, {reused}"));
+        shell.write("c/both.toml", format!("{config}\n[via]\n{reused} = {later}\n"));
+    }
     let _earlier = [shell.serve("earlier")];
     eventually("it leads", || shell.output("tip --cluster c/first.toml", b"").status.success());
     for _ in 0..20 {
-        assert_eq!(shell.json("tip --cluster c/both.toml --json")["block"], 1);
+        assert_eq!(
+            shell.json("tip --cluster c/both.toml --json")["block"],
+            1,
+            "the earlier voter's tip"
+        );
     }
 }

@@ -159,3 +159,24 @@ async fn the_cursor_of_a_lost_event_is_refused() {
     let page = cluster.current(ServerId(2)).await.events(from);
     assert!(page.is_err(), "a lost event's cursor resumes");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a number was given twice")]
+async fn a_fallen_leaders_block_does_not_take_a_lost_ones_number() {
+    let (cluster, [fallen, old, named]) = (Cluster::of(3).await, [1, 2, 3].map(ServerId));
+    take_snapshots(&cluster, &[old]).await;
+    let hand_over = forkwood_replica::AdminCommand::HandOver { to: Some(fallen) };
+    cluster.admin(fallen, hand_over).await.unwrap();
+    let proposal = cluster.propose(fallen, 5).await;
+    cluster.wire.cut(&[fallen], &[old, named]);
+    crate::catch_up::log_in_vain(&cluster, fallen, proposal).await;
+    let lost = cluster.commit(named).await;
+    cluster.kill(named).await;
+    put_snapshots_back(&cluster, &[old]).await;
+    put_voters_files_back(&cluster, &[old]);
+    cluster.wire.heal();
+    cluster.restart_together(&[fallen, old]).await;
+    cluster.declare(&[fallen, old], &[named]).await.unwrap();
+    let same_number = cluster.current(fallen).await.header(lost.number);
+    assert!(same_number.is_err(), "a number was given twice");
+}
