@@ -10,4 +10,4 @@
 
 **Cost.** A cluster whose zones are too uneven for their shares now shows short extents. The simulation's operator therefore ends by starting holders in the zones that are named. The health takes one placement more to work out.
 
-**Test.** `lasting_copies::copies_that_share_a_zone_…` in the planner's simulation.
+**Test.** `lasting_copies::copies_that_share_a_zone_…` in the planner's simulation, and `cli::failing_holders::copies_that_crowd_a_zone_…`.

@@ -14,6 +14,8 @@ pub struct Checks {
     /// with the leaders' time of the last.
     losses: BTreeMap<ExtentId, (usize, u64)>,
     led_ms: u64,
+    /// The holders whose removal the operator has asked for.
+    pub retired: BTreeSet<ServerId>,
     /// For how long a leader and a quorum of each extent have worked.
     sound_ms: u64,
     /// A restore has put the floor back from this block, to which holders may have folded.

@@ -161,7 +161,11 @@ impl World {
 
     pub fn commit(&mut self, entry: &Entry) {
         let before = (!self.map.holders.is_empty()).then_some(self.map.floor);
+        if let Entry::Retire(id) | Entry::GiveUp(id) = entry {
+            self.checks.retired.insert(*id);
+        }
         self.map.apply(entry, self.chain.oldest());
+        assert!(self.map.removed.is_subset(&self.checks.retired), "a holder is removed unasked");
         before.inspect(|&before| self.check_floor(before));
     }
 

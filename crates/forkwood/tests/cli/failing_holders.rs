@@ -95,3 +95,24 @@ fn an_extent_that_is_deleted_under_a_running_holder_is_fetched_again() {
     eventually("both have it", || lost.iter().all(|dir| dir.join("manifest").exists()));
     assert_reads(&shell);
 }
+
+#[test]
+fn copies_that_crowd_a_zone_are_short_until_the_zone_that_is_named_has_room() {
+    let shell = three_holders();
+    for _ in 0..3 {
+        shell.ok("cluster add --dir c --holder --zone 1");
+    }
+    shell.ok(&format!("admin set copies=5 {CLUSTER}"));
+    eventually("each extent has five copies, and is short", || {
+        let (status, has_it) = (shell.status(), |id| {
+            shell.path(format!("c/node-{id}/data/extents/extent-1-0")).exists()
+        });
+        (2..=7).filter(|&id| has_it(id)).count() == 5
+            && status["extents"]["moving"] == 0
+            && status["extents"]["short"] == status["extents"]["total"]
+            && status["warnings"].to_string().contains("lack room for their share")
+    });
+    shell.ok("cluster add --dir c --holder --zone 2");
+    eventually("none is short", || shell.status()["extents"]["short"] == 0);
+    assert_reads(&shell);
+}

@@ -129,3 +129,25 @@ fn events_and_changes_show_what_each_block_wrote() {
         assert_eq!(answers[0]["trees"], event["trees"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "finality has stalled with no warning")]
+fn finality_that_has_stalled_is_warned_of() {
+    let shell = Shell::with_cluster("--voters 1 --history-blocks 3");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    shell.ok(&format!("finalize {CLUSTER} 1 --yes"));
+    shell.commit_blocks(CLUSTER, 4..=16);
+    let status = shell.ok(&format!("status {CLUSTER}"));
+    assert!(status.contains("blocks behind the tip"), "finality has stalled with no warning");
+}
+
+#[test]
+#[should_panic(expected = "must not be founded again")]
+fn a_voter_that_was_started_too_early_can_be_founded() {
+    let (shell, addresses) = (Shell::new(), crate::support::free_addresses::<3>());
+    shell.ok(&format!("init --dir c --voters {}", addresses.join(",")));
+    let mut server = shell.serve("c/node-1");
+    eventually("it waits for its peers", || shell.path("c/node-1/data/raft/log").exists());
+    server.wait().unwrap();
+    shell.ok("found --config c/node-1/server.toml");
+}

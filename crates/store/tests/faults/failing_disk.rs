@@ -83,8 +83,12 @@ async fn whichever_call_of_a_fold_fails_while_the_scrub_and_the_audit_run_no_lea
                 assert!(calls > 15, "a commit and its fold take only {calls} calls");
                 break;
             };
-            // The scrub is quicker, but a pass of it that meets the fault is not counted.
-            let passes = || store.stats().audits;
+            // The scrub goes on past an order that it cannot open or remove, but does not count
+            // that pass. Nothing is removed after a failed sync.
+            let is_order = path.components().any(|it| it.as_os_str() == "orders");
+            let is_counted = || !is_order && disk.failure().is_none();
+            let scrubs = || if is_counted() { store.stats().scrubs } else { u64::MAX };
+            let passes = || scrubs().min(store.stats().audits);
             let before = passes();
             eventually("all is checked", async || passes() >= before + 2).await;
             history.check(&store, 7).await;
@@ -97,9 +101,11 @@ async fn whichever_call_of_a_fold_fails_while_the_scrub_and_the_audit_run_no_lea
             history.run_to(&store, usize::MAX).await;
             history.check(&store, 1).await;
             drop(store);
-            // A block may do without its order, whose file could not even be removed.
-            let verified = Store::verify(dir.path(), &|_, _| ());
-            assert!(verified.is_ok() || path.parent().unwrap().ends_with("orders"), "{verified:?}");
+            if let Err(error) = Store::verify(dir.path(), &|_, _| ()) {
+                // An archive keeps the file of an order that it could neither write nor remove.
+                let is_that = error.message.starts_with("the order of block");
+                assert!(archive && is_order && is_that, "{error}");
+            }
         }
     }
 }
