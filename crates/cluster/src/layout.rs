@@ -15,7 +15,7 @@ use forkwood_client::ClientConfig;
 use forkwood_control::FirstHolders;
 use forkwood_disk::{Disk, Scratch};
 use forkwood_server::credentials::{Access, Revoked};
-use forkwood_server::{HolderSettings, Member, Post, Role, ServerConfig};
+use forkwood_server::{HolderSettings, Member, Post, Role, ServerConfig, cluster_uri};
 use forkwood_store::load::StripeRoots;
 use forkwood_trees::{Genesis, ServerId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +33,8 @@ pub const ROOTS_FILE: &str = "seed-roots";
 const FORK_SERVERS_FILE: &str = "fork-server.toml";
 const HOLDER_SERVERS_FILE: &str = "holder.toml";
 const LAST_ID_FILE: &str = "authority/last-id";
+/// While this exists, servers' certificates name their cluster, since another has had the authority.
+const KEPT_FILE: &str = "authority/kept";
 
 /// What a server that joins is to hold. By default, nothing of a spread base.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -128,6 +130,9 @@ impl Layout {
             Some(old) => (old.retired()?, old.authority()?.copy_to(&self.dir.join("authority"))?),
             None => (<_>::default(), Authority::create(&self.dir.join("authority"), &cluster)?),
         };
+        if self.predecessor.is_some() {
+            write(&self.dir.join(KEPT_FILE), "")?;
+        }
         for own in members {
             let known = members.iter().filter(|m| m.role == Role::Voter || m.id == own.id);
             let mut config =
@@ -273,6 +278,11 @@ impl Layout {
     pub fn write_client(&self, out: &Path, name: &str, role: Access, days: u32) -> Result<PathBuf> {
         let path = out.join(CLIENT_FILE);
         ensure!(!path.exists(), "{} exists already", path.display());
+        let id = name.to_lowercase().strip_prefix("node-").map(str::parse::<ServerId>);
+        ensure!(
+            !matches!(id, Some(Ok(_))),
+            "{name:?} is a server's name, and could not be revoked by itself"
+        );
         let (mut cluster, mut servers) = (None, Vec::new());
         for id in self.server_ids()? {
             let config = self.server_config(id)?;
@@ -317,13 +327,9 @@ impl Layout {
         let name = post.name();
         let dir = scratch.path().join(&name);
         let (host, _port) = config.member()?.address.rsplit_once(':').context("no port")?;
-        config.tls = Some(authority.issue(
-            &dir,
-            &name,
-            Access::Peer,
-            &[host.into(), post.uri()],
-            DEFAULT_DAYS,
-        )?);
+        let mut names = vec![host.into(), post.uri()];
+        names.extend(self.dir.join(KEPT_FILE).try_exists()?.then(|| cluster_uri(&config.cluster)));
+        config.tls = Some(authority.issue(&dir, &name, Access::Peer, &names, DEFAULT_DAYS)?);
         write(&dir.join(SERVER_FILE), &config.to_toml()?)?;
         let disk = Disk::default();
         disk.rename(&dir, &self.dir.join(&name))?;

@@ -7,6 +7,7 @@ use crate::durable::log::Log;
 use crate::schema::codec;
 use crate::schema::consensus::{Action, Entry, Leadership, LogId, MemberChange, Submission, Vote};
 use crate::schema::histories::Declared;
+use crate::schema::identities::IdentityEntry;
 use crate::schema::position::Position;
 use forkwood_disk::{Disk, Journal};
 use forkwood_store::{Command, HistoryId, Stock};
@@ -39,6 +40,8 @@ fn actions() {
     assert_stored_as(Action::Revoke { names, by: Some("a".into()) }, "05010162010161");
     let first = forkwood_trees::BlockNumber(9);
     assert_stored_as(Action::ArchivedFrom { id: ServerId(4), first }, "070409");
+    assert_stored_as(Action::Identity(IdentityEntry::Name(ServerId(4), "d".into())), "0b00040164");
+    assert_stored_as(Action::Identity(IdentityEntry::Forget(ServerId(4))), "0b0104");
     let stock = Stock { blocks: [first..=first].into_iter().collect(), orders: <_>::default() };
     let declared = Declared { history: HistoryId(3), tip: first, stock };
     assert_stored_as(Action::Archived { id: ServerId(4), declared }, "0904030901090a00");

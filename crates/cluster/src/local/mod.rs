@@ -120,7 +120,7 @@ impl LocalCluster {
     }
 
     /// Starts the servers that are not running, and returns those that serve. That is all of them
-    /// but the voters and holders that are out of the cluster, which end up stopped.
+    /// but those that are out of the cluster, which end up stopped.
     pub async fn up(&self) -> Result<Vec<ServerId>> {
         let mut ids = self.servers();
         let needed = self.may_be_needed(&ids);
@@ -128,10 +128,12 @@ impl LocalCluster {
         let serving = |id: ServerId| Box::pin(async move { self.serving(id).await.map(|()| id) });
         let fork_servers = needed.iter().copied().filter(|&id| !self.only_holds(id));
         let first = select_all(fork_servers.map(serving)).await.0?;
-        let listed = Client::connect(&self.direct_config(first)?).await?.servers();
+        let client = Client::connect(&self.direct_config(first)?).await?;
+        let (listed, revoked) = (client.servers(), client.status_of(first.0).await?.revoked);
         for id in std::mem::take(&mut ids) {
             // All but a voter join by themselves.
-            let joins = self.config(id)?.member()?.role != Role::Voter;
+            let joins = self.config(id)?.member()?.role != Role::Voter
+                && !revoked.contains(&format!("node-{id}"));
             if joins || listed.iter().any(|server| server.id == id.0) {
                 ids.push(id);
             } else {

@@ -35,6 +35,7 @@ mod operating_holders;
 mod restored_voter;
 mod restoring_from_several;
 mod restoring_holders;
+mod retired_keys;
 mod scripts;
 mod server_ids;
 mod settings;

@@ -36,3 +36,17 @@ fn a_follower_takes_a_listed_id_only_from_a_server_that_is_gone() {
     eventually("the second serves", || serves_at(&second));
     assert!(moved.wait().unwrap().success());
 }
+
+#[test]
+fn a_follower_takes_no_holders_id() {
+    let shell = Shell::with_cluster("--voters 1 --holders 1 --copies 1");
+    shell.sh(
+        ".",
+        "mkdir -p copy/node-1; cp -r c/authority copy; cp c/node-1/server.toml copy/node-1",
+    );
+    shell.write("copy/authority/last-id", "1");
+    shell.ok(&format!("issue server {} --dir copy", free_addresses::<1>()[0]));
+    let mut follower = shell.serve("copy/node-2");
+    eventually("it exits", || follower.try_wait().unwrap().is_some());
+    assert!(shell.read("copy/node-2/log").contains("has id 2 too"));
+}

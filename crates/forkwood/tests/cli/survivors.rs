@@ -9,7 +9,7 @@ use std::process::Child;
 const NEW: &str = "--cluster new/client.toml";
 
 /// Follows the manual, and gives the servers and what `restore` said.
-fn refound(shell: &Shell, dir: &str, init: &str, from: &str) -> (Vec<Child>, String) {
+pub fn refound(shell: &Shell, dir: &str, init: &str, from: &str) -> (Vec<Child>, String) {
     shell.ok(&format!("init --dir {dir} {init}"));
     let (mut servers, mut said) = (Vec::new(), String::new());
     for id in forkwood_cluster::layout::Layout::new(&shell.path(dir)).unwrap().server_ids().unwrap()
@@ -25,7 +25,7 @@ fn refound(shell: &Shell, dir: &str, init: &str, from: &str) -> (Vec<Child>, Str
     (servers, said)
 }
 
-fn voters<const N: usize>() -> String {
+pub fn voters<const N: usize>() -> String {
     format!("--voters {}", free_addresses::<N>().join(","))
 }
 

@@ -130,6 +130,7 @@ impl Applier {
     /// Call it before the position is shown.
     fn enforce(&self, Position { registry, .. }: &Position) {
         KnownRevocations::learn(&self.revocations, &registry.revoked);
+        KnownRevocations::inherit(&self.revocations, &registry.inherited);
         self.take_limits.iter().for_each(|take| take(&registry.limits));
     }
 

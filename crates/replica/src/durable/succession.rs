@@ -24,10 +24,9 @@ pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Co
         // A founding was cut short after this step, and a leap is not taken twice.
         return Ok((if next.series() > 0 { before } else { position }, Command::Nothing));
     }
-    if !config.has_new_authority {
-        check_retires_all(config, &before)?;
-        position.registry.revoked = before.registry.revoked.clone();
-    }
+    check_retires_all(config, &before)?;
+    let (revoked, inherited) = (before.registry.revoked.clone(), before.registry.inherited.clone());
+    position.registry.inherited = inherited.passed_on(revoked, &config.cluster);
     position.registry.limits = before.registry.limits.clone();
     if keeps_holders(&before) {
         position.map = before.map;
@@ -35,7 +34,7 @@ pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Co
     // Two states with the same blocks may differ in their verdicts, and in their windows.
     let origin = codec::encode(&(
         &position.founding,
-        &position.registry.revoked,
+        &position.registry.inherited,
         &before.cluster,
         before.last,
         (store.chain().oldest.number, &position.map),
@@ -45,7 +44,7 @@ pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Co
 }
 
 /// `init --keep-authority` revokes the servers from 1 to the last that its directory knows. A later
-/// one would still be admitted, and may share its name with a new one.
+/// one may share its name with a new one.
 fn check_retires_all(config: &ReplicaConfig, before: &Position) -> Result<()> {
     let revokes =
         |id: u64| config.revocations.borrow().revoked.check(&format!("node-{id}")).is_err();

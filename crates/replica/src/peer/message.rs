@@ -105,6 +105,12 @@ pub enum Request {
     /// From a mirror, waiting briefly for the first: the id and announcement of each publication
     /// that is not `known`, as `Vec<(u128, Bytes)>`.
     Publications { known: Vec<u128> },
+    /// To the leader: `()` once the name of this removed server is revoked.
+    FinishRemoval(ServerId),
+    /// The receiver is about to be revoked: `()` once it has asked the sender for the members.
+    Farewell,
+    /// `()` unless the receiver's log revokes this identity, even in an entry that is not applied.
+    CheckIdentity(String),
 }
 
 /// A [`Request::Submit`] or [`Request::Append`] whose published blocks lack their steps.

@@ -33,6 +33,7 @@ pub async fn declare(
     run: &Incarnation,
     lost: &BTreeSet<ServerId>,
     runs: &BTreeSet<u64>,
+    by: Option<&str>,
 ) -> Result<()> {
     let refused = |why: String| Code::InvalidArgument.because(why);
     if lost.is_empty() {
@@ -42,6 +43,13 @@ pub async fn declare(
     let furthest = Furthest::ask(node, run, lost).await;
     let first = hear_all(node, run).await;
     let vote = survey::fence(&first, lost, draw_leap(node, &first)?).map_err(refused)?;
+    if let Some(by) = by {
+        let own = async || check_identity(node, run, by);
+        try_join_all(
+            first.keys().map(|id| ask(node, *id, Request::CheckIdentity(by.into()), own())),
+        )
+        .await?;
+    }
     // A repeat must not depose the leader that the first has made possible.
     let longest = survey::floor(&first).last;
     if first.values().all(|it| it.caught_up || it.floor.is_some_and(|it| it.last <= longest)) {
@@ -95,6 +103,14 @@ async fn ask<T: DeserializeOwned>(
         true => own_reply.await,
         false => node.links.call(id, Lane::Control, &request, SYNC_TIMEOUT + probe::TIMEOUT).await,
     }
+}
+
+/// Answers [`Request::CheckIdentity`]. A voter that waits applies nothing, but a revocation that was
+/// acknowledged is in the log of one voter of any majority.
+pub fn check_identity(node: &Node, run: &Incarnation, identity: &str) -> Result<()> {
+    let applied = node.applier.applied();
+    node.config.revocations.borrow().revoked.check(identity)?;
+    run.log.index().revocations.range(applied..).try_for_each(|(_, names)| names.check(identity))
 }
 
 /// Answers [`Request::Fence`].

@@ -4,14 +4,16 @@ use crate::{
     AdminCommand, Losses,
     peer::{Lane, Request},
     raft::{Host, lost},
-    roles::voter,
-    schema::status::Order,
+    roles::{identities, voter},
+    schema::{consensus::Leadership, status::Order},
 };
 use forkwood_trees::{AttemptId, Code, Result, ServerId};
 use std::time::{Duration, Instant};
 
 /// A new voter may have the whole state to copy.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
+/// The leader waits for a silent leaver and for silent members, and then logs two entries.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(20);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the reply waits for this server to apply the change too. A removed one never does.
 const APPLY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -25,11 +27,14 @@ pub async fn run(
     by: Option<&str>,
 ) -> Result<()> {
     if let AdminCommand::Lost { voters, runs } = &command {
-        return lost::declare(node, &*node.run()?, voters, runs).await;
+        return lost::declare(node, &*node.run()?, voters, runs, by).await;
     }
     let leader_before = node.within(LEADER_TIMEOUT, current_leader(node)).await?;
     // This server has caught up just now.
     by.map_or(Ok(()), |by| node.config.revocations.borrow().revoked.check(by))?;
+    if let Some(id) = leaver(&command) {
+        identities::log_name(node, id).await?;
+    }
     let order = Order { attempt, command, accepted, leader_before };
     let mut give_up = None;
     let count = loop {
@@ -49,7 +54,25 @@ pub async fn run(
 
 async fn send(node: &Host, order: Order) -> Result<u64> {
     let leader = node.within(LEADER_TIMEOUT, async { Ok(node.leader_other_than(None).await) });
-    let leader = leader.await?;
+    let (leader, leaver) = (leader.await?, leaver(&order.command));
+    let count = send_to(node, leader, order).await?;
+    let Some(id) = leaver else { return Ok(count) };
+    let finished = match leader.node_id {
+        me if me == node.me.id => Box::pin(identities::finish_removal(node, id)).await,
+        to => node.links.call(to, Lane::Control, &Request::FinishRemoval(id), FINISH_TIMEOUT).await,
+    };
+    // A server that is revoked loses its links, and so gets no reply.
+    if id == node.me.id { Ok(count) } else { finished.map(|()| count) }
+}
+
+fn leaver(command: &AdminCommand) -> Option<ServerId> {
+    match command {
+        AdminCommand::Remove { id } | AdminCommand::ReplaceVoter { old: id, .. } => Some(*id),
+        _ => None,
+    }
+}
+
+async fn send_to(node: &Host, leader: Leadership, order: Order) -> Result<u64> {
     if leader.node_id == node.me.id {
         return node.within(CHANGE_TIMEOUT, Box::pin(voter::administer(node, order))).await;
     }

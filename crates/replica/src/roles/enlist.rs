@@ -25,6 +25,11 @@ async fn try_once(node: &Host) -> bool {
         node.halt(Code::InvalidArgument.because(why));
         return false;
     }
+    let holder = position.map.holders.get(&id).filter(|_| position.only_holds(id));
+    if let Some(holder) = holder.filter(|it| it.site.address != address) {
+        node.halt(id_is_taken(node, &holder.site.address));
+        return false;
+    }
     if let Some(listed) = position.followers.get(&id) {
         if *listed == address {
             return true;

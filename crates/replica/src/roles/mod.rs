@@ -9,6 +9,7 @@ pub mod enlist;
 pub mod feed;
 pub mod held_heads;
 pub mod holder;
+pub mod identities;
 pub mod mirror;
 pub mod revoke;
 pub mod submit;

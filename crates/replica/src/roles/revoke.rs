@@ -1,25 +1,26 @@
 //! Gets revocations into the log.
 
-use crate::{Revocations, Revoked, raft::Host, roles::submit::submit, schema::consensus::Action};
-use forkwood_trees::{Code, Result, ServerId};
-use futures::future::join_all;
-use std::{collections::BTreeSet, time::Duration};
+use crate::{
+    Revocations, Revoked,
+    raft::Host,
+    roles::{identities::members_named, submit::submit},
+    schema::consensus::Action,
+};
+use forkwood_trees::{Code, Result};
+use std::time::Duration;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Reads the identity from a certificate.
-pub type NameIn = fn(&[u8]) -> String;
 
 /// The admin who asks stays one, so the cluster never loses its last.
-pub async fn revoke(node: &Host, name: Revoked, by: Option<&str>, name_in: NameIn) -> Result<()> {
+pub async fn revoke(node: &Host, name: Revoked, by: Option<&str>) -> Result<()> {
     if let Some(by) = by.filter(|by| name.names(by)) {
         return Err(Code::InvalidArgument.because(format!(
             "{by:?} cannot revoke itself, as it may be the last admin; do it as another, which \
              `forkwood issue client NAME --role admin` makes"
         )));
     }
-    if let Some(id) = member_named(node, &name, name_in).await {
+    // To revoke a member would get round all that guards a removal.
+    if let Some(id) = members_named(node, &name).await?.first() {
         return Err(Code::InvalidArgument.because(format!(
             "that is the identity of server {id}, on which the cluster counts; first run \
              `forkwood admin remove {id}`"
@@ -29,20 +30,6 @@ pub async fn revoke(node: &Host, name: Revoked, by: Option<&str>, name_in: NameI
     submit(node, Action::Revoke { names: names.clone(), by: by.map(String::from) }).await?;
     let is_void = !names.without(&node.config.revocations.borrow().revoked).is_empty();
     by.filter(|_| is_void).map_or(Ok(()), |by| Err(Revocations::refusal(by)))
-}
-
-/// To revoke a member would get round all that guards a removal. A silent one is taken to have the
-/// name that `forkwood init` gives.
-async fn member_named(node: &Host, name: &Revoked, name_in: NameIn) -> Option<ServerId> {
-    let if_named = async |id| {
-        let shown = node.links.certificate_of(id, HANDSHAKE_TIMEOUT).await;
-        name.names(&shown.map_or(format!("node-{id}"), |it| name_in(&it))).then_some(id)
-    };
-    let position = node.applier.position();
-    let kept = position.map.holders.iter().filter(|(_, it)| !it.is_given_up).map(|(&id, _)| id);
-    let holders = kept.filter(|&id| position.map.counts_on(id));
-    let ids = BTreeSet::from_iter(position.members().map(|member| member.id).chain(holders));
-    join_all(ids.into_iter().map(if_named)).await.into_iter().flatten().next()
 }
 
 /// Call it once this server has all that was acknowledged before its start. It returns when the log

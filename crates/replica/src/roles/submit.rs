@@ -176,7 +176,8 @@ fn is_harmless_twice(action: &Action) -> bool {
 /// it has yet to apply, since another server may have acknowledged that one.
 pub fn is_cleared(node: &Host, run: &Incarnation, by: Option<&str>) -> Result<bool> {
     let Some(by) = by else { return Ok(true) };
-    let is_settled = run.log.index().revocations_settled_at <= node.applier.applied();
+    let applied = node.applier.applied();
+    let is_settled = run.log.index().revocations.range(applied..).next().is_none();
     node.config.revocations.borrow().revoked.check(by).map(|()| is_settled)
 }
 

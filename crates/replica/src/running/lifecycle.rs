@@ -9,7 +9,7 @@ use crate::{
         enlist::{declare_archive, enlist, keep_archive_declared},
         feed,
         holder::Holding,
-        mirror, revoke, voter,
+        identities, mirror, revoke, voter,
     },
     running::{
         copy,
@@ -82,6 +82,9 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     node.spawn(gossip::run(node.shared.clone()));
     node.spawn(gossip::hail_lost_followers(node.shared.clone()));
     node.spawn(keep_archive_declared(node.clone()));
+    if node.config.name_in.is_some() {
+        node.spawn(identities::run(node.clone()));
+    }
     node.spawn(control::leading::run(node.clone()));
     node.spawn(control::obeying::run(node.shared.clone(), holder));
     Ok(holding)

@@ -88,9 +88,9 @@ impl Replica {
     }
 
     /// Returns once a majority has the revocation, and this server enforces it.
-    pub async fn revoke(&self, name: Revoked, name_in: revoke::NameIn) -> Result<()> {
+    pub async fn revoke(&self, name: Revoked) -> Result<()> {
         drop(self.current().await?);
-        Box::pin(revoke::revoke(&self.node, name, self.client.as_deref(), name_in)).await
+        Box::pin(revoke::revoke(&self.node, name, self.client.as_deref())).await
     }
 
     /// Whether it has the revocations and limits that it may have missed while it was down.

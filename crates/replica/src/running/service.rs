@@ -4,10 +4,10 @@ use crate::{
     Role,
     peer::{Answerer, Links, Request},
     raft::{Floor, Host, lost, tail, tenure, to_leader},
-    roles::{confirm, control, feed, holder::HolderNode, submit, voter},
+    roles::{confirm, control, feed, holder::HolderNode, identities, submit, voter},
     schema::codec,
     state::{node::blocking, roster::Roster},
-    upkeep::{abridge, gossip},
+    upkeep::{abridge, gossip, learning::learn_members},
 };
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
@@ -146,6 +146,11 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             None => encode(&None::<Bytes>),
         },
         Request::ReadIndex(asker) => encode(&confirm::answer(node, asker).await?),
+        Request::FinishRemoval(id) => {
+            encode(&Box::pin(identities::finish_removal(node, id)).await?)
+        }
+        Request::Farewell => encode(&learn_members(node, [from]).await),
+        Request::CheckIdentity(name) => encode(&lost::check_identity(node, &*node.run()?, &name)?),
         Request::Admin(order) => encode(&voter::administer(node, order).await?),
         Request::LogTail { from, last } => encode(&tail::answer(&*node.run()?, from, last).await?),
         Request::Entries { from } => encode(&feed::answer(node, from).await?),

@@ -53,6 +53,8 @@ pub type AdmitPeer = Arc<
         + Send
         + Sync,
 >;
+/// Reads the identity from a certificate.
+pub type NameIn = fn(&[u8]) -> String;
 pub type Expulsion = futures::future::BoxFuture<'static, &'static str>;
 
 /// Gives what only a server's process knows of it, such as its CPU time. It may block.
@@ -110,9 +112,8 @@ pub struct ReplicaConfig {
     /// The replica adds each revocation that it learns of, and logs those that are here at its start.
     pub revocations: watch::Sender<KnownRevocations>,
     pub take_limits: Option<TakeLimits>,
-    /// Whether no cluster before this one had its certificate authority. If one may have, a founder
-    /// keeps the revocations of the cluster that its data was restored from.
-    pub has_new_authority: bool,
+    /// `None` if servers have no identities.
+    pub name_in: Option<NameIn>,
     /// For a founder.
     pub first_holders: FirstHolders,
     /// If it keeps extents, as a voter or a follower may too.
@@ -153,7 +154,7 @@ impl ReplicaConfig {
             admit_peer: None,
             revocations: watch::Sender::default(),
             take_limits: None,
-            has_new_authority: false,
+            name_in: None,
             first_holders: FirstHolders::default(),
             holder: None,
             migration: None,

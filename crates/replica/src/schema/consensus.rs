@@ -1,5 +1,6 @@
 //! The types that Raft is built over, and what a log entry holds.
 
+use crate::schema::identities::IdentityEntry;
 use crate::schema::revoked::Revocations;
 use bytes::Bytes;
 use forkwood_store::{Candidate, Command, Store};
@@ -73,6 +74,7 @@ pub enum Action {
     },
     /// A client holds a head, moves its hold or releases it.
     HoldHead(super::held_heads::HeldHead),
+    Identity(IdentityEntry),
 }
 
 /// Adds a voter, removes a server of any kind, or both at once.
@@ -102,6 +104,7 @@ impl Action {
             | Self::Archived { .. }
             | Self::Custody(_)
             | Self::HoldHead(_)
+            | Self::Identity(_)
             | Self::Revoke { .. } => None,
         }
     }

@@ -7,6 +7,7 @@ pub mod goal;
 pub mod held_heads;
 pub mod histories;
 pub mod leaps;
+pub mod identities;
 pub mod load_reports;
 pub mod position;
 pub mod registry;

@@ -240,6 +240,10 @@ impl Position {
             }
             // `effect` changes the holds, since that needs the finalized height.
             Some(Action::HoldHead(_)) => Cow::Owned(Command::Nothing),
+            Some(Action::Identity(entry)) => {
+                next.registry.identities.apply(entry);
+                Cow::Owned(Command::Nothing)
+            }
             Some(Action::Revoke { names, by }) => {
                 if by.as_ref().is_none_or(|by| self.registry.revoked.check(by).is_ok()) {
                     next.registry.revoked.add(names);
@@ -254,6 +258,11 @@ impl Position {
                         next.registry.chosen.note(settings);
                     }
                 }
+                if let (&forkwood_control::Entry::GiveUp(id), Some(_), false) =
+                    (entry, attempt, is_repeat)
+                {
+                    next.registry.identities.note_removal(id);
+                }
                 Cow::Owned(match attempt {
                     Some(attempt) => Command::Administer { attempt, setting: Setting::Members },
                     None => Command::Nothing,
@@ -263,6 +272,10 @@ impl Position {
                 Cow::Owned(match self.goal().after(change).filter(|_| !is_repeat) {
                     Some(goal) => {
                         next.changes.goal = Some(goal);
+                        // A newcomer that is dismissed may try again.
+                        if let Some(id) = change.remove.filter(|id| self.keeps(*id)) {
+                            next.registry.identities.note_removal(id);
+                        }
                         next.followers.retain(|id, _| Some(*id) != change.remove);
                         Command::Administer { attempt, setting: Setting::Members }
                     }

@@ -1,7 +1,11 @@
 //! What the log has decided about the cluster, beyond who its members are.
 
 use crate::schema::{
-    held_heads::HeldHeads, histories::Histories, revoked::Revocations, voter_sets::VoterSets,
+    held_heads::HeldHeads,
+    histories::Histories,
+    identities::Identities,
+    revoked::{Inherited, Revocations},
+    voter_sets::VoterSets,
 };
 use forkwood_control::{Chosen, LimitValues};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
@@ -16,6 +20,10 @@ pub struct Registry {
     /// Up to the last change of members. `Position::voter_sets` adds the present ones.
     pub voter_sets: VoterSets,
     pub revoked: Revocations,
+    #[serde(skip_serializing_if = "Inherited::is_empty")]
+    pub inherited: Inherited,
+    #[serde(skip_serializing_if = "Identities::is_empty")]
+    pub identities: Identities,
     /// The oldest block that each archive had logged before release 0.5.0, until it logs more.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub archived_from: BTreeMap<ServerId, BlockNumber>,

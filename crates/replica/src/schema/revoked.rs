@@ -8,12 +8,21 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use tokio::sync::watch;
 
+/// These suggest a list or a pattern.
+const SIGNS: [char; 4] = [',', ';', '=', '*'];
+
 /// The name of one identity. What looks like a slip is refused, since it would revoke nobody.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Revoked(String);
 
 impl Revoked {
+    /// The entry for the name in a certificate.
+    pub fn of(identity: &str) -> Result<Self, String> {
+        let escape = |name: String, sign| name.replace(sign, &format!("\\{sign}"));
+        SIGNS.into_iter().fold(identity.trim().to_owned(), escape).try_into()
+    }
+
     /// Names are compared as in X.500, without regard to case, outer spaces, or how Unicode
     /// composes their letters.
     pub fn names(&self, identity: &str) -> bool {
@@ -37,7 +46,7 @@ impl TryFrom<String> for Revoked {
             "is empty or has a space at one end"
         } else if entry.contains(|c: char| c.is_control() || "\u{200b}\u{feff}".contains(c)) {
             "has an invisible character"
-        } else if entry.match_indices([',', ';', '=', '*']).any(|(at, _)| !is_escaped(at)) {
+        } else if entry.match_indices(SIGNS).any(|(at, _)| !is_escaped(at)) {
             "must be one whole name, such as \"validator-17\"; \
              if that has one of , ; = * then put a backslash before it"
         } else {
@@ -96,10 +105,37 @@ impl IntoIterator for Revocations {
     }
 }
 
+/// The revocations of the clusters that this one was restored from, oldest first. Each set comes
+/// with the name of the cluster that inherited it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inherited(Vec<(String, Revocations)>);
+
+impl Inherited {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// What `heir` inherits from a cluster that has inherited these, and has itself `revoked` those.
+    pub fn passed_on(mut self, revoked: Revocations, heir: &str) -> Self {
+        self.0.push((heir.into(), revoked));
+        self
+    }
+
+    /// The sets that bind a certificate. One that is younger than a set may have a name in it.
+    pub fn binding(
+        &self,
+        is_no_older_than: impl Fn(&str) -> bool,
+    ) -> impl Iterator<Item = &Revocations> {
+        let later = self.0.iter().rev().take_while(move |(heir, _)| !is_no_older_than(heir));
+        later.map(|(_, revoked)| revoked)
+    }
+}
+
 /// What one run of a server has learned of the cluster's revocations.
 #[derive(Clone, Debug, Default)]
 pub struct KnownRevocations {
     pub revoked: Revocations,
+    pub inherited: Inherited,
     /// Whether it has all that were acknowledged before this run began.
     pub is_caught_up: bool,
 }
@@ -107,6 +143,13 @@ pub struct KnownRevocations {
 impl KnownRevocations {
     pub fn learn(known: &watch::Sender<Self>, revoked: &Revocations) {
         known.send_if_modified(|known| known.revoked.add(revoked));
+    }
+
+    /// They are fixed when the cluster is founded.
+    pub fn inherit(known: &watch::Sender<Self>, inherited: &Inherited) {
+        if !inherited.is_empty() && known.borrow().inherited.is_empty() {
+            known.send_modify(|known| known.inherited = inherited.clone());
+        }
     }
 }
 
@@ -121,4 +164,5 @@ fn an_entry_is_one_whole_name() {
     assert!(entry("e\u{301}-strasse").unwrap().names("É-Straße"));
     assert!(!entry("v-1").unwrap().names("v-17"));
     assert!(entry(r"Acme\, Inc.").unwrap().names("Acme, Inc."));
+    assert!(Revoked::of("*.db, Inc.").unwrap().names("*.db, Inc."));
 }

@@ -5,7 +5,11 @@
 use crate::{
     Member, ReplicaConfig, Role,
     peer::Links,
-    schema::{codec, position::Position, revoked::Revocations},
+    schema::{
+        codec,
+        position::Position,
+        revoked::{Inherited, Revocations},
+    },
 };
 use forkwood_control::LimitValues;
 use forkwood_trees::ServerId;
@@ -21,6 +25,7 @@ pub struct Roster {
     members: Vec<Member>,
     archives: BTreeSet<ServerId>,
     pub revoked: Revocations,
+    pub inherited: Inherited,
     limits: LimitValues,
     /// Whether holders have taken the base over.
     is_spread: bool,
@@ -38,6 +43,7 @@ impl Roster {
             members: position.members().map(readdress).collect(),
             archives: position.archives.clone(),
             revoked: position.registry.revoked.clone(),
+            inherited: position.registry.inherited.clone(),
             limits: position.registry.limits.clone(),
             is_spread: position.map.is_spread(),
         }

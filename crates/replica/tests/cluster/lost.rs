@@ -13,7 +13,7 @@ const FOLLOWER: ServerId = ServerId(4);
 
 impl Cluster {
     /// Once the first of the `rest` hears all of them.
-    async fn lost_command(&self, rest: &[ServerId], lost: &[ServerId]) -> AdminCommand {
+    pub async fn lost_command(&self, rest: &[ServerId], lost: &[ServerId]) -> AdminCommand {
         let own_run = |id: &ServerId| self.replica(*id).runs().pop();
         let mut runs = Vec::new();
         let hears_all = || {

@@ -6,7 +6,7 @@ use forkwood_trees::{AttemptId, Result, ServerId};
 
 async fn revoke(cluster: &Cluster, via: ServerId, by: &str, name: &str) -> Result<()> {
     let name = name.to_owned().try_into().unwrap();
-    cluster.replica(via).on_behalf_of(by).revoke(name, |_| unreachable!("there is no TLS")).await
+    cluster.replica(via).on_behalf_of(by).revoke(name).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -47,4 +47,20 @@ async fn of_two_admins_that_revoke_each_other_one_is_left() {
         let revoked = cluster.config(ServerId(3)).revocations.borrow().revoked.clone();
         assert_eq!((revoked.check(&a), revoked.check(&b)), (by_a, by_b));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_admin_declares_nobody_lost_though_no_waiting_voter_has_applied_that() {
+    let cluster = Cluster::of(3).await;
+    let (leader, others) = cluster.leader().await;
+    let (down, other) = (others[0], others[1]);
+    cluster.kill(down).await;
+    revoke(&cluster, leader, "admin", "thief").await.unwrap();
+    tokio::join!(cluster.kill(other), cluster.kill(leader));
+    tokio::join!(cluster.start(down), cluster.start(other));
+    let command = cluster.lost_command(&others, &[leader]).await;
+    let verdict =
+        cluster.replica(down).on_behalf_of("thief").admin(AttemptId(1), command.clone()).await;
+    assert_eq!(verdict, Err(Revocations::refusal("thief")));
+    cluster.replica(down).on_behalf_of("admin").admin(AttemptId(2), command).await.unwrap();
 }

@@ -4,7 +4,7 @@
 use super::effects::{attempt_to_set, check_rewound};
 use crate::{
     gauges::lag::MaxLag,
-    settings::credentials::{Identity, Revoked},
+    settings::credentials::Revoked,
     state::{
         limiting,
         node::{Caller, Node},
@@ -34,7 +34,7 @@ impl Node {
             return Err(Code::InvalidArgument.because("without TLS no caller has an identity"));
         }
         let name = Revoked::try_from(name).map_err(|slip| Code::InvalidArgument.because(slip))?;
-        self.replica_for(caller).revoke(name, |it| Identity::from_certificate(it).name).await
+        self.replica_for(caller).revoke(name).await
     }
 
     /// Changes all the settings, or refuses by a key and changes none.

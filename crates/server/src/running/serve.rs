@@ -5,7 +5,7 @@ use crate::{
     api::calls::Router,
     monitor,
     running::{holder, listener::Listener, upkeep},
-    settings::authority,
+    settings::credentials::Identity,
     state::{
         forks::LiveFork,
         limiting::Limiter,
@@ -15,7 +15,6 @@ use crate::{
     transport::gate::Gate,
 };
 use forkwood_control::FirstHolders;
-use forkwood_proto::TlsFiles;
 use forkwood_replica::{Replica, ReplicaConfig, Role};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{Code, Genesis, HashKernel, Result};
@@ -33,7 +32,7 @@ pub fn found(
     history_blocks: u64,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
-    forkwood_replica::found(&of_founder(config)?, genesis, history_blocks, progress)
+    forkwood_replica::found(&checked(config)?, genesis, history_blocks, progress)
 }
 
 /// [`found`] with a store of the caller's making, as in [`forkwood_replica::found_with`].
@@ -43,16 +42,8 @@ pub fn found_with(
     create: impl FnOnce(&Options) -> Result<()>,
     check: impl FnOnce(&Store) -> Result<()>,
 ) -> Result<()> {
-    let config = ReplicaConfig { first_holders, ..of_founder(config)? };
+    let config = ReplicaConfig { first_holders, ..checked(config)? };
     forkwood_replica::found_with(&config, create, check)
-}
-
-fn of_founder(config: &ServerConfig) -> Result<ReplicaConfig> {
-    let is_own = |tls: &TlsFiles| authority::was_made_for(&config.cluster, &tls.ca);
-    Ok(ReplicaConfig {
-        has_new_authority: config.tls.as_ref().is_some_and(is_own),
-        ..checked(config)?
-    })
 }
 
 fn checked(config: &ServerConfig) -> Result<ReplicaConfig> {
@@ -78,6 +69,7 @@ pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> 
         (replica_config.revocations, replica_config.take_limits) = Default::default();
     } else {
         replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
+        replica_config.name_in = gate.is_some().then_some(|it| Identity::from_certificate(it).name);
     }
     let bind_monitor = async || monitor::Listener::bind(&config, gate_for("http/1.1")?).await;
     if config.member()?.role == Role::Holder {

@@ -1,9 +1,10 @@
 //! The server's end of TLS: who gets in, and until when.
 
 use crate::ServerConfig;
+use crate::settings::authority::Provenance;
 use crate::settings::credentials::{Access, Identity};
 use forkwood_proto::{Reloading, wire::Socket};
-use forkwood_replica::{AdmitPeer, KnownRevocations};
+use forkwood_replica::{AdmitPeer, KnownRevocations, Revocations};
 use forkwood_trees::Result;
 use std::{
     io,
@@ -26,6 +27,7 @@ const RELINKING_TIME: Duration = Duration::from_secs(60);
 
 /// Decides who gets in. It follows the server's TLS files, and the revocations that it is given.
 pub(crate) struct Gate {
+    cluster: String,
     tls: Reloading<Tls>,
     revocations: watch::Receiver<KnownRevocations>,
 }
@@ -34,6 +36,7 @@ struct Tls {
     acceptor: TlsAcceptor,
     verifier: Arc<dyn ClientCertVerifier>,
     own: Identity,
+    provenance: Provenance,
 }
 
 impl Gate {
@@ -51,10 +54,15 @@ impl Gate {
                 acceptor: Arc::new(tls).into(),
                 verifier: files.verifier()?,
                 own: Identity::from_file(&files.cert)?,
+                provenance: Provenance::from_file(&files.cert)?,
             })
         })?;
         let warn = |error| tracing::warn!("the earlier credentials stay in use: {error}");
-        Ok(Some(Arc::new(Self { tls: tls.reporting(warn), revocations })))
+        Ok(Some(Arc::new(Self {
+            cluster: config.cluster.clone(),
+            tls: tls.reporting(warn),
+            revocations,
+        })))
     }
 
     /// A revoked identity is let in with no role, so that its calls can be told why they fail.
@@ -66,7 +74,7 @@ impl Gate {
         let socket = tls.acceptor.accept(socket).await?;
         let chain = socket.get_ref().1.peer_certificates().unwrap_or_default();
         let mut identity = Identity::from_chain(chain).ok_or(io::ErrorKind::InvalidData)?;
-        if self.is_revoked(&identity.name) {
+        if self.refuses(&tls, &identity, &chain[0]) {
             (identity.roles, identity.is_revoked) = (Vec::new(), true);
         }
         let pass = self.pass(&tls, &identity, chain);
@@ -77,12 +85,12 @@ impl Gate {
     pub fn for_dialling(self: Arc<Self>) -> AdmitPeer {
         Arc::new(move |chain| {
             let identity = Identity::from_chain(chain).ok_or(io::ErrorKind::InvalidData)?;
-            if self.is_revoked(&identity.name) {
+            let tls = self.tls.current();
+            if self.refuses(&tls, &identity, &chain[0]) {
                 return Err(io::Error::other(format!("{:?} is revoked", identity.name)));
             }
             // The dialler follows the files by itself, and may have had older ones.
-            let pass =
-                Pass { verified_by: None, ..self.pass(&self.tls.current(), &identity, chain) };
+            let pass = Pass { verified_by: None, ..self.pass(&tls, &identity, chain) };
             Ok(Box::pin(pass.until_void()))
         })
     }
@@ -100,13 +108,32 @@ impl Gate {
         Pass { gate: self.clone(), chain, verified_by, name, was_revoked, expires, own_end }
     }
 
+    /// The names that it refuses in a client's certificate of its own authority.
     pub fn revoked(&self) -> Vec<String> {
-        self.revocations.borrow().revoked.clone().into_iter().map(String::from).collect()
+        let (provenance, known) =
+            (self.tls.current().provenance.of_a_client(), self.revocations.borrow());
+        let names = Revocations::from_iter(binding(&known, &provenance).cloned().flatten());
+        names.into_iter().map(String::from).collect()
     }
 
-    fn is_revoked(&self, name: &str) -> bool {
-        self.revocations.borrow().revoked.check(name).is_err()
+    /// Another cluster's server counts as revoked.
+    fn refuses(&self, tls: &Tls, other: &Identity, certificate: &[u8]) -> bool {
+        let provenance = Provenance::of(certificate);
+        is_revoked(&self.revocations.borrow(), &other.name, &provenance)
+            || (other.roles.contains(&Access::Peer)
+                && provenance.is_foreign_to(&self.cluster, &tls.provenance))
     }
+}
+
+fn is_revoked(known: &KnownRevocations, name: &str, provenance: &Provenance) -> bool {
+    binding(known, provenance).any(|names| names.check(name).is_err())
+}
+
+fn binding<'a>(
+    known: &'a KnownRevocations,
+    provenance: &Provenance,
+) -> impl Iterator<Item = &'a Revocations> {
+    known.inherited.binding(|heir| provenance.is_no_older_than(heir)).chain([&known.revoked])
 }
 
 /// What keeps a connection open.
@@ -139,7 +166,8 @@ impl Pass {
             return sleep(REFUSAL_TIME).await;
         }
         let mut revocations = self.gate.revocations.clone();
-        let revoked = revocations.wait_for(|known| known.revoked.check(&self.name).is_err());
+        let provenance = Provenance::of(&self.chain[0]);
+        let revoked = revocations.wait_for(|known| is_revoked(known, &self.name, &provenance));
         let _or_the_server_has_stopped = revoked.await;
     }
 

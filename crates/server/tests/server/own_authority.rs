@@ -1,7 +1,7 @@
 //! An operator's own authority: a root, an intermediate, and other keys and names than ours.
 
 use crate::support::*;
-use forkwood_client::{Client, ClientConfig, TlsFiles};
+use forkwood_client::{AdminCommand, Client, ClientConfig, TlsFiles};
 use forkwood_server::{ServerConfig, credentials::Access};
 use forkwood_trees::*;
 use rcgen::{
@@ -220,6 +220,26 @@ async fn a_connection_ends_after_the_certificate_of_either_end() {
     });
     let open = open.await;
     until(async || open.is_finished()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_revokes_the_name_in_the_certificate_once_no_member_shares_it() {
+    let (mut cluster, company, config) =
+        move_to_a_company(Cluster::configured(1, 2, |_| {}).await).await;
+    cluster.stop(3).await;
+    cluster.configs[2].tls = cluster.configs[1].tls.clone();
+    cluster.start(3);
+    let admin = connect(&config, company.issue("Operator", "admin", &[], DAY)).await.unwrap();
+    for id in [2, 3] {
+        until(async || admin.status_of(id).await.is_ok_and(|it| it.ready)).await;
+    }
+    let remove = async |id| {
+        admin.on(1).administer(AdminCommand::RemoveServer(id)).await.unwrap();
+        admin.status_of(1).await.unwrap().revoked
+    };
+    assert!(remove(2).await.is_empty());
+    cluster.stop(3).await;
+    assert_eq!(remove(3).await, ["db 2"]);
 }
 
 /// Has the first server trust one more authority, and connects as an identity of that.

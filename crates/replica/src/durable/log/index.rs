@@ -1,10 +1,11 @@
 //! What the log holds, in memory. Replaying the records on disk rebuilds it.
 
+use crate::Revocations;
 use crate::schema::consensus::{self, Action, Entry, LogId, Vote, Voters};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     ops::{Bound, RangeBounds},
     sync::Arc,
 };
@@ -41,8 +42,8 @@ pub struct Index {
     pub committed: Option<LogId>,
     /// No [`Action::ChangeMembers`] lies beyond this many entries.
     pub members_settled_at: u64,
-    /// Nor does any [`Action::Revoke`] beyond this many.
-    pub revocations_settled_at: u64,
+    /// The names of each [`Action::Revoke`], by its index.
+    pub revocations: BTreeMap<u64, Revocations>,
     slots: VecDeque<Slot>,
     /// The entries that change the voters, oldest first.
     voters: Vec<Voters>,
@@ -61,8 +62,8 @@ impl Index {
                 if matches!(action, Some(Action::ChangeMembers { .. })) {
                     self.members_settled_at = entry.log_id.index + 1;
                 }
-                if matches!(action, Some(Action::Revoke { .. })) {
-                    self.revocations_settled_at = entry.log_id.index + 1;
+                if let Some(Action::Revoke { names, .. }) = action {
+                    self.revocations.insert(entry.log_id.index, names.clone());
                 }
                 let bytes = consensus::weight_bytes(&entry);
                 self.bytes += bytes;
@@ -82,7 +83,7 @@ impl Index {
     fn truncate(&mut self, from: u64) {
         self.committed.take_if(|id| id.index >= from);
         self.members_settled_at = self.members_settled_at.min(from);
-        self.revocations_settled_at = self.revocations_settled_at.min(from);
+        self.revocations.split_off(&from);
         self.bytes -= self.slots.drain(self.place_of(from)..).map(|slot| slot.bytes).sum::<u64>();
         self.voters.retain(|voters| voters.log_id().next_index() <= from);
     }

@@ -60,6 +60,7 @@ pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> 
     if node.roster.digest() != Some(roster_digest) {
         let roster: Roster = ask(node, via, Request::Roster).await?;
         KnownRevocations::learn(&node.config.revocations, &roster.revoked);
+        KnownRevocations::inherit(&node.config.revocations, &roster.inherited);
         node.roster.note(roster, &node.links);
         if let (Some(take), Some(limits)) = (&node.config.take_limits, node.roster.limits()) {
             take(&limits);
@@ -73,8 +74,8 @@ pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> 
     }
     take(node, orders);
     *node.briefed.lock() = Some(Instant::now());
-    let revoked = node.config.revocations.borrow().revoked.clone();
-    node.save(|stamp| stamp.revoked = revoked).await
+    let KnownRevocations { revoked, inherited, .. } = node.config.revocations.borrow().clone();
+    node.save(|stamp| (stamp.revoked, stamp.inherited) = (revoked, inherited)).await
 }
 
 /// A deposed leader's orders may come after its successor's.

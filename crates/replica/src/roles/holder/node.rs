@@ -131,6 +131,7 @@ impl HolderNode {
 
     fn note_saved(&self, stamp: Stamp) {
         KnownRevocations::learn(&self.config.revocations, &stamp.revoked);
+        KnownRevocations::inherit(&self.config.revocations, &stamp.inherited);
         self.position.send_modify(|it| Arc::make_mut(it).founding = stamp.founding.clone());
         *self.stamp.lock() = stamp;
     }

@@ -2,7 +2,10 @@
 
 use crate::{
     ReplicaConfig,
-    schema::{codec, revoked::Revocations},
+    schema::{
+        codec,
+        revoked::{Inherited, Revocations},
+    },
 };
 use forkwood_control::Version;
 use forkwood_store::Holder;
@@ -23,6 +26,7 @@ pub struct Stamp {
     pub revoked: Revocations,
     /// The clusters that have had the extents before. A better survivor of one may yet turn up.
     former: BTreeSet<String>,
+    pub inherited: Inherited,
 }
 
 impl Stamp {
@@ -33,7 +37,10 @@ impl Stamp {
     /// `None` for extents that are only seeded or restored.
     pub fn of(holder: &Holder) -> Result<Option<Self>> {
         let stamp = Some(holder.stamp()).filter(|stamp| !stamp.is_empty());
-        stamp.map(|stamp| codec::decode("the holder's stamp", &stamp)).transpose()
+        // One of release 0.4.0 ends before `inherited`, and a zero is an empty list.
+        stamp
+            .map(|stamp| codec::decode("the holder's stamp", &[&stamp[..], &[0]].concat()))
+            .transpose()
     }
 
     pub fn check_is_own(&self, config: &ReplicaConfig) -> Result<()> {

@@ -14,7 +14,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
-use x509_parser::extensions::GeneralName;
+use x509_parser::{certificate::X509Certificate, extensions::GeneralName};
 
 /// Longer than a handshake, during which a certificate may expire.
 const JUST_NOW: Duration = Duration::from_secs(60);
@@ -80,12 +80,16 @@ impl FromStr for Access {
 pub(crate) fn uris_in(path: &Path) -> Result<Vec<String>> {
     let der = CertificateDer::from_pem_file(path).map_err(in_file(path))?;
     let (_, certificate) = x509_parser::parse_x509_certificate(&der).map_err(in_file(path))?;
-    let names = certificate.subject_alternative_name().map_err(in_file(path))?;
+    Ok(uris_of(&certificate))
+}
+
+pub(crate) fn uris_of(certificate: &X509Certificate) -> Vec<String> {
+    let names = certificate.subject_alternative_name().ok().flatten();
     let uri = |name: &GeneralName| match *name {
         GeneralName::URI(uri) => Some(uri.to_owned()),
         _ => None,
     };
-    Ok(names.iter().flat_map(|it| &it.value.general_names).filter_map(uri).collect())
+    names.iter().flat_map(|it| &it.value.general_names).filter_map(uri).collect()
 }
 
 /// Who is at the other end of a connection.

@@ -1,0 +1,77 @@
+//! A key has no more rights than its owner's place in this cluster gives it.
+
+use crate::support::{CLUSTER, Shell, eventually};
+use crate::survivors::{kill_after, refound, voters};
+use forkwood_client::{ClientConfig, TlsFiles};
+
+/// A command that asks the cluster in `dir` for its tip, with the certificate `identity`.
+fn tip_as(shell: &Shell, dir: &str, identity: &str) -> &'static str {
+    let config = ClientConfig::load(shell.path(dir).join("client.toml")).unwrap();
+    let [cert, key] = ["pem", "key"].map(|ending| format!("{identity}.{ending}").into());
+    let tls = Some(TlsFiles { ca: format!("{dir}/ca.pem").into(), cert, key });
+    shell.write("as.toml", ClientConfig { tls, ..config }.to_toml().unwrap());
+    "tip --cluster as.toml"
+}
+
+#[test]
+fn a_removal_revokes_a_server_of_any_kind_dead_or_alive() {
+    let shell = Shell::with_cluster("--voters 1 --holders 2 --copies 1");
+    for kind in ["", "", "--voter"] {
+        shell.ok(&format!("cluster add --dir c {kind}"));
+    }
+    shell.kill("c/node-5/pid");
+    for id in 3..=6 {
+        let tip = tip_as(&shell, "c", &format!("c/node-{id}/node-{id}"));
+        shell.ok(tip);
+        shell.ok(&format!("admin remove {id} {CLUSTER}"));
+        shell.fails(tip, &["revoked"]);
+    }
+    shell.ok("cluster down --dir c");
+    assert!(shell.ok("cluster up --dir c").contains("2 server(s) are up"));
+    shell.commit_blocks(CLUSTER, 1..=1);
+}
+
+#[test]
+fn two_clusters_that_keep_one_authority_refuse_each_others_servers() {
+    let shell = Shell::with_cluster("--voters 1");
+    kill_after(&shell, 1, 0);
+    let keeping = || format!("{} --keep-authority c", voters::<1>());
+    let _servers = ["drill", "new"].map(|dir| refound(&shell, dir, &keeping(), "c/node-1/data"));
+    shell.ok(tip_as(&shell, "new", "new/node-2/node-2"));
+    shell.fails(tip_as(&shell, "new", "drill/node-2/node-2"), &["revoked"]);
+
+    let _old = shell.serve("c/node-1");
+    eventually("it serves", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
+    shell.fails(tip_as(&shell, "c", "new/node-2/node-2"), &["revoked"]);
+}
+
+#[test]
+fn restored_revocations_bind_the_old_authority_and_no_later_one() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("issue client thief --role committer --dir c");
+    shell.ok(&format!("admin revoke thief {CLUSTER}"));
+    kill_after(&shell, 1, 0);
+    let _second = refound(&shell, "new", &voters::<1>(), "c/node-1/data");
+    shell.sh(".", "cat c/ca.pem >> new/node-1/ca.pem");
+    let old_admin = tip_as(&shell, "new", "c/admin");
+    eventually("it trusts both", || shell.output(old_admin, b"").status.success());
+    shell.fails(tip_as(&shell, "new", "c/clients/thief/thief"), &["revoked"]);
+
+    shell.ok("issue client thief --role reader --dir new");
+    shell.ok("backup --cluster new/client.toml --to saved");
+    let _third =
+        refound(&shell, "third", &format!("{} --keep-authority new", voters::<1>()), "saved");
+    for dir in ["new", "third"] {
+        shell.ok(tip_as(&shell, dir, "new/clients/thief/thief"));
+    }
+}
+
+#[test]
+fn no_client_is_given_a_servers_name() {
+    let shell = Shell::new();
+    shell.ok("init --dir c --voters a.example");
+    for name in ["node-1", "Node-9"] {
+        shell.fails(&format!("issue client {name} --role committer --dir c"), &["a server's"]);
+    }
+    shell.ok("issue client node-a --role committer --dir c");
+}

@@ -1,0 +1,124 @@
+//! Keeps the log's list of the members' names, and revokes those of removed servers.
+
+use crate::{
+    Revocations, Revoked,
+    peer::{Lane, Request},
+    raft::Host,
+    roles::submit::submit,
+    schema::{consensus::Action, identities::IdentityEntry, position::Position},
+};
+use forkwood_trees::{Result, ServerId};
+use futures::future::{join_all, try_join_all};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const ROUND: Duration = Duration::from_secs(1);
+/// A member's name changes only with its files, so it is looked at again this seldom.
+const ROUNDS_PER_SURVEY: u32 = 30;
+
+/// The leader learns each member's name while it lives, and finishes the removals whose commands
+/// were cut short.
+pub async fn run(node: Arc<Host>) {
+    let leads = || node.leader_id() == Some(node.me.id);
+    loop {
+        // Not at once: a server that removes itself must first hear that it has.
+        let overdue = node.applier.position().registry.identities.removed.clone();
+        let mut heard = BTreeSet::new();
+        for _ in 0..ROUNDS_PER_SURVEY {
+            sleep(ROUND).await;
+            if leads() {
+                let unheard = &members(&node.applier.position()) - &heard;
+                let hear = async |id| learn_name(&node, id).await.ok().flatten().map(|_| id);
+                heard.extend(join_all(unheard.into_iter().map(hear)).await.into_iter().flatten());
+            }
+        }
+        for id in overdue {
+            if leads()
+                && let Err(error) = finish_removal(&node, id).await
+            {
+                tracing::warn!(%error, server = id.0, "a removed server is not revoked yet");
+            }
+        }
+    }
+}
+
+/// Call it before a removal is asked for, which then revokes that name.
+pub async fn log_name(node: &Host, id: ServerId) -> Result<()> {
+    let position = node.applier.position();
+    if node.config.name_in.is_none() || !(position.keeps(id) || position.only_holds(id)) {
+        return Ok(());
+    }
+    log(node, IdentityEntry::Name(id, name_of(node, id).await?)).await
+}
+
+/// On the leader. It does nothing unless the server has been removed, and is no voter any more.
+pub async fn finish_removal(node: &Host, id: ServerId) -> Result<()> {
+    let position = node.applier.position();
+    let identities = &position.registry.identities;
+    if !identities.removed.contains(&id) {
+        return Ok(());
+    }
+    let is_back = position.goal().voter_ids().contains(&id);
+    if position.is_voter(id) && !is_back {
+        return Ok(());
+    }
+    if !is_back {
+        // Its clients can then still be told who the members are.
+        let told = node.links.call::<()>(id, Lane::Control, &Request::Farewell, ANSWER_TIMEOUT);
+        let _it_may_be_dead = told.await;
+        revoke_unless_shared(node, id, &identities.name_of(id)).await?;
+    }
+    log(node, IdentityEntry::Forget(id)).await
+}
+
+async fn revoke_unless_shared(node: &Host, id: ServerId, identity: &str) -> Result<()> {
+    let why_not = match Revoked::of(identity) {
+        Err(fault) => fault,
+        Ok(name) => match members_named(node, &name).await?.into_iter().find(|it| *it != id) {
+            Some(other) => format!("server {other} has the same name"),
+            None => {
+                let names = Revocations::from_iter([name]);
+                return submit(node, Action::Revoke { names, by: None }).await.map(drop);
+            }
+        },
+    };
+    tracing::warn!(server = id.0, identity, "a removed server is not revoked: {why_not}");
+    Ok(())
+}
+
+pub async fn members_named(node: &Host, name: &Revoked) -> Result<Vec<ServerId>> {
+    let if_named = async |id| Result::<_>::Ok(name.names(&name_of(node, id).await?).then_some(id));
+    let named = try_join_all(members(&node.applier.position()).into_iter().map(if_named)).await?;
+    Ok(named.into_iter().flatten().collect())
+}
+
+/// The servers on which the cluster counts.
+fn members(position: &Position) -> BTreeSet<ServerId> {
+    let kept = position.map.holders.iter().filter(|(_, it)| !it.is_given_up).map(|(&id, _)| id);
+    kept.filter(|&id| position.map.counts_on(id)).chain(position.member_ids()).collect()
+}
+
+/// What a server shows now, or else what the log has.
+async fn name_of(node: &Host, id: ServerId) -> Result<String> {
+    let logged = || node.applier.position().registry.identities.name_of(id);
+    Ok(learn_name(node, id).await?.unwrap_or_else(logged))
+}
+
+/// The name that a server shows, which is logged if it is news. `None` if the server is silent.
+async fn learn_name(node: &Host, id: ServerId) -> Result<Option<String>> {
+    let shown = async {
+        // Another server may have taken its address, and would refuse this.
+        node.links.call_raw(id, Lane::Control, &Request::Ping, ANSWER_TIMEOUT).await.ok()?;
+        Some(node.config.name_in?(&node.links.certificate_of(id, ANSWER_TIMEOUT).await?))
+    };
+    let Ok(Some(name)) = timeout(2 * ANSWER_TIMEOUT, shown).await else { return Ok(None) };
+    if name != node.applier.position().registry.identities.name_of(id) {
+        log(node, IdentityEntry::Name(id, name.clone())).await?;
+    }
+    Ok(Some(name))
+}
+
+async fn log(node: &Host, entry: IdentityEntry) -> Result<()> {
+    submit(node, Action::Identity(entry)).await.map(drop)
+}

@@ -1,0 +1,45 @@
+//! The names in the members' certificates, so that a removal can revoke that of a dead one.
+
+use forkwood_trees::ServerId;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Identities {
+    /// Of each member that has shown another name than `init` gives, or was to be removed.
+    names: BTreeMap<ServerId, String>,
+    /// Those that an operator has removed, and whose names are yet to be revoked.
+    pub removed: BTreeSet<ServerId>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum IdentityEntry {
+    Name(ServerId, String),
+    /// The removal is finished.
+    Forget(ServerId),
+}
+
+impl Identities {
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty()
+    }
+
+    pub fn name_of(&self, id: ServerId) -> String {
+        self.names.get(&id).cloned().unwrap_or_else(|| format!("node-{id}"))
+    }
+
+    pub fn apply(&mut self, entry: &IdentityEntry) {
+        match entry {
+            IdentityEntry::Name(id, name) => drop(self.names.insert(*id, name.clone())),
+            IdentityEntry::Forget(id) => {
+                self.names.remove(id);
+                self.removed.remove(id);
+            }
+        }
+    }
+
+    /// No name is logged before a removal without TLS, nor was one up to release 0.4.0.
+    pub fn note_removal(&mut self, id: ServerId) {
+        self.removed.extend(self.names.contains_key(&id).then_some(id));
+    }
+}
