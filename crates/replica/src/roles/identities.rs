@@ -6,6 +6,7 @@ use crate::{
     raft::Host,
     roles::submit::submit,
     schema::{consensus::Action, identities::IdentityEntry, position::Position},
+    upkeep::learning::learn_members,
 };
 use forkwood_trees::{Result, ServerId};
 use futures::future::{join_all, try_join_all};
@@ -64,9 +65,6 @@ pub async fn finish_removal(node: &Host, id: ServerId) -> Result<()> {
         return Ok(());
     }
     if !is_back {
-        // Its clients can then still be told who the members are.
-        let told = node.links.call::<()>(id, Lane::Control, &Request::Farewell, ANSWER_TIMEOUT);
-        let _it_may_be_dead = told.await;
         revoke_unless_shared(node, id, &identities.name_of(id)).await?;
     }
     log(node, IdentityEntry::Forget(id)).await
@@ -78,6 +76,9 @@ async fn revoke_unless_shared(node: &Host, id: ServerId, identity: &str) -> Resu
         Ok(name) => match members_named(node, &name).await?.into_iter().find(|it| *it != id) {
             Some(other) => format!("server {other} has the same name"),
             None => {
+                let told =
+                    node.links.call::<()>(id, Lane::Control, &Request::Farewell, ANSWER_TIMEOUT);
+                let _it_may_be_dead = told.await;
                 let names = Revocations::from_iter([name]);
                 return submit(node, Action::Revoke { names, by: None }).await.map(drop);
             }
@@ -85,6 +86,13 @@ async fn revoke_unless_shared(node: &Host, id: ServerId, identity: &str) -> Resu
     };
     tracing::warn!(server = id.0, identity, "a removed server is not revoked: {why_not}");
     Ok(())
+}
+
+/// Answers [`Request::Farewell`]. This server will hear of no later revocation, so from now on it
+/// only tells its clients who the members are.
+pub async fn take_leave(node: &Host, leader: ServerId) {
+    learn_members(node, [leader]).await;
+    node.config.revocations.send_modify(|known| known.is_caught_up = false);
 }
 
 pub async fn members_named(node: &Host, name: &Revoked) -> Result<Vec<ServerId>> {

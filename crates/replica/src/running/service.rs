@@ -7,7 +7,7 @@ use crate::{
     roles::{confirm, control, feed, holder::HolderNode, identities, submit, voter},
     schema::codec,
     state::{node::blocking, roster::Roster},
-    upkeep::{abridge, gossip, learning::learn_members},
+    upkeep::{abridge, gossip},
 };
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
@@ -149,7 +149,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::FinishRemoval(id) => {
             encode(&Box::pin(identities::finish_removal(node, id)).await?)
         }
-        Request::Farewell => encode(&learn_members(node, [from]).await),
+        Request::Farewell => encode(&identities::take_leave(node, from).await),
         Request::CheckIdentity(name) => encode(&lost::check_identity(node, &*node.run()?, &name)?),
         Request::Admin(order) => encode(&voter::administer(node, order).await?),
         Request::LogTail { from, last } => encode(&tail::answer(&*node.run()?, from, last).await?),

@@ -239,6 +239,11 @@ async fn a_server_that_has_not_heard_of_a_proposals_home_does_not_give_the_propo
     until(async || stale.tip().await.is_ok()).await;
 
     links.iter().for_each(|link| link.set_paused(true));
+    // Its removal has revoked its first name.
+    let (dir, host) = (cluster.dir.path(), home.rsplit_once(':').unwrap().0.into());
+    let authority = forkwood_cluster::Authority::open(&dir.join("authority")).unwrap();
+    let files = authority.issue(dir, "returned", Access::Peer, &[host], 1).unwrap();
+    cluster.configs[2].tls = Some(files.beside(&dir.join("server.toml")));
     cluster.start(3);
     until(async || client.status_at(&home).await.is_ok_and(|status| status.ready)).await;
     let config = cluster.client_config("builder", Access::Committer);

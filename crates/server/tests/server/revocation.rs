@@ -92,12 +92,15 @@ async fn a_fork_on_a_server_that_cannot_apply_the_revocation_makes_no_block() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_removed_voter_that_is_left_running_learns_of_a_revocation() {
+async fn a_removed_voter_that_is_left_running_serves_nobody_who_is_revoked_later() {
     let cluster = Cluster::of(3).await;
-    let (admin, address) = (cluster.admin().await, &cluster.configs[0].members[2].address);
+    let (admin, thief) = (cluster.admin().await, impatient(&cluster, "thief", Access::Admin).await);
+    read_on(&thief, 3).await.unwrap();
     admin.administer(AdminCommand::RemoveServer(3)).await.unwrap();
     revoke(&admin.on(1), "thief").await.unwrap();
-    until(async || admin.status_at(address).await.is_ok_and(|it| it.revoked == ["thief"])).await;
+    let refusal = read_on(&thief, 3).await.unwrap_err();
+    assert!(refusal.message.contains("not one of the cluster's voters"), "{refusal}");
+    assert!(thief.on(3).fork(Some(BlockNumber(0))).await.is_err());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -141,6 +144,9 @@ async fn a_slip_the_caller_itself_and_a_member_are_not_revoked() {
     assert_refused("node-3", "admin remove 2").await;
     revoke(&admin, "node-2").await.unwrap();
     cluster.stop(2).await;
+    // A silent one keeps the name that it showed last.
+    assert_refused("node-3", "admin remove 2").await;
+    admin.administer(AdminCommand::RemoveServer(2)).await.unwrap();
     assert_refused("node-3", "admin remove 3").await;
     admin.administer(AdminCommand::RemoveServer(3)).await.unwrap();
     revoke(&admin, "node-3").await.unwrap();
