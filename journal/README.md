@@ -148,4 +148,5 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [bugs/](bugs/) | One file for each bug that testers found since 0.2.0: how it showed, its cause, its fix and what that cost |
 | | [what-a-directory-is](what-a-directory-is.md) | How every command decides what it may create, resume or replace |
 | | [steps-and-roots](steps-and-roots.md) | Why forks with equal roots share hashes, but never steps |
+| | [certificates-and-membership](certificates-and-membership.md) | How removals and restores end the rights of old keys |
 | | [whose-files](whose-files.md) | How a store keeps off other stores' files |

@@ -40,7 +40,7 @@ fn two_clusters_that_keep_one_authority_refuse_each_others_servers() {
     shell.ok(tip_as(&shell, "new", "new/node-2/node-2"));
     shell.fails(tip_as(&shell, "new", "drill/node-2/node-2"), &["revoked"]);
 
-    let _old = shell.serve("c/node-1");
+    let _old = [shell.serve("c/node-1")];
     eventually("it serves", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
     shell.fails(tip_as(&shell, "c", "new/node-2/node-2"), &["revoked"]);
 }
