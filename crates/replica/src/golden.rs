@@ -41,7 +41,10 @@ fn actions() {
     let first = forkwood_trees::BlockNumber(9);
     assert_stored_as(Action::ArchivedFrom { id: ServerId(4), first }, "070409");
     assert_stored_as(Action::Identity(IdentityEntry::Name(ServerId(4), "d".into())), "0b00040164");
-    assert_stored_as(Action::Identity(IdentityEntry::Forget(ServerId(4))), "0b0104");
+    assert_stored_as(
+        Action::Identity(IdentityEntry::Forget(ServerId(4), "d".into())),
+        "0b01040164",
+    );
     let stock = Stock { blocks: [first..=first].into_iter().collect(), orders: <_>::default() };
     let declared = Declared { history: HistoryId(3), tip: first, stock };
     assert_stored_as(Action::Archived { id: ServerId(4), declared }, "0904030901090a00");

@@ -34,7 +34,7 @@ pub async fn run(node: Arc<Host>) {
                 heard.extend(join_all(unheard.into_iter().map(hear)).await.into_iter().flatten());
             }
         }
-        for id in overdue {
+        for (id, _) in overdue {
             if leads()
                 && let Err(error) = finish_removal(&node, id).await
             {
@@ -56,36 +56,35 @@ pub async fn log_name(node: &Host, id: ServerId) -> Result<()> {
 /// On the leader. It does nothing unless the server has been removed, and is no voter any more.
 pub async fn finish_removal(node: &Host, id: ServerId) -> Result<()> {
     let position = node.applier.position();
-    let identities = &position.registry.identities;
-    if !identities.removed.contains(&id) {
+    if position.is_voter(id) && !position.keeps(id) {
         return Ok(());
     }
-    let is_back = position.goal().voter_ids().contains(&id);
-    if position.is_voter(id) && !is_back {
-        return Ok(());
+    for (_, identity) in position.registry.identities.removed.iter().filter(|it| it.0 == id) {
+        if let Some(why) = revoke(node, id, identity).await? {
+            tracing::warn!(server = id.0, identity, "a removed server is not revoked: {why}");
+        }
+        log(node, IdentityEntry::Forget(id, identity.clone())).await?;
     }
-    if !is_back {
-        revoke_unless_shared(node, id, &identities.name_of(id)).await?;
-    }
-    log(node, IdentityEntry::Forget(id)).await
+    Ok(())
 }
 
-async fn revoke_unless_shared(node: &Host, id: ServerId, identity: &str) -> Result<()> {
-    let why_not = match Revoked::of(identity) {
-        Err(fault) => fault,
-        Ok(name) => match members_named(node, &name).await?.into_iter().find(|it| *it != id) {
-            Some(other) => format!("server {other} has the same name"),
-            None => {
-                let told =
-                    node.links.call::<()>(id, Lane::Control, &Request::Farewell, ANSWER_TIMEOUT);
-                let _it_may_be_dead = told.await;
-                let names = Revocations::from_iter([name]);
-                return submit(node, Action::Revoke { names, by: None }).await.map(drop);
-            }
-        },
+/// Gives the reason, if the name must stay good.
+async fn revoke(node: &Host, id: ServerId, identity: &str) -> Result<Option<String>> {
+    let name = match Revoked::of(identity) {
+        Ok(name) => name,
+        Err(fault) => return Ok(Some(fault)),
     };
-    tracing::warn!(server = id.0, identity, "a removed server is not revoked: {why_not}");
-    Ok(())
+    // Only an operator makes it a voter again. As anything else it may have let itself back in.
+    let stays = |it: &ServerId| *it != id || node.applier.position().is_voter(id);
+    if let Some(other) = members_named(node, &name).await?.into_iter().find(stays) {
+        return Ok(Some(format!("server {other} has the same name")));
+    }
+    if shown_name(node, id).await.as_deref() == Some(identity) {
+        let told = node.links.call::<()>(id, Lane::Control, &Request::Farewell, ANSWER_TIMEOUT);
+        let _it_may_have_died = told.await;
+    }
+    let names = Revocations::from_iter([name]);
+    submit(node, Action::Revoke { names, by: None }).await.map(|_| None)
 }
 
 /// Answers [`Request::Farewell`]. This server will hear of no later revocation, so from now on it
@@ -113,14 +112,18 @@ async fn name_of(node: &Host, id: ServerId) -> Result<String> {
     Ok(learn_name(node, id).await?.unwrap_or_else(logged))
 }
 
-/// The name that a server shows, which is logged if it is news. `None` if the server is silent.
+/// `None` if the server is silent.
+async fn shown_name(node: &Host, id: ServerId) -> Option<String> {
+    let name_in = node.config.name_in?;
+    // Another server may have taken its address, and would refuse this.
+    let ping = node.links.call_raw(id, Lane::Control, &Request::Ping, ANSWER_TIMEOUT);
+    timeout(ANSWER_TIMEOUT, ping).await.ok()?.ok()?;
+    Some(name_in(&node.links.certificate_of(id, ANSWER_TIMEOUT).await?))
+}
+
+/// [`shown_name`], which is logged if it is news.
 async fn learn_name(node: &Host, id: ServerId) -> Result<Option<String>> {
-    let shown = async {
-        // Another server may have taken its address, and would refuse this.
-        node.links.call_raw(id, Lane::Control, &Request::Ping, ANSWER_TIMEOUT).await.ok()?;
-        Some(node.config.name_in?(&node.links.certificate_of(id, ANSWER_TIMEOUT).await?))
-    };
-    let Ok(Some(name)) = timeout(2 * ANSWER_TIMEOUT, shown).await else { return Ok(None) };
+    let Some(name) = shown_name(node, id).await else { return Ok(None) };
     if name != node.applier.position().registry.identities.name_of(id) {
         log(node, IdentityEntry::Name(id, name.clone())).await?;
     }

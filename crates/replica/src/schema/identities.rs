@@ -8,20 +8,21 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Identities {
     /// Of each member that has shown another name than `init` gives, or was to be removed.
     names: BTreeMap<ServerId, String>,
-    /// Those that an operator has removed, and whose names are yet to be revoked.
-    pub removed: BTreeSet<ServerId>,
+    /// Those that an operator has removed, with the names that are yet to be revoked. The id may be
+    /// back under another.
+    pub removed: BTreeSet<(ServerId, String)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum IdentityEntry {
     Name(ServerId, String),
     /// The removal is finished.
-    Forget(ServerId),
+    Forget(ServerId, String),
 }
 
 impl Identities {
     pub fn is_empty(&self) -> bool {
-        self.names.is_empty()
+        *self == Self::default()
     }
 
     pub fn name_of(&self, id: ServerId) -> String {
@@ -31,15 +32,15 @@ impl Identities {
     pub fn apply(&mut self, entry: &IdentityEntry) {
         match entry {
             IdentityEntry::Name(id, name) => drop(self.names.insert(*id, name.clone())),
-            IdentityEntry::Forget(id) => {
-                self.names.remove(id);
-                self.removed.remove(id);
+            IdentityEntry::Forget(id, name) => {
+                self.names.retain(|at, known| (at, &*known) != (id, name));
+                self.removed.remove(&(*id, name.clone()));
             }
         }
     }
 
     /// No name is logged before a removal without TLS, nor was one up to release 0.4.0.
     pub fn note_removal(&mut self, id: ServerId) {
-        self.removed.extend(self.names.contains_key(&id).then_some(id));
+        self.removed.extend(self.names.get(&id).map(|name| (id, name.clone())));
     }
 }

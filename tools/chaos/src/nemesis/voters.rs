@@ -14,6 +14,8 @@ use forkwood_client::{
     AdminCommand, Server,
     proto::{Losses, Replacement},
 };
+use forkwood_cluster::{DEFAULT_DAYS, layout::Layout};
+use forkwood_server::credentials::Access;
 use forkwood_trees::{Code, Field, ServerId, TreeId, Write};
 use futures::future::OptionFuture;
 use rand::{Rng, rngs::StdRng, seq::SliceRandom};
@@ -237,8 +239,21 @@ impl Testbed {
         eventually(remove).await.with_context(|| format!("removing voter {id}"))
     }
 
+    /// A removal revokes the server's name, so it needs another to be the next spare.
+    fn rename(&self, id: ServerId) -> Result<()> {
+        let config = self.cluster.config(id)?;
+        let (host, _port) = config.member()?.address.rsplit_once(':').context("no port")?;
+        let layout =
+            Layout::new(self.cluster.client_config_path().parent().context("no directory")?)?;
+        let (dir, name) = (layout.server_dir(id), format!("spare-{:x}", rand::random::<u64>()));
+        let files =
+            layout.authority()?.issue(&dir, &name, Access::Peer, &[host.into()], DEFAULT_DAYS)?;
+        self.cluster.edit_config(id, |config| config.tls = Some(files))
+    }
+
     async fn retire(&self, old: ServerId, new: ServerId) -> Result<()> {
         self.cluster.kill(old).await?;
+        self.rename(old)?;
         {
             let mut members = self.members.lock();
             members.voters.iter_mut().filter(|id| **id == old).for_each(|id| *id = new);
