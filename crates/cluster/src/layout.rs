@@ -299,7 +299,12 @@ impl Layout {
 
     /// The last step of creating a cluster, so its file tells that the others are complete.
     pub fn write_admin(&self) -> Result<PathBuf> {
-        self.write_client(&self.dir, "admin", Access::Admin, DEFAULT_DAYS)
+        // An earlier admin of this authority may be revoked.
+        let name = match &self.predecessor {
+            Some(_) => format!("admin-{:08x}", rand::random::<u32>()),
+            None => "admin".into(),
+        };
+        self.write_client(&self.dir, &name, Access::Admin, DEFAULT_DAYS)
     }
 
     pub fn authority(&self) -> Result<Authority> {

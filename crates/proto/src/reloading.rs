@@ -28,6 +28,8 @@ struct Checked {
     at: Instant,
     /// Compared whole, since a copy may keep an old time and a link may be pointed elsewhere.
     contents: Vec<Option<Vec<u8>>>,
+    /// They are tried again, since a certificate may only have come before its time.
+    were_refused: bool,
 }
 
 impl<T> Reloading<T> {
@@ -65,10 +67,14 @@ impl<T> Reloading<T> {
             && checked.at.elapsed() >= CHECK_PERIOD
         {
             let earlier = std::mem::replace(&mut *checked, Checked::now(&self.paths));
-            if earlier.contents != checked.contents {
-                match (self.check_change)().and_then(|()| (self.load)()) {
+            let are_new = earlier.contents != checked.contents;
+            if are_new || earlier.were_refused {
+                let loaded = (self.check_change)().and_then(|()| (self.load)());
+                checked.were_refused = loaded.is_err();
+                match loaded {
                     Ok(value) => *self.current.lock() = Arc::new(value),
-                    Err(error) => (self.on_failure)(error),
+                    Err(error) if are_new => (self.on_failure)(error),
+                    Err(_told_before) => {}
                 }
             }
         }
@@ -81,6 +87,22 @@ impl Checked {
         Self {
             at: Instant::now(),
             contents: paths.iter().map(|path| fs::read(path).ok()).collect(),
+            were_refused: false,
         }
+    }
+}
+
+#[test]
+fn a_change_that_comes_too_early_is_taken_in_its_time() {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+    static CLOCK: AtomicU32 = AtomicU32::new(0);
+    let early = || forkwood_trees::Code::InvalidArgument.because("it is not valid yet");
+    let value = Reloading::new(vec![PathBuf::new()], || Ok(CLOCK.load(Relaxed))).unwrap();
+    let value = value.checking(move || (CLOCK.load(Relaxed) > 1).then_some(()).ok_or_else(early));
+    value.checked.lock().contents.clear();
+    for (time, loaded_at) in [(1, 0), (2, 2), (3, 2)] {
+        CLOCK.store(time, Relaxed);
+        value.checked.lock().at -= CHECK_PERIOD;
+        assert_eq!(*value.current(), loaded_at);
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 use tokio_rustls::rustls::{
     self,
-    CertificateError::{Expired, ExpiredContext},
+    CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext},
     DigitallySignedStruct,
     Error::InvalidCertificate,
     RootCertStore, SignatureScheme,
@@ -47,8 +47,8 @@ impl TlsFiles {
         vec![self.ca.clone(), self.cert.clone(), self.key.clone()]
     }
 
-    /// What `load` makes of the files, now and whenever they change. An expired certificate takes
-    /// the place of no other.
+    /// What `load` makes of the files, now and whenever they change. A certificate takes the place of
+    /// another only between its dates.
     pub fn follow<T>(
         &self,
         load: impl Fn(&Self) -> Result<T> + Send + Sync + 'static,
@@ -59,18 +59,25 @@ impl TlsFiles {
             Self { ca: fixed(&self.ca)?, cert: fixed(&self.cert)?, key: fixed(&self.key)? };
         let checked = loaded.clone();
         let followed = Reloading::new(loaded.paths(), move || load(&loaded))?;
-        Ok(followed.checking(move || checked.check_has_not_expired()))
+        Ok(followed.checking(move || checked.check_dates()))
     }
 
     /// Any other fault is for the other end to judge, which may trust other authorities.
-    fn check_has_not_expired(&self) -> Result<()> {
+    fn check_dates(&self) -> Result<()> {
         let chain = certificates(&self.cert)?;
         match self.verifier()?.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()) {
-            Err(why @ InvalidCertificate(Expired | ExpiredContext { .. })) => {
-                Err(in_file(&self.cert)(why))
-            }
+            Err(
+                why @ InvalidCertificate(
+                    Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. },
+                ),
+            ) => Err(in_file(&self.cert)(why)),
             _ => Ok(()),
         }
+    }
+
+    /// This end's certificate, and then any intermediate ones.
+    pub fn chain(&self) -> Result<Vec<CertificateDer<'static>>> {
+        certificates(&self.cert)
     }
 
     /// What judges a caller's chain of certificates by `ca`, which is read once.

@@ -11,7 +11,9 @@ import { Health } from './health.js';
 const CHECK_PERIOD_MS = 1000;
 /** Leaves room for a server whose clock is ahead. */
 const NOTICE_MS = 60_000;
+const PEM = /-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----/g;
 
+/** With its intermediate ones, any of which may end first. */
 interface Certificate {
   name: string;
   raw: Buffer;
@@ -45,9 +47,11 @@ function certificate(settings: Settings): Certificate | undefined {
     // A copy of all three is what looks at the files.
     const { cert } = { ...settings.tls };
     if (cert === undefined) return undefined;
-    const { subject, raw, validTo } = new X509Certificate(cert);
+    const { subject } = new X509Certificate(cert);
     const name = subject.split('\n').find((part) => part.startsWith('CN=')) ?? '';
-    return { name, raw, endMs: Date.parse(validTo) };
+    const chain = (String(cert).match(PEM) ?? [cert]).map((pem) => new X509Certificate(pem));
+    const endMs = Math.min(...chain.map(({ validTo }) => Date.parse(validTo)));
+    return { name, raw: Buffer.concat(chain.map(({ raw }) => raw)), endMs };
   } catch {
     return undefined;
   }

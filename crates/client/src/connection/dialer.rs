@@ -165,19 +165,27 @@ impl Dialer {
         self.tls.as_ref()?.config().client_auth_cert_resolver.resolve(&[], &[])
     }
 
-    /// Returns shortly before `used` runs out, if the client has another of the same name that the
+    /// Whether a certificate of `used` ends soon, and the files now have a later one, or need none.
+    fn has_renewed(&self, used: &[(String, SystemTime)]) -> bool {
+        let soon = SystemTime::now() + RENEWAL_NOTICE;
+        used.iter().filter(|(_, end)| soon > *end).any(|(name, _)| {
+            let present = self.certificate().as_deref().map(names_and_ends).unwrap_or_default();
+            present.first().is_some_and(|(own, _)| *own == used[0].0)
+                && last_end(&present, name).is_none_or(|end| Some(end) > last_end(used, name))
+        })
+    }
+
+    /// Returns shortly before any of `used` ends, if the client has another of the same name that the
     /// server takes. The connection's calls are then cut, and under another name no fork could be
     /// resumed.
     async fn until_renewed(&self, used: Option<Arc<CertifiedKey>>, server: &Authority) {
-        let Some((name, end)) = used.as_deref().and_then(name_and_end) else {
+        let Some(used) = used else {
             return std::future::pending().await;
         };
+        let used = names_and_ends(&used);
         loop {
             sleep(RENEWAL_CHECK_PERIOD).await;
-            if SystemTime::now() + RENEWAL_NOTICE > end
-                && let Some(present) = self.certificate().as_deref().and_then(name_and_end)
-                && present.0 == name
-                && present.1 > end
+            if self.has_renewed(&used)
                 && let Ok(Ok(_)) =
                     timeout(2 * self.liveness(), Box::pin(self.greet(server, Arc::default()))).await
             {
@@ -246,8 +254,17 @@ fn io_error(error: h2::Error) -> io::Error {
     io::Error::new(kind, error)
 }
 
-fn name_and_end(key: &CertifiedKey) -> Option<(String, SystemTime)> {
-    let (_, certificate) = x509_parser::parse_x509_certificate(key.cert.first()?).ok()?;
+fn last_end(chain: &[(String, SystemTime)], name: &str) -> Option<SystemTime> {
+    chain.iter().filter(|(it, _)| it == name).map(|(_, end)| *end).max()
+}
+
+/// Of the client's own certificate, and then of the intermediate ones.
+fn names_and_ends(key: &CertifiedKey) -> Vec<(String, SystemTime)> {
+    key.cert.iter().map_while(|der| name_and_end(der)).collect()
+}
+
+fn name_and_end(der: &[u8]) -> Option<(String, SystemTime)> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
     let name = certificate.subject().iter_common_name().next()?.as_str().ok()?.into();
     Some((name, certificate.validity().not_after.to_datetime().into()))
 }

@@ -23,8 +23,11 @@ pub struct Check {
     /// The output of `forkwood proof get`
     file: PathBuf,
     /// The tree's root. No server is needed
-    #[arg(long, value_name = "0x..", required_unless_present = "cluster")]
+    #[arg(long, value_name = "0x..", required_unless_present = "cluster", requires = "tree")]
     root: Option<Field>,
+    /// The tree that the proof must be of. A root needs it, since each kind hashes its leaves its own way
+    #[arg(long, value_name = "NAME")]
+    tree: Option<String>,
     /// Take the root from this cluster's header of the proof's block, which must be canonical
     #[arg(long, value_name = "CLIENT.TOML", conflicts_with = "root")]
     cluster: Option<PathBuf>,
@@ -67,6 +70,9 @@ impl Check {
         let text = std::fs::read_to_string(&self.file).with_context(file)?;
         let Proof { tree: name, block, absent, witness } =
             serde_json::from_str(text.trim_start_matches('\u{feff}')).with_context(file)?;
+        if let Some(wanted) = &self.tree {
+            ensure!(name == *wanted, "the proof is of {name}, not of {wanted}");
+        }
         // Without a cluster nothing confirms the number in the file, so the verdict leaves it out.
         let (genesis, root, place) = match &self.cluster {
             None => {

@@ -15,7 +15,9 @@ const MAX_INTEGER: u64 = (1 << 53) - 1;
 const IGNORED_KEYS: [&str; 2] = ["comment", "expect"];
 /// A mistake in one of these leaves no fork without a change. Any other op may be a misspelt write.
 const UNCHANGING_OPS: &str = "roots leaf path low_leaf find get leaf_block changes tip publish seal \
-    multiproof commit close rewind finalize";
+    multiproof commit close";
+/// Nor does one in these, unless it names a fork, and so may be meant as `revert` or `keep`.
+const CHAIN_OPS: [&str; 2] = ["rewind", "finalize"];
 
 pub enum Request {
     OnFork { fork: String, op: Op },
@@ -48,6 +50,8 @@ pub struct Unreadable {
 pub enum MeantFor {
     NoFork,
     Fork(String),
+    /// The line was to make it, and so matters only to a fork that has that name already.
+    NewFork(String),
     AnyFork,
 }
 
@@ -96,14 +100,13 @@ struct Object<'a> {
 
 impl<'a> Object<'a> {
     fn meant_for(&self) -> MeantFor {
-        match self.get::<String>("op") {
-            Ok(op) if UNCHANGING_OPS.split(' ').any(|it| it == op) && !self.has("leaves") => {
-                MeantFor::NoFork
-            }
-            _ => self
-                .get("fork")
-                .or_else(|_| self.get("name"))
-                .map_or(MeantFor::AnyFork, MeantFor::Fork),
+        let op = self.get::<String>("op").ok().filter(|_| !self.has("leaves")).unwrap_or_default();
+        let name = self.get("fork").or_else(|_| self.get("name"));
+        match op.as_str() {
+            op if UNCHANGING_OPS.split(' ').any(|it| it == op) => MeantFor::NoFork,
+            op if CHAIN_OPS.contains(&op) && !self.has("fork") => MeantFor::NoFork,
+            "fork" => name.map_or(MeantFor::AnyFork, MeantFor::NewFork),
+            _ => name.map_or(MeantFor::AnyFork, MeantFor::Fork),
         }
     }
 

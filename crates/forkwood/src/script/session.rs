@@ -95,6 +95,7 @@ impl Session {
     fn note_refusal(&self, meant_for: MeantFor, line: u64, error: &Error) {
         let forks = match meant_for {
             MeantFor::NoFork => Vec::new(),
+            MeantFor::NewFork(it) => vec![it],
             MeantFor::Fork(it) if self.forks.get(&it).is_ok() || self.refusals.is_unmade(&it) => {
                 vec![it]
             }

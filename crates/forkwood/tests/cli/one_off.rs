@@ -36,14 +36,18 @@ fn a_proof_holds_only_for_its_own_claim_and_root() {
     ] {
         let proof = shell.ok(&format!("proof get {CLUSTER} {tree} {which}"));
         shell.write("p.json", &proof);
-        let check = format!("proof check p.json --root {}", root(3, tree));
+        let check = format!("proof check p.json --tree {tree} --root {}", root(3, tree));
         assert!(shell.ok(&check).contains(claim));
         assert!(shell.ok(&format!("proof check p.json {CLUSTER}")).contains(claim));
-        shell.fails(&format!("proof check p.json --root {}", root(2, tree)), &["NOT"]);
+        shell
+            .fails(&format!("proof check p.json --tree {tree} --root {}", root(2, tree)), &["NOT"]);
         shell.write("p.json", proof.replacen(truth, lie, 1));
         shell.fails(&check, &["NOT"]);
     }
     shell.fails("proof check p.json", &["--root"]);
+    let check = format!("proof check p.json --root {}", root(3, "notes"));
+    shell.fails(&check, &["--tree"]);
+    shell.fails(&format!("{check} --tree notes"), &["is of nullifiers"]);
 }
 
 #[test]

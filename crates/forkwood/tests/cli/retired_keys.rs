@@ -75,3 +75,27 @@ fn no_client_is_given_a_servers_name() {
     }
     shell.ok("issue client node-a --role committer --dir c");
 }
+
+#[test]
+fn a_name_that_is_added_to_a_running_servers_config_is_revoked_everywhere() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.ok("issue client thief --role committer --dir c");
+    let (file, tip) = ("c/node-2/server.toml", "tip --cluster c/clients/thief/client.toml");
+    shell.ok(tip);
+    shell.write(file, format!("revoked = [\"thief\"]\n{}", shell.read(file)));
+    let on_the_voter = || shell.json(&format!("status {CLUSTER} --json"))["servers"][0].take();
+    eventually("the voter has it", || on_the_voter()["revoked"][0] == "thief");
+    shell.fails(tip, &["revoked"]);
+}
+
+#[test]
+fn a_kept_authority_gives_the_new_admin_a_name_of_its_own() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("issue client second --role admin --dir c");
+    for command in ["admin revoke admin", "backup --to saved"] {
+        shell.ok(&format!("{command} --cluster c/clients/second/client.toml"));
+    }
+    let _new = refound(&shell, "new", &format!("{} --keep-authority c", voters::<1>()), "saved");
+    shell.ok("tip --cluster new/client.toml");
+    shell.fails(tip_as(&shell, "new", "c/admin"), &["revoked"]);
+}

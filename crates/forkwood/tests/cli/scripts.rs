@@ -272,11 +272,23 @@ fn a_change_that_is_both_astray_and_unreadable_holds_all_back() {
     for astray in [
         r#"{"op":"insert","fork":"nullifiers","tree":"a","leaves":["0x7"],"witness":"sequential"}"#,
         r#"{"op":"write","fork":"A","leaves":{"nullifiers":[777]}}"#,
+        r#"{"op":"rewind","fork":"a"}"#,
+        r#"{"op":"finalize","fork":"a"}"#,
         r#"{"op":"publish","fork":"a","leaves":{"nullifiers":["0x777"]}}"#,
     ] {
         shell.write("s", format!("{SCRIPT}{astray}\n{COMMIT}"));
         assert_eq!(outcomes(&shell, "run --data d s", &[]).0, 1, "{astray}");
         assert_eq!(shell.script("--data d", &[json!({"op": "tip"})])[0]["block"], 0);
+    }
+}
+
+#[test]
+fn an_unreadable_fork_holds_back_only_a_fork_of_its_name() {
+    let shell = Shell::new();
+    for (name, code) in [("a", 1), ("b", 0)] {
+        let fork = json!({"op": "fork", "name": name, "block": -1});
+        shell.write("s", format!("{SCRIPT}{fork}\n{COMMIT}"));
+        assert_eq!(outcomes(&shell, "run --data d s", &[]).0, code, "{name}");
     }
 }
 

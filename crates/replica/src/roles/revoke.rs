@@ -7,7 +7,7 @@ use crate::{
     schema::consensus::Action,
 };
 use forkwood_trees::{Code, Result};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -37,6 +37,23 @@ pub async fn revoke(node: &Host, name: Revoked, by: Option<&str>) -> Result<()> 
 pub async fn reconcile(node: &Host) {
     let known = &node.config.revocations;
     known.send_if_modified(|known| !std::mem::replace(&mut known.is_caught_up, true));
+    log_known(node).await;
+}
+
+/// Logs the names that are added to this server's config while it runs.
+pub async fn keep_reconciled(node: Arc<Host>) {
+    let mut known = node.config.revocations.subscribe();
+    while known.changed().await.is_ok() {
+        if known.borrow().is_caught_up {
+            // Most news comes from the log, a moment before the position has it.
+            node.applier.reach(node.read_index.count().await).await;
+            log_known(&node).await;
+        }
+    }
+}
+
+async fn log_known(node: &Host) {
+    let known = &node.config.revocations;
     loop {
         let names = known.borrow().revoked.without(&node.applier.position().registry.revoked);
         if names.is_empty() {

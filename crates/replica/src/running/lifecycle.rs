@@ -84,6 +84,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     node.spawn(keep_archive_declared(node.clone()));
     if node.config.name_in.is_some() {
         node.spawn(identities::run(node.clone()));
+        node.spawn(revoke::keep_reconciled(node.clone()));
     }
     node.spawn(control::leading::run(node.clone()));
     node.spawn(control::obeying::run(node.shared.clone(), holder));

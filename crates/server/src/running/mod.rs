@@ -1,6 +1,7 @@
 //! A server's life: starting, listening, its chores, and stopping.
 
 pub mod holder;
+mod listed_names;
 pub mod listener;
 pub mod load_reports;
 pub mod reclaiming;

@@ -59,7 +59,20 @@ fn checked(config: &ServerConfig) -> Result<ReplicaConfig> {
 /// It does not wait for its threads, since a disk may hang one for good. A thread that is still at
 /// work keeps the data directory locked until it has finished, or the process ends.
 pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
-    let mut replica_config = checked(&config)?;
+    let replica_config = checked(&config)?;
+    let following =
+        super::listed_names::follow(config.file.clone(), replica_config.revocations.clone());
+    tokio::select! {
+        ended = Box::pin(run(config, replica_config, shutdown)) => ended,
+        never = following => match never {},
+    }
+}
+
+async fn run(
+    config: ServerConfig,
+    mut replica_config: ReplicaConfig,
+    shutdown: impl Future<Output = ()>,
+) -> Result<()> {
     let revocations = replica_config.revocations.clone();
     let gate_for = |protocol| Gate::new(&config, protocol, revocations.subscribe());
     let gate = gate_for("h2")?;

@@ -1,11 +1,7 @@
 //! Telling a certificate that was issued for a cluster from one that it has taken over.
 
 use crate::settings::credentials::uris_of;
-use forkwood_proto::in_file;
-use forkwood_trees::Result;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use std::path::Path;
-use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 
 const CLUSTER_SCHEME: &str = "forkwood-cluster:///";
 
@@ -36,10 +32,6 @@ impl Provenance {
         let cluster_uri =
             uris_of(&certificate).into_iter().find(|it| it.starts_with(CLUSTER_SCHEME));
         Self { issuer: issuer.unwrap_or_default().into(), cluster_uri }
-    }
-
-    pub fn from_file(path: &Path) -> Result<Self> {
-        Ok(Self::of(&CertificateDer::from_pem_file(path).map_err(in_file(path))?))
     }
 
     /// That of a client of the same authority.

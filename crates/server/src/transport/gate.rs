@@ -50,11 +50,17 @@ impl Gate {
         let tls = files.follow(move |files| {
             let mut tls = files.for_server()?;
             tls.alpn_protocols = vec![protocol.into()];
+            let (verifier, chain) = (files.verifier()?, files.chain()?);
+            // Callers may trust an authority that this server does not.
+            let is_trusted =
+                verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).is_ok();
+            let own = Identity::from_chain(&chain, &*verifier).filter(|_| is_trusted);
+            let own = own.unwrap_or_else(|| Identity::from_certificate(&chain[0]));
             Ok(Tls {
                 acceptor: Arc::new(tls).into(),
-                verifier: files.verifier()?,
-                own: Identity::from_file(&files.cert)?,
-                provenance: Provenance::from_file(&files.cert)?,
+                verifier,
+                own,
+                provenance: Provenance::of(&chain[0]),
             })
         })?;
         let warn = |error| tracing::warn!("the earlier credentials stay in use: {error}");
@@ -73,7 +79,8 @@ impl Gate {
         let tls = self.tls.current();
         let socket = tls.acceptor.accept(socket).await?;
         let chain = socket.get_ref().1.peer_certificates().unwrap_or_default();
-        let mut identity = Identity::from_chain(chain).ok_or(io::ErrorKind::InvalidData)?;
+        let mut identity =
+            Identity::from_chain(chain, &*tls.verifier).ok_or(io::ErrorKind::InvalidData)?;
         if self.refuses(&tls, &identity, &chain[0]) {
             (identity.roles, identity.is_revoked) = (Vec::new(), true);
         }
@@ -84,8 +91,9 @@ impl Gate {
     /// The same test for the peers that this server dials, since the leader dials its voters.
     pub fn for_dialling(self: Arc<Self>) -> AdmitPeer {
         Arc::new(move |chain| {
-            let identity = Identity::from_chain(chain).ok_or(io::ErrorKind::InvalidData)?;
             let tls = self.tls.current();
+            let identity =
+                Identity::from_chain(chain, &*tls.verifier).ok_or(io::ErrorKind::InvalidData)?;
             if self.refuses(&tls, &identity, &chain[0]) {
                 return Err(io::Error::other(format!("{:?} is revoked", identity.name)));
             }

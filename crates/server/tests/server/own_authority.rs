@@ -26,6 +26,8 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 struct Company {
     dir: PathBuf,
     intermediate: CertifiedIssuer<'static, KeyPair>,
+    /// The same intermediate, for a further day.
+    renewed: String,
 }
 
 fn named(name: &str, hosts: &[String]) -> CertificateParams {
@@ -49,7 +51,10 @@ impl Company {
         let root = CertifiedIssuer::self_signed(root, root_key).unwrap();
         fs::create_dir(&dir).unwrap();
         fs::write(dir.join("root.crt"), root.pem()).unwrap();
-        Self { dir, intermediate: CertifiedIssuer::signed_by(params, key, &root).unwrap() }
+        let mut longer = params.clone();
+        longer.not_after += DAY;
+        let renewed = longer.signed_by(&key, &root).unwrap().pem();
+        Self { dir, renewed, intermediate: CertifiedIssuer::signed_by(params, key, &root).unwrap() }
     }
 
     fn issue(&self, name: &str, unit: &str, hosts: &[String], life: Duration) -> TlsFiles {
@@ -281,6 +286,31 @@ async fn a_connection_ends_after_its_intermediate_certificate() {
     let cluster = Cluster::of(1).await;
     let open = with_a_short_life(async |life| guest_of(&cluster, "admin", life).await).await;
     until(async || open.is_finished()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_with_a_renewed_intermediate_outlasts_the_old_one() {
+    let cluster = Cluster::of(1).await;
+    let (config, ca) =
+        (cluster.client_config("own", Access::Admin), cluster.configs[0].tls.clone().unwrap().ca);
+    let started = with_a_short_life(async |life| {
+        let end = SystemTime::now() + life * 8;
+        let other = Company::new(cluster.dir.path().join(format!("{life:?}")), life * 8);
+        let read = |file: &PathBuf| fs::read_to_string(file).unwrap();
+        fs::write(&ca, read(&ca) + &read(&other.dir.join("root.crt"))).unwrap();
+        let [both, late] = ["Both", "Late"]
+            .map(|name| TlsFiles { ca: ca.clone(), ..other.issue(name, "reader", &[], DAY) });
+        fs::write(&both.cert, read(&both.cert) + &other.renewed).unwrap();
+        until(async || stay_connected(&config.servers[0], both.clone()).await.is_some()).await;
+        let clients =
+            [connect(&config, both).await.ok()?, connect(&config, late.clone()).await.ok()?];
+        fs::write(&late.cert, read(&late.cert).replace(&other.intermediate.pem(), &other.renewed))
+            .unwrap();
+        (SystemTime::now() + Duration::from_secs(8) < end).then_some((clients, end))
+    });
+    let ([both, late], end) = started.await;
+    until(async || SystemTime::now() > end + Duration::from_secs(1)).await;
+    assert_eq!((both.tip().await.err(), late.tip().await.err()), (None, None));
 }
 
 #[tokio::test(flavor = "multi_thread")]

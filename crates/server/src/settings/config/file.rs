@@ -29,6 +29,7 @@ impl ServerConfig {
         let parsed = Self::parse(&text, path);
         let mut config = parsed.map_err(|error| config_upgrade::advice(path).unwrap_or(error))?;
         let dir = path.parent().unwrap_or(Path::new(""));
+        config.file = Some(path.into());
         config.data_dir = dir.join(config.data_dir);
         let beside = dir.join(default_voters_file(&config.cluster, config.id));
         config.voters_file = Some(config.voters_file.map_or(beside.clone(), |it| dir.join(it)));

@@ -81,8 +81,8 @@ pub struct ServerConfig {
     pub tls_dir: Option<PathBuf>,
     /// Makes it a mirror, which calls the cluster with these files. `tls` is then its owner's.
     pub mirror: Option<TlsFiles>,
-    /// Names that the server revokes at its start, which an upgrade or a restore has left here. Use
-    /// `admin revoke` for new ones.
+    /// Names that the server revokes for good, also those that are added while it runs. A mirror
+    /// has only this list. In a cluster, use `admin revoke`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<Revoked>,
     /// With it the server keeps extents. It may be a voter or a follower too.
@@ -92,6 +92,9 @@ pub struct ServerConfig {
     /// The machine's memory, and limits for which the cluster has no value.
     #[serde(default)]
     pub limits: Limits,
+    /// The file that it was loaded from, whose `revoked` a running server follows.
+    #[serde(skip)]
+    pub file: Option<PathBuf>,
     /// For tests that run a server on a simulated disk.
     #[serde(skip)]
     pub disk: Disk,
@@ -145,6 +148,7 @@ impl ServerConfig {
             limits: Limits::default(),
             disk: Disk::default(),
             busy_span: None,
+            file: None,
             release_memory: None,
             build: None,
         }

@@ -11,13 +11,11 @@ use std::{
     fmt::{self, Display},
     path::Path,
     str::FromStr,
-    time::{Duration, SystemTime},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
-use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
+use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime, pem::PemObject};
+use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use x509_parser::{certificate::X509Certificate, extensions::GeneralName};
-
-/// Longer than a handshake, during which a certificate may expire.
-const JUST_NOW: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Access {
@@ -130,17 +128,28 @@ impl Identity {
         named().unwrap_or(Self { name: String::new(), roles: Vec::new(), ..Self::local() })
     }
 
-    /// The same for a whole chain, with which it expires. `None` if that is empty.
-    pub(crate) fn from_chain(chain: &[CertificateDer]) -> Option<Self> {
-        let (own, between) = chain.split_first()?;
+    /// The same for a whole chain. It expires with the first intermediate certificate that `verifier`
+    /// cannot do without. `None` if the chain is empty.
+    pub(crate) fn from_chain(
+        chain: &[CertificateDer],
+        verifier: &dyn ClientCertVerifier,
+    ) -> Option<Self> {
+        let (first, between) = chain.split_first()?;
+        let own = Self::from_certificate(first);
         let end = |der: &CertificateDer| {
             let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
             Some(SystemTime::from(certificate.validity().not_after.to_datetime()))
         };
-        // TLS has done without any that had expired already.
-        let ends = between.iter().filter_map(end).filter(|end| SystemTime::now() < *end + JUST_NOW);
-        let own = Self::from_certificate(own);
-        Some(Self { expires: ends.chain(own.expires).min(), ..own })
+        let mut ends =
+            Vec::from_iter(between.iter().filter_map(end).filter(|it| Some(*it) < own.expires));
+        ends.sort_unstable();
+        let outlasted = ends.partition_point(|end| {
+            let after = SystemTime::now().max(*end + Duration::from_secs(1));
+            let after =
+                UnixTime::since_unix_epoch(after.duration_since(UNIX_EPOCH).unwrap_or_default());
+            verifier.verify_client_cert(first, between, after).is_ok()
+        });
+        Some(Self { expires: ends.get(outlasted).copied().or(own.expires), ..own })
     }
 
     /// Reads the first certificate of a PEM file, and does not verify it.
