@@ -23,3 +23,5 @@
 **What stays.** A name that a staying member shares is not revoked, and only the leader's log says so. Nor is that of a newcomer that never became a member. A member of a user's own authority that died before the upgrade is taken for `node-ID`. After a restore, such users still revoke the old servers themselves.
 
 **Tests that changed.** `server::revocation` had a removed voter learn of a later revocation, which a revoked server cannot. Such a server now serves no read or fork at all, and the test asserts that. Its test of members' names now expects a silent server to keep the name that it showed last. In `server::proposals`, a removed follower returns under a new certificate, and so does the spare voter of `chaos`.
+
+**Open, as an independent model tester found.** If a cluster that was restored under a new authority trusts the old one too, it admits the old servers, whose names its own have. And if such a cluster later changes its authority, inherited names bind the new certificates, also those of members that reuse a removed server's id. Both need the log to know which issuers the old cluster had.

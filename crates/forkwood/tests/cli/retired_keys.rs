@@ -99,3 +99,15 @@ fn a_kept_authority_gives_the_new_admin_a_name_of_its_own() {
     shell.ok("tip --cluster new/client.toml");
     shell.fails(tip_as(&shell, "new", "c/admin"), &["revoked"]);
 }
+
+#[test]
+#[should_panic(expected = "an old server was admitted")]
+fn a_restored_cluster_that_also_trusts_the_old_authority_refuses_its_servers() {
+    let shell = Shell::with_cluster("--voters 1");
+    kill_after(&shell, 1, 0);
+    let _new = refound(&shell, "new", &voters::<1>(), "c/node-1/data");
+    shell.sh(".", "cat c/ca.pem >> new/node-1/ca.pem");
+    let admits = |who| shell.output(tip_as(&shell, "new", who), b"").status.success();
+    eventually("it trusts both", || admits("c/admin"));
+    assert!(!admits("c/node-1/node-1"), "an old server was admitted");
+}

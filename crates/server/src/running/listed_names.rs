@@ -10,6 +10,7 @@ const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 pub(super) async fn follow(
     file: Option<PathBuf>,
+    cluster: String,
     known: watch::Sender<KnownRevocations>,
 ) -> Infallible {
     let Some(file) = file else { return pending().await };
@@ -17,7 +18,9 @@ pub(super) async fn follow(
     let load = move || {
         let config = ServerConfig::load(&file)
             .inspect_err(|error| tracing::warn!("no name in `revoked` was read: {error}"));
-        Ok(Revocations::from_iter(config.into_iter().flat_map(|it| it.revoked)))
+        // A successor's config, put here for the next start, lists all of this cluster's servers.
+        let own = config.into_iter().filter(|it| it.cluster == cluster);
+        Ok(Revocations::from_iter(own.flat_map(|it| it.revoked)))
     };
     let listed = Arc::new(Reloading::new(paths, load).expect("the load never fails"));
     loop {

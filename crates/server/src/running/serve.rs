@@ -60,8 +60,11 @@ fn checked(config: &ServerConfig) -> Result<ReplicaConfig> {
 /// work keeps the data directory locked until it has finished, or the process ends.
 pub async fn serve(config: ServerConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
     let replica_config = checked(&config)?;
-    let following =
-        super::listed_names::follow(config.file.clone(), replica_config.revocations.clone());
+    let following = super::listed_names::follow(
+        config.file.clone(),
+        config.cluster.clone(),
+        replica_config.revocations.clone(),
+    );
     tokio::select! {
         ended = Box::pin(run(config, replica_config, shutdown)) => ended,
         never = following => match never {},

@@ -87,6 +87,13 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
         }
         AdminCommand::Lost { .. } => return Err(invalid("that command is not for the leader")),
     };
+    // The log will forget where a leaver is, and it must still be told that it is revoked.
+    if let Some(id) = remove
+        && let Some(address) = node.applier.position().address_of(id, &node.config)
+        && node.config.name_in.is_some()
+    {
+        node.links.learn_address(id, &address);
+    }
     let change = MemberChange { add, remove };
     let mut leaders = node.leader.subscribe();
     let is_done = async {
