@@ -8,8 +8,10 @@
 
 **Fix.** The restored state also gets the revocations of every holder in `--from`.
 
+**A bug of that fix.** Restoring a kept holder erased its list. Hosts that were restored after it got none, and so refused those from before it, as an independent model tester found (`kept-holders-forget-revocations`). A holder now keeps the list of each cluster that it has served.
+
 **Still so.** A kept holder that is not named in `--from` adds none. Founders must agree, and only its own host can read it.
 
-**Test.** `cli::restoring_from_several::a_revocation_that_only_a_holder_has_is_kept`.
+**Tests.** In `cli::restoring_from_several`: `a_revocation_that_only_a_holder_has_is_kept` and `a_kept_holder_that_is_restored_first_still_gives_its_revocations`.
 
 **Cost.** A holder in `--from` that cannot be opened is now refused even if its leaves are not needed.

@@ -2,7 +2,7 @@
 
 use crate::directories::assert_does_not_start;
 use crate::followed_backup::{NEW, Running, until_covered};
-use crate::restoring_holders::restore;
+use crate::restoring_holders::{found_and_serve, init, mv, restore};
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_store::{Options, Store};
 use serde_json::json;
@@ -58,8 +58,8 @@ fn a_cluster_that_takes_a_lost_ones_clients_is_not_founded_without_its_data() {
     shell.ok("found --config new/node-2/server.toml");
 }
 
-#[test]
-fn a_revocation_that_only_a_holder_has_is_kept() {
+/// A lost cluster whose follower 2 has missed a revocation, which holder 3 has.
+fn lost_with_bob_revoked() -> Shell {
     let shell = Shell::with_cluster("--voters 1 --followers 1 --holders 1 --copies 1");
     shell.commit_blocks(CLUSTER, 1..=2);
     shell.ok("issue client bob --role committer --dir c --out bob");
@@ -71,6 +71,25 @@ fn a_revocation_that_only_a_holder_has_is_kept() {
         files.any(|bytes| bytes.windows(4).any(|it| it == b"\x03bob"))
     });
     shell.ok("cluster down --dir c");
+    shell
+}
+
+#[test]
+fn a_kept_holder_that_is_restored_first_still_gives_its_revocations() {
+    let shell = lost_with_bob_revoked();
+    init(&shell, "new", 1, 1, "--copies 1 --keep-authority c");
+    mv(&shell, "c/node-3/data", "new/node-5/data");
+    for id in [5, 4] {
+        shell.ok(&restore("c/node-2/data new/node-5/data", "new", id));
+    }
+    let _servers = found_and_serve(&shell, "new", 4..=5);
+    shell.write("bob/new.toml", shell.read("new/client.toml").replace("admin.", "bob."));
+    shell.fails("tip --cluster bob/new.toml", &["revoked"]);
+}
+
+#[test]
+fn a_revocation_that_only_a_holder_has_is_kept() {
+    let shell = lost_with_bob_revoked();
     shell.ok(&format!("init --dir new --keep-authority c --voters {}", free_addresses::<1>()[0]));
     shell.ok(&restore("c/node-2/data c/node-3/data", "new", 4));
     shell.ok("found --config new/node-4/server.toml");

@@ -11,7 +11,7 @@ use forkwood_control::Version;
 use forkwood_store::Holder;
 use forkwood_trees::{Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What is saved with the extents.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub struct Stamp {
     /// The clusters that have had the extents before. A better survivor of one may yet turn up.
     former: BTreeSet<String>,
     pub inherited: Inherited,
+    /// What each former cluster had revoked. Hosts that are restored after this one read it too.
+    revoked_in_former: BTreeMap<String, Revocations>,
 }
 
 impl Stamp {
@@ -39,8 +41,14 @@ impl Stamp {
         let stamp = Some(holder.stamp()).filter(|stamp| !stamp.is_empty());
         // One of release 0.4.0 ends before `inherited`, and a zero is an empty list.
         stamp
-            .map(|stamp| codec::decode("the holder's stamp", &[&stamp[..], &[0]].concat()))
+            .map(|stamp| codec::decode("the holder's stamp", &[&stamp[..], &[0; 2]].concat()))
             .transpose()
+    }
+
+    fn revoked_in_each(&self) -> BTreeMap<String, Revocations> {
+        let mut each = self.revoked_in_former.clone();
+        each.insert(self.cluster.clone(), self.revoked.clone());
+        each
     }
 
     pub fn check_is_own(&self, config: &ReplicaConfig) -> Result<()> {
@@ -59,7 +67,7 @@ impl Stamp {
 
 /// What a stopped holder knows to be revoked in that cluster.
 pub fn revoked_on(holder: &Holder, cluster: &str) -> Result<Revocations> {
-    Ok(Stamp::of(holder)?.filter(|it| it.cluster == cluster).unwrap_or_default().revoked)
+    Ok(Stamp::of(holder)?.unwrap_or_default().revoked_in_each().remove(cluster).unwrap_or_default())
 }
 
 /// The extents of a lost cluster's holder, on their way to a server of its successor.
@@ -71,8 +79,9 @@ pub struct KeptExtents {
 impl KeptExtents {
     /// Refuses extents that the `lost` cluster has never had. It changes nothing.
     pub fn new(holder: &Holder, lost: &str, (cluster, id): (&str, ServerId)) -> Result<Self> {
-        let Stamp { cluster: present, founding, mut former, .. } =
-            Stamp::of(holder)?.unwrap_or_default();
+        let stamp = Stamp::of(holder)?.unwrap_or_default();
+        let revoked_in_former = stamp.revoked_in_each();
+        let Stamp { cluster: present, founding, mut former, .. } = stamp;
         // It may have been down for all of the lost cluster's life.
         if !founding.is_empty() || present == lost {
             former.insert(present.clone());
@@ -85,7 +94,13 @@ impl KeptExtents {
         } else if !former.contains(lost) {
             format!("its extents are of the cluster `{present}`, and --from is of `{lost}`")
         } else {
-            let next = Stamp { cluster: cluster.into(), id, former, ..Stamp::default() };
+            let next = Stamp {
+                cluster: cluster.into(),
+                id,
+                former,
+                revoked_in_former,
+                ..Stamp::default()
+            };
             return Ok(Self { holder: holder.clone(), next });
         };
         Err(Code::InvalidArgument.because(why))
