@@ -74,6 +74,14 @@ fn lost_with_bob_revoked() -> Shell {
     shell
 }
 
+fn assert_bob_is_refused(shell: &Shell) {
+    let read = |file| shell.read(file).parse::<toml::Table>().unwrap();
+    let mut config = read("new/client.toml");
+    config["tls"] = read("bob/client.toml")["tls"].clone();
+    shell.write("bob/new.toml", config.to_string());
+    shell.fails("tip --cluster bob/new.toml", &["revoked"]);
+}
+
 #[test]
 fn a_kept_holder_that_is_restored_first_still_gives_its_revocations() {
     let shell = lost_with_bob_revoked();
@@ -83,8 +91,7 @@ fn a_kept_holder_that_is_restored_first_still_gives_its_revocations() {
         shell.ok(&restore("c/node-2/data new/node-5/data", "new", id));
     }
     let _servers = found_and_serve(&shell, "new", 4..=5);
-    shell.write("bob/new.toml", shell.read("new/client.toml").replace("admin.", "bob."));
-    shell.fails("tip --cluster bob/new.toml", &["revoked"]);
+    assert_bob_is_refused(&shell);
 }
 
 #[test]
@@ -95,8 +102,7 @@ fn a_revocation_that_only_a_holder_has_is_kept() {
     shell.ok("found --config new/node-4/server.toml");
     let mut server = shell.serve("new/node-4");
     eventually("it serves", || shell.output(&format!("tip {NEW}"), b"").status.success());
-    shell.write("bob/new.toml", shell.read("new/client.toml").replace("admin.", "bob."));
-    shell.fails("tip --cluster bob/new.toml", &["revoked"]);
+    assert_bob_is_refused(&shell);
     assert!(server.wait().unwrap().success());
 }
 
