@@ -320,7 +320,8 @@ impl Replica {
     ) -> Result<()> {
         Command::check_is_free(attempt)?;
         let run = admin::run(&self.node, attempt, command, losses, self.client.as_deref());
-        let done = self.node.stop.run_until_cancelled(run);
+        // It is large enough for a few to overflow a stack.
+        let done = self.node.stop.run_until_cancelled(Box::pin(run));
         done.await.ok_or_else(|| Code::OutcomeUnknown.because("the server has stopped"))?
     }
 
