@@ -72,8 +72,16 @@ pub enum News {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Progress {
     Proposed(Proposal),
-    Voted { validator: u32, roots: Vec<TreeState>, split: Box<Split> },
+    Voted {
+        validator: u32,
+        roots: Vec<TreeState>,
+        split: Box<Split>,
+    },
     Raced(Entry),
+    /// It will not vote, as when its base has left the window before it could fork that.
+    GaveUp {
+        validator: u32,
+    },
 }
 
 /// How one commit of a race ended.

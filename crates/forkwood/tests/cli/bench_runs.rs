@@ -247,6 +247,14 @@ fn a_run_that_the_reference_cannot_check_fails() {
 }
 
 #[test]
+fn no_slot_waits_for_a_validator_whose_base_was_pruned_before_it_began() {
+    let shell = Shell::new();
+    shell.write("w.toml", SMALL);
+    let late = "bench w.toml --history-blocks 1 --set start_spread_ms=1000";
+    shell.fails(late, &["the reference checked 0 answers"]);
+}
+
+#[test]
 fn empty_blocks_do_not_fill_the_window() {
     let shell = shell();
     let empty = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];

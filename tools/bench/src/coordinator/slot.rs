@@ -88,6 +88,7 @@ impl Coordinator {
             state.splits.push(*split);
                                    self.voted(round, &mut state, at, validator, &roots);
                                }
+                               Progress::GaveUp { validator } => _ = state.yet_to_vote.remove(&validator),
                                Progress::Raced(entry) => {
                                    if let (Ok(block), None) = (entry.outcome, state.committed) {
                                        state.committed = Some((at, entry.took, block));

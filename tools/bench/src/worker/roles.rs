@@ -128,7 +128,7 @@ impl Turn {
             let operation = shared.meter().begin(Kind::Validation, Instant::now());
             let done = verify::validate(shared, &self.client, &proposal, options, checks).await;
             operation.end_as(if done.is_some() { Outcome::Answered } else { Outcome::Refused });
-            let Some((roots, split)) = done else { return };
+            let Some((roots, split)) = done else { return self.give_up().await };
             return self.tell(Progress::Voted { validator: self.number, roots, split }).await;
         }
         let base = Some(recipe.base);
@@ -136,7 +136,9 @@ impl Turn {
         let options = ExecutionOptions { echoes, ..options };
         let validating =
             execute(shared, &self.client, base, |_| recipe, options, Some(&recording), &mut rng);
-        let Some(done) = measured(shared, Kind::Validation, validating).await else { return };
+        let Some(done) = measured(shared, Kind::Validation, validating).await else {
+            return self.give_up().await;
+        };
         let (roots, split) = (done.roots.clone(), done.split(&self.client));
         self.tell(Progress::Voted { validator: self.number, roots, split }).await;
         if workload.racers > 1 && self.agreed_racers().await.contains(&self.number) {
@@ -144,6 +146,10 @@ impl Turn {
             return self.raced(commit(shared, &done).await, due).await;
         }
         shared.retire(done.live, done.roots, &mut rng);
+    }
+
+    async fn give_up(&self) {
+        self.tell(Progress::GaveUp { validator: self.number }).await;
     }
 
     pub async fn replay(self) {
