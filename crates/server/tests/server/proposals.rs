@@ -137,7 +137,7 @@ async fn a_proposal_is_in_doubt_until_its_silent_server_has_been_so_for_a_lease(
 }
 
 /// From its next start, server `from` reaches server `to` through this proxy.
-async fn proxy_link(cluster: &mut Cluster, from: usize, to: usize) -> Proxy {
+pub async fn proxy_link(cluster: &mut Cluster, from: usize, to: usize) -> Proxy {
     let config = &mut cluster.configs[from - 1];
     let address = &config.members[to - 1].address;
     // A peer checks the certificate against the host that it dials.

@@ -1,5 +1,6 @@
 //! A revocation holds on every server.
 
+use crate::proposals::proxy_link;
 use crate::support::{Cluster, notes, until};
 use forkwood_client::{AdminCommand, Client, ClientConfig};
 use forkwood_disk::Simulator;
@@ -151,4 +152,33 @@ async fn a_slip_the_caller_itself_and_a_member_are_not_revoked() {
     admin.administer(AdminCommand::RemoveServer(3)).await.unwrap();
     revoke(&admin, "node-3").await.unwrap();
     assert_eq!(admin.status_of(1).await.unwrap().revoked, ["node-2", "node-3"]);
+}
+
+/// Removes a follower that runs on, and then revokes a client that has read from it.
+async fn assert_a_removed_follower_serves_no_thief(is_cut_off: bool) {
+    let mut cluster = Cluster::configured(1, 1, |_| {}).await;
+    let link = proxy_link(&mut cluster, 1, 2).await;
+    cluster.stop(1).await;
+    cluster.start(1);
+    let (admin, thief) =
+        (cluster.admin().await, impatient(&cluster, "thief", Access::Reader).await);
+    until(async || admin.on(2).tip().await.is_ok() && read_on(&thief, 2).await.is_ok()).await;
+    link.set_paused(is_cut_off);
+    admin.on(1).administer(AdminCommand::RemoveServer(2)).await.unwrap();
+    link.set_paused(false);
+    revoke(&admin.on(1), "thief").await.unwrap();
+    let refused = until(async || read_on(&thief, 2).await.is_err());
+    let patience = std::time::Duration::from_secs(10);
+    tokio::time::timeout(patience, refused).await.expect("it serves the thief");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_follower_serves_nobody_who_is_revoked_later() {
+    assert_a_removed_follower_serves_no_thief(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "it serves the thief"]
+async fn a_follower_that_was_out_of_reach_at_its_removal_serves_nobody_who_is_revoked_later() {
+    assert_a_removed_follower_serves_no_thief(true).await;
 }
