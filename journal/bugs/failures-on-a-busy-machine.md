@@ -51,3 +51,11 @@ At loads of 100 to 330 two passed, one of them with slow syncs. These failed in 
 
 `former_voters::one_voter_grows_to_three_…` failed once with slow syncs, at a load of about 100. Its restored voter never served, and left no log. It then passed 57 runs, 40 at a time, and 200 restored voters all served.
 Another cluster may have taken its port while it was stopped, but that is a guess. The test now prints the client's error and the server's last line.
+
+## On the way to 0.5.0
+
+| Test | What it was |
+|---|---|
+| `large_blocks::the_leader_stays_…` | [A bug, and a wrong test](large-block-deposes-leader.md) |
+| `bench_runs::a_run_that_the_reference_cannot_check_fails` | [A bug](bench-waits-for-refused-validator.md) |
+| Python's `test_a_refused_commit_ends_no_proposal_of_a_mirror`, which is expected to fail | **The test was wrong.** It knew its bug by the words "given up". The mirror's next sweep, within 100 ms, forgets that reason, and the same refusal then says "is lost". It now takes either |

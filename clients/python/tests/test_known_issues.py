@@ -19,11 +19,11 @@ pytestmark = pytest.mark.xfail(raises=KnownIssue, strict=True)
 
 
 @contextmanager
-def known_to_fail(words):
+def known_to_fail(*wordings):
     try:
         yield
     except forkwood.ForkwoodError as error:
-        if words in str(error):
+        if any(words in str(error) for words in wordings):
             raise KnownIssue from error
         raise
 
@@ -89,7 +89,8 @@ def test_a_refused_commit_ends_no_proposal_of_a_mirror(cluster, client, tmp_path
             with pytest.raises(forkwood.ForkNotFoundError):
                 client.commit_proposal(secret.id)
             assert client.fork().commit() == user.tip()
-            with known_to_fail("given up"):
+            # The mirror forgets why at its next sweep.
+            with known_to_fail("given up", f"proposal {secret.id} is lost"):
                 assert user.at(secret.id).roots() == secret.trees
         finally:
             mirror.kill()
