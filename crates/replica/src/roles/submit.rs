@@ -29,7 +29,8 @@ pub async fn submit(node: &Host, action: Action) -> Verdict {
 pub async fn submit_by(node: &Host, action: Action, by: Option<&str>) -> Verdict {
     // To give up ends the transfer, and a repeat would begin it again.
     let limit = TIMEOUT + pace::time_for(codec::encoded_bytes(&action) as u64);
-    let settled = async { Ok(settle(node, action, by).await) };
+    // Each caller would hold several copies of so large a future, and a few overflow a stack.
+    let settled = Box::pin(async { Ok(settle(node, action, by).await) });
     node.within(limit, settled).await.map_err(|e| Code::OutcomeUnknown.because(e.message))?
 }
 
