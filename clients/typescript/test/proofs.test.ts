@@ -78,6 +78,7 @@ for (const [name, cluster, checks] of [
         { leaves: [{ ...first, leaf: { ...first.leaf, value: 5n } }, ...rest] },
         { leaves: [{ ...first, index: first.index + 0.5 }, ...rest] },
         { leaves: [null as never] },
+        { leaves: [], siblings: [] },
       ]) {
         assert.equal(checks.verifyMultiproof(tree, root, { ...proof, ...change }), undefined);
       }

@@ -89,3 +89,13 @@ fn an_inner_node_cannot_pass_for_a_leaf() {
     let forged = Witness { index: LeafIndex(0), leaf: Item::from(node).into(), path };
     assert!(!forged.proves_membership(&hasher, root, node));
 }
+
+#[test]
+fn a_multiproof_without_leaves_leads_to_no_root() {
+    for kind in KINDS {
+        let Tree { hasher, root, .. } = tree(kind);
+        for (size, root) in [(0, root), (4, root), (4, Field::from(5))] {
+            assert!(forkwood_trees::Multiproof::of(size, vec![]).verify(&hasher, root).is_none());
+        }
+    }
+}

@@ -70,7 +70,7 @@ export function verifyMultiproof(
     }
     [nodes, empty] = [parents, hashParent(hash, tree, 0, empty, empty)];
   }
-  const isSound = [...nodes.values()].every((node) => node === toInteger(root));
+  const isSound = nodes.has(0) && nodes.get(0) === toInteger(root);
   return isSound ? provedLeaves(tree, leaves, rows) : undefined;
 }
 

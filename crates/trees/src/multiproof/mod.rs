@@ -44,7 +44,8 @@ impl Multiproof {
         Self { size, leaves, siblings }
     }
 
-    /// `None` unless the tree with this root holds all the leaves at their indices.
+    /// `None` unless the tree with this root holds all the leaves at their indices. A multiproof
+    /// without leaves leads to no root.
     pub fn verify(&self, tree: &TreeHasher, root: Field) -> Option<ProvedLeaves> {
         let (kind, top) = (tree.kind(), tree.height());
         let mut positions = Vec::from_iter(self.leaves.iter().map(|(index, _)| index.0));
@@ -63,7 +64,7 @@ impl Multiproof {
         let mut leaves = self.leaves.clone();
         leaves.retain(|(_, leaf)| !leaf.is_empty());
         leaves.sort_unstable_by_key(|&(index, leaf)| (leaf.key, std::cmp::Reverse(index)));
-        hashes.iter().all(|hash| *hash == root).then_some(ProvedLeaves { kind, leaves, rows })
+        (hashes == [root]).then_some(ProvedLeaves { kind, leaves, rows })
     }
 }
 
