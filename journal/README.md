@@ -151,4 +151,5 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [what-a-directory-is](what-a-directory-is.md) | How every command decides what it may create, resume or replace |
 | | [steps-and-roots](steps-and-roots.md) | Why forks with equal roots share hashes, but never steps |
 | | [certificates-and-membership](certificates-and-membership.md) | How removals and restores end the rights of old keys |
+| | [inherited-authorities](inherited-authorities.md) | How a restored cluster tells old certificates from new ones with the same names |
 | | [whose-files](whose-files.md) | How a store keeps off other stores' files |

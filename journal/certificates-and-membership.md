@@ -5,8 +5,8 @@
 **The rules.**
 
 1. **A removal revokes.** The server that takes the command first logs the name in the leaver's certificate. The removal's own entry then marks that id, and the leader revokes the name once the server is no voter any more. The command waits for that, and the leader finishes within a minute any that was cut short. It also looks at every member's certificate twice a minute, and logs names other than `node-ID`, so that it knows those of the dead.
-2. **Under a kept authority, a server's certificate names its cluster.** A peer is refused if it names another, or names none though it has this server's issuer. A second authority in `ca` is exempt, or nobody could change to one of their own.
-3. **Restored revocations are kept for good, and bind what is older than the restore.** Each set is stored with the cluster that inherited it. A certificate is younger if its authority was made for that cluster or a later one, or if it names that cluster.
+2. **Under a kept authority, a server's certificate names its cluster.** A peer is refused if it names another, or names none though it has this server's issuer. A second authority in `ca` is exempt unless an old cluster ran on it, or nobody could change to one of their own.
+3. **Restored revocations are kept for good, and bind what is older than the restore.** Each set is stored with the cluster that inherited it. A certificate is younger if its authority was made for that cluster or a later one, if it names that cluster, or if [the old cluster never had its authority](inherited-authorities.md).
 
 **What else was considered.** None of these was built.
 
@@ -23,5 +23,3 @@
 **What stays.** A name that a staying member shares is not revoked, and only the leader's log says so. Nor is that of a newcomer that never became a member. A member of a user's own authority that died before the upgrade is taken for `node-ID`. After a restore, such users still revoke the old servers themselves.
 
 **Tests that changed.** `server::revocation` had a removed voter learn of a later revocation, which a revoked server cannot. Such a server now serves no read or fork at all, and the test asserts that. Its test of members' names now expects a silent server to keep the name that it showed last. In `server::proposals`, a removed follower returns under a new certificate, and so does the spare voter of `chaos`.
-
-**Open, as an independent model tester found.** If a cluster that was restored under a new authority trusts the old one too, it admits the old servers, whose names its own have. And if such a cluster later changes its authority, inherited names bind the new certificates, also those of members that reuse a removed server's id. Both need the log to know which issuers the old cluster had.

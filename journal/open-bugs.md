@@ -2,13 +2,6 @@
 
 Independent model testers showed each bug on real processes, at least twice and with a control, unless it says otherwise. The causes and rules are from reading. Rank 1 is a loss, a wrong answer or a leak, rank 2 a halt or a hang, and rank 3 the rest. A bug that has a file of its own is only in the README.
 
-## Certificates
-
-| Rank | Bug | To show it | Cause, and a rule |
-|---|---|---|---|
-| 1 | trusted-old-authority-admits-old-server | Restore under a new authority, and put the old one in `ca` too. The old `node-2` reads the tip, and `admin revoke node-2` is refused | `is_foreign_to` exempts every second authority. Refuse the role `peer` from any predecessor's |
-| 2 | new-authority-locks-out-members, caused by the inherited revocations | Replace voters 2 and 3, restore under a new authority, and change the authority again. No server is ready | `is_no_older_than` knows only the heir's first authority. Give no server a name that is inherited as revoked |
-
 ## Aztec
 
 The holds in the log caused the first and the last. We kept them, since the bugs that they ended dropped blocks.
@@ -54,7 +47,6 @@ Each was run once.
 - A restore under a kept authority admits a client that was revoked after its sources were written.
 - A misaligned batch insert gives a subtree path that proves nothing.
 - The socket guesses the header's version, so another network gets a wrong archive root.
-- A multiproof with no leaves verifies against any root (empty-multiproof-fits-any-root).
 
 ## Leads
 
@@ -67,6 +59,5 @@ These were only read, or seen once.
 - Damage in a dropped layer that one fork pins forced a whole copy of the state.
 - `unread_stride` skips parts that are folded further than their top, and a whole base that 0.4.0 left unread is not used again.
 - Placement may choose a drained successor. A failure to put back `chain`, a layer or a tape is only logged.
-- `lost::check_identity` and `note_roster` ignore inherited revocations.
 - An adapter that only commits holds nothing, and a hold on a lost block covers no ancestor. Neither connector was run across the leap of `admin lost`.
 - In TypeScript, a commit that `Promise.race` has abandoned and that is then refused frees its saved id. Python swallowed a signal twice in about 6,700.

@@ -45,6 +45,9 @@ fn actions() {
         Action::Identity(IdentityEntry::Forget(ServerId(4), "d".into())),
         "0b01040164",
     );
+    let [trusted, of_servers] = ["a", "b"].map(|name| [name.into()].into());
+    let authorities = IdentityEntry::Authorities(crate::Authorities { trusted, of_servers });
+    assert_stored_as(Action::Identity(authorities), "0b02010161010162");
     let stock = Stock { blocks: [first..=first].into_iter().collect(), orders: <_>::default() };
     let declared = Declared { history: HistoryId(3), tip: first, stock };
     assert_stored_as(Action::Archived { id: ServerId(4), declared }, "0904030901090a00");

@@ -36,7 +36,9 @@ pub use schema::config::{
     AdmitPeer, HolderConfig, Member, ReplicaConfig, Role, StatusSource, TakeLimits,
     default_voters_file,
 };
+pub use schema::inherited::{Authorities, Credential, authority_name};
+pub use schema::known_revocations::KnownRevocations;
 pub use schema::load_reports::LoadReport;
 pub use schema::registry::Renumbered;
-pub use schema::revoked::{KnownRevocations, Revocations, Revoked};
+pub use schema::revoked::{Revocations, Revoked};
 pub use schema::status::{AdminCommand, Losses, Phase, ReplicaStatus};

@@ -21,9 +21,9 @@ mod api;
 
 mod running;
 
-pub use forkwood_replica::{Member, Role, newest_voters};
+pub use forkwood_replica::{Member, Role, authority_name, newest_voters};
 pub use running::serve::{found, found_with, serve};
-pub use settings::authority::{authority_name, cluster_uri};
+pub use settings::authority::cluster_uri;
 pub use settings::config::{HolderSettings, Limits, Post, ServerConfig};
 pub use settings::config_upgrade::{PARTS_PER_HOLDER, upgrade_config};
 pub use settings::credentials;

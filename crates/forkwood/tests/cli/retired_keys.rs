@@ -1,6 +1,6 @@
 //! A key has no more rights than its owner's place in this cluster gives it.
 
-use crate::support::{CLUSTER, Shell, eventually};
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use crate::survivors::{kill_after, refound, voters};
 use forkwood_client::{ClientConfig, TlsFiles};
 
@@ -101,7 +101,6 @@ fn a_kept_authority_gives_the_new_admin_a_name_of_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "an old server was admitted")]
 fn a_restored_cluster_that_also_trusts_the_old_authority_refuses_its_servers() {
     let shell = Shell::with_cluster("--voters 1");
     kill_after(&shell, 1, 0);
@@ -110,4 +109,98 @@ fn a_restored_cluster_that_also_trusts_the_old_authority_refuses_its_servers() {
     let admits = |who| shell.output(tip_as(&shell, "new", who), b"").status.success();
     eventually("it trusts both", || admits("c/admin"));
     assert!(!admits("c/node-1/node-1"), "an old server was admitted");
+}
+
+/// Has the servers in `dir` trust the authority of `other` too, and then take its certificates.
+fn change_authority(shell: &Shell, dir: &str, other: &str, servers: u64) {
+    shell
+        .sh(dir, &format!("for ca in ca.pem node-*/ca.pem; do cat ../{other}/ca.pem >> $ca; done"));
+    shell.ok(&format!("issue client probe --role reader --dir {other}"));
+    let until_all_are_ready = |ca: &str| {
+        let config = ClientConfig::load(shell.path(dir).join("client.toml")).unwrap();
+        let [cert, key] =
+            ["pem", "key"].map(|it| format!("{other}/clients/probe/probe.{it}").into());
+        let tls = Some(TlsFiles { ca: format!("{ca}/ca.pem").into(), cert, key });
+        shell.write("probe.toml", ClientConfig { tls, retry_ms: 0, ..config }.to_toml().unwrap());
+        eventually("all are ready under the new authority", || {
+            let status = shell.output("status --json --cluster probe.toml", b"").stdout;
+            String::from_utf8_lossy(&status).matches("\"ready\":true").count() as u64 == servers
+        });
+    };
+    until_all_are_ready(dir);
+    for id in 1..=servers {
+        shell.sh(".", &format!("cp {other}/node-{id}/node-{id}.* {dir}/node-{id}"));
+    }
+    until_all_are_ready(other);
+}
+
+#[test]
+fn a_restored_cluster_changes_its_authority_though_it_has_names_that_the_old_one_revoked() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    for command in ["remove 2", "revoke bob"] {
+        shell.ok(&format!("admin {command} {CLUSTER}"));
+    }
+    kill_after(&shell, 1, 0);
+    let hosts = voters::<3>();
+    let (servers, _) = refound(&shell, "new", &hosts, "c/node-1/data");
+    shell.ok(&format!("init --dir other {hosts}"));
+    change_authority(&shell, "new", "other", 3);
+    for mut server in servers {
+        server.kill().unwrap();
+        server.wait().unwrap();
+    }
+    let _servers = [1, 2, 3].map(|id| shell.serve(&format!("new/node-{id}")));
+    shell.ok("issue client bob --role reader --dir other");
+    for identity in ["other/node-2/node-2", "other/clients/bob/bob"] {
+        let tip = tip_as(&shell, "new", identity);
+        eventually("it is admitted", || shell.output(tip, b"").status.success());
+    }
+}
+
+#[test]
+fn an_authority_that_the_old_cluster_had_changed_to_is_known_as_its_own() {
+    let shell = Shell::new();
+    let hosts = voters::<1>();
+    for dir in ["c", "later"] {
+        shell.ok(&format!("init --dir {dir} {hosts}"));
+    }
+    shell.ok("found --config c/node-1/server.toml");
+    let mut old = shell.serve("c/node-1");
+    shell.ok("issue client thief --role reader --dir later");
+    change_authority(&shell, "c", "later", 1);
+    old.kill().unwrap();
+    old.wait().unwrap();
+    let _old = [shell.serve("c/node-1")];
+    eventually("it is ready", || {
+        let status = shell.output(&format!("status --json {CLUSTER}"), b"").stdout;
+        String::from_utf8_lossy(&status).contains("\"ready\":true")
+    });
+    shell.ok(&format!("admin revoke thief {CLUSTER}"));
+    shell.ok(&format!("backup {CLUSTER} --to saved"));
+
+    let _new = refound(&shell, "new", &voters::<1>(), "saved");
+    shell.sh(".", "cat later/ca.pem >> new/node-1/ca.pem");
+    let admin = tip_as(&shell, "new", "later/admin");
+    eventually("it trusts both", || shell.output(admin, b"").status.success());
+    for identity in ["later/clients/thief/thief", "later/node-1/node-1"] {
+        shell.fails(tip_as(&shell, "new", identity), &["revoked"]);
+    }
+}
+
+#[test]
+fn a_successors_config_that_is_put_over_a_running_servers_revokes_nobody() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.ok(&format!("init --dir new --keep-authority c --voters {}", free_addresses::<1>()[0]));
+    let file = "c/node-1/server.toml";
+    let (own, staged) = (shell.read(file), shell.read("new/node-3/server.toml"));
+    assert!(staged.contains("node-2"));
+    shell.sh(".", "cp new/node-3/node-3.* c/node-1");
+    shell.write(file, staged);
+    // Nothing shows that a file was read and ignored.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    shell.write(file, format!("revoked = [\"thief\"]\n{own}"));
+    let revoked =
+        || shell.json(&format!("status {CLUSTER} --json"))["servers"][0]["revoked"].take();
+    eventually("a name is revoked", || revoked()[0].is_string());
+    assert_eq!(revoked(), serde_json::json!(["thief"]));
 }

@@ -13,8 +13,8 @@ use crate::{
     },
     schema::{
         consensus::{self, Action, Entry, LogId},
+        known_revocations::KnownRevocations,
         position::Position,
-        revoked::KnownRevocations,
     },
 };
 use forkwood_store::{Command, LayerSource, Store, Verdict};
@@ -130,7 +130,11 @@ impl Applier {
     /// Call it before the position is shown.
     fn enforce(&self, Position { registry, .. }: &Position) {
         KnownRevocations::learn(&self.revocations, &registry.revoked);
-        KnownRevocations::inherit(&self.revocations, &registry.inherited);
+        KnownRevocations::inherit(
+            &self.revocations,
+            &registry.inherited,
+            &registry.identities.authorities,
+        );
         self.take_limits.iter().for_each(|take| take(&registry.limits));
     }
 

@@ -6,7 +6,7 @@
 
 use crate::{
     ReplicaConfig,
-    schema::{codec, leaps, position::Position},
+    schema::{codec, leaps, position::Position, registry::Registry},
 };
 use forkwood_control::Map;
 use forkwood_store::{Command, Store};
@@ -25,8 +25,9 @@ pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Co
         return Ok((if next.series() > 0 { before } else { position }, Command::Nothing));
     }
     check_retires_all(config, &before)?;
-    let (revoked, inherited) = (before.registry.revoked.clone(), before.registry.inherited.clone());
-    position.registry.inherited = inherited.passed_on(revoked, &config.cluster);
+    let Registry { revoked, inherited, identities, .. } = before.registry.clone();
+    position.registry.inherited =
+        inherited.passed_on([&before.cluster, &config.cluster], revoked, identities.authorities);
     position.registry.limits = before.registry.limits.clone();
     if keeps_holders(&before) {
         position.map = before.map;

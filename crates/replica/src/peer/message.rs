@@ -4,6 +4,7 @@ use crate::{
     durable::applier::Digest,
     schema::{
         consensus::{Entry, Leadership, LogId, Submission, Types, Vote, Voters},
+        inherited::Credential,
         load_reports::GossipTable,
         status::Order,
     },
@@ -110,7 +111,7 @@ pub enum Request {
     /// The receiver is about to be revoked: `()` once it has asked the sender for the members.
     Farewell,
     /// `()` unless the receiver's log revokes this identity, even in an entry that is not applied.
-    CheckIdentity(String),
+    CheckIdentity(Credential),
 }
 
 /// A [`Request::Submit`] or [`Request::Append`] whose published blocks lack their steps.

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     peer::{Lane, Request},
-    schema::{consensus::Vote, leaps},
+    schema::{consensus::Vote, inherited::Credential, leaps},
     state::node::Node,
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
@@ -33,7 +33,7 @@ pub async fn declare(
     run: &Incarnation,
     lost: &BTreeSet<ServerId>,
     runs: &BTreeSet<u64>,
-    by: Option<&str>,
+    by: Option<&Credential>,
 ) -> Result<()> {
     let refused = |why: String| Code::InvalidArgument.because(why);
     if lost.is_empty() {
@@ -46,7 +46,7 @@ pub async fn declare(
     if let Some(by) = by {
         let own = async || check_identity(node, run, by);
         try_join_all(
-            first.keys().map(|id| ask(node, *id, Request::CheckIdentity(by.into()), own())),
+            first.keys().map(|id| ask(node, *id, Request::CheckIdentity(by.clone()), own())),
         )
         .await?;
     }
@@ -107,10 +107,10 @@ async fn ask<T: DeserializeOwned>(
 
 /// Answers [`Request::CheckIdentity`]. A voter that waits applies nothing, but a revocation that was
 /// acknowledged is in the log of one voter of any majority.
-pub fn check_identity(node: &Node, run: &Incarnation, identity: &str) -> Result<()> {
+pub fn check_identity(node: &Node, run: &Incarnation, who: &Credential) -> Result<()> {
     let applied = node.applier.applied();
-    node.config.revocations.borrow().revoked.check(identity)?;
-    run.log.index().revocations.range(applied..).try_for_each(|(_, names)| names.check(identity))
+    node.config.revocations.borrow().check(who)?;
+    run.log.index().revocations.range(applied..).try_for_each(|(_, names)| names.check(&who.name))
 }
 
 /// Answers [`Request::Fence`].

@@ -1,7 +1,7 @@
 //! Takes an operator's command on any server, and gets it to where it is carried out.
 
 use crate::{
-    AdminCommand, Losses,
+    AdminCommand, Credential, Losses,
     peer::{Lane, Request},
     raft::{Host, lost},
     roles::{identities, voter},
@@ -24,14 +24,14 @@ pub async fn run(
     attempt: AttemptId,
     command: AdminCommand,
     accepted: Losses,
-    by: Option<&str>,
+    by: Option<&Credential>,
 ) -> Result<()> {
     if let AdminCommand::Lost { voters, runs } = &command {
         return lost::declare(node, &*node.run()?, voters, runs, by).await;
     }
     let leader_before = node.within(LEADER_TIMEOUT, current_leader(node)).await?;
     // This server has caught up just now.
-    by.map_or(Ok(()), |by| node.config.revocations.borrow().revoked.check(by))?;
+    by.map_or(Ok(()), |by| node.config.revocations.borrow().check(by))?;
     if let Some(id) = leaver(&command) {
         identities::log_name(node, id).await?;
     }

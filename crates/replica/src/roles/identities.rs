@@ -6,7 +6,6 @@ use crate::{
     raft::Host,
     roles::submit::submit,
     schema::{consensus::Action, identities::IdentityEntry, position::Position},
-    upkeep::learning::learn_members,
 };
 use forkwood_trees::{Result, ServerId};
 use futures::future::{join_all, try_join_all};
@@ -87,11 +86,21 @@ async fn revoke(node: &Host, id: ServerId, identity: &str) -> Result<Option<Stri
     submit(node, Action::Revoke { names, by: None }).await.map(|_| None)
 }
 
-/// Answers [`Request::Farewell`]. This server will hear of no later revocation, so from now on it
-/// only tells its clients who the members are.
-pub async fn take_leave(node: &Host, leader: ServerId) {
-    learn_members(node, [leader]).await;
-    node.config.revocations.send_modify(|known| known.is_caught_up = false);
+/// Tries once to log the authorities of this server that the log lacks.
+pub async fn log_authorities(node: &Host) {
+    let Some(own) = node.config.authorities.as_ref().map(|now| now()) else { return };
+    if node.applier.position().registry.identities.authorities.clone().add(&own) {
+        let _it_is_tried_again = log(node, IdentityEntry::Authorities(own)).await;
+    }
+}
+
+pub async fn keep_authorities_logged(node: Arc<Host>) {
+    loop {
+        sleep(ROUND).await;
+        if node.progress.lock().current {
+            log_authorities(&node).await;
+        }
+    }
 }
 
 pub async fn members_named(node: &Host, name: &Revoked) -> Result<Vec<ServerId>> {

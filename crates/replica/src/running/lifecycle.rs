@@ -16,7 +16,7 @@ use crate::{
         store_peers::{lacks_history, open_store},
     },
     state::node::{Node, blocking},
-    upkeep::{agreement, disk_watch, gossip, relay, reserve, scrub},
+    upkeep::{agreement, disk_watch, expulsion, gossip, relay, reserve, scrub},
 };
 use forkwood_store::{OpenError, Store, finish_copy};
 use forkwood_trees::{Code, Result};
@@ -84,6 +84,8 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     node.spawn(keep_archive_declared(node.clone()));
     if node.config.name_in.is_some() {
         node.spawn(identities::run(node.clone()));
+        node.spawn(identities::keep_authorities_logged(node.clone()));
+        node.spawn(expulsion::run(node.shared.clone()));
         node.spawn(revoke::keep_reconciled(node.clone()));
     }
     node.spawn(control::leading::run(node.clone()));
@@ -125,6 +127,7 @@ async fn become_current(node: Arc<Host>) {
             if !std::mem::replace(&mut listed, true) {
                 enlist(&node).await;
             }
+            identities::log_authorities(&node).await;
             declare_archive(&node).await;
         }
         {

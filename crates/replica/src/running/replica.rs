@@ -1,8 +1,8 @@
 //! The handle through which a server uses its replica.
 
 use crate::{
-    AdminCommand, LoadReport, Losses, Member, ReplicaConfig, ReplicaStatus, Revoked, Role,
-    StatusSource,
+    AdminCommand, Credential, LoadReport, Losses, Member, ReplicaConfig, ReplicaStatus, Revoked,
+    Role, StatusSource,
     peer::{PeerService, ToLeader},
     raft::{Host, lost},
     roles::{
@@ -37,7 +37,7 @@ pub struct Replica {
     node: Arc<Host>,
     owner: Arc<Owner>,
     /// See [`Replica::on_behalf_of`].
-    client: Option<Arc<str>>,
+    client: Option<Arc<Credential>>,
 }
 
 /// Replication has threads of its own, so that busy forks cannot delay a heartbeat or a commit.
@@ -83,14 +83,18 @@ impl Replica {
     }
 
     /// A handle whose commands fail once `identity` is revoked, however far behind this server is.
-    pub fn on_behalf_of(&self, identity: &str) -> Self {
-        Self { client: Some(identity.into()), ..self.clone() }
+    pub fn on_behalf_of(&self, identity: impl Into<Credential>) -> Self {
+        Self { client: Some(Arc::new(identity.into())), ..self.clone() }
+    }
+
+    fn client_name(&self) -> Option<&str> {
+        self.client.as_ref().map(|it| &*it.name)
     }
 
     /// Returns once a majority has the revocation, and this server enforces it.
     pub async fn revoke(&self, name: Revoked) -> Result<()> {
         drop(self.current().await?);
-        Box::pin(revoke::revoke(&self.node, name, self.client.as_deref())).await
+        Box::pin(revoke::revoke(&self.node, name, self.client_name())).await
     }
 
     /// Whether it has the revocations and limits that it may have missed while it was down.
@@ -176,7 +180,7 @@ impl Replica {
         if matches!(command, Command::Rewind { .. } | Command::RewindIf { .. }) {
             self.check_holders_are_known().await?;
         }
-        let (node, by) = (self.node.clone(), self.client.clone());
+        let (node, by) = (self.node.clone(), self.client_name().map(String::from));
         let guarded = match command {
             Command::RewindIf { from, to, .. } => Some((from, to)),
             _ => None,
@@ -213,7 +217,7 @@ impl Replica {
         hold: HeadHold,
     ) -> Result<ChainMarks> {
         let current = self.current().await?;
-        held_heads::hold(&self.node, current, (identity, name), hold, self.client.as_deref()).await
+        held_heads::hold(&self.node, current, (identity, name), hold, self.client_name()).await
     }
 
     /// The holds that have not ended, as far as this server knows.
@@ -351,7 +355,7 @@ impl Replica {
     pub async fn change_map(&self, attempt: AttemptId, entry: Entry) -> Result<()> {
         Command::check_is_free(attempt)?;
         let action = Action::Control { attempt: Some(attempt), entry };
-        Box::pin(submit::submit_by(&self.node, action, self.client.as_deref())).await.map(drop)
+        Box::pin(submit::submit_by(&self.node, action, self.client_name())).await.map(drop)
     }
 
     /// Has its heartbeats say whether it may be stopped, if it keeps extents.

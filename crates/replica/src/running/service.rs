@@ -7,7 +7,7 @@ use crate::{
     roles::{confirm, control, feed, holder::HolderNode, identities, submit, voter},
     schema::codec,
     state::{node::blocking, roster::Roster},
-    upkeep::{abridge, gossip},
+    upkeep::{abridge, expulsion, gossip},
 };
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
@@ -149,8 +149,8 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::FinishRemoval(id) => {
             encode(&Box::pin(identities::finish_removal(node, id)).await?)
         }
-        Request::Farewell => encode(&identities::take_leave(node, from).await),
-        Request::CheckIdentity(name) => encode(&lost::check_identity(node, &*node.run()?, &name)?),
+        Request::Farewell => encode(&expulsion::take_leave(node, from).await),
+        Request::CheckIdentity(who) => encode(&lost::check_identity(node, &*node.run()?, &who)?),
         Request::Admin(order) => encode(&voter::administer(node, order).await?),
         Request::LogTail { from, last } => encode(&tail::answer(&*node.run()?, from, last).await?),
         Request::Entries { from } => encode(&feed::answer(node, from).await?),

@@ -1,6 +1,6 @@
 //! What a replica is told when it starts.
 
-use crate::schema::revoked::KnownRevocations;
+use crate::schema::{inherited::Authorities, known_revocations::KnownRevocations};
 use forkwood_control::{FirstHolders, LimitValues, Migration, Site};
 use forkwood_proto::{proto::ServerStatus, wire::Traffic};
 use forkwood_trees::{Code, Result, ServerId};
@@ -114,6 +114,8 @@ pub struct ReplicaConfig {
     pub take_limits: Option<TakeLimits>,
     /// `None` if servers have no identities.
     pub name_in: Option<NameIn>,
+    /// Gives those of this server as they now are, which the replica logs.
+    pub authorities: Option<Arc<dyn Fn() -> Authorities + Send + Sync>>,
     /// For a founder.
     pub first_holders: FirstHolders,
     /// If it keeps extents, as a voter or a follower may too.
@@ -155,6 +157,7 @@ impl ReplicaConfig {
             revocations: watch::Sender::default(),
             take_limits: None,
             name_in: None,
+            authorities: None,
             first_holders: FirstHolders::default(),
             holder: None,
             migration: None,

@@ -1,5 +1,7 @@
-//! The names in the members' certificates, so that a removal can revoke that of a dead one.
+//! The names in the members' certificates, so that a removal can revoke that of a dead one, and
+//! those of their authorities.
 
+use crate::schema::inherited::Authorities;
 use forkwood_trees::ServerId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +13,8 @@ pub struct Identities {
     /// Those that an operator has removed, with the names that are yet to be revoked. The id may be
     /// back under another.
     pub removed: BTreeSet<(ServerId, String)>,
+    #[serde(default)]
+    pub authorities: Authorities,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -18,6 +22,7 @@ pub enum IdentityEntry {
     Name(ServerId, String),
     /// The removal is finished.
     Forget(ServerId, String),
+    Authorities(Authorities),
 }
 
 impl Identities {
@@ -32,6 +37,7 @@ impl Identities {
     pub fn apply(&mut self, entry: &IdentityEntry) {
         match entry {
             IdentityEntry::Name(id, name) => drop(self.names.insert(*id, name.clone())),
+            IdentityEntry::Authorities(more) => _ = self.authorities.add(more),
             IdentityEntry::Forget(id, name) => {
                 self.names.retain(|at, known| (at, &*known) != (id, name));
                 self.removed.remove(&(*id, name.clone()));

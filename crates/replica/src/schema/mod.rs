@@ -7,6 +7,8 @@ pub mod goal;
 pub mod held_heads;
 pub mod histories;
 pub mod identities;
+pub mod inherited;
+pub mod known_revocations;
 pub mod leaps;
 pub mod load_reports;
 pub mod position;

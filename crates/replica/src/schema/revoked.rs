@@ -6,7 +6,6 @@
 use forkwood_trees::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use tokio::sync::watch;
 
 /// These suggest a list or a pattern.
 const SIGNS: [char; 4] = [',', ';', '=', '*'];
@@ -78,6 +77,11 @@ impl Revocations {
         Code::PermissionDenied.because(format!("{identity:?} is revoked"))
     }
 
+    /// How a refused server's calls to its peers end. Another cluster may have a peer's address.
+    pub fn expulsion(cluster: &str) -> String {
+        format!("is revoked by the cluster `{cluster}`")
+    }
+
     /// Says whether any of `more` was new.
     pub fn add(&mut self, more: &Self) -> bool {
         let before = self.0.len();
@@ -102,54 +106,6 @@ impl IntoIterator for Revocations {
 
     fn into_iter(self) -> Self::IntoIter {
         self.0.into_iter()
-    }
-}
-
-/// The revocations of the clusters that this one was restored from, oldest first. Each set comes
-/// with the name of the cluster that inherited it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Inherited(Vec<(String, Revocations)>);
-
-impl Inherited {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// What `heir` inherits from a cluster that has inherited these, and has itself `revoked` those.
-    pub fn passed_on(mut self, revoked: Revocations, heir: &str) -> Self {
-        self.0.push((heir.into(), revoked));
-        self
-    }
-
-    /// The sets that bind a certificate. One that is younger than a set may have a name in it.
-    pub fn binding(
-        &self,
-        is_no_older_than: impl Fn(&str) -> bool,
-    ) -> impl Iterator<Item = &Revocations> {
-        let later = self.0.iter().rev().take_while(move |(heir, _)| !is_no_older_than(heir));
-        later.map(|(_, revoked)| revoked)
-    }
-}
-
-/// What one run of a server has learned of the cluster's revocations.
-#[derive(Clone, Debug, Default)]
-pub struct KnownRevocations {
-    pub revoked: Revocations,
-    pub inherited: Inherited,
-    /// Whether it has all that were acknowledged before this run began.
-    pub is_caught_up: bool,
-}
-
-impl KnownRevocations {
-    pub fn learn(known: &watch::Sender<Self>, revoked: &Revocations) {
-        known.send_if_modified(|known| known.revoked.add(revoked));
-    }
-
-    /// They are fixed when the cluster is founded.
-    pub fn inherit(known: &watch::Sender<Self>, inherited: &Inherited) {
-        if !inherited.is_empty() && known.borrow().inherited.is_empty() {
-            known.send_modify(|known| known.inherited = inherited.clone());
-        }
     }
 }
 

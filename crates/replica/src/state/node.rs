@@ -10,7 +10,7 @@ use crate::{
         watched,
     },
     peer::{Health, Links},
-    schema::{consensus::Leadership, load_reports::LoadReports, revoked::KnownRevocations},
+    schema::{consensus::Leadership, load_reports::LoadReports},
     state::{
         oversight::Oversight,
         read_index::ReadIndex,
@@ -189,7 +189,7 @@ impl Node {
 
     /// Takes in a peer's roster. A server that gets no entries learns of revocations only so.
     pub fn note_roster(&self, roster: Roster) {
-        KnownRevocations::learn(&self.config.revocations, &roster.revoked);
+        roster.enforce(&self.config);
         self.roster.note(roster, &self.links);
     }
 

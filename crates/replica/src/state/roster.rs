@@ -3,12 +3,13 @@
 //! The leader sends a removed voter no more entries, so that voter's position lists it for ever.
 
 use crate::{
-    Member, ReplicaConfig, Role,
+    KnownRevocations, Member, ReplicaConfig, Role,
     peer::Links,
     schema::{
         codec,
+        inherited::{Authorities, Inherited},
         position::Position,
-        revoked::{Inherited, Revocations},
+        revoked::Revocations,
     },
 };
 use forkwood_control::LimitValues;
@@ -24,8 +25,9 @@ pub struct Roster {
     membership: u64,
     members: Vec<Member>,
     archives: BTreeSet<ServerId>,
-    pub revoked: Revocations,
-    pub inherited: Inherited,
+    revoked: Revocations,
+    inherited: Inherited,
+    authorities: Authorities,
     limits: LimitValues,
     /// Whether holders have taken the base over.
     is_spread: bool,
@@ -44,9 +46,16 @@ impl Roster {
             archives: position.archives.clone(),
             revoked: position.registry.revoked.clone(),
             inherited: position.registry.inherited.clone(),
+            authorities: position.registry.identities.authorities.clone(),
             limits: position.registry.limits.clone(),
             is_spread: position.map.is_spread(),
         }
+    }
+
+    /// Has this server refuse all whom the peer does.
+    pub fn enforce(&self, config: &ReplicaConfig) {
+        KnownRevocations::learn(&config.revocations, &self.revoked);
+        KnownRevocations::inherit(&config.revocations, &self.inherited, &self.authorities);
     }
 
     /// Whether its voters are earlier than those of `position`, and lack `id`.
@@ -57,8 +66,8 @@ impl Roster {
 
     /// Of what a holder uses, which most entries leave as it is.
     pub fn digest(&self) -> [u8; 32] {
-        blake3::hash(&codec::encode(&(&self.members, &self.archives, &self.revoked, &self.limits)))
-            .into()
+        let Self { members, archives, revoked, authorities, limits, .. } = self;
+        blake3::hash(&codec::encode(&(members, archives, revoked, authorities, limits))).into()
     }
 }
 

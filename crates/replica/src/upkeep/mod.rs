@@ -4,6 +4,7 @@
 pub mod abridge;
 pub mod agreement;
 pub mod disk_watch;
+pub mod expulsion;
 pub mod gossip;
 pub mod layers;
 pub mod learning;

@@ -11,7 +11,7 @@ use crate::{
         session,
     },
     gauges::lag::MaxLag,
-    settings::credentials::Access,
+    settings::credentials::{Access, Revocations},
     state::node::{Caller, Node},
     transport::{
         answers::Answers,
@@ -133,6 +133,11 @@ impl Router {
     ) {
         let path = request.uri().path();
         let role = role_for(path);
+        if role == Access::Peer && caller.identity.is_revoked {
+            let words = Revocations::expulsion(&self.node.config.cluster);
+            let why = Code::PermissionDenied.because(format!("{:?} {words}", caller.identity.name));
+            return self.refuse(&request, respond, why);
+        }
         let meant = intent::check_cluster(request.headers(), &self.node.config.cluster)
             .and_then(|()| intent::check_server(request.headers(), self.node.config.id))
             .and_then(|()| match serves_recovery(path) {

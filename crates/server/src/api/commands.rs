@@ -24,7 +24,7 @@ impl Node {
     /// The handle for whatever `caller` puts in the log. Without TLS nobody has a name to revoke.
     pub fn replica_for(&self, caller: &Caller) -> Replica {
         match self.gate {
-            Some(_) => self.replica.on_behalf_of(&caller.identity.name),
+            Some(_) => self.replica.on_behalf_of(caller.identity.credential()),
             None => self.replica.clone(),
         }
     }

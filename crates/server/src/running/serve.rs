@@ -85,6 +85,7 @@ async fn run(
         (replica_config.revocations, replica_config.take_limits) = Default::default();
     } else {
         replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
+        replica_config.authorities = gate.clone().map(|it| Arc::new(move || it.authorities()) as _);
         replica_config.name_in = gate.is_some().then_some(|it| Identity::from_certificate(it).name);
     }
     let bind_monitor = async || monitor::Listener::bind(&config, gate_for("http/1.1")?).await;

@@ -49,6 +49,8 @@ fn sweep_forks(node: &Node) {
     for fork in node.forks.all() {
         if store_is_gone {
             fork.watcher.revoke("its server has stopped, or must copy the state from a peer");
+        } else if node.check_has_caught_up().is_err() {
+            fork.watcher.revoke("its server has been removed from the cluster");
         }
         fork.busy.set(fork.watcher.idle() < node.config.busy_span());
         if let Some(why) = fork.watcher.lost() {

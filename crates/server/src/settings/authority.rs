@@ -1,55 +1,60 @@
-//! Telling a certificate that was issued for a cluster from one that it has taken over.
+//! Reading from a certificate which authority issued it, and for which cluster.
 
-use crate::settings::credentials::uris_of;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use forkwood_proto::in_file;
+use forkwood_replica::Credential;
+use forkwood_trees::Result;
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use std::{collections::BTreeSet, path::Path};
+use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
+use x509_parser::{certificate::X509Certificate, extensions::GeneralName, x509::X509Name};
 
 const CLUSTER_SCHEME: &str = "forkwood-cluster:///";
-
-/// The common name of the authority that is made for a cluster.
-pub fn authority_name(cluster: &str) -> String {
-    format!("Forkwood {cluster}")
-}
 
 /// The alternative name of a server whose cluster has kept another's authority.
 pub fn cluster_uri(cluster: &str) -> String {
     format!("{CLUSTER_SCHEME}{}", utf8_percent_encode(cluster, NON_ALPHANUMERIC))
 }
 
-/// What a certificate says of the cluster that it is for.
-#[derive(Default)]
-pub(crate) struct Provenance {
-    /// The common name of its authority.
-    issuer: String,
-    cluster_uri: Option<String>,
-}
-
-impl Provenance {
-    pub fn of(der: &[u8]) -> Self {
-        let Ok((_, certificate)) = x509_parser::parse_x509_certificate(der) else {
-            return Self::default();
-        };
-        let issuer = certificate.issuer().iter_common_name().find_map(|it| it.as_str().ok());
-        let cluster_uri =
-            uris_of(&certificate).into_iter().find(|it| it.starts_with(CLUSTER_SCHEME));
-        Self { issuer: issuer.unwrap_or_default().into(), cluster_uri }
-    }
-
-    /// That of a client of the same authority.
-    pub fn of_a_client(&self) -> Self {
-        Self { issuer: self.issuer.clone(), cluster_uri: None }
-    }
-
-    /// Whether no cluster before this one can have known the certificate.
-    pub fn is_no_older_than(&self, cluster: &str) -> bool {
-        self.issuer == authority_name(cluster) || self.cluster_uri == Some(cluster_uri(cluster))
-    }
-
-    /// Whether a server of `cluster`, with the certificate `own`, takes this for another cluster's
-    /// server. A second authority is trusted on purpose, and need not name the cluster.
-    pub fn is_foreign_to(&self, cluster: &str, own: &Self) -> bool {
-        match &self.cluster_uri {
-            Some(uri) => *uri != cluster_uri(cluster),
-            None => own.cluster_uri.is_some() && own.issuer == self.issuer,
+/// Where the first of `chain` comes from. Its name and its role are left to the caller.
+pub(crate) fn provenance(chain: &[CertificateDer]) -> Credential {
+    let Some(first) = chain.first().and_then(parse) else { return Credential::default() };
+    let cluster = uris_of(&first).iter().find_map(|uri| {
+        Some(percent_decode_str(uri.strip_prefix(CLUSTER_SCHEME)?).decode_utf8_lossy().into())
+    });
+    let names = |it: X509Certificate| (name_of(it.subject()), name_of(it.issuer()));
+    let between = Vec::from_iter(chain[1..].iter().filter_map(parse).map(names));
+    let issuer = name_of(first.issuer());
+    // They may come in any order, and with spare ones.
+    let (mut issuers, mut next) = (BTreeSet::new(), vec![&issuer]);
+    while let Some(name) = next.pop() {
+        if issuers.insert(name.clone()) {
+            next.extend(between.iter().filter(|it| it.0 == *name).map(|it| &it.1));
         }
     }
+    Credential { issuer, issuers, cluster, ..Credential::default() }
+}
+
+/// The names of the authorities in a PEM file.
+pub(crate) fn authorities_in(path: &Path) -> Result<BTreeSet<String>> {
+    let all: Vec<_> =
+        CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(in_file(path))?;
+    Ok(all.iter().filter_map(parse).map(|it| name_of(it.subject())).collect())
+}
+
+pub(crate) fn uris_of(certificate: &X509Certificate) -> Vec<String> {
+    let names = certificate.subject_alternative_name().ok().flatten();
+    let uri = |name: &GeneralName| match *name {
+        GeneralName::URI(uri) => Some(uri.to_owned()),
+        _ => None,
+    };
+    names.iter().flat_map(|it| &it.value.general_names).filter_map(uri).collect()
+}
+
+fn parse<'a>(der: &'a CertificateDer) -> Option<X509Certificate<'a>> {
+    Some(x509_parser::parse_x509_certificate(der).ok()?.1)
+}
+
+fn name_of(name: &X509Name) -> String {
+    let common = name.iter_common_name().find_map(|it| it.as_str().ok());
+    common.map_or_else(|| name.to_string(), String::from)
 }

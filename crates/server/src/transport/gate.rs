@@ -1,12 +1,13 @@
 //! The server's end of TLS: who gets in, and until when.
 
 use crate::ServerConfig;
-use crate::settings::authority::Provenance;
+use crate::settings::authority::{authorities_in, provenance};
 use crate::settings::credentials::{Access, Identity};
 use forkwood_proto::{Reloading, wire::Socket};
-use forkwood_replica::{AdmitPeer, KnownRevocations, Revocations};
+use forkwood_replica::{AdmitPeer, Authorities, Credential, KnownRevocations, Revocations};
 use forkwood_trees::Result;
 use std::{
+    collections::BTreeSet,
     io,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -36,7 +37,8 @@ struct Tls {
     acceptor: TlsAcceptor,
     verifier: Arc<dyn ClientCertVerifier>,
     own: Identity,
-    provenance: Provenance,
+    /// The names of the authorities in `ca`.
+    trusted: BTreeSet<String>,
 }
 
 impl Gate {
@@ -55,12 +57,15 @@ impl Gate {
             let is_trusted =
                 verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).is_ok();
             let own = Identity::from_chain(&chain, &*verifier).filter(|_| is_trusted);
-            let own = own.unwrap_or_else(|| Identity::from_certificate(&chain[0]));
+            let own = own.unwrap_or_else(|| Identity {
+                provenance: provenance(&chain),
+                ..Identity::from_certificate(&chain[0])
+            });
             Ok(Tls {
                 acceptor: Arc::new(tls).into(),
                 verifier,
                 own,
-                provenance: Provenance::of(&chain[0]),
+                trusted: authorities_in(&files.ca)?,
             })
         })?;
         let warn = |error| tracing::warn!("the earlier credentials stay in use: {error}");
@@ -81,7 +86,7 @@ impl Gate {
         let chain = socket.get_ref().1.peer_certificates().unwrap_or_default();
         let mut identity =
             Identity::from_chain(chain, &*tls.verifier).ok_or(io::ErrorKind::InvalidData)?;
-        if self.refuses(&tls, &identity, &chain[0]) {
+        if self.refuses(&tls, &identity) {
             (identity.roles, identity.is_revoked) = (Vec::new(), true);
         }
         let pass = self.pass(&tls, &identity, chain);
@@ -94,7 +99,7 @@ impl Gate {
             let tls = self.tls.current();
             let identity =
                 Identity::from_chain(chain, &*tls.verifier).ok_or(io::ErrorKind::InvalidData)?;
-            if self.refuses(&tls, &identity, &chain[0]) {
+            if self.refuses(&tls, &identity) {
                 return Err(io::Error::other(format!("{:?} is revoked", identity.name)));
             }
             // The dialler follows the files by itself, and may have had older ones.
@@ -111,37 +116,33 @@ impl Gate {
     ) -> Pass {
         let expires = tls.own.expires.into_iter().chain(other.expires).min();
         let own_end = tls.own.expires.filter(|_| other.roles.contains(&Access::Peer));
-        let (name, was_revoked) = (other.name.clone(), other.is_revoked);
+        let (credential, was_revoked) = (other.credential(), other.is_revoked);
         let (chain, verified_by) = (chain.to_vec(), Some(tls.clone()));
-        Pass { gate: self.clone(), chain, verified_by, name, was_revoked, expires, own_end }
+        Pass { gate: self.clone(), chain, verified_by, credential, was_revoked, expires, own_end }
     }
 
     /// The names that it refuses in a client's certificate of its own authority.
     pub fn revoked(&self) -> Vec<String> {
-        let (provenance, known) =
-            (self.tls.current().provenance.of_a_client(), self.revocations.borrow());
-        let names = Revocations::from_iter(binding(&known, &provenance).cloned().flatten());
+        let Credential { issuer, issuers, .. } = self.tls.current().own.credential();
+        let (client, known) =
+            (Credential { issuer, issuers, ..<_>::default() }, self.revocations.borrow());
+        let names = Revocations::from_iter(known.binding(&client).cloned().flatten());
         names.into_iter().map(String::from).collect()
     }
 
-    /// Another cluster's server counts as revoked.
-    fn refuses(&self, tls: &Tls, other: &Identity, certificate: &[u8]) -> bool {
-        let provenance = Provenance::of(certificate);
-        is_revoked(&self.revocations.borrow(), &other.name, &provenance)
-            || (other.roles.contains(&Access::Peer)
-                && provenance.is_foreign_to(&self.cluster, &tls.provenance))
+    /// An old server's certificate that is put here by mistake must not open the cluster to its like.
+    pub fn authorities(&self) -> Authorities {
+        let tls = self.tls.current();
+        let own = tls.own.credential();
+        let of_servers =
+            if self.refuses(&tls, &tls.own) { BTreeSet::new() } else { own.server_issuers() };
+        Authorities { trusted: &tls.trusted | &own.issuers, of_servers }
     }
-}
 
-fn is_revoked(known: &KnownRevocations, name: &str, provenance: &Provenance) -> bool {
-    binding(known, provenance).any(|names| names.check(name).is_err())
-}
-
-fn binding<'a>(
-    known: &'a KnownRevocations,
-    provenance: &Provenance,
-) -> impl Iterator<Item = &'a Revocations> {
-    known.inherited.binding(|heir| provenance.is_no_older_than(heir)).chain([&known.revoked])
+    /// Another cluster's server counts as revoked.
+    fn refuses(&self, tls: &Tls, other: &Identity) -> bool {
+        self.revocations.borrow().refuses(&other.credential(), &self.cluster, &tls.own.credential())
+    }
 }
 
 /// What keeps a connection open.
@@ -150,7 +151,7 @@ pub(crate) struct Pass {
     /// The other end's certificate, and any between that and its authority.
     chain: Vec<CertificateDer<'static>>,
     verified_by: Option<Arc<Tls>>,
-    name: String,
+    credential: Credential,
     /// It was let in only to be told so.
     was_revoked: bool,
     /// When the first of the connection's certificates runs out.
@@ -165,6 +166,7 @@ impl Pass {
         tokio::select! {
             biased;
             () = self.until_revoked() => "its identity is revoked",
+            () = self.until_expelled() => "the cluster has revoked this server",
             why = self.until_outdated() => why,
         }
     }
@@ -174,9 +176,18 @@ impl Pass {
             return sleep(REFUSAL_TIME).await;
         }
         let mut revocations = self.gate.revocations.clone();
-        let provenance = Provenance::of(&self.chain[0]);
-        let revoked = revocations.wait_for(|known| is_revoked(known, &self.name, &provenance));
+        let (cluster, own) = (&self.gate.cluster, self.gate.tls.current().own.credential());
+        let revoked = revocations.wait_for(|known| known.refuses(&self.credential, cluster, &own));
         let _or_the_server_has_stopped = revoked.await;
+    }
+
+    /// A server that hears of no more revocations must not go on with a call that it has begun.
+    async fn until_expelled(&self) {
+        let mut revocations = self.gate.revocations.clone();
+        for state in [true, false] {
+            let _or_it_has_stopped = revocations.wait_for(|it| it.is_caught_up == state).await;
+        }
+        sleep(EXPIRY_GRACE).await;
     }
 
     async fn until_outdated(&self) -> &'static str {

@@ -2,6 +2,7 @@
 
 use crate::proposals::proxy_link;
 use crate::support::{Cluster, notes, until};
+use forkwood_client::proto::forkwood_client::ForkwoodClient;
 use forkwood_client::{AdminCommand, Client, ClientConfig};
 use forkwood_disk::Simulator;
 use forkwood_server::credentials::{Access, Revocations};
@@ -163,6 +164,9 @@ async fn assert_a_removed_follower_serves_no_thief(is_cut_off: bool) {
     let (admin, thief) =
         (cluster.admin().await, impatient(&cluster, "thief", Access::Reader).await);
     until(async || admin.on(2).tip().await.is_ok() && read_on(&thief, 2).await.is_ok()).await;
+    let fork = thief.on(2).fork(Some(BlockNumber(0))).await.unwrap();
+    let mut stub = ForkwoodClient::new(cluster.channel_to(2, "thief", Access::Reader).await);
+    let mut tips = stub.watch_tip(tonic::Request::new(<_>::default())).await.unwrap().into_inner();
     link.set_paused(is_cut_off);
     admin.on(1).administer(AdminCommand::RemoveServer(2)).await.unwrap();
     link.set_paused(false);
@@ -170,15 +174,68 @@ async fn assert_a_removed_follower_serves_no_thief(is_cut_off: bool) {
     let refused = until(async || read_on(&thief, 2).await.is_err());
     let patience = std::time::Duration::from_secs(10);
     tokio::time::timeout(patience, refused).await.expect("it serves the thief");
+    let ended = async {
+        until(async || fork.sizes().await.is_err()).await;
+        while let Ok(Some(_)) = tips.message().await {}
+    };
+    tokio::time::timeout(4 * patience, ended).await.expect("what the thief had opened stays");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_removed_follower_serves_nobody_who_is_revoked_later() {
-    assert_a_removed_follower_serves_no_thief(false).await;
+    Box::pin(assert_a_removed_follower_serves_no_thief(false)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "it serves the thief"]
 async fn a_follower_that_was_out_of_reach_at_its_removal_serves_nobody_who_is_revoked_later() {
-    assert_a_removed_follower_serves_no_thief(true).await;
+    Box::pin(assert_a_removed_follower_serves_no_thief(true)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_had_a_revoked_certificate_for_a_while_serves_again() {
+    let mut cluster = Cluster::configured(1, 1, |_| {}).await;
+    let admin = impatient(&cluster, "admin", Access::Admin).await;
+    revoke(&admin.on(1), "mistake").await.unwrap();
+    let (own, dir) = (cluster.configs[1].tls.clone().unwrap(), cluster.dir.path().to_owned());
+    let authority = forkwood_cluster::Authority::open(&dir.join("authority")).unwrap();
+    let host = cluster.configs[1].member().unwrap().address.rsplit_once(':').unwrap().0.to_owned();
+    for (name, serves) in [("mistake", false), ("mended", true)] {
+        let files = authority.issue(&dir, name, Access::Peer, std::slice::from_ref(&host), 1);
+        let files = files.unwrap();
+        std::fs::copy(dir.join(files.cert), &own.cert).unwrap();
+        std::fs::copy(dir.join(files.key), &own.key).unwrap();
+        // Its old links would last, and it reads its files only now and then.
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        cluster.stop(1).await;
+        cluster.start(1);
+        until(async || read_on(&admin, 2).await.is_ok() == serves).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_cluster_at_a_dead_members_address_stops_no_server() {
+    let mut cluster = Cluster::configured(1, 1, |_| {}).await;
+    let link = proxy_link(&mut cluster, 2, 1).await;
+    cluster.stop(2).await;
+    cluster.start(2);
+    let reader = impatient(&cluster, "reader", Access::Reader).await;
+    until(async || read_on(&reader, 2).await.is_ok()).await;
+    let fork = reader.on(2).fork(Some(BlockNumber(0))).await.unwrap();
+    cluster.stop(1).await;
+    let other = &mut cluster.configs[0];
+    (other.cluster, other.data_dir) = ("other".into(), cluster.dir.path().join("other"));
+    other.revoked.insert("node-2".to_owned().try_into().unwrap());
+    forkwood_server::found(other, &<_>::default(), 256, &|_| ()).unwrap();
+    cluster.start(1);
+    let config =
+        ClientConfig { cluster: Some("other".into()), ..cluster.client_config("a", Access::Admin) };
+    Client::connect(&config).await.unwrap().tip().await.unwrap();
+    // A connection that is refused lasts a second.
+    let many_refusals = link.connections_accepted() + 20;
+    until(async || link.connections_accepted() > many_refusals).await;
+    for _ in 0..50 {
+        read_on(&reader, 2).await.unwrap();
+        fork.sizes().await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
 }

@@ -295,7 +295,12 @@ impl Survivors {
             newest.registry.held_heads = registry.held_heads;
             (end, is_altered) = (newest, true);
         }
-        if end.registry.revoked.add(&self.revoked) || is_altered {
+        if end.registry.revoked.add(&self.revoked) {
+            // These may be meant for an authority that no state or log has.
+            end.registry.identities.authorities.trusted.clear();
+            is_altered = true;
+        }
+        if is_altered {
             end.registry.is_altered = true;
             store.apply(end.stamp(), &Command::Nothing, &NoPeers).await??;
         }

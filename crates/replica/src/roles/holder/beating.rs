@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     peer::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, Request, ToLeader},
-    schema::{codec, revoked::KnownRevocations},
+    schema::{codec, known_revocations::KnownRevocations},
     state::{node::blocking, roster::Roster},
 };
 use forkwood_control::{Capacity, Heartbeat, HolderReport, Orders, Version};
@@ -59,8 +59,7 @@ pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> 
     }
     if node.roster.digest() != Some(roster_digest) {
         let roster: Roster = ask(node, via, Request::Roster).await?;
-        KnownRevocations::learn(&node.config.revocations, &roster.revoked);
-        KnownRevocations::inherit(&node.config.revocations, &roster.inherited);
+        roster.enforce(&node.config);
         node.roster.note(roster, &node.links);
         if let (Some(take), Some(limits)) = (&node.config.take_limits, node.roster.limits()) {
             take(&limits);
@@ -74,8 +73,10 @@ pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> 
     }
     take(node, orders);
     *node.briefed.lock() = Some(Instant::now());
-    let KnownRevocations { revoked, inherited, .. } = node.config.revocations.borrow().clone();
-    node.save(|stamp| (stamp.revoked, stamp.inherited) = (revoked, inherited)).await
+    let KnownRevocations { revoked, inherited, authorities, .. } =
+        node.config.revocations.borrow().clone();
+    node.save(|it| (it.revoked, it.inherited, it.authorities) = (revoked, inherited, authorities))
+        .await
 }
 
 /// A deposed leader's orders may come after its successor's.

@@ -4,7 +4,7 @@ use super::{stall::Stall, stamp::Stamp};
 use crate::{
     HolderConfig, ReplicaConfig, Role,
     peer::{Links, Request},
-    schema::{codec, position::Position, revoked::KnownRevocations},
+    schema::{codec, known_revocations::KnownRevocations, position::Position},
     state::roster::HeardRoster,
 };
 use bytes::Bytes;
@@ -131,7 +131,7 @@ impl HolderNode {
 
     fn note_saved(&self, stamp: Stamp) {
         KnownRevocations::learn(&self.config.revocations, &stamp.revoked);
-        KnownRevocations::inherit(&self.config.revocations, &stamp.inherited);
+        KnownRevocations::inherit(&self.config.revocations, &stamp.inherited, &stamp.authorities);
         self.position.send_modify(|it| Arc::make_mut(it).founding = stamp.founding.clone());
         *self.stamp.lock() = stamp;
     }

@@ -4,7 +4,8 @@ use crate::{
     ReplicaConfig,
     schema::{
         codec,
-        revoked::{Inherited, Revocations},
+        inherited::{Authorities, Inherited},
+        revoked::Revocations,
     },
 };
 use forkwood_control::Version;
@@ -29,6 +30,7 @@ pub struct Stamp {
     pub inherited: Inherited,
     /// What each former cluster had revoked. Hosts that are restored after this one read it too.
     revoked_in_former: BTreeMap<String, Revocations>,
+    pub authorities: Authorities,
 }
 
 impl Stamp {
@@ -41,7 +43,7 @@ impl Stamp {
         let stamp = Some(holder.stamp()).filter(|stamp| !stamp.is_empty());
         // One of release 0.4.0 ends before `inherited`, and a zero is an empty list.
         stamp
-            .map(|stamp| codec::decode("the holder's stamp", &[&stamp[..], &[0; 2]].concat()))
+            .map(|stamp| codec::decode("the holder's stamp", &[&stamp[..], &[0; 4]].concat()))
             .transpose()
     }
 

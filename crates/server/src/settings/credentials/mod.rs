@@ -5,7 +5,9 @@
 
 pub use forkwood_replica::{Revocations, Revoked};
 
+use crate::settings::authority::{provenance, uris_of};
 use forkwood_proto::in_file;
+use forkwood_replica::Credential;
 use forkwood_trees::{Code, Error, Result};
 use std::{
     fmt::{self, Display},
@@ -15,7 +17,6 @@ use std::{
 };
 use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime, pem::PemObject};
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
-use x509_parser::{certificate::X509Certificate, extensions::GeneralName};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Access {
@@ -81,15 +82,6 @@ pub(crate) fn uris_in(path: &Path) -> Result<Vec<String>> {
     Ok(uris_of(&certificate))
 }
 
-pub(crate) fn uris_of(certificate: &X509Certificate) -> Vec<String> {
-    let names = certificate.subject_alternative_name().ok().flatten();
-    let uri = |name: &GeneralName| match *name {
-        GeneralName::URI(uri) => Some(uri.to_owned()),
-        _ => None,
-    };
-    names.iter().flat_map(|it| &it.value.general_names).filter_map(uri).collect()
-}
-
 /// Who is at the other end of a connection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
@@ -100,6 +92,8 @@ pub struct Identity {
     pub is_revoked: bool,
     /// Whether it is calling a mirror.
     pub is_on_mirror: bool,
+    /// Known only of a whole chain. See [`Identity::credential`].
+    pub(crate) provenance: Credential,
 }
 
 impl Identity {
@@ -111,6 +105,7 @@ impl Identity {
             expires: None,
             is_revoked: false,
             is_on_mirror: false,
+            provenance: Credential::default(),
         }
     }
 
@@ -149,7 +144,14 @@ impl Identity {
                 UnixTime::since_unix_epoch(after.duration_since(UNIX_EPOCH).unwrap_or_default());
             verifier.verify_client_cert(first, between, after).is_ok()
         });
-        Some(Self { expires: ends.get(outlasted).copied().or(own.expires), ..own })
+        let expires = ends.get(outlasted).copied().or(own.expires);
+        Some(Self { expires, provenance: provenance(chain), ..own })
+    }
+
+    /// What revocations are checked against.
+    pub(crate) fn credential(&self) -> Credential {
+        let is_a_servers = self.roles.contains(&Access::Peer);
+        Credential { name: self.name.clone(), is_a_servers, ..self.provenance.clone() }
     }
 
     /// Reads the first certificate of a PEM file, and does not verify it.
