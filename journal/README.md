@@ -115,7 +115,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [aztec-socket](aztec-socket.md) | How Aztec's own node and VM run on Forkwood |
 | | [aztec-held-heads](aztec-held-heads.md) | How no Aztec node drops another's blocks, or lands a change late |
 | | [holds-in-the-log](holds-in-the-log.md) | Why no timer or change of leader ends a hold |
-| | [write-digests](write-digests.md) | How validators avoid uploading the same block |
+| | [write-digests](write-digests.md), [readers-secrets](readers-secrets.md) | How validators avoid uploading the same block, and learn nothing of other readers' writes |
 | | [tree-digests](tree-digests.md) | How a validator names a published block, whatever its cuts and encoding |
 | | [placement](placement.md) | Which server takes a fork |
 | | [slow-machines](slow-machines.md) | How a slow machine is told from a busy one, and why load reports are not in the heartbeat |

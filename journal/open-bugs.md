@@ -42,7 +42,6 @@ Also: a socket goes back to genesis after a restore that lost its tip, and a res
 
 Each was run once.
 
-- A reader's write of 16 nullifiers is confirmed to one who guesses all of it. One of 4 is not.
 - Spreading a whole state onto holders of one zone gives only a warning.
 - A restore under a kept authority admits a client that was revoked after its sources were written.
 - A misaligned batch insert gives a subtree path that proves nothing.

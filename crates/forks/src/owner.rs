@@ -6,11 +6,10 @@ use serde::{Deserialize, Serialize};
 /// Whose a fork is, which decides which other forks may share its work.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Owner {
-    /// The program that embeds the store. It keeps no secrets from itself or from readers.
+    /// The program that embeds the store. It keeps no secrets from itself.
     #[default]
     Local,
-    /// An identity that only reads. Readers share their work with each other, so there is
-    /// nothing for them to publish.
+    /// An identity that only reads. No other shares its work, and it cannot publish any.
     Reader(String),
     /// A proposer or a committer. No other shares its work until it publishes or commits that.
     Builder(String),
@@ -29,8 +28,8 @@ impl Owner {
 
     pub(crate) fn audience(&self) -> Audience {
         match self {
-            Self::Local | Self::Reader(_) => Audience::default(),
-            Self::Builder(identity) => Audience::of(identity),
+            Self::Local => Audience::default(),
+            Self::Reader(_) | Self::Builder(_) => Audience::of(self),
         }
     }
 

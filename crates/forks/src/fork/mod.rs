@@ -125,6 +125,7 @@ impl Fork {
             let mut answers = Vec::with_capacity(count);
             let ran = async {
                 let mut state = state?;
+                state.retraced.clear();
                 for stretch in stretches(&ops) {
                     let _at_hand = state.prefetch(stretch).await;
                     state.run(&ops[..answers.len() + stretch.len()], &mut answers).await?;
@@ -143,6 +144,12 @@ impl Fork {
             Err(error) => answers.resize(count, Err(self.watcher.end(error))),
         }
         answers
+    }
+
+    /// Whether the op at this place in the last run was a write of only a published block's items.
+    #[doc(hidden)]
+    pub fn has_retraced(&self, place: usize) -> bool {
+        self.watcher.with_state(|state| state.retraced.contains(&place)).unwrap_or(false)
     }
 
     /// Call it before a change, for which the earlier commit's verdict could not answer.

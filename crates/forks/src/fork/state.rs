@@ -41,6 +41,8 @@ pub(super) struct State {
     /// The ends of the segments that it last published, whose memory it answers for.
     published: Vec<Cursor>,
     is_published: bool,
+    /// The places in the last request of the writes that only followed a published block.
+    pub retraced: Vec<usize>,
 }
 
 /// Consecutive requests that have been looked ahead to.
@@ -99,6 +101,7 @@ impl State {
             drafting: Weak::new(),
             published: Vec::new(),
             is_published: false,
+            retraced: Vec::new(),
         }
     }
 
@@ -257,6 +260,10 @@ impl State {
                     let saved = self.view.cursors.clone();
                     let written = Box::pin(self.view.write(write)).await;
                     written.inspect_err(|_| self.go_back(saved))?;
+                }
+                let mut lists = write.trees.iter().filter(|(_, items)| !items.is_empty());
+                if lists.all(|(tree, _)| self.view.cursors[tree.at()].is_on_published()) {
+                    self.retraced.push(place);
                 }
                 self.check_budget(0).map(|()| Answer::Written)
             }

@@ -11,7 +11,7 @@ use super::{CHANGES_PER_STEP, Cursor, StepList, Trail, TrailedBlock};
 use crate::block::PartialTree;
 use forkwood_sched::{self as sched, TimeSlice};
 use forkwood_trees::{Item, Result};
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, Weak};
 
@@ -20,8 +20,8 @@ use std::sync::{Arc, LazyLock, Weak};
 pub struct Audience(Option<u64>);
 
 impl Audience {
-    /// The forks of one identity alone. The default audience is all forks without a secret.
-    pub(crate) fn of(identity: &str) -> Self {
+    /// The forks of one identity alone. The default audience is the store's own forks.
+    pub(crate) fn of(identity: impl Hash) -> Self {
         static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
         Self(Some(KEY.hash_one(identity)))
     }

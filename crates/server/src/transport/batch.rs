@@ -1,6 +1,6 @@
 //! One request's operations: decoded, held to the limits, and matched with their answers.
 
-use crate::transport::writes::{self, Audience, RecentWrites};
+use crate::transport::writes::{self, Audience, Found, RecentWrites};
 use forkwood_proto::wire::{self, Weight, WireOp};
 use forkwood_trees::{Answer, Error, Op, Result, TreeId};
 
@@ -15,6 +15,9 @@ pub(crate) struct Batch {
     /// not cover.
     known_write_bytes: usize,
     pub write_was_known: bool,
+    /// The writes that only the reader who sent them may name, each with its place in `ops`. A
+    /// builder's stay its own even if they are published by another, as they are part of its block.
+    pub readers_writes: Vec<(usize, writes::Key)>,
 }
 
 impl Batch {
@@ -27,29 +30,34 @@ impl Batch {
     ) -> Option<Self> {
         let mut batch = Self { ops: Vec::with_capacity(encoded.len()), ..Self::default() };
         for (place, op) in encoded.iter().enumerate() {
-            let op =
+            let pushed =
                 match wire::require_values(op, &needs_values).and_then(|()| wire::decode_op(op)) {
-                    Ok(WireOp::Op(op)) => Ok(op),
+                    Ok(WireOp::Op(op)) => batch.push(op),
                     Ok(WireOp::Write(write)) => {
-                        writes.decode(write, audience).map(|(write, was_known)| {
-                            batch.write_was_known = was_known;
-                            Op::Write(write)
-                        })
+                        writes.decode(write, audience).and_then(|found| batch.push_write(found))
                     }
                     Ok(WireOp::KnownWrite(digest)) => {
-                        let write = writes.get(digest, audience)?;
-                        batch.write_was_known = true;
+                        let found = writes.get(digest, audience)?;
                         batch.known_write_bytes =
-                            batch.known_write_bytes.max(writes::memory_bytes(&write));
-                        Ok(Op::Write(write))
+                            batch.known_write_bytes.max(writes::memory_bytes(&found.write));
+                        batch.push_write(found)
                     }
                     Err(error) => Err(error),
                 };
-            if let Err(error) = op.and_then(|op| batch.push(op)) {
+            if let Err(error) = pushed {
                 batch.refusals.push((place, error));
             }
         }
         Some(batch)
+    }
+
+    fn push_write(&mut self, Found { write, key, was_known }: Found) -> Result<()> {
+        self.write_was_known = was_known;
+        self.push(Op::Write(write))?;
+        if let Some(key @ (_, Audience::Reader(_))) = key {
+            self.readers_writes.push((self.ops.len() - 1, key));
+        }
+        Ok(())
     }
 
     pub fn of_one(op: Result<Op>) -> Self {

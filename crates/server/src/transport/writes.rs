@@ -1,8 +1,8 @@
 //! Recent writes by the hash of their bytes, so that validators that send a block in many small
 //! requests need not each upload it.
 //!
-//! Whoever guesses a write learns whether it is known. A builder's writes are blocks that are
-//! not proposed yet, so they are known to its own identity only.
+//! Whoever guesses a write learns whether it is known. So a write is known only to the identity
+//! that sent it, until a reader's fork has found all of it in a published block.
 
 use crate::settings::credentials::{Access, Identity};
 use forkwood_proto::wire::{self, WriteDigest};
@@ -22,18 +22,30 @@ const MOST_PASSED_OVER: usize = 64;
 /// A write is kept for several slots, so that the cache follows the load and not the server's age.
 const LIFE: Duration = Duration::from_secs(30);
 
-/// Who may name a write: one identity, by the hash of its name, or everyone.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Audience(Option<blake3::Hash>);
+/// Who may name a write. An identity goes by the hash of its name.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Audience {
+    Everyone,
+    Reader(blake3::Hash),
+    Builder(blake3::Hash),
+}
 
 impl Audience {
     pub fn of(writer: &Identity) -> Self {
         let builds = writer.roles.iter().any(|role| role.includes(Access::Proposer));
-        Self(builds.then(|| blake3::hash(writer.name.as_bytes())))
+        let name = blake3::hash(writer.name.as_bytes());
+        if builds { Self::Builder(name) } else { Self::Reader(name) }
     }
 }
 
-type Key = (WriteDigest, Audience);
+pub(crate) type Key = (WriteDigest, Audience);
+
+pub(crate) struct Found {
+    pub write: Arc<Write>,
+    /// Where it is kept, if it is worth that.
+    pub key: Option<Key>,
+    pub was_known: bool,
+}
 
 /// Forgets the oldest first: a write is wanted for about a slot, however often it is used. One
 /// that a request still holds is not forgotten, since that would free nothing.
@@ -45,6 +57,7 @@ pub(crate) struct RecentWrites {
 #[derive(Default)]
 struct Kept {
     writes: HashMap<Key, Arc<Write>>,
+    /// A write that was made public has left its first key behind.
     oldest_first: VecDeque<(Key, Instant)>,
     bytes: usize,
 }
@@ -59,9 +72,19 @@ impl RecentWrites {
         self.budget_bytes.store(budget_bytes as usize, Relaxed);
     }
 
-    pub fn get(&self, digest: WriteDigest, own: Audience) -> Option<Arc<Write>> {
-        let kept = self.kept.read();
-        [own, Audience::default()].iter().find_map(|it| kept.writes.get(&(digest, *it))).cloned()
+    pub fn get(&self, digest: WriteDigest, own: Audience) -> Option<Found> {
+        let (kept, keys) = (self.kept.read(), [(digest, Audience::Everyone), (digest, own)]);
+        let (key, write) = keys.iter().find_map(|key| kept.writes.get_key_value(key))?;
+        Some(Found { write: write.clone(), key: Some(*key), was_known: true })
+    }
+
+    /// Lets everyone name a write, all of whose items a published block shows.
+    pub fn make_public(&self, own @ (digest, _): Key) {
+        let mut kept = self.kept.write();
+        if let Some(write) = kept.writes.remove(&own) {
+            kept.bytes -= memory_bytes(&write);
+            kept.add((digest, Audience::Everyone), write, usize::MAX);
+        }
     }
 
     pub fn forget_old(&self) {
@@ -76,21 +99,22 @@ impl RecentWrites {
         }
     }
 
-    /// Decodes a write and keeps it, and says whether it was known already. The digest is always
-    /// this server's own work, so no client can plant a write under another's name.
-    pub fn decode(&self, encoded: &[u8], own: Audience) -> Result<(Arc<Write>, bool)> {
+    /// Decodes a write and keeps it. The digest is always this server's own work, so no client can
+    /// plant a write under another's name.
+    pub fn decode(&self, encoded: &[u8], own: Audience) -> Result<Found> {
         let budget_bytes = self.budget_bytes.load(Relaxed);
         if budget_bytes == 0 || !wire::is_worth_a_digest(encoded.len()) {
-            return Ok((Arc::new(wire::decode_write(encoded)?), false));
+            let write = Arc::new(wire::decode_write(encoded)?);
+            return Ok(Found { write, key: None, was_known: false });
         }
         let digest = blake3::hash(encoded).into();
-        if let Some(write) = self.get(digest, own) {
-            return Ok((write, true));
+        if let Some(found) = self.get(digest, own) {
+            return Ok(found);
         }
         let write = Arc::new(wire::decode_write(encoded)?);
         // Dropped after the lock is released.
         let _forgotten = self.kept.write().add((digest, own), write.clone(), budget_bytes);
-        Ok((write, false))
+        Ok(Found { write, key: Some((digest, own)), was_known: false })
     }
 }
 
@@ -112,11 +136,12 @@ impl Kept {
             && passed_over < MOST_PASSED_OVER
             && let Some((oldest, _)) = self.oldest_first.pop_front()
         {
-            if Arc::strong_count(&self.writes[&oldest]) > 1 {
+            let Some(write) = self.writes.get(&oldest) else { continue };
+            if Arc::strong_count(write) > 1 {
                 self.oldest_first.push_back((oldest, Instant::now() + LIFE));
                 passed_over += 1;
             } else {
-                self.bytes -= memory_bytes(&self.writes[&oldest]);
+                self.bytes -= memory_bytes(write);
                 forgotten.extend(self.writes.remove(&oldest));
             }
         }
@@ -137,7 +162,7 @@ mod tests {
     fn writes_that_requests_hold_count_against_the_budget() {
         let write = || Arc::new(Write::default().with(TreeId::NOTES, [Field::ZERO; 100]));
         let (mut kept, budget) = (Kept::default(), 2 * memory_bytes(&write()));
-        let key = |n| ([n; 32], Audience::default());
+        let key = |n| ([n; 32], Audience::Everyone);
         let (first, second) = (write(), write());
         kept.add(key(1), first.clone(), budget);
         kept.add(key(2), second.clone(), budget);

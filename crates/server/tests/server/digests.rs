@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use forkwood_client::{Client, ExecutorView, Fork, KeyList, ReplayableFork};
+use forkwood_proto::proto::op::Op as RawOp;
 use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::*;
 use std::ops::Range;
@@ -74,8 +75,58 @@ async fn nobody_else_learns_what_a_committer_has_written() {
     assert!(was_known("builder", Access::Committer).await);
     assert!(!was_known("rival", Access::Committer).await);
     assert!(!was_known("validator", Access::Reader).await);
-    assert!(was_known("another-validator", Access::Reader).await);
-    assert!(was_known("another-builder", Access::Committer).await);
+}
+
+/// Whether a new fork of this reader may name `write` by its hash, and whether it is then told that
+/// the whole write was known.
+async fn guess(cluster: &Cluster, reader: &str, write: &RawOp) -> [bool; 2] {
+    let RawOp::Write(message) = write else { unreachable!("only a write has a hash") };
+    let hash = blake3::hash(&prost::Message::encode_to_vec(message));
+    let channel = cluster.channel(reader, Access::Reader).await;
+    let answer = async |op| {
+        let (mut fork, _) = RawFork::open(&channel).await;
+        fork.send(1, [op]);
+        fork.next().await.unwrap()
+    };
+    let named = answer(RawOp::KnownWrite(hash.as_bytes().into())).await;
+    [!named.resend, answer(write.clone()).await.write_was_known]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_readers_write_is_known_to_others_only_if_a_published_block_shows_it() {
+    let cluster = Cluster::of(1).await;
+    let [block, tried, later] = [1, 2, 3].map(|byte| raw_notes(vec![byte; 3200]));
+    assert_eq!(guess(&cluster, "wallet", &block).await, [false; 2]);
+    assert_eq!(guess(&cluster, "wallet", &block).await, [true; 2]);
+    assert_eq!(guess(&cluster, "rival", &block).await, [false; 2]);
+
+    let run = async |name, role, ops: Vec<RawOp>| {
+        let (mut fork, _) = RawFork::open(&cluster.channel(name, role).await).await;
+        fork.send(1, ops);
+        fork.next().await.map(|_| fork).unwrap()
+    };
+    let publish = RawOp::Publish(<_>::default());
+    let _builder = run("builder", Access::Proposer, vec![block.clone(), publish]).await;
+    let (checkpoint, revert) = (RawOp::Checkpoint(<_>::default()), RawOp::Revert(<_>::default()));
+    let ops = vec![checkpoint, tried.clone(), revert, block.clone(), later.clone()];
+    let _validator = run("validator", Access::Reader, ops).await;
+    for (write, is_known) in [(block, true), (tried, false), (later, false)] {
+        assert_eq!(guess(&cluster, "another-validator", &write).await, [is_known; 2]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_finds_no_work_of_another_reader_done() {
+    let cluster = Cluster::of(1).await;
+    let mut forks = Vec::new();
+    for (name, works) in [("wallet", true), ("wallet", false), ("rival", true)] {
+        let client = cluster.client(name, Access::Reader).await;
+        let worked_out = async || client.status_of(1).await.unwrap().fork_bytes;
+        let (before, fork) = (worked_out().await, client.fork(None).await.unwrap());
+        fork.write(Write::default().with(TreeId::NULLIFIERS, [Field::from(777)])).await.unwrap();
+        assert_eq!(worked_out().await > before, works, "{name}");
+        forks.push(fork);
+    }
 }
 
 /// Each transaction makes 160 bytes of writes.

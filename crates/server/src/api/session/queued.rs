@@ -50,7 +50,7 @@ fn ops_of(message: &[u8], writes: &RecentWrites, audience: Audience) -> Option<V
     let op = |encoded: &&[u8]| match wire::decode_op(encoded).ok()? {
         WireOp::Op(op) => Some(op),
         WireOp::Write(write) => wire::decode_write(write).ok().map(Op::from),
-        WireOp::KnownWrite(digest) => writes.get(digest, audience).map(Op::Write),
+        WireOp::KnownWrite(digest) => writes.get(digest, audience).map(|it| Op::Write(it.write)),
     };
     match Request::decode(message, |ops| ops.iter().filter_map(op).collect()).ok()?.body {
         RequestBody::Ops(ops) => Some(ops),

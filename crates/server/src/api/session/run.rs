@@ -100,6 +100,9 @@ impl Session {
             let grown_bytes = self.fork.bytes().saturating_sub(bytes_before);
             self.place.note_growth(grown_bytes, self.fork.all_forks_bytes());
         }
+        for (_, key) in batch.readers_writes.iter().filter(|(at, _)| self.fork.has_retraced(*at)) {
+            self.node.writes.make_public(*key);
+        }
         if batch.has_refusals() || changes_at.iter().any(|at| answers[*at].is_err()) {
             self.last_refusal = self.last_run + 1;
         }
