@@ -82,6 +82,8 @@ async fn a_block_from_a_server_with_another_chain_is_not_logged() {
     cluster.start_all(1..=2).await;
     cluster.shut_down(voter).await;
     copy_dir(&cluster.data_dir(voter), &snapshot);
+    let voters_file = cluster.config(voter).voters_file;
+    let recorded = std::fs::read(&voters_file).unwrap();
     cluster.start_all([voter]).await;
     let first = cluster.commit(voter).await;
     let (_fork, on_first) = cluster.propose(follower, 5).await;
@@ -89,6 +91,7 @@ async fn a_block_from_a_server_with_another_chain_is_not_logged() {
     cluster.wire.cut(&[voter], &[follower]);
     cluster.wipe(voter).await;
     copy_dir(&snapshot, &cluster.data_dir(voter));
+    std::fs::write(voters_file, recorded).unwrap();
     cluster.start_all([voter]).await;
     let other = cluster.commit(voter).await;
     assert_eq!(other.number, first.number);
