@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{
-    net::{TcpStream, lookup_host},
+    net::TcpStream,
     time::{sleep, timeout},
 };
 
@@ -45,7 +45,7 @@ fn is_local(to: SocketAddr) -> bool {
 async fn address_of(link: &Link) -> Option<SocketAddr> {
     let address =
         Some(&link.server.address).filter(|it| !link.dialer.config.via.contains_key(*it))?;
-    lookup_host(address).await.ok()?.next()
+    link.dialer.names.look_up(address).await.ok()?.first().copied()
 }
 
 /// Times TCP's handshake, which the server's kernel answers however busy the server is. Nothing is

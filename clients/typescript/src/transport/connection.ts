@@ -12,7 +12,7 @@ import type { ForkwoodError } from '../errors.js';
 import { Call } from './call.js';
 import { Unreachable } from './failure.js';
 import { Health } from './health.js';
-import { bytesReceived, isLoopback, openSocket, shielded } from './socket.js';
+import { bytesReceived, isDialledByName, isLoopback, openSocket, shielded } from './socket.js';
 import { STREAM_WINDOW_BYTES, Window } from './window.js';
 
 /**
@@ -59,6 +59,8 @@ export class Connection {
   #secondOpinion: Connection | undefined;
   /** The silence after which the dial is given up. */
   readonly #dialTicks: number;
+  /** A slow look-up is not the server's silence, though calls try the others meanwhile. */
+  #isLookingUp: boolean;
 
   constructor(
     private readonly address: string,
@@ -70,6 +72,12 @@ export class Connection {
     // A tick may have passed unseen before the silence began, hence one fewer.
     this.#dialTicks = health.isSilent ? DIAL_TICKS_AFTER_SILENCE : TICKS - 1;
     this.#socket = openSocket(address, settings).setNoDelay();
+    this.#isLookingUp = isDialledByName(address, settings);
+    this.#socket.once('lookup', () => {
+      this.#isLookingUp = false;
+      clearInterval(this.#timer);
+      if (!this.#ended) this.#startTimer();
+    });
     this.#session = connectHttp2(`http://${address}`, {
       createConnection: () => shielded(this.#socket),
       settings: { enablePush: false, initialWindowSize: STREAM_WINDOW_BYTES },
@@ -209,7 +217,7 @@ export class Connection {
   #afterSilence(silentTicks: number, stillSilent: () => boolean): void {
     if (this.#waiting.has(this)) {
       if (silentTicks === SUSPECT_TICKS) this.health.noteSilence();
-      if (silentTicks < this.#dialTicks) return;
+      if (silentTicks < this.#dialTicks || this.#isLookingUp) return;
       this.health.noteSilence();
       this.close(new Unreachable('not_sent', `${this.address} is silent`));
       return;

@@ -1,10 +1,10 @@
 // How far each server is, and which are on this machine. Round trips between pairs of machines
 // differ twofold, and steadily.
 
-import { lookup } from 'node:dns/promises';
 import { once } from 'node:events';
 import { connect } from 'node:net';
 import { networkInterfaces } from 'node:os';
+import { lookUp } from './names.js';
 import { hostAndPort } from './socket.js';
 
 /** The least of these counts, since a queue only ever adds to a round trip. */
@@ -69,14 +69,14 @@ function isLoopback(host: string): boolean {
 }
 
 async function isOnThisMachine(address: string): Promise<boolean> {
-  const { address: host } = await lookup(hostAndPort(address).host);
+  const [{ address: host }] = await lookUp(hostAndPort(address).host);
   const own = () => Object.values(networkInterfaces()).flat();
   return isLoopback(host) || own().some((each) => each?.address === host);
 }
 
 async function leastHandshakeMs(address: string): Promise<number | undefined> {
   const { host: name, port } = hostAndPort(address);
-  const { address: host } = await lookup(name);
+  const [{ address: host }] = await lookUp(name);
   if (isLoopback(host)) return undefined;
   let leastMs = Number.POSITIVE_INFINITY;
   for (let sample = 0; sample < SAMPLES; sample++) {

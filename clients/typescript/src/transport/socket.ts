@@ -6,6 +6,7 @@ import { checkServerIdentity, connect as connectTls, createSecureContext } from 
 import type { Settings } from '../config.js';
 import { ForkwoodError } from '../errors.js';
 import { Unreachable } from './failure.js';
+import { lookup } from './names.js';
 
 const LOOPBACK = new BlockList();
 LOOPBACK.addSubnet('127.0.0.0', 8);
@@ -21,10 +22,14 @@ export function checkMayDial({ servers, via, tls }: Settings): void {
   }
 }
 
+export function isDialledByName(address: string, { via }: Settings): boolean {
+  return !isIP(hostAndPort(via[address] ?? address).host);
+}
+
 /** Its failure is no server's word, and must not pass for a verdict. */
 export function openSocket(address: string, { tls, via }: Settings): Socket {
   try {
-    const dialled = hostAndPort(via[address] ?? address);
+    const dialled = { ...hostAndPort(via[address] ?? address), lookup };
     if (!tls) return connectTcp(dialled);
     const name = hostAndPort(address).host;
     return connectTls({

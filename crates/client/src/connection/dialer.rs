@@ -8,7 +8,7 @@ use super::{
 use crate::{
     ClientConfig,
     rules::Penalty,
-    wire::{self, Counted, Socket, Traffic},
+    wire::{self, Counted, Names, Socket, Traffic},
 };
 use bytes::Bytes;
 use forkwood_trees::{Code, Result};
@@ -16,16 +16,14 @@ use h2::{Ping, PingPong, client::SendRequest};
 use http::{HeaderValue, uri::Authority};
 use std::{
     io,
+    net::SocketAddr,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant, SystemTime},
 };
-use tokio::{
-    net::TcpStream,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{
     TlsConnector, rustls, rustls::pki_types::ServerName, rustls::sign::CertifiedKey,
 };
@@ -41,6 +39,7 @@ pub(crate) struct Dialer {
     pub cluster: OnceLock<HeaderValue>,
     /// The newest that any server has told. Every call names it, and an older server refuses.
     membership: Arc<AtomicU64>,
+    pub names: Names,
     tls: Option<TlsConnector>,
 }
 
@@ -67,7 +66,8 @@ impl Dialer {
         let tls = tls.map(|tls| Arc::new(tls).into());
         let named = config.cluster.as_deref().map(wire::cluster_header);
         let cluster = named.map(OnceLock::from).unwrap_or_default();
-        Ok(Arc::new(Self { config: config.clone(), cluster, membership: Arc::default(), tls }))
+        let (membership, names) = Default::default();
+        Ok(Arc::new(Self { config: config.clone(), cluster, membership, names, tls }))
     }
 
     pub fn membership(&self) -> u64 {
@@ -100,7 +100,7 @@ impl Dialer {
         let (watch, certificate) = (Arc::new(Watch::default()), self.certificate());
         // A server that has begun a handshake is not left in the middle of it, or in a rush all
         // its work would go to handshakes that are never finished.
-        let silence = async {
+        let silence = async || {
             let received = &watch.traffic.bytes_received;
             let ticks = timeout_factor * TICKS;
             if watch.stays_at(0, SUSPECT_TICKS, self.tick()).await {
@@ -111,10 +111,24 @@ impl Dialer {
             }
             while !watch.stays_at(received.load(Relaxed), ticks, self.tick()).await {}
         };
-        let greeted = tokio::select! {
+        // A slow look-up is not the server's silence. Calls try the others meanwhile.
+        let pass_over = async {
+            sleep(SUSPECT_TICKS * self.tick()).await;
+            health.note_silence();
+            std::future::pending().await
+        };
+        let found = tokio::select! {
             biased;
-            greeted = self.greet(&authority, watch.traffic.clone()) => greeted,
-            () = silence => Err(io::Error::new(io::ErrorKind::TimedOut, "the server is silent")),
+            found = self.look_up(&authority) => found,
+            never = pass_over => never,
+        };
+        let greeted = match found {
+            Ok(addresses) => tokio::select! {
+                biased;
+                greeted = self.greet_at(addresses, &authority, watch.traffic.clone()) => greeted,
+                () = silence() => Err(io::Error::new(io::ErrorKind::TimedOut, "the server is silent")),
+            },
+            Err(error) => Err(error),
         };
         let greeted = greeted.map_err(|error| self.dial_failure(address, &error));
         // Noted here, since the caller may have given up.
@@ -200,8 +214,21 @@ impl Dialer {
         server: &Authority,
         traffic: Arc<Traffic>,
     ) -> io::Result<Greeted> {
+        self.greet_at(self.look_up(server).await?, server, traffic).await
+    }
+
+    async fn look_up(&self, server: &Authority) -> io::Result<Vec<SocketAddr>> {
         let address = self.config.via.get(server.as_str()).map_or(server.as_str(), String::as_str);
-        let tcp = TcpStream::connect(address).await?;
+        self.names.look_up(address).await
+    }
+
+    async fn greet_at(
+        &self,
+        addresses: Vec<SocketAddr>,
+        server: &Authority,
+        traffic: Arc<Traffic>,
+    ) -> io::Result<Greeted> {
+        let tcp = wire::connect_to_any(addresses).await?;
         if self.tls.is_none() && !tcp.peer_addr()?.ip().is_loopback() {
             let why = "a server beyond loopback needs a [tls] section in the client's settings";
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, why));

@@ -40,6 +40,7 @@ mod scripts;
 mod server_ids;
 mod settings;
 mod shared_configs;
+mod slow_names;
 mod sparing;
 mod spread;
 mod squash;

@@ -10,6 +10,7 @@ mod framing;
 mod get;
 mod header_key;
 mod messages;
+mod names;
 mod ops;
 mod proposals;
 mod protobuf;
@@ -24,6 +25,7 @@ pub use framing::{Broken, Inbox, Source};
 pub use messages::{
     CommitTerms, Request, RequestBody, Response, ResponseBody, encode_ops, encode_reads, frame,
 };
+pub use names::{Names, connect_to_any};
 pub use ops::{WireOp, WriteDigest, decode_op, decode_write, is_worth_a_digest, require_values};
 pub use socket::{Counted, Socket, Traffic, tune};
 pub use window::Window;

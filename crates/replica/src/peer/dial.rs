@@ -1,7 +1,7 @@
 //! Opening connections to one peer, bare or for gRPC.
 
 use crate::schema::config::{AdmitPeer, Expulsion};
-use forkwood_proto::wire::{Counted, Traffic};
+use forkwood_proto::wire::{Counted, Names, Traffic, connect_to_any};
 use hyper_util::rt::TokioIo;
 use std::{
     io,
@@ -12,7 +12,6 @@ use std::{
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::TcpStream,
     time::timeout,
 };
 use tokio_rustls::{TlsConnector, rustls};
@@ -31,6 +30,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 pub(super) struct Dialer {
     /// `host:port`.
     pub address: String,
+    pub names: Arc<Names>,
     pub tls: Option<Arc<rustls::ClientConfig>>,
     pub admit: Option<AdmitPeer>,
     pub traffic: Arc<Traffic>,
@@ -38,7 +38,8 @@ pub(super) struct Dialer {
 
 impl Dialer {
     pub async fn connect(self) -> io::Result<Box<dyn Socket>> {
-        let tcp = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
+        let addresses = self.names.look_up(&self.address).await?;
+        let tcp = timeout(CONNECT_TIMEOUT, connect_to_any(addresses)).await??;
         let tcp = Counted::new(tcp, self.traffic)?;
         let Some(tls) = self.tls else { return Ok(Box::new(tcp)) };
         let host = self.address.rsplit_once(':').map_or("", |(host, _)| host);

@@ -13,6 +13,7 @@ use crate::{
     schema::{codec, consensus::Voters, position::Position},
 };
 use bytes::{Bytes, BytesMut};
+use forkwood_proto::wire::Names;
 use forkwood_store::peers;
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::{StreamExt, TryStreamExt};
@@ -71,6 +72,8 @@ pub struct Links {
     /// Addresses of voters whose entry is not applied here yet.
     heard_of: Mutex<HashMap<ServerId, String>>,
     links: Mutex<HashMap<ServerId, Link>>,
+    /// They outlast a link that is cut.
+    names: Arc<Names>,
     /// Peers to route around, with the reason.
     suspects: Mutex<BTreeMap<ServerId, String>>,
     pub sent_bytes: AtomicU64,
@@ -84,7 +87,7 @@ impl Links {
         position: watch::Receiver<Arc<Position>>,
         runtime: Handle,
     ) -> Self {
-        let (heard_of, links, suspects, sent_bytes, own) = Default::default();
+        let (heard_of, links, names, suspects, sent_bytes, own) = Default::default();
         let reads_runtime = runtime.clone();
         Self {
             config,
@@ -93,6 +96,7 @@ impl Links {
             reads_runtime,
             heard_of,
             links,
+            names,
             suspects,
             sent_bytes,
             own,
@@ -171,6 +175,7 @@ impl Links {
         let config =
             ReplicaConfig { dial: [(id, address.into())].into(), ..(*self.config).clone() };
         let links = Self::new(config.into(), self.position.clone(), self.runtime.clone());
+        let links = Self { names: self.names.clone(), ..links };
         links.call(id, Lane::Control, &Request::Address, timeout).await
     }
 
@@ -287,6 +292,7 @@ impl Links {
     fn dialer(&self, link: &Link) -> Dialer {
         Dialer {
             address: link.address.clone(),
+            names: self.names.clone(),
             tls: self.config.tls.clone(),
             admit: self.config.admit_peer.clone(),
             traffic: self.config.dialled_traffic.clone(),

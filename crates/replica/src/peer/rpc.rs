@@ -267,6 +267,7 @@ mod tests {
         let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let dialer = Dialer {
             address: peer.local_addr().unwrap().to_string(),
+            names: Arc::default(),
             tls: None,
             admit: None,
             traffic: Arc::default(),
