@@ -37,6 +37,8 @@ pub enum Request {
     /// sender's, which a receiver with an old or empty disk may not know. The leader says how much
     /// room the receiver is `to_reserve` for blocks. `voters` are those that the sender has applied.
     Probe { address: String, surveyor: Option<u64>, to_reserve: u64, voters: Voters },
+    /// Whether the receiver's log syncs a write that it makes now: `bool`.
+    TryWrite,
     /// [`Health`].
     Ping,
     /// Keep the log for now, as the sender is copying a state and will need it: `()`.

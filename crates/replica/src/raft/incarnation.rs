@@ -3,6 +3,7 @@
 use super::{
     Files, Raft,
     backlog::MOST_UNAPPLIED_COMMANDS,
+    deliveries::Deliveries,
     intake::Intake,
     probe, stopped,
     survey::{Floor, Standing},
@@ -38,11 +39,10 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tokio::sync::{Notify, RwLock, Semaphore};
+use tokio::sync::{Notify, RwLock, Semaphore, watch};
 
 /// A voter that is further behind than this is no use as a relay, or as the next leader.
 pub const CLOSE_BEHIND_ENTRIES: u64 = 32;
-pub const SKIP_TIMEOUT: Duration = Duration::from_secs(2);
 const TROUBLE_CHECK_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Incarnation {
@@ -65,6 +65,9 @@ pub struct Incarnation {
     pub being_added: Mutex<HashMap<ServerId, Weak<()>>>,
     /// The log's first this many entries are known to be committed.
     pub committed: AtomicU64,
+    /// The first this many entries must be purged now, even if a voter has yet to get them.
+    pub overdue: watch::Sender<u64>,
+    pub deliveries: Mutex<Deliveries>,
     /// Write-locked while the leader logs no new blocks, so that its successor can catch up.
     pub block_gate: RwLock<()>,
     /// Held by the commit that has waited longest to be taken, so that later ones do not starve it.
@@ -124,6 +127,8 @@ impl Incarnation {
             recorded: Mutex::new(recorded.unwrap_or_default()),
             change_turn: tokio::sync::Mutex::default(),
             committed: AtomicU64::new(0),
+            overdue: watch::Sender::default(),
+            deliveries: Mutex::default(),
             block_gate: RwLock::default(),
             members_gate: RwLock::default(),
             block_turn: tokio::sync::Mutex::default(),
@@ -214,6 +219,16 @@ impl Incarnation {
             .clone()
     }
 
+    /// Whether this voter leads, and its entries get to no majority.
+    pub fn cannot_send(&self, node: &Node) -> bool {
+        let voters = self.voters(node);
+        let (vote, is_committed) = {
+            let index = self.log.index();
+            (index.vote, index.committed >= index.last())
+        };
+        !is_committed && self.deliveries.lock().fail(vote, &voters)
+    }
+
     pub fn standing(&self, node: &Node, ticket: u64) -> Standing {
         // Read first, so that it is true of the vote and the log below.
         let caught_up = self.is_caught_up();
@@ -223,6 +238,7 @@ impl Incarnation {
         let (can_write, room) = (node.trouble().is_none() && !node.hangs(), node.room());
         let (job_time, pile) = (node.job_time(), node.pile());
         let fit = caught_up && !leaving && can_write && node.in_touch();
+        let cannot_send = self.cannot_send(node);
         let unreachable = node.links.suspects().into_keys().collect();
         let position = node.applier.position();
         let index = self.log.index();
@@ -236,6 +252,7 @@ impl Incarnation {
             intact: self.intact || caught_up,
             fit,
             can_write,
+            cannot_send,
             job_time,
             room,
             pile,
@@ -326,6 +343,7 @@ impl Incarnation {
         let raft = self.raft()?;
         let applied = node.applier.applied();
         let committed = request.leader_commit.next_index();
+        let has_tip = consensus::has_a_tip(request.vote, request.leader_commit);
         let has_entries = !request.entries.is_empty();
         // A voter that is copying a state must go on counting towards the majority.
         if applied > 0 && has_entries {
@@ -348,7 +366,7 @@ impl Incarnation {
             why = self.until_log_is_stuck(), if has_entries => return Err(Code::Storage.because(why)),
             result = raft.append_entries(request) => result.map_err(stopped)?,
         };
-        if result.is_ok() && committed <= applied + CLOSE_BEHIND_ENTRIES {
+        if result.is_ok() && has_tip && committed <= applied + CLOSE_BEHIND_ENTRIES {
             node.touch();
         }
         Ok(result.map_err(Into::into))
@@ -372,6 +390,7 @@ impl Incarnation {
     }
 
     /// Raft's snapshot carries no data here. The feed gets the state, from whichever peer suits.
+    /// It has no deadline: the next try would name a later position, and so need another sync.
     pub async fn skip_to(
         &self,
         node: &Node,
@@ -380,11 +399,7 @@ impl Incarnation {
     ) -> Result<SnapshotResponse<Types>> {
         let (raft, count) = (self.raft()?, meta.last_log_id.next_index());
         node.applier.want(count);
-        let durable = async {
-            node.applier.make_durable(count).await;
-            Ok(())
-        };
-        node.within(SKIP_TIMEOUT, durable).await?;
+        node.applier.make_durable(count).await;
         raft.install_full_snapshot(vote, Snapshot { meta, snapshot: () }).await.map_err(stopped)
     }
 

@@ -1,6 +1,7 @@
 //! One run of Raft on a voter: the survey before it, the gate in front of it, and its adapters.
 
 mod backlog;
+mod deliveries;
 mod files;
 mod followers;
 mod incarnation;
@@ -22,7 +23,7 @@ mod witnesses;
 pub use files::{Files, verify_log};
 pub use incarnation::{CLOSE_BEHIND_ENTRIES, Incarnation};
 pub use propose::FULL_DISK_PATIENCE;
-pub use survey::Floor;
+pub use survey::{Floor, Standing};
 pub use witnesses::Witnesses;
 
 use crate::{ReplicaConfig, schema::consensus::Types, state::node::Node};

@@ -3,16 +3,17 @@
 //! Raft's own timeouts are ignored: they derive from the heartbeat, and a large entry on a slow
 //! link would never arrive within one. A silent peer's calls end when its probe fails.
 
-use super::{Incarnation, incarnation::SKIP_TIMEOUT};
+use super::Incarnation;
 use crate::{
+    durable::watched,
     peer::{Ballot, Lane, Request},
     schema::consensus::{Types, Vote, are_majority},
     state::node::Node,
     upkeep::abridge,
 };
-use forkwood_trees::ServerId;
+use forkwood_trees::{Code, ServerId};
 use openraft::{
-    AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2,
+    AnyError, BasicNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2,
     alias::SnapshotOf,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::RPCOption,
@@ -55,6 +56,24 @@ impl Network {
         Ok(ballot.response.ok_or_else(|| unreachable("it abstains"))?)
     }
 
+    /// Sends entries, unless they are overdue for purging. Raft then has the peer skip them.
+    async fn deliver(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Sent<StreamAppendResult<Types>> {
+        let (leader, first) = (request.vote.leader_id, request.prev_log_id.next_index());
+        let sent = tokio::select! {
+            biased;
+            _ = watched::until(&self.run.overdue, |overdue| first < *overdue) => {
+                return Err(unreachable("it is further behind than the log may reach").into());
+            }
+            sent = abridge::call(&self.node, self.target, Request::Append(request), APPEND_TIMEOUT) => sent,
+        };
+        let has_arrived = !sent.as_ref().is_err_and(|error| error.code == Code::Unavailable);
+        self.run.deliveries.lock().note(leader, self.target, has_arrived);
+        Ok(sent.map_err(unreachable)?)
+    }
+
     /// A leader that reaches only a minority would keep that minority from electing another.
     fn is_cut_off(&self) -> bool {
         let suspects = self.node.links.suspects();
@@ -88,15 +107,16 @@ impl RaftNetworkV2<Types> for Network {
             return Err(unreachable("this leader reaches no majority").into());
         }
         let result: StreamAppendResult<Types> = if request.entries.is_empty() {
+            if self.run.deliveries.lock().stands_aside == Some(request.vote.leader_id) {
+                return Err(unreachable("this leader stands aside").into());
+            }
             self.control(Request::Append(request)).await?
         } else if self.run.voters(&self.node).get_node(&self.target).is_none() {
             // Were a leaver alone to keep the entry that removes it, it could neither campaign nor
             // vote for a shorter log. Raft stops sending to it, but only a moment after that entry.
             return Err(unreachable("it is no member any more").into());
         } else {
-            let request = Request::Append(request);
-            let sent = abridge::call(&self.node, self.target, request, APPEND_TIMEOUT);
-            sent.await.map_err(unreachable)?
+            self.deliver(request).await?
         };
         Ok(result.map_err(Into::into))
     }
@@ -136,9 +156,8 @@ impl RaftNetworkV2<Types> for Network {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let request = Request::SkipTo { vote, meta: snapshot.meta };
-        let timeout = SKIP_TIMEOUT + CONTROL_TIMEOUT;
         tokio::select! {
-            sent = self.node.links.call(self.target, Lane::Control, &request, timeout) => {
+            sent = self.node.links.call(self.target, Lane::Control, &request, APPEND_TIMEOUT) => {
                 Ok(sent.map_err(unreachable)?)
             }
             closed = cancel => Err(closed.into()),

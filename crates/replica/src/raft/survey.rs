@@ -32,6 +32,8 @@ pub struct Standing {
     pub fit: bool,
     /// False while its disk refuses writes, or hangs.
     pub can_write: bool,
+    /// It leads, and its entries get to no majority.
+    pub cannot_send: bool,
     /// How long its slowest kind of disk job takes of late.
     pub job_time: Duration,
     /// `None` until it has measured its disks.

@@ -1,5 +1,5 @@
 //! A voter below its floor waits for the one with the longest log to lead, and hand that log out. If
-//! that one's disk takes no vote, the others copy the log's tail from it.
+//! that one can save no vote, or send no entry, the others copy the log's tail from it.
 //!
 //! That is safe, as the longer log has every committed entry that the shorter one has, and the copy
 //! is acknowledged to nobody.
@@ -24,11 +24,12 @@ use tokio::time::timeout;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 
-/// A peer whose log ends at the floor, if nobody that reaches the floor can write. As from
-/// a leader, a server gets no log of which it is no member.
+/// A peer whose log ends at the floor, if nobody that reaches the floor can hand it out. As
+/// from a leader, a server gets no log of which it is no member.
 pub fn stuck_holder(me: ServerId, floor: Floor, heard: &Heard) -> Option<(ServerId, &Standing)> {
     let mut holders = heard.iter().filter(|(_, standing)| standing.last >= floor.last);
-    let are_all_stuck = holders.clone().all(|(_, standing)| !standing.can_write);
+    let are_all_stuck =
+        holders.clone().all(|(_, standing)| !standing.can_write || standing.cannot_send);
     let is_source = |it: &Standing| it.last == floor.last && !it.leaves_out(me);
     holders.find(|(_, it)| are_all_stuck && is_source(it)).map(|(id, standing)| (*id, standing))
 }

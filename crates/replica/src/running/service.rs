@@ -86,6 +86,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             node.reserve_for(to_reserve);
             encode(&node.run()?.probed(node, from, &address, surveyor).await)
         }
+        Request::TryWrite => encode(&node.run()?.log.try_write().await),
         Request::LoadReports { table, .. } => encode(&gossip::answer(node, table)),
         Request::Roster => encode(&Roster::of(&node.applier.position(), &node.config)),
         Request::Hail { address } => encode(&gossip::hailed(node, from, &address).await),

@@ -175,6 +175,12 @@ pub fn are_majority(voters: &Voters, counts: impl Fn(&ServerId) -> bool) -> bool
     sets.iter().all(|set| set.iter().filter(|id| counts(id)).count() > set.len() / 2)
 }
 
+/// Whether the leader with this vote has committed an entry of its own. Until then no read of the tip
+/// is answered, however well its heartbeats are.
+pub fn has_a_tip(leader: Vote, committed: Option<LogId>) -> bool {
+    committed.is_some_and(|entry| entry.leader_id == leader.leader_id)
+}
+
 /// Moves Raft's own account of what is applied past `entry`.
 pub fn advance(applied: &mut alias::SnapshotMetaOf<Types>, entry: &Entry) {
     applied.last_log_id = Some(entry.log_id);

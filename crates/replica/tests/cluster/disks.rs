@@ -129,7 +129,6 @@ async fn a_full_leader_makes_way_as_soon_as_the_others_have_room() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "there is no tip"]
 async fn a_leader_whose_store_fills_before_any_log_goes_on_serving_the_tip() {
     let (cluster, disks) = simulated().await;
     let (mut leader, mut others) = cluster.leader().await;

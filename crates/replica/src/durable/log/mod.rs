@@ -9,7 +9,10 @@ mod unapplied;
 mod writer;
 
 use crate::{
-    durable::{pace::Pace, watched},
+    durable::{
+        pace::{HANG, Pace},
+        watched,
+    },
     schema::consensus::{self, Entry, LogId, Types, Vote},
 };
 use forkwood_disk::Disk;
@@ -156,6 +159,26 @@ impl Log {
     /// Returns once every change so far is durable.
     pub async fn flush(&self) -> io::Result<()> {
         self.write_durably(Vec::new()).await
+    }
+
+    /// Whether the disk refuses a write, or hangs in one.
+    pub fn is_stuck(&self) -> bool {
+        self.trouble().is_some() || self.pace().busy_for() >= HANG
+    }
+
+    /// Whether a vote could be saved now. It saves the present one again to find out.
+    pub async fn try_write(&self) -> bool {
+        let write = async {
+            let (permit, (done, written)) = (self.jobs.reserve().await.ok()?, Types::oneshot());
+            {
+                // Under the lock, so that it overtakes no later vote.
+                let index = self.index();
+                let vote = Vec::from_iter(index.vote.map(Record::Vote));
+                permit.send(Job::Write(vote, IOFlushed::signal(done)));
+            }
+            written.await.ok()?.ok()
+        };
+        !self.is_stuck() && tokio::time::timeout(HANG, write).await == Ok(Some(()))
     }
 
     /// Makes the log resume right after `applied`, if it ends before or has another entry in that

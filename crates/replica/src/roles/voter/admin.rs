@@ -2,9 +2,10 @@
 
 use super::{
     departures,
-    handover::{hand_over_to, is_fit},
+    handover::hand_over_to,
     hang, last_history,
-    reconfigure::{check_majority_keeps_up, check_witnesses, dismiss, want},
+    quorum::{self, Change},
+    reconfigure::{check_witnesses, dismiss, want},
 };
 use crate::{
     AdminCommand, Losses, Role,
@@ -79,7 +80,7 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
         }
         AdminCommand::PrepareStop { id } => {
             let _turn = run.change_turn.lock().await;
-            until_allowed(node, &run, || departures::check_may_stop(node, id)).await?;
+            until_allowed(node, &run, || departures::check_may_stop(node, &run, id)).await?;
             return departures::mark(node, id, attempt, true).await.map(|()| 0);
         }
         AdminCommand::CancelStop { id } => {
@@ -317,7 +318,7 @@ async fn check(
         return Ok(());
     }
     let next = voters_after(&position, change)?;
-    check_majority_keeps_up(node, run, &next).await?;
+    quorum::check(node, run, Change::Voters(&next)).await?;
     check_witnesses(node, run, &next).await
 }
 
@@ -368,16 +369,14 @@ async fn bring_up(node: &Host, run: &Incarnation, id: ServerId, address: &str) -
     }
     // It ends its proposals as it applies this entry, and nobody may ask it for them before.
     let taken_in = run.voters(node).log_id().next_index();
-    let has_come_in = async || {
-        probe(node, run, id, probe::TIMEOUT).await.map(|standing| standing.applied >= taken_in)
-    };
     loop {
         run.awaited.lock().insert(id, Instant::now());
-        let is_ready = is_fit(node, run, id, probe::TIMEOUT).await;
+        let logged = run.log.index().last().next_index();
+        let standing = probe(node, run, id, probe::TIMEOUT).await;
         if run.voters(node).get_node(&id).is_none() {
             return Err(invalid(format!("server {id} was removed while it caught up")));
         }
-        if is_ready? && has_come_in().await? {
+        if standing.map(|it| quorum::is_fit(&it, logged) && it.applied >= taken_in)? {
             return Ok(());
         }
         run.confirmed_count().await?;

@@ -1,8 +1,10 @@
 //! The leader's checks before data loses a copy, or a server is stopped.
 
+use super::quorum::{self, Change};
 use crate::{
     Losses,
     peer::{HEARTBEAT_PERIOD, Lane, Request},
+    raft::Incarnation,
     roles::control::{consider, overview::statuses},
     state::node::Node,
 };
@@ -54,20 +56,20 @@ pub async fn check_is_emptied(node: &Node, leaver: ServerId, accepted: Losses) -
 }
 
 /// Fails if the chain would halt without this server. Others that are draining count as stopped.
-pub async fn check_may_stop(node: &Node, id: ServerId) -> Result<()> {
+pub async fn check_may_stop(node: &Node, run: &Incarnation, id: ServerId) -> Result<()> {
     let position = node.applier.position();
-    for voters in position.voters.get_joint_config().iter().filter(|set| set.contains(&id)) {
-        let mut absent = unready(node, voters.iter().copied().collect()).await;
+    if position.is_voter(id) {
+        let mut absent = unready(node, position.voters.voter_ids().collect()).await;
         absent.insert(id);
         // A majority is also as many as the voter must hear from when it starts again.
-        let (left, needed) = (voters.len() - absent.len(), voters.len() / 2 + 1);
-        if left < needed {
-            return Err(Code::InvalidArgument.because(format!(
-                "without servers {:?}, {left} of the {needed} voters that the chain needs are \
-                 ready; start, undrain or replace the others, or add a voter",
-                Vec::from_iter(absent)
-            )));
-        }
+        let checked = quorum::check(node, run, Change::Stop { id, absent: &absent }).await;
+        checked.map_err(|why| {
+            why.code.because(format!(
+                "without servers {:?}, {}; start, undrain or replace the others, or add a voter",
+                Vec::from_iter(absent),
+                why.message
+            ))
+        })?;
     }
     check_parts(node, id, true).await?;
     check_holder_may_stop(node, id, BTreeSet::new()).await

@@ -1,13 +1,8 @@
 //! The leader passes the leadership to a voter that is fit for it.
 
-use crate::raft::{
-    CLOSE_BEHIND_ENTRIES, Host, Incarnation,
-    probe::{self, probe},
-    stopped,
-};
+use super::quorum::{self, Change};
+use crate::raft::{Host, stopped};
 use forkwood_trees::{Code, Result, ServerId};
-use futures::{StreamExt, stream::FuturesUnordered};
-use openraft::LogIdOptionExt;
 use std::time::Duration;
 
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,23 +26,12 @@ pub async fn hand_over_for_good(node: &Host) -> Result<ServerId> {
     hand_over(node).await
 }
 
-/// Asks the first fit voter that is `eligible` to take over, and returns whichever then leads.
+/// Asks an `eligible` voter under which the chain can go on to take over. Returns whichever then leads.
 pub async fn hand_over_to(node: &Host, eligible: impl Fn(ServerId) -> bool) -> Result<ServerId> {
     let (run, leader) = (&*node.run()?, *node.leader.borrow());
-    let fit = |id| async move { (id, is_fit(node, run, id, probe::TIMEOUT).await) };
     let voters = run.voters(node);
-    let others = voters.voter_ids().filter(|id| *id != node.me.id && eligible(*id));
-    let mut asked: FuturesUnordered<_> = others.map(fit).collect();
-    let successor = loop {
-        match asked.next().await {
-            Some((id, Ok(true))) => break id,
-            Some(_) => {}
-            None => {
-                let why = "there is no such voter that is caught up and healthy";
-                return Err(Code::InvalidArgument.because(why));
-            }
-        }
-    };
+    let others = voters.voter_ids().filter(|id| *id != node.me.id && eligible(*id)).collect();
+    let successor = quorum::check(node, run, Change::HandOver(&others)).await?;
     let (stuck_for, is_slow) = (node.stuck_for(), node.load_reports.is_slow(node.me.id));
     tracing::info!(successor = successor.0, ?stuck_for, is_slow, "asking a voter to take over");
     run.raft()?.trigger().transfer_leader(successor).await.map_err(stopped)?;
@@ -56,15 +40,4 @@ pub async fn hand_over_to(node: &Host, eligible: impl Fn(ServerId) -> bool) -> R
         id if id == node.me.id => Err(Code::Unavailable.because("this server was elected again")),
         id => Ok(id),
     }
-}
-
-pub async fn is_fit(
-    node: &Host,
-    run: &Incarnation,
-    id: ServerId,
-    timeout: Duration,
-) -> Result<bool> {
-    let own = run.log.index().last().next_index();
-    let standing = probe(node, run, id, timeout).await?;
-    Ok(standing.fit && standing.last.next_index() + CLOSE_BEHIND_ENTRIES >= own)
 }

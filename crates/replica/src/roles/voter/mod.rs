@@ -6,7 +6,9 @@ mod handover;
 mod hang;
 mod last_history;
 mod later_voters;
+mod quorum;
 mod reconfigure;
+mod stand_aside;
 mod upkeep;
 
 pub use admin::administer;

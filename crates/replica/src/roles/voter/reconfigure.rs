@@ -1,10 +1,13 @@
 //! The leader moves Raft's voters towards the goal, one committed step at a time.
 
-use super::handover::hand_over_to;
+use super::{
+    handover::hand_over_to,
+    quorum::{self, Change},
+};
 use crate::{
     durable::pace::HANG,
     raft::{
-        CLOSE_BEHIND_ENTRIES, Host, Incarnation, Raft, Witnesses,
+        Host, Incarnation, Raft, Witnesses,
         probe::{self, probe},
     },
     roles::submit::submit,
@@ -15,7 +18,7 @@ use crate::{
 };
 use forkwood_trees::{AttemptId, Code, Result, ServerId};
 use futures::future::join_all;
-use openraft::{EntryPayload, LogIdOptionExt, Precondition, async_runtime::WatchReceiver};
+use openraft::{EntryPayload, Precondition, async_runtime::WatchReceiver};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
@@ -45,7 +48,7 @@ async fn step(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let Some(next) = position.goal().next_step(&position.voters) else { return Ok(()) };
     let new = next.get_joint_config().last().expect("a membership has voters");
     if next.get_joint_config().len() > 1 {
-        check_majority_keeps_up(node, run, new).await?;
+        quorum::check(node, run, Change::Voters(new)).await?;
     } else if !new.contains(&node.me.id) {
         // A survey of the new voters would not hear a leader that is not among them.
         return hand_over_to(node, |id| new.contains(&id)).await.map(drop);
@@ -54,42 +57,6 @@ async fn step(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let unchanged = Precondition::LastMembershipLogId { last_membership_log_id };
     let appended = raft.append_membership(next, EntryPayload::Blank, [unchanged]).await;
     appended.map(drop).map_err(|error| Code::Unavailable.because(error.to_string()))
-}
-
-/// A change to voters that cannot form a majority would stop the cluster, and could not be undone.
-pub async fn check_majority_keeps_up(
-    node: &Host,
-    run: &Incarnation,
-    voters: &BTreeSet<ServerId>,
-) -> Result<()> {
-    // Only its log counts: under load a store may lag for long, and hold up no commit.
-    let (logged, acknowledged) = (run.log.index().last().next_index(), &acknowledged(run)?);
-    let ready = |id| async move {
-        if id == node.me.id {
-            return node.trouble().is_none() && !node.hangs();
-        }
-        let count = acknowledged.get(&id).map_or(0, LogIdOptionExt::next_index);
-        count + CLOSE_BEHIND_ENTRIES >= logged
-            && probe(node, run, id, probe::TIMEOUT).await.is_ok_and(|s| s.caught_up && s.can_write)
-            && syncs(run, id, logged).await
-    };
-    let count = join_all(voters.iter().copied().map(ready)).await.iter().filter(|ok| **ok).count();
-    if count > voters.len() / 2 {
-        return Ok(());
-    }
-    let why = format!("only {count} of the voters that would remain, {voters:?}, are caught up");
-    Err(Code::InvalidArgument.because(why))
-}
-
-/// Whether a member gets `count` entries onto its disk. One that has only just begun to hang is
-/// close behind, and does not know yet.
-async fn syncs(run: &Incarnation, id: ServerId, count: u64) -> bool {
-    let Ok(raft) = run.raft() else { return false };
-    let has_them = |synced: &BTreeMap<_, Option<LogId>>| {
-        synced.get(&id).is_some_and(|last| last.next_index() >= count)
-    };
-    let wait = raft.wait(Some(HANG));
-    wait.metrics(|now| now.replication.as_ref().is_some_and(has_them), "synced").await.is_ok()
 }
 
 /// A change that all the old voters could forget would let them lead a chain of their own.

@@ -3,14 +3,14 @@
 
 use super::{
     handover::{hand_over, hand_over_to},
-    hang, reconfigure,
+    hang, reconfigure, stand_aside,
 };
 use crate::{
     raft::{
         CLOSE_BEHIND_ENTRIES, Floor, Host, Incarnation, Raft, probe, stopped, tail,
         voters_file::{self, Recorded},
     },
-    schema::consensus::LogId,
+    schema::consensus::{LogId, has_a_tip},
     state::node::blocking,
 };
 use forkwood_trees::{Code, Result, ServerId};
@@ -44,6 +44,7 @@ pub async fn run(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallib
         },
         chores(node, run, raft),
         hang::make_way(node, run, raft),
+        stand_aside::run(node, run, raft),
         reconfigure::run(node, run, raft),
         reconfigure::dismiss_abandoned_newcomers(node, run, raft),
     )?;
@@ -59,7 +60,8 @@ async fn follow(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallibl
             node.progress.lock().has_led |= metrics.state.is_leader();
             let alone = metrics.membership_config.voter_ids().eq([node.me.id]);
             let acked = metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < lease);
-            (metrics.vote, metrics.state.is_leader() && (alone || acked))
+            let has_tip = has_a_tip(metrics.vote, metrics.local_committed);
+            (metrics.vote, metrics.state.is_leader() && (alone || acked) && has_tip)
         };
         let successor = hang::leader_unknown_to_raft(node, run, vote);
         let leader = successor.or(vote.committed.then_some(vote.leader_id));
@@ -167,6 +169,7 @@ async fn keep_recording(node: &Host, run: &Incarnation) -> Result<()> {
 
 async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let (mut stuck_rounds, mut slow_rounds, mut to_pass_on) = (0, 0, None);
+    let mut refused_at = None;
     loop {
         sleep(CHORES_EVERY).await;
         if run.log.is_damaged() {
@@ -176,10 +179,12 @@ async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
         let cannot_apply = node.applier.trouble().is_some() || node.applier.applied() == 0;
         // A leader that cannot write its log could not vote for a successor: see `hang::make_way`.
         let is_stuck = (cannot_apply || is_uncallable(node, run)) && run.log.trouble().is_none();
-        stuck_rounds = if is_stuck { stuck_rounds + 1 } else { 0 };
+        // A store that has moved since is stuck anew, and the others get their time to notice again.
+        let has_moved = refused_at.take_if(|applied| *applied != node.applier.applied()).is_some();
+        stuck_rounds = if is_stuck && !has_moved { stuck_rounds + 1 } else { 0 };
         if stuck_rounds > ROUNDS_BEFORE_HANDING_OVER && raft.is_leader() {
             // An error means that no other voter is better off.
-            let _ = hand_over(node).await;
+            refused_at = hand_over(node).await.err().map(|_| node.applier.applied());
         }
         let mut quicker = if raft.is_leader() { much_quicker(node, run) } else { Vec::new() };
         slow_rounds = if quicker.is_empty() { 0 } else { slow_rounds + 1 };
@@ -239,18 +244,20 @@ async fn trim(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let needed = if is_held { 0 } else { needed.unwrap_or(u64::MAX) };
     let room_bytes = node.room().map_or(0, |room| room.for_log);
     let keep_bytes = node.applier.position().log_keep_bytes(node.config.log_keep_bytes);
-    let (first_kept, purged) = {
+    let (first_kept, utmost, purged) = {
         let index = run.log.index();
         // Peers get at most half of the room that there would be without them.
         let held_bytes = index.bytes().saturating_sub(keep_bytes);
         let spare_bytes = if room_bytes > 0 { room_bytes.saturating_add(held_bytes) } else { 0 };
         let [usual, utmost] = [0, HELD_BYTES.min(spare_bytes / 2)]
             .map(|extra| index.tail_within(keep_bytes.saturating_add(extra)));
-        (needed.clamp(utmost, usual).max(run.log.condemned()), index.purged)
+        (needed.clamp(utmost, usual).max(run.log.condemned()), utmost, index.purged)
     };
     // Raft itself stops at the snapshot, which is what the store has synced.
     if first_kept > purged.next_index() {
         raft.trigger().purge_log(first_kept - 1).await.map_err(stopped)?;
+        // It purges nothing while a voter is being sent any of that, however slow the voter is.
+        run.overdue.send_replace(utmost.min(snapshot.next_index()));
     }
     Ok(())
 }

@@ -18,6 +18,7 @@ type Pair = (ServerId, ServerId);
 #[derive(Clone, Default)]
 struct Conditions {
     cut: Vec<Pair>,
+    cannot_dial: Option<ServerId>,
     /// For each connection and direction.
     bytes_per_s: Option<u64>,
     /// The one server whose calls are throttled, if not all.
@@ -54,6 +55,11 @@ impl Wire {
         self.conditions.send_modify(|conditions| conditions.cut.extend(pairs));
     }
 
+    /// Its open connections go on working.
+    pub fn fail_dials_of(&self, id: ServerId) {
+        self.conditions.send_modify(|conditions| conditions.cannot_dial = Some(id));
+    }
+
     pub fn throttle(&self, bytes_per_s: u64) {
         self.conditions.send_modify(|conditions| conditions.bytes_per_s = Some(bytes_per_s));
     }
@@ -84,6 +90,7 @@ impl Wire {
     }
 
     async fn carry(self, pair: Pair, mut near: TcpStream) -> Option<()> {
+        (self.conditions.borrow().cannot_dial != Some(pair.0)).then_some(())?;
         let address = *self.listening.lock().get(&pair.1)?;
         let mut far = TcpStream::connect(address).await.ok()?;
         near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;

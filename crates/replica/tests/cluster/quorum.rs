@@ -1,0 +1,148 @@
+//! No removal, drain or hand-over that is approved halts the chain, and no leader holds up a
+//! majority that could go on without it.
+
+use crate::{
+    disks::{simulate, simulated},
+    harness::{Cluster, HUNG_AFTER, member},
+};
+use forkwood_proto::proto::ServerStatus;
+use forkwood_replica::{AdminCommand, Phase, Role, StatusSource};
+use forkwood_trees::{Code, ServerId};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
+
+/// A voter gives a silent peer 1.5 s, and its status does not show what it has found.
+const UNTIL_A_CUT_IS_NOTICED: Duration = Duration::from_secs(6);
+
+/// A drain asks the servers' processes, of which these replicas have none.
+fn say_all_are_ready(cluster: &Cluster) {
+    let source = StatusSource(Arc::new(|| ServerStatus { ready: true, ..<_>::default() }));
+    cluster.ids().into_iter().for_each(|id| cluster.replica(id).set_status_source(source.clone()));
+}
+
+async fn assert_refused(cluster: &Cluster, via: ServerId, command: AdminCommand, words: &str) {
+    say_all_are_ready(cluster);
+    let verdict = timeout(HUNG_AFTER, cluster.admin(via, command)).await.expect("it never ends");
+    let refusal = verdict.expect_err("it was approved");
+    assert_eq!(refusal.code, Code::InvalidArgument, "{refusal}");
+    assert!(refusal.message.contains(words), "{refusal}");
+    cluster.commit(via).await;
+}
+
+/// The leader, a sound voter, and one without room for blocks.
+async fn with_a_nearly_full_voter() -> (Cluster, [ServerId; 3]) {
+    let cluster = Cluster::founded(3, 0, |_| {}).await;
+    let ids @ [leader, _, short] = [1, 2, 3].map(ServerId);
+    simulate(&cluster, short).set_capacity(1 << 20);
+    cluster.start_all(ids).await;
+    cluster.admin(leader, AdminCommand::HandOver { to: Some(leader) }).await.unwrap();
+    cluster.until_says(short, "nearly full").await;
+    (cluster, ids)
+}
+
+async fn part(cluster: &Cluster, two: &[ServerId]) {
+    cluster.wire.cut(&two[..1], &two[1..]);
+    sleep(UNTIL_A_CUT_IS_NOTICED).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn beside_a_nearly_full_voter_only_that_one_may_be_removed() {
+    let (cluster, [leader, sound, short]) = with_a_nearly_full_voter().await;
+    assert_refused(&cluster, leader, AdminCommand::Remove { id: sound }, "3 has no room").await;
+    cluster.admin(leader, AdminCommand::Remove { id: short }).await.unwrap();
+    cluster.commit(leader).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn beside_a_nearly_full_voter_only_that_one_may_be_drained() {
+    let (cluster, [leader, sound, short]) = with_a_nearly_full_voter().await;
+    for id in [sound, leader] {
+        assert_refused(&cluster, leader, AdminCommand::PrepareStop { id }, "3 has no room").await;
+    }
+    cluster.admin(leader, AdminCommand::PrepareStop { id: short }).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_voters_of_a_full_cluster_can_be_drained_and_replaced_until_it_takes_blocks() {
+    let (cluster, disks) = simulated().await;
+    say_all_are_ready(&cluster);
+    for (id, disk) in cluster.ids().into_iter().zip(&disks) {
+        disk.set_capacity(1 << 20);
+        cluster.until_says(id, "nearly full").await;
+    }
+    let (leader, others) = cluster.leader().await;
+    cluster.admin(leader, AdminCommand::PrepareStop { id: leader }).await.unwrap();
+    for (old, new) in [(leader, ServerId(4)), (others[0], ServerId(5))] {
+        cluster.start(new).await;
+        let replace = AdminCommand::ReplaceVoter { old, new: member(new, Role::Voter) };
+        cluster.admin(others[1], replace).await.unwrap();
+    }
+    cluster.commit_when_there_is_room(ServerId(4), 5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_of_voters_that_cannot_reach_each_other_is_not_removed() {
+    let cluster = Cluster::of(3).await;
+    let (leader, others) = cluster.leader().await;
+    part(&cluster, &others).await;
+    assert_refused(&cluster, leader, AdminCommand::Remove { id: leader }, "is cut off from").await;
+    cluster.admin(leader, AdminCommand::Remove { id: others[0] }).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_of_voters_that_cannot_reach_each_other_is_not_drained() {
+    let cluster = Cluster::of(3).await;
+    let (leader, others) = cluster.leader().await;
+    part(&cluster, &others).await;
+    let drain = |id| AdminCommand::PrepareStop { id };
+    assert_refused(&cluster, leader, drain(leader), "is cut off from").await;
+    cluster.admin(leader, drain(others[0])).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leadership_does_not_go_to_a_voter_that_reaches_no_majority_with_room() {
+    let (cluster, [one, other, short]) = with_a_nearly_full_voter().await;
+    let hand_over = |to| AdminCommand::HandOver { to: Some(to) };
+    cluster.admin(short, hand_over(short)).await.unwrap();
+    part(&cluster, &[one, other]).await;
+    assert_refused(&cluster, one, hand_over(one), "2 is cut off from 1").await;
+}
+
+/// Returns once a voter has been elected that has connections open for heartbeats, and none for
+/// entries. Gives that one and the others.
+async fn elect_one_that_cannot_dial(cluster: &Cluster) -> [ServerId; 3] {
+    let (leader, others) = cluster.leader().await;
+    let odd = others[0];
+    cluster.shut_down(odd).await;
+    cluster.start_all([odd]).await;
+    cluster.wire.fail_dials_of(odd);
+    let term = cluster.status(odd).term;
+    tokio::select! {
+        done = cluster.admin(leader, AdminCommand::HandOver { to: Some(odd) }) => panic!("{done:?}"),
+        () = cluster.until("it is elected", || cluster.status(odd).term > term) => {}
+    }
+    [odd, leader, others[1]]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_cannot_send_its_entries_is_replaced() {
+    let cluster = Cluster::of(3).await;
+    let [_, sound, _] = elect_one_that_cannot_dial(&cluster).await;
+    let header = cluster.commit(sound).await;
+    cluster.wire.heal();
+    cluster.assert_all_at(&header).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nobody_is_ready_under_such_a_leader_until_a_voter_returns_to_replace_it() {
+    let cluster = Cluster::of(3).await;
+    let [odd, sound, restarted] = elect_one_that_cannot_dial(&cluster).await;
+    cluster.kill(restarted).await;
+    for id in [odd, sound] {
+        cluster.until("it is not ready", || cluster.status(id).phase != Phase::Serving).await;
+    }
+    cluster.start(restarted).await;
+    let header = cluster.commit(sound).await;
+    cluster.wire.heal();
+    cluster.assert_all_at(&header).await;
+}

@@ -1,0 +1,19 @@
+# A leader that could open no connection was never replaced
+
+**Found by** an independent model tester.
+
+**How it showed.** A voter whose open connections worked, and whose new ones failed, became the leader. No fork of the tip opened for as long as that lasted, while `status` showed three ready servers.
+
+**Cause.** Heartbeats went over a connection that was open, and entries over one that is dialled at first use. So the leader stayed in office, and its first entry, for which every read of the tip waits, was never committed. Readiness went by the heartbeats too.
+
+**Fix.**
+
+- If every try to send entries to a majority has failed for 2 s, and [the others can go on](../whether-voters-can-go-on.md), the leader stops its heartbeats until one arrives. They elect another.
+- A voter that starts meanwhile must first have the longest log, which is that leader's. It copies the tail itself, as it does from a voter whose disk is full.
+- A server is in touch with a leader only once that leader has committed an entry of its own.
+
+**Not chosen.** A hand-over cannot work: the successor lacks the last entry, so the old leader wins again. A deadline for commits would depose the leader of a slow link, and each successor in turn. To send entries beside the heartbeats would keep a leader that reaches no restarted server.
+
+**Cost.** Such a voter can be elected again, and each time costs a few seconds. A path that drops only large packets is noticed when the connection's keep-alive fails, after 25 s; that was not run.
+
+**Test.** `a_leader_that_cannot_send_its_entries_is_replaced` and `nobody_is_ready_under_such_a_leader_…` in `crates/replica/tests/cluster/quorum.rs`.
