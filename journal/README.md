@@ -65,6 +65,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [mirrors](mirrors.md) | How another company runs a fork server, with no trust either way |
 | | [catching-up](catching-up.md) | When a restarted voter may vote |
 | | [lost-voters](lost-voters.md) | How a sound majority goes on without the voters that it waits for |
+| | [whether-voters-can-go-on](whether-voters-can-go-on.md) | What a removal, a drain and a hand-over must leave, and why a trial write is no entry |
 | | [leaping-numbers](leaping-numbers.md) | Why block numbers leap after `admin lost`, and how the term carries that |
 | | [earlier-voters](earlier-voters.md) | How no minority can lead a second chain |
 | | [restoring-from-survivors](restoring-from-survivors.md) | How a lost cluster's servers found a new one |

@@ -20,6 +20,6 @@ The CI log fits 1 and 2 together, or 3. It does not say which.
 
 **A regression, `full-leader-stays`.** The first fix also asked, as for a disk that hangs, that the others be twice as quick as the leader. Their last job was the write that had waited for room, so after 30 s of full disks the leader stayed for 30 s more. An independent model tester of the fix found it. The test is `a_full_leader_makes_way_as_soon_as_…`.
 
-**What stands, `full-store-hands-over`.** The same tester filled the leader's store first, and all disks within a second. No log had yet had to write, so all looked healthy, the leader handed over, and there was no tip until there was room. It takes disks whose reserves are spent. A disk's refusal is known only from a write, so the leader would have to log a trial entry before it hands over. That was not written. `a_leader_whose_store_fills_before_any_log_…` is expected to fail.
+**A sibling, `full-store-hands-over`.** The same tester filled the leader's store first, and all disks within a second. No log had yet had to write, so all looked healthy, the leader handed over, and there was no tip until there was room. It takes disks whose reserves are spent. A disk's refusal is known only from a write, so a leader now hands over only once a majority has [made a trial write](../whether-voters-can-go-on.md). A store that fills again after it had room gives the others their time to notice anew. Disks that fill in the milliseconds between that write and the vote still lose their leader, as they would in any election. The test is `a_leader_whose_store_fills_before_any_log_…`.
 
 **Wrong guesses.** I first took the hang for a stall of the machine's disk, since three runs ended at the same moment. `top` showed each spinning on one core.
