@@ -168,8 +168,8 @@ impl fmt::Display for Warning {
             ),
             Self::OneZone => write!(
                 f,
-                "all holders are in one zone, whose loss takes every copy: start holders in others, \
-                 with `issue server --new-zone`"
+                "all holders are in one zone, whose loss takes every copy, and no whole state is \
+                 given up for them: start holders in others, with `issue server --new-zone`"
             ),
             Self::LowOnMemory { holder, extent_bytes } => write!(
                 f,

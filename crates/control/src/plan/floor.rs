@@ -33,10 +33,18 @@ fn quorum(now: Situation) -> usize {
     let copies = usize::from(now.map.settings.copies);
     let extents = now.extents_at(now.map.floor.fold_to).into_iter();
     let fewest = extents.map(|extent| now.lasting(extent).count()).min().unwrap_or(0);
-    if !now.map.is_spread() && (fewest < copies || needs_old_parts(now)) {
+    if !now.map.is_spread() && (fewest < copies || needs_old_parts(now) || needs_a_zone(now)) {
         return 0;
     }
     majority(fewest).max(now.map.floor.quorum.into()).min(majority(copies))
+}
+
+/// Whether whole bases would be given up for copies that the loss of one zone takes.
+fn needs_a_zone(now: Situation) -> bool {
+    let mut extents = now.extents_at(now.map.floor.fold_to).into_iter();
+    now.map.settings.copies > 1
+        && !now.is_in_parts()
+        && extents.any(|extent| now.lasting_apart(extent, 1) == 1)
 }
 
 /// Whether a pin from before the first floor still reads other servers' parts, and is not overdue.

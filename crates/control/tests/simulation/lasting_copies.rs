@@ -126,3 +126,15 @@ fn a_removal_ends_beside_a_drained_twin() {
     replace(&mut world, id);
     world.run_until(2 * HOUR, |world| !world.map.counts_on(id));
 }
+
+#[test]
+fn whole_bases_are_not_given_up_for_copies_that_all_lie_in_one_zone() {
+    let mut world = World::new(Layout { is_dealt: false, ..Layout::roomy(0, 1) }, 0);
+    (0..3).for_each(|_| world.add_holder(0));
+    world.run(2 * HOUR);
+    assert!(world.chain.servers.iter().all(|it| it.report.has_base), "one zone has every copy");
+    (1..3).for_each(|zone| world.add_holder(zone));
+    world.come_to_rest(4 * HOUR);
+    assert!(world.chain.servers.iter().all(|it| !it.report.has_base));
+    assert_eq!(world.refused_commits, 0);
+}
