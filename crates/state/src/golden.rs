@@ -117,7 +117,7 @@ fn a_record_with_its_stamp() {
     let golden = [0x06, 1, 0xa9, 2];
     assert_eq!(Record::encode(Event::Nothing, &[0xa1, 0xa2, 0xa3], &[0xa9, 0xa2, 0xa3]), golden);
     let mut stamp = vec![0xa1, 0xa2, 0xa3];
-    Record::decode(&golden).unwrap().restamp(&mut stamp);
+    Record::decode(&golden).unwrap().restamp(&mut stamp).unwrap();
     assert_eq!(stamp, [0xa9, 0xa2, 0xa3]);
 }
 

@@ -1,12 +1,16 @@
 //! What can happen to the chain, and how the `chain` file records it.
 
+use crate::chain::delta::{self, Run};
 use crate::chain::refusal::Refusal;
 use crate::command::Setting;
 use forkwood_trees::{
-    AttemptId, BlockNumber, Code, Genesis, Header, ProposalId, Result, TreeState,
+    AttemptId, BlockNumber, Code, Error, Genesis, Header, ProposalId, Result, TreeState,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+
+/// Up to this length a stamp's start is saved whole, as every start was before release 0.5.0.
+const LONGEST_PLAIN_START_BYTES: usize = 512;
 
 type Ids = Vec<ProposalId>;
 
@@ -77,24 +81,43 @@ pub(crate) struct Record {
     /// The caller's stamp is these bytes, then the last `stamp_kept` bytes of the one before.
     stamp_start: Vec<u8>,
     stamp_kept: usize,
+    /// What is left out of a long start, since the stamp before has it. Any follow the other fields.
+    #[serde(skip)]
+    runs: Vec<Run>,
 }
 
 impl Record {
     pub fn encode(event: Event, stamp_before: &[u8], stamp: &[u8]) -> Vec<u8> {
-        let ends = stamp.iter().rev().zip(stamp_before.iter().rev());
-        let stamp_kept = ends.take_while(|(new, old)| new == old).count();
-        let stamp_start = stamp[..stamp.len() - stamp_kept].to_vec();
-        postcard::to_stdvec(&Self { event, stamp_start, stamp_kept }).expect("it is plain data")
+        let stamp_kept = delta::alike(stamp.iter().rev(), stamp_before.iter().rev());
+        let (stamp_start, runs) = match &stamp[..stamp.len() - stamp_kept] {
+            start if start.len() <= LONGEST_PLAIN_START_BYTES => (start.to_vec(), Vec::new()),
+            start => delta::take_out(stamp_before, start),
+        };
+        let record = Self { event, stamp_start, stamp_kept, runs };
+        let encoded = match record.runs.is_empty() {
+            true => postcard::to_stdvec(&record),
+            false => postcard::to_stdvec(&(&record, &record.runs)),
+        };
+        encoded.expect("it is plain data")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let damaged = |error| Code::Corrupt.because(format!("a record of the chain file: {error}"));
-        postcard::from_bytes(bytes).map_err(damaged)
+        let (mut record, rest) = postcard::take_from_bytes::<Self>(bytes).map_err(damaged)?;
+        if !rest.is_empty() {
+            record.runs = postcard::from_bytes(rest).map_err(damaged)?;
+        }
+        Ok(record)
     }
 
     /// Turns the stamp before this record into its own.
-    pub fn restamp(&self, stamp: &mut Vec<u8>) {
-        let replaced = stamp.len().saturating_sub(self.stamp_kept);
-        stamp.splice(..replaced, self.stamp_start.iter().copied());
+    pub fn restamp(&self, stamp: &mut Vec<u8>) -> Result<()> {
+        let start = delta::put_back(stamp, &self.stamp_start, &self.runs);
+        let start = start.ok_or_else(|| damaged("it does not fit the stamp before it"))?;
+        stamp.splice(..stamp.len().saturating_sub(self.stamp_kept), start);
+        Ok(())
     }
+}
+
+fn damaged(why: impl std::fmt::Display) -> Error {
+    Code::Corrupt.because(format!("a record of the chain file: {why}"))
 }

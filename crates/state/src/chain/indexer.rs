@@ -39,7 +39,7 @@ impl Replay {
         for record in Journal::records(journal, self.end()).take(most) {
             let (place, bytes) = record?;
             let record = Record::decode(bytes)?;
-            record.restamp(&mut self.stamp);
+            record.restamp(&mut self.stamp)?;
             entries.extend(entries_of_event(&record.event, place.start));
             self.chain.record(record.event);
             self.last = (place, hash(bytes));

@@ -4,6 +4,7 @@
 //! far, so every replica and every restart arrives at the same one. Headers and verdicts are kept
 //! for good, but only the recent ones in memory: the `ChainIndex` finds the others on disk.
 
+mod delta;
 mod event;
 mod history;
 mod index;
