@@ -211,3 +211,8 @@ pub fn is_attached(dir: &Path) -> bool {
     let refusal = || fs::rename(dir.join("."), crate::parent(dir).join("."));
     dir.is_symlink() || refusal().is_err_and(|error| error.kind() == ErrorKind::CrossesDevices)
 }
+
+/// Where the directory was that last [took](Anchor::take_inner) this one, if that could be noted.
+pub fn last_owner(dir: &Path) -> Option<PathBuf> {
+    OpenDir::new(dir.into(), Place::anywhere(dir)).ok()?.owner()
+}

@@ -7,7 +7,7 @@ use crate::{
 };
 use crate::{Simulator, at, direct::RecentPages, resident::ResidentBudget, sim::Change};
 use rustix::fs::{AtFlags, FileType, OFlags, StatVfs};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{
     io::{self, Read},
     path::Path,
@@ -25,6 +25,7 @@ pub struct Disk {
     /// After a failed sync the kernel may have dropped the dirty pages and would report the
     /// next sync as a success, so nothing more is written or synced through this handle.
     failed_sync: Arc<OnceLock<String>>,
+    refusals: Arc<AtomicU64>,
     pub(crate) is_read_only: bool,
     pub(crate) resident: Arc<ResidentBudget>,
     pub(crate) recent_pages: Arc<RecentPages>,
@@ -171,6 +172,16 @@ impl Disk {
         self.failed_sync.get().map(String::as_str)
     }
 
+    /// How many changes have failed for want of room.
+    pub fn refusals(&self) -> u64 {
+        self.refusals.load(Relaxed)
+    }
+
+    /// Such a disk has nothing outside the one directory that it was made for.
+    pub fn is_simulated(&self) -> bool {
+        self.simulator.is_some()
+    }
+
     /// Creates a directory and its missing parents, durably.
     pub fn create_dir(&self, path: &Path) -> io::Result<()> {
         let is_dir = |path| self.name(path).is_ok_and(Place::is_dir);
@@ -223,6 +234,11 @@ impl Disk {
             Some(anchor) => anchor.rename(from, to),
             None => Place::anywhere(from).rename(Place::anywhere(to)),
         })
+    }
+
+    /// Makes a symbolic link, which a simulated disk cannot. Durable after [`Disk::sync_dir`].
+    pub fn link(&self, target: &Path, path: &Path) -> io::Result<()> {
+        self.change(path, Change::Create, || std::os::unix::fs::symlink(target, path))
     }
 
     /// Removes a file. Its open handles and mappings stay readable.
@@ -300,9 +316,11 @@ impl Disk {
         let give = |bytes| volume().is_ok_and(|it| self.reserves.give(it, bytes));
         let mut pieces = (0..MOST_PIECES).map(|given| (bytes + 2 * PAGE_BYTES) << (given / 2));
         let mut made = make(false);
-        while made.as_ref().is_err_and(|e| matches!(e.kind(), StorageFull | QuotaExceeded))
-            && pieces.next().is_some_and(give)
-        {
+        while made.as_ref().is_err_and(|e| matches!(e.kind(), StorageFull | QuotaExceeded)) {
+            if !pieces.next().is_some_and(give) {
+                self.refusals.fetch_add(1, Relaxed);
+                break;
+            }
             made = make(true);
         }
         made

@@ -30,7 +30,7 @@ struct Header {
 #[derive(Debug)]
 pub struct Journal {
     file: File,
-    /// As last written, but with a length of zero until this process has synced the file.
+    /// As last written.
     header: Header,
     len: u64,
     /// A failed append may have left bytes past `len`.
@@ -94,10 +94,17 @@ impl Journal {
         // The process that wrote the records, or the name, may have died before syncing them. If
         // its sync failed, no other saves them until they are written again.
         let doubtful = between(header.synced_len, len).ok_or_else(|| damaged_record(len));
-        file.write_at(at(path, doubtful)?, header.synced_len)?;
-        let mut journal =
-            Self { file, header: Header { synced_len: 0, ..header }, len, ragged: true };
-        journal.sync()?;
+        let ragged = start + tail.len() as u64 > len;
+        let mut journal = Self { file, header, len, ragged };
+        journal.trim()?;
+        match at(path, doubtful)? {
+            // Where writes are copied, even one in place needs room.
+            [] => journal.file.sync()?,
+            doubtful => {
+                journal.file.write_at(doubtful, header.synced_len)?;
+                journal.sync()?;
+            }
+        }
         disk.sync_dir(parent(path))?;
         Ok(journal)
     }

@@ -33,7 +33,7 @@ mod stalls;
 mod turns;
 mod unreadable;
 
-pub use anchor::{Anchor, LOST_AND_FOUND, is_attached};
+pub use anchor::{Anchor, LOST_AND_FOUND, is_attached, last_owner};
 pub use disk::Disk;
 pub use fence::Fence;
 pub use file::File;
@@ -72,4 +72,10 @@ fn parent(path: &Path) -> &Path {
         Some(parent) if parent.as_os_str().is_empty() => Path::new("."),
         parent => parent.unwrap_or(path),
     }
+}
+
+/// Whether anything may have this name. If that cannot be found out, opening it tells why.
+pub fn may_exist(path: &Path) -> bool {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    !path.symlink_metadata().is_err_and(|error| matches!(error.kind(), NotFound | NotADirectory))
 }

@@ -145,3 +145,20 @@ fn a_read_only_disk_shows_a_journal_without_its_torn_tail_and_changes_nothing() 
     assert!(journal.append(b"more").is_err());
     assert_eq!(std::fs::read(&path).unwrap(), torn);
 }
+
+#[test]
+fn a_synced_journal_opens_on_a_disk_that_has_no_room_even_to_overwrite() {
+    let dir = tempdir().unwrap();
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let (mut journal, _) = open(&simulator.disk(), dir.path()).unwrap();
+    journal.append(&record(1)).and_then(|()| journal.sync()).unwrap();
+    simulator.set_capacity(0);
+    simulator.enforce_capacity();
+    let (mut journal, records) = open(&simulator.disk(), dir.path()).unwrap();
+    assert_eq!(records, [record(1)]);
+    journal.snapshot().unwrap();
+    assert_eq!(journal.append(&record(2)).unwrap_err().kind(), io::ErrorKind::StorageFull);
+    simulator.set_capacity(1 << 20);
+    journal.append(&record(3)).and_then(|()| journal.sync()).unwrap();
+    assert_eq!(open(&simulator.disk(), dir.path()).unwrap().1, [record(1), record(3)]);
+}

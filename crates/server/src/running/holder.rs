@@ -4,6 +4,7 @@ use crate::{
     ServerConfig,
     gauges::memory::Memory,
     monitor::{self, HolderMonitor},
+    running::full_disk::once_there_is_room,
     running::listener::{Entrance, Failure, Listener, PEER_STREAM_WINDOW_BYTES, until_void},
     settings::credentials::Access,
     state::{limiting::Limiter, status, tasks::Tasks},
@@ -60,7 +61,7 @@ pub(crate) async fn serve(
     let (tasks, _owner) = Tasks::new();
     let holder = tokio::select! {
         biased;
-        started = HolderServer::start(replica_config) => Arc::new(started?),
+        started = once_there_is_room(HolderServer::start, replica_config) => Arc::new(started?),
         never = monitor.run_while_starting(&tasks) => match never {},
     };
     // Until now it refused connections, so that readers turned to another copy at once.

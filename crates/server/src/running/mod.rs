@@ -1,5 +1,6 @@
 //! A server's life: starting, listening, its chores, and stopping.
 
+mod full_disk;
 pub mod holder;
 mod listed_names;
 pub mod listener;

@@ -4,7 +4,7 @@ use crate::{
     ServerConfig,
     api::calls::Router,
     monitor,
-    running::{holder, listener::Listener, upkeep},
+    running::{full_disk::once_there_is_room, holder, listener::Listener, upkeep},
     settings::credentials::Identity,
     state::{
         forks::LiveFork,
@@ -104,7 +104,7 @@ async fn run(
     // Opening may upgrade the store or build its indexes, and can be cut short at any point.
     let replica = tokio::select! {
         biased;
-        started = Replica::start(replica_config) => started?,
+        started = once_there_is_room(Replica::start, replica_config) => started?,
         () = &mut shutdown => return Ok(()),
         never = monitor.run_while_starting(&tasks) => match never {},
     };
