@@ -19,15 +19,12 @@ Also: a socket goes back to genesis after a restore that lost its tip, and a res
 
 | Rank | Bug | To show it | Cause, and a rule |
 |---|---|---|---|
-| 2 | later-source-breaks-restore | Name a followed backup in shares, and an archive that stopped within its log | The copy takes pieces of a block that the copied chain lacks. `is_usable` checks that only for a join |
-| 2 | kept-holders-found-different-states | With `--parts`, keep the holders beside a survivor that stopped over `dead_after_ms` before them | Each host fits the window to its own extents. The restored chain must follow from `--from` alone |
 | 3 | shared-backup-cannot-be-exported | `export` a backup in shares | Only `restore` and `verify` know shares |
 
 ## Archives and backups
 
 | Rank | Bug | To show it | Cause, and a rule |
 |---|---|---|---|
-| 1 | A late mount of an archive's whole data directory (one run) | Start it on the empty mount point. Old blocks are `block_pruned` | It passes for a new disk, though the log knows what it had |
 | 2 | What is left of backup-misses-the-leap | After an `admin lost` that loses only a finalization, `backup --follow` lags for good without a word | It takes no foreign entry any more, but does not exit while a voter is dead |
 | 3 | allow-missing-drops-whole-history | Flip a bit in the only archive, and give `--allow-missing-history` | `Choice::donors` drops an archive with any fault. Leave out only what cannot be given |
 | 3 | lost-first-orders-go-unnoticed | Delete an archive's oldest orders | They pass for blocks from before 0.4.0. Record the first block that had one |
@@ -35,14 +32,13 @@ Also: a socket goes back to genesis after a restore that lost its tip, and a res
 
 ## Known from 0.4.0, and not begun
 
-- **Rank 2:** unread-witness-charged-to-another, waiting-witnesses-keep-key-lists, waiting-witnesses-use-up-mappings, mirror-exits-at-one-short-log, commit-ends-mirrors-secret, drain-never-ends, followed-backup-loses-the-cluster, full-disk-stops-a-start.
+- **Rank 2:** unread-witness-charged-to-another, waiting-witnesses-keep-key-lists, waiting-witnesses-use-up-mappings, mirror-exits-at-one-short-log, commit-ends-mirrors-secret, drain-never-ends, followed-backup-loses-the-cluster.
 - **Rank 3:** verifying-view-refuses-valid-block, status-moves-the-tip, socket-forgets-chain-after-restore, long-name-exhausts-witness-check, restarted-holder-serves-revoked-server, lost-proposal-keeps-witness, third-publish-ends-the-first, witness-requests-block-each-other, sigterm-waits-for-hung-disk, mirror-cannot-deny-an-id, dead-archive-stops-events, proposal-past-window-unavailable, cluster-up-waits-for-revoked-follower, stalled-finality-is-not-reported, started-before-found.
 
 ## Defaults that go wrong
 
 Each was run once.
 
-- Spreading a whole state onto holders of one zone gives only a warning.
 - A restore under a kept authority admits a client that was revoked after its sources were written.
 - A misaligned batch insert gives a subtree path that proves nothing.
 - The socket guesses the header's version, so another network gets a wrong archive root.
@@ -51,7 +47,7 @@ Each was run once.
 
 These were only read, or seen once.
 
-- Replacing all voters in turn may lose the window's witnesses. Dismissing a newcomer skips the check for last copies.
+- Dismissing a newcomer skips the check for last copies.
 - A restore applies an unacknowledged rewind without saying so.
 - A stale map may pass to servers that copy from its owner, since nothing compares maps.
 - `verify` passed 12 of 284 flipped bits, possibly in unused bytes.

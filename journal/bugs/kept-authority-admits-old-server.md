@@ -11,3 +11,5 @@
 **Test.** `cli::retired_keys::two_clusters_that_keep_one_authority_refuse_each_others_servers`.
 
 **Cost.** See that entry.
+
+This bug was first recorded as kept-authority-keeps-old-peers.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `cli::inventories::a_silent_server_keeps_no_archive_from_going_and_the_status_names_a_lost_witness`. It has a stopped server, and no replaced one.
+
+The case of a silent server was first recorded as silent-server-blocks-archive-removal.

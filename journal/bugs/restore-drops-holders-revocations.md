@@ -15,3 +15,7 @@
 **Tests.** In `cli::restoring_from_several`: `a_revocation_that_only_a_holder_has_is_kept` and `a_kept_holder_that_is_restored_first_still_gives_its_revocations`.
 
 **Cost.** A holder in `--from` that cannot be opened is now refused even if its leaves are not needed.
+
+## Its test failed once
+
+`a_revocation_that_only_a_holder_has_is_kept` failed at a load of 127. It waited until any file in `extents/` had the name, which the draft of the holder's file has while it is being synced, and a holder stops at once. It now waits for the file itself. That cause is from reading.

@@ -94,7 +94,7 @@ impl Authority {
         self.disk.create_dir(dir)?;
         write_private(&self.disk, &dir.join(&files.key), &key.serialize_pem())?;
         write_public(&self.disk, &dir.join(&files.cert), &certificate.pem())?;
-        if !ca.exists() {
+        if !ca.try_exists()? {
             write_public(&self.disk, &ca, &self.certificate_pem)?;
         }
         Ok(files)

@@ -108,7 +108,7 @@ impl Layout {
         for name in ["authority", "node-1", CLIENT_FILE, FORK_SERVERS_FILE, HOLDER_SERVERS_FILE] {
             let path = self.dir.join(name);
             ensure!(
-                !path.exists(),
+                !path.try_exists()?,
                 "{} exists; delete it or use another directory",
                 path.display()
             );
@@ -277,7 +277,7 @@ impl Layout {
     /// Writes a client config and its certificate into `out`, and gives the config's path.
     pub fn write_client(&self, out: &Path, name: &str, role: Access, days: u32) -> Result<PathBuf> {
         let path = out.join(CLIENT_FILE);
-        ensure!(!path.exists(), "{} exists already", path.display());
+        ensure!(!path.try_exists()?, "{} exists already", path.display());
         let id = name.to_lowercase().strip_prefix("node-").map(str::parse::<ServerId>);
         ensure!(
             !matches!(id, Some(Ok(_))),

@@ -19,7 +19,7 @@ impl WitnessesArg {
             _ if withheld.is_empty() || self.allow_missing_witnesses => return Ok(()),
             (Some(failure), _) => failure.message.clone(),
             (None, Some(silent)) => format!("server {silent} does not say which it has"),
-            (None, None) => "an archive has had them".into(),
+            (None, None) => "an archive or a backup has had them".into(),
         };
         bail!(
             "the witnesses of {withheld} could not be copied ({why}); to go on without them, add \

@@ -7,6 +7,7 @@ mod leaves;
 mod left_out;
 mod logging;
 mod output;
+mod recorded;
 #[cfg(test)]
 mod reference;
 mod script;

@@ -93,7 +93,7 @@ impl Manifest {
 }
 
 pub fn is_one(dir: &Path) -> bool {
-    dir.join(MANIFEST).exists()
+    forkwood_disk::may_exist(&dir.join(MANIFEST))
 }
 
 /// Refuses a share or a followed backup as a server's directory, since the server would spoil it.
@@ -115,7 +115,11 @@ pub fn in_or_itself(dir: &Path) -> Result<Vec<PathBuf>> {
 }
 
 fn names(dir: &Path) -> Result<Vec<String>> {
-    Ok(if dir.is_dir() { Disk::read_only().list(dir)? } else { Vec::new() })
+    Ok(if forkwood_disk::may_exist(&dir.join(".")) {
+        Disk::read_only().list(dir)?
+    } else {
+        Vec::new()
+    })
 }
 
 /// Fails unless those of `dirs` that are shares are all the shares of one backup.

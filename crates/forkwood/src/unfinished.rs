@@ -17,7 +17,7 @@ impl Unfinished {
         let name = destination.display();
         let parent = destination.parent().context("bad path")?;
         // What could not be replaced at the end, such as a mount point, fails now.
-        if destination.exists() {
+        if forkwood_disk::may_exist(&destination) {
             fs::remove_dir(&destination).with_context(|| format!("cannot replace {name}"))?;
         }
         let last_name = destination.file_name().context("bad path")?.to_string_lossy();

@@ -18,8 +18,7 @@ impl Holder {
     /// Whether `dir` is that of a holder whose creation has finished, or cannot be looked at, which
     /// [`Holder::open`] then reports.
     pub fn exists(dir: &Path) -> bool {
-        let is_no_directory = |it: &std::io::Error| it.kind() == std::io::ErrorKind::NotADirectory;
-        dir.join(Identity::NAME).try_exists().unwrap_or_else(|error| !is_no_directory(&error))
+        forkwood_disk::may_exist(&dir.join(Identity::NAME))
     }
 
     /// Opens a holder for this process alone. Damage to an extent costs at most that extent.

@@ -37,7 +37,7 @@ struct Unsaved {
 impl ChainLog {
     /// Opens or creates the file at `path`, and replays it from its index's checkpoint.
     pub fn open(disk: &Disk, path: &Path, layers: LayerFiles) -> Result<(Self, Chain)> {
-        let found = match path.exists() {
+        let found = match path.try_exists()? {
             true => Bytes::from_owner(disk.open(path)?.map()?),
             false => Bytes::new(),
         };

@@ -56,7 +56,7 @@ pub use forkwood_state::command::{
     Candidate, Command, LayerSource, Links, NoPeers, Setting, Squash, Verdict,
 };
 pub use forkwood_state::directory::{
-    Claim, Contents, EXTENTS, HOW_TO_EMPTY, Inspected, RAFT, RAFT_LOG, Work,
+    Claim, Contents, EXTENTS, HOW_TO_EMPTY, HistoryPlace, Inspected, RAFT, RAFT_LOG, Work,
 };
 pub use forkwood_state::inventory::{BlockSet, HistoryId, Inventory, Stock};
 pub use forkwood_state::layer::files::LAYERS;

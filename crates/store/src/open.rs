@@ -49,10 +49,10 @@ impl OpenError {
 }
 
 impl Store {
-    /// Whether `dir` holds a store. One whose creation was cut short does not count, and neither
-    /// does one that cannot be looked at: [`Store::create`] refuses that.
+    /// Whether `dir` holds a store. One whose creation was cut short does not count. One that
+    /// cannot be looked at does, and [`Store::open`] then tells why.
     pub fn exists(dir: &Path) -> bool {
-        dir.join(CHAIN).exists()
+        forkwood_disk::may_exist(&dir.join(CHAIN))
     }
 
     /// [`Store::stamp`] of the stopped store in `dir`, of any format. It reads only the chain.

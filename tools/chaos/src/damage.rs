@@ -221,6 +221,7 @@ fn page_aligned(bytes: &[u8]) -> Vec<u8> {
 
 /// The files at or under a path, in a fixed order. A running server may remove some meanwhile.
 pub fn files_under(path: &Path) -> Vec<PathBuf> {
-    let entries = walkdir::WalkDir::new(path).sort_by_file_name().into_iter().flatten();
+    let entries =
+        walkdir::WalkDir::new(path).follow_links(true).sort_by_file_name().into_iter().flatten();
     entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
 }

@@ -27,6 +27,9 @@ impl Testbed {
         self.cluster.kill(id).await?;
         let recorder = self.probe.recorder();
         recorder.record(recorder.now_us(), Some(id), Call::Emptied {});
+        // An archive's history is beside its data directory, on the same disk.
+        let history = self.cluster.data_dir(id).join("archive").canonicalize();
+        history.iter().try_for_each(|history| remove_tree(history))?;
         Ok(remove_tree(&self.cluster.data_dir(id))?)
     }
 
@@ -109,7 +112,7 @@ impl Testbed {
 }
 
 fn copy_tree(from: &Path, to: &Path) -> Result<()> {
-    for entry in walkdir::WalkDir::new(from) {
+    for entry in walkdir::WalkDir::new(from).follow_links(true) {
         let entry = entry?;
         let copy = to.join(entry.path().strip_prefix(from)?);
         if entry.file_type().is_dir() {

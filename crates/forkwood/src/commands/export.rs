@@ -62,7 +62,8 @@ impl Args {
 
 impl ImportArgs {
     pub async fn run(self) -> Result<()> {
-        let existing = |name| Some(self.from.join(name)).filter(|file| file.exists());
+        let existing =
+            |name| Some(self.from.join(name)).filter(|file| forkwood_disk::may_exist(file));
         let mut genesis = match existing(GENESIS_FILE) {
             Some(file) => read_genesis(&file)?,
             None => self.genesis.or_default()?,

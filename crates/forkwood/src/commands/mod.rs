@@ -126,7 +126,7 @@ impl Command {
             Self::Found(args) => args.run(),
             Self::Issue(command) => command.run().await,
             Self::Admin(command) => command.run().await,
-            Self::Verify(args) => args.run(),
+            Self::Verify(args) => args.run().await,
             Self::Upgrade(args) => args.run(),
             Self::Backup(args) => args.run().await,
             Self::Restore(args) => args.run().await,

@@ -1,6 +1,6 @@
 //! `forkwood verify`.
 
-use crate::{output, share::Share, shares};
+use crate::{output, recorded, share::Share, shares};
 use anyhow::{Context, Result};
 use forkwood_access::{progress, stopped::reading};
 use forkwood_replica::backup::{LoggedBlocks, is_followed};
@@ -22,7 +22,7 @@ pub struct Args {
 }
 
 impl Args {
-    pub fn run(self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
         let share = match &self.config {
             Some(config) => Share::of_config(config)?,
             None => Share::in_dir(&self.data.context("one of the options is required")?),
@@ -44,6 +44,7 @@ impl Args {
         let verified = verify(&share).with_context(|| format!("{dir} does not verify"))?;
         forkwood_replica::verify_log(&share.data_dir)
             .with_context(|| format!("{dir} does not verify"))?;
+        recorded::check(&share.data_dir).await.with_context(|| format!("{dir} does not verify"))?;
         let logged = logged(&share.data_dir).with_context(|| format!("{dir} does not verify"))?;
         let Verified { tip, base_leaves, layers, parts_held, parts, archived } = verified;
         output::line(format_args!(

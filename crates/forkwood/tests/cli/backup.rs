@@ -155,6 +155,7 @@ fn a_history_that_is_damaged_or_gone_is_neither_verified_nor_left_out() {
     until_folded(&shell, 2, 5);
     // The archive gets a second span, after a gap.
     shell.kill("c/node-2/pid");
+    shell.move_history_in("c/node-2");
     std::fs::rename(shell.path("c/node-2/data"), shell.path("old")).unwrap();
     std::fs::create_dir(shell.path("c/node-2/data")).unwrap();
     copy(&shell, "old/archive", "c/node-2/data/archive");
@@ -189,7 +190,9 @@ fn a_history_that_is_damaged_or_gone_is_neither_verified_nor_left_out() {
         copy(&shell, "old/archive", "short/archive");
     });
     shell.ok(&format!("init --dir new --voters {}", free_addresses::<1>()[0]));
-    let state_alone = shell.ok("restore --from short --config new/node-1/server.toml");
+    let restore = "restore --from short --config new/node-1/server.toml";
+    shell.fails(restore, &["the witnesses of block 14"]);
+    let state_alone = shell.ok(&format!("{restore} --allow-missing-witnesses"));
     assert!(state_alone.contains("up to block 14"));
 }
 

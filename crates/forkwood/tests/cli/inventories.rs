@@ -40,6 +40,7 @@ fn an_emptied_archive_is_not_believed_for_having_copied_its_first_block() {
     [1, 2].into_iter().for_each(|id| until_status(&shell, id, "folded", json!(15)));
     shell.kill("c/node-2/pid");
     shell.sh("c", "cp -rL node-2/data/archive ../volume; cp -rL node-3/data/archive ../short");
+    shell.sh("c", "rm -r node-[23]/history-of-*");
     shell.sh("c", "rm -r node-[23]/data*; mkdir node-3/data; mv ../short node-3/data/archive");
     shell.ok("cluster up --dir c");
     let with_gap = json!([{"first": 0, "last": 7}, {"first": 15, "last": 16}]);
@@ -116,7 +117,8 @@ fn a_backup_takes_the_witnesses_that_its_donor_lacks_from_the_others() {
     let shell = Shell::with_cluster("--voters 1 --followers 1");
     shell.commit_blocks(CLUSTER, 1..=6);
     until_status(&shell, 2, "tip", json!(6));
-    shell.sh("c/node-1/data", "rm orders/[2-4]");
+    // The server cannot put them back.
+    shell.sh("c/node-1/data/orders", "mkdir -p 2.tmp/x 3.tmp/x 4.tmp/x && rm [2-4]");
     shell.ok(&format!("backup {CLUSTER} --to b --server 1"));
     assert_eq!(witnessed_blocks(&shell, "b"), Vec::from_iter(1..=6));
 
@@ -154,6 +156,7 @@ fn a_damaged_witness_fails_a_backup_and_a_restore_unless_another_source_has_it()
 fn a_restore_passes_over_no_history_that_does_not_open() {
     let shell = with_archives(1);
     shell.kill("c/node-2/pid");
+    shell.move_history_in("c/node-2");
     shell.sh("c/node-2", "mv data ../../old; rm ../../old/archive/0/base/top/manifest");
     shell.ok("cluster up --dir c");
     shell.commit_blocks(CLUSTER, 9..=108);
@@ -162,17 +165,6 @@ fn a_restore_passes_over_no_history_that_does_not_open() {
     // Its next start has begun another span.
     assert_eq!(witnessed_blocks(&shell, "old"), [8]);
     shell.fails("restore --from old c/node-2/data --data d", &["blocks 0 to 6"]);
-}
-
-#[test]
-#[should_panic = "the history is lost"]
-fn an_only_archives_history_outlives_its_data_directory() {
-    let shell = with_archives(1);
-    shell.kill("c/node-2/pid");
-    fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
-    shell.ok("cluster up --dir c");
-    let answers = shell.script(CLUSTER, &[json!({"op": "roots", "block": 3})]);
-    assert!(answers[0].get("error").is_none(), "the history is lost");
 }
 
 #[test]
@@ -194,4 +186,40 @@ fn a_backup_that_was_begun_without_the_archive_is_resumed_with_it() {
     shell.fails(&format!("backup {CLUSTER} --to b --allow-missing-history"), &["not complete"]);
     shell.ok("cluster up --dir c");
     assert!(shell.ok(&format!("backup {CLUSTER} --to b")).contains("its history from block 0"));
+}
+
+#[test]
+fn a_server_fetches_the_windows_witnesses_and_the_last_that_has_them_stays_until_then() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    until_status(&shell, 2, "tip", json!(3));
+    shell.ok("cluster down --dir c");
+    // Nothing can be written in the place of this one.
+    shell.sh("c/node-1/data/orders", "rm 1 2 && mkdir -p 2.tmp/in-the-way");
+    shell.ok("cluster up --dir c");
+    shell.fails(&format!("admin remove 2 {CLUSTER}"), &["the witnesses of block"]);
+    shell.sh("c/node-1/data/orders", "rm -r 2.tmp");
+    remove_once_it_may_go(&shell, 2);
+    shell.ok("cluster down --dir c");
+    assert_eq!(witnessed_blocks(&shell, "c/node-1/data"), [1, 2, 3]);
+}
+
+#[test]
+fn a_backup_that_has_lost_a_span_or_a_witness_is_not_verified() {
+    let shell = with_archives(1);
+    shell.kill("c/node-2/pid");
+    shell.sh("c/node-2", "cp -rL data/archive . && rm -r data && mkdir data && mv archive data/");
+    shell.commit_blocks(CLUSTER, 9..=16);
+    until_status(&shell, 1, "folded", json!(15));
+    shell.ok("cluster up --dir c");
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    shell.ok("verify --data b");
+    let losses =
+        [("0", "blocks 0 to 7"), ("[0-9]*", "has had a history"), ("orders/[12]", "blocks 1 to 2")];
+    for (lost, words) in losses {
+        shell.sh("", &format!("rm -rf short && cp -r b short && rm -r short/archive/{lost}"));
+        shell.fails("verify --data short", &[words]);
+        shell.fails("restore --from short --data d", &[words]);
+    }
+    assert!(!shell.ok("restore --from short b --data d").contains("no witness"));
 }

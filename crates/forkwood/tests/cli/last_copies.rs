@@ -108,6 +108,7 @@ fn killed_archive(voters: u64) -> Shell {
 #[test]
 fn an_archive_that_runs_without_its_volume_is_not_taken_for_an_empty_one() {
     let shell = killed_archive(1);
+    shell.move_history_in("c/node-2");
     std::fs::rename(shell.path("c/node-2/data"), shell.path("unmounted")).unwrap();
     let mut archive = shell.serve("c/node-2");
     until_status(&shell, 2, "ready", json!(true));

@@ -33,6 +33,20 @@ fn a_voter_whose_log_is_ahead_of_its_store() {
     RELEASES.into_iter().for_each(|release| serves_the_released_answers(release, "log-ahead"));
 }
 
+#[test]
+fn an_archive_that_the_log_has_never_listed_is_missed_while_it_is_down() {
+    let shell = unpack(FORMAT_2, "archive");
+    let (dirs, addresses) = ([1, 2].map(|id| format!("archive/node-{id}")), free_addresses::<2>());
+    move_to_addresses(&shell, &dirs, &addresses);
+    let (_voter, cluster) = (shell.serve(&dirs[0]), "--cluster client.toml");
+    shell.write("client.toml", format!("servers = {addresses:?}"));
+    eventually("it serves", || ready_servers(&shell, "client.toml") == 1);
+    shell.fails(&format!("admin remove 2 {cluster}"), &["--drop-history"]);
+    shell.fails(&format!("backup --to b {cluster}"), &["--allow-missing-history"]);
+    let answers = shell.script(cluster, &lines_of(FORMAT_2, "questions.jsonl")[1..2]);
+    assert_eq!(answers[0]["error"], "unavailable");
+}
+
 /// `fixtures/make-leapt` says how far each server has got.
 #[test]
 fn a_chain_whose_numbers_have_leapt_keeps_them() {

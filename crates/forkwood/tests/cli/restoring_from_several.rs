@@ -66,9 +66,8 @@ fn lost_with_bob_revoked() -> Shell {
     shell.kill("c/node-2/pid");
     shell.ok(&format!("admin revoke bob {CLUSTER}"));
     eventually("the holder has saved it", || {
-        let files = shell.path("c/node-3/data/extents").read_dir().unwrap().flatten();
-        let mut files = files.filter_map(|file| std::fs::read(file.path()).ok());
-        files.any(|bytes| bytes.windows(4).any(|it| it == b"\x03bob"))
+        let saved = std::fs::read(shell.path("c/node-3/data/extents/holder")).unwrap();
+        saved.windows(4).any(|it| it == b"\x03bob")
     });
     shell.ok("cluster down --dir c");
     shell
@@ -129,7 +128,6 @@ fn a_server_that_is_filled_from_a_followed_backup_has_the_clusters_map() {
 }
 
 #[test]
-#[should_panic = "the donor is behind an earlier one"]
 fn a_backup_in_shares_is_restored_beside_an_archive_that_stopped_within_its_log() {
     let shell = Shell::with_cluster("--voters 1 --archives 1 --leaves 30000 --history-blocks 2");
     shell.commit_blocks(CLUSTER, 1..=4);
@@ -145,4 +143,42 @@ fn a_backup_in_shares_is_restored_beside_an_archive_that_stopped_within_its_log(
     until_covered(&shell, "b", 41);
     drop(follower);
     shell.ok("restore --from b c/node-2/data --data gathered");
+    let reads = Vec::from_iter((0..=41).map(|block| json!({"op": "roots", "block": block})));
+    let restored = shell.script("--data gathered", &reads);
+    assert!(restored.iter().all(|answer| answer.get("error").is_none()), "{restored:?}");
+    init(&shell, "new", 1, 1, "--copies 1 --leaves 30000");
+    for id in 1..=2 {
+        shell.ok(&format!("{} --block 8", restore("b c/node-2/data", "new", id)));
+        shell.ok(&format!("verify --data new/node-{id}/data"));
+    }
+}
+
+#[test]
+fn a_source_whose_chain_cannot_be_looked_at_is_not_left_out() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    shell.commit_blocks(CLUSTER, 1..=2);
+    shell.ok("cluster down --dir c");
+    shell.sh("c/node-1/data", "rm chain && ln -s nowhere chain");
+    shell.fails("restore --from b c/node-1/data --data d", &["cannot open c/node-1/data"]);
+}
+
+#[test]
+#[should_panic = "its blocks are called pruned"]
+fn a_restored_archive_is_missed_before_its_first_start() {
+    let (shell, [voter, archive]) =
+        (Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2"), free_addresses());
+    shell.commit_blocks(CLUSTER, 1..=6);
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    shell.ok(&format!("init --dir new --voters {voter}"));
+    shell.ok(&format!("issue server {archive} --archive --offline --dir new"));
+    shell.sh("new", "cp node-1/genesis.toml node-2/");
+    for id in 1..=2 {
+        shell.ok(&restore("b", "new", id));
+        shell.ok(&format!("found --config new/node-{id}/server.toml"));
+    }
+    let _servers = [shell.serve("new/node-1")];
+    eventually("it serves", || shell.output(&format!("tip {NEW}"), b"").status.success());
+    let answers = shell.script(NEW, &[json!({"op": "roots", "block": 1})]);
+    assert!(answers[0]["error"] != "block_pruned", "its blocks are called pruned");
 }

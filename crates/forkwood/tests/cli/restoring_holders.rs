@@ -178,6 +178,35 @@ fn holders_keep_their_extents_under_new_ids_when_the_voters_are_lost() {
 }
 
 #[test]
+fn a_voter_that_keeps_extents_which_are_ahead_is_founded_like_its_fellows() {
+    let shell = Shell::with_cluster("--holders 3 --leaves 60000 --history-blocks 30");
+    shell.commit_blocks(CLUSTER, 1..=32);
+    let at_32 = answers(&shell, CLUSTER);
+    eventually("it has the block", || status(&shell, "c")["servers"][2]["tip"] == 32);
+    shell.ok("cluster down --dir c");
+    shell.sh("", "cp -a c/node-3/data old");
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 33..=55);
+    until_dropped(&shell, "c/node-1", 16);
+    shell.ok("cluster down --dir c");
+
+    init(&shell, "new", 3, 2, "--copies 2");
+    give_both_roles(&shell, "new", 1..=5);
+    mv(&shell, "c/node-6/data/extents", "new/node-1/data/extents");
+    (4..=5).for_each(|id| mv(&shell, &format!("c/node-{id}/data"), &format!("new/node-{id}/data")));
+    (1..=5).for_each(|id| _ = shell.ok(&restore("old", "new", id)));
+    let oldest = |id| {
+        let data = shell.path(format!("new/node-{id}/data"));
+        forkwood_store::Store::open_as_donor(&data, <_>::default()).unwrap().chain().oldest.number
+    };
+    assert_eq!(oldest(1), oldest(2));
+    let _servers = found_and_serve(&shell, "new", 1..=5);
+    let servers = || status(&shell, "new")["servers"].as_array().cloned().unwrap_or_default();
+    eventually("all serve", || servers().iter().filter(|it| it["ready"] == true).count() == 5);
+    assert_eq!(answers(&shell, NEW), at_32);
+}
+
+#[test]
 fn the_window_moves_up_to_holders_that_are_ahead_and_those_past_the_tip_are_kept_unserved() {
     let shell = Shell::with_cluster("--holders 3 --leaves 60000 --history-blocks 30");
     let put_aside = |id| {

@@ -135,6 +135,11 @@ impl Shell {
         self.sh(data, refusal.split('`').find(|it| it.contains("touch ")).expect(refusal));
     }
 
+    /// Puts a stopped archive's history inside its data directory, where releases up to 0.4.0 had it.
+    pub fn move_history_in(&self, dir: &str) {
+        self.sh(dir, "rm data/archive && mv history-of-* data/archive");
+    }
+
     /// Starts the server of this directory by hand. It stops when the child is dropped.
     pub fn serve(&self, dir: &str) -> Child {
         let log = std::fs::File::create(self.path(dir).join("log")).unwrap();

@@ -101,7 +101,7 @@ fn an_old_store_takes_a_linked_base_only_on_its_operators_word_though_the_roots_
     assert!(shell.ok("verify --data data").contains("up to block 3"));
 }
 
-/// `copy` links to the layers of `data`, which do not say whose they are: as on a file system without
+/// `copy` links to the layers of `data`, which do not say where that is: as on a file system without
 /// extended attributes, or in another container.
 fn copy_of_an_unnoted_volume() -> (Shell, Store) {
     let shell = Shell::new();
@@ -116,17 +116,27 @@ fn copy_of_an_unnoted_volume() -> (Shell, Store) {
 #[test]
 fn a_copy_leaves_an_unnoted_volume_alone_while_its_original_is_open() {
     let (shell, _original) = copy_of_an_unnoted_volume();
+    shell.sh("volume", "rm -f store-id-used-by-*");
     let before = files(&shell, "volume");
     shell.fails("run --data copy", &["is another store's, which has it open"]);
     assert!(files(&shell, "volume") == before);
 }
 
 #[test]
-#[should_panic = "the original has lost a layer"]
 fn a_copy_leaves_an_unnoted_volume_alone_while_its_original_is_closed() {
     let shell = copy_of_an_unnoted_volume().0;
-    shell.output("run --data copy", b"");
-    assert!(shell.path("volume/4").exists(), "the original has lost a layer");
+    let before = files(&shell, "volume");
+    let refusal = String::from_utf8(shell.output("run --data copy", b"").stderr).unwrap();
+    assert!(files(&shell, "volume") == before, "the original has lost a layer");
+    shell.commit_blocks("--data data", 5..=5);
+
+    // In another container the copy has the very path of its original.
+    shell.sh("", "mv data hidden && mv copy data");
+    shell.fails("run --data data", &["is another store's"]);
+    shell.sh("", "cp -a hidden copy && rm -r hidden data");
+    shell.sh("", refusal.split('`').nth(1).unwrap());
+    shell.commit_blocks("--data copy", 6..=6);
+    assert!(shell.ok("verify --data copy").contains("up to block 6"));
 }
 
 #[test]
@@ -240,6 +250,7 @@ fn an_older_copy_of_a_directory_leaves_the_volume_of_its_link_alone_until_that_i
 fn a_copied_archive_does_not_write_to_the_history_that_its_link_still_leads_to() {
     let shell = Shell::with_cluster("--voters 1 --archives 2");
     shell.ok("cluster down --dir c");
+    shell.move_history_in("c/node-3");
     shell.sh("c/node-3/data", "mv archive ../../volume && ln -s ../../volume archive");
     shell.ok("cluster up --dir c");
     shell.ok("cluster down --dir c");
@@ -256,6 +267,7 @@ fn an_archive_changes_nothing_in_another_chains_history_that_it_refuses() {
         let status = || shell.json(&format!("status {CLUSTER} --json"));
         eventually("it has folded", || status()["servers"][1]["folded"] == 5);
         shell.ok("cluster down --dir c");
+        shell.move_history_in("c/node-2");
         shell
     });
     let history = "c/node-2/data/archive";

@@ -1,7 +1,7 @@
 //! Whether a data directory is this server's to use, and so to replace when it must.
 
 use crate::{ReplicaConfig, schema::position::Position};
-use forkwood_store::{Contents, Inspected, Store};
+use forkwood_store::{Contents, HistoryPlace, Inspected, Store};
 use forkwood_trees::{Code, Result};
 
 /// Refuses a directory that holds anything of a store, unless that is of this cluster. It comes
@@ -36,4 +36,13 @@ pub fn check_is_own(config: &ReplicaConfig) -> Result<()> {
 pub fn mark_as_own(config: &ReplicaConfig) -> Result<()> {
     let found = Inspected::of(&config.data_dir)?;
     found.mark_as_server_of(&config.store.disk, &config.cluster, config.id)
+}
+
+pub fn history_place(config: &ReplicaConfig) -> Result<HistoryPlace> {
+    HistoryPlace::of(&config.data_dir, &config.cluster, config.id)
+}
+
+/// Leads an archive's directory to its history, before anything looks for that. It blocks.
+pub fn link_history(config: &ReplicaConfig) -> Result<()> {
+    if config.store.archive { history_place(config)?.link(&config.store.disk) } else { Ok(()) }
 }

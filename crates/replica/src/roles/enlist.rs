@@ -31,16 +31,19 @@ async fn try_once(node: &Host) -> bool {
         return false;
     }
     if let Some(listed) = position.followers.get(&id) {
-        if *listed == address {
+        if *listed == address && position.registry.enlisted.contains(&id) {
             return true;
         }
         // If this server has only moved, nobody answers there, or it does itself.
-        if node.links.namesake_at(listed, NAMESAKE_TIMEOUT).await.is_ok_and(|it| it != address) {
+        if *listed != address
+            && node.links.namesake_at(listed, NAMESAKE_TIMEOUT).await.is_ok_and(|it| it != address)
+        {
             node.halt(id_is_taken(node, listed));
             return false;
         }
     }
-    submit(node, Action::AddFollower { id, address }).await.is_ok()
+    let Ok(is_archive) = node.applier.store().map(|it| it.is_archive()) else { return false };
+    submit(node, Action::Enlist { id, address, is_archive }).await.is_ok()
 }
 
 /// A namesake that could not reach this server has taken its place. No client would come any more.
@@ -96,6 +99,7 @@ async fn news_of_archive(node: &Host) -> Option<Action> {
         return None;
     }
     let is_archive = store.is_archive();
+    store.remember_histories(position.registry.histories_of(id).unwrap_or_default().blocks());
     if position.archives.contains(&id) != is_archive {
         return Some(Action::SetArchive { id, is_archive });
     }

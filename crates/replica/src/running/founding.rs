@@ -2,7 +2,10 @@
 
 use crate::{
     ReplicaConfig, Role,
-    durable::{directory::mark_as_own, succession},
+    durable::{
+        directory::{history_place, mark_as_own},
+        succession,
+    },
     raft::{Files, voters_file},
     schema::position::Position,
 };
@@ -78,6 +81,8 @@ pub fn found_with(
             ),
         ));
     }
+    let history = options.archive.then(|| history_place(config)).transpose()?;
+    history.iter().try_for_each(|place| place.link(&claim.disk))?;
     // Opening uses the rayon pool, which the caller may be part of. On the thread below it could
     // wait for ever for the very workers that wait for it.
     let store = Store::open(dir, Options { floor: Some(<_>::default()), ..options })?;
@@ -100,6 +105,8 @@ pub fn found_with(
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let stamped = std::thread::scope(|scope| scope.spawn(|| runtime()?.block_on(stamp)).join());
     stamped.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+    drop(store);
+    history.iter().try_for_each(|place| place.take_over(&claim.disk))?;
     if role == Role::Voter {
         Files::new(config).found()?;
     }

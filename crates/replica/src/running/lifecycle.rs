@@ -33,6 +33,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     let config = node.config.clone();
     blocking(move || {
         directory::check_is_own(&config)?;
+        directory::link_history(&config)?;
         finish_copy(&config.data_dir, &config.store)
     })
     .await??;

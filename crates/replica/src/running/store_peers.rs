@@ -2,6 +2,7 @@
 
 use crate::{
     ReplicaConfig, Role,
+    durable::directory::history_place,
     schema::position::Position,
     state::node::{Node, blocking},
     upkeep::relay,
@@ -47,7 +48,7 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
 fn check_may_begin_history(config: &ReplicaConfig) -> Result<()> {
     let position = Position::of_stamp(&Store::stamp_in(&config.data_dir, &config.store)?, config)?;
     match position.archives.contains(&config.id) {
-        true => Store::check_awaits_no_history(&config.data_dir),
+        true => history_place(config)?.check_awaits_no_volume(),
         false => Ok(()),
     }
 }

@@ -33,6 +33,7 @@ pub struct Submission {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Action {
     Chain(Command),
+    /// Only in logs from before release 0.5.0.
     AddFollower {
         id: ServerId,
         address: String,
@@ -75,6 +76,12 @@ pub enum Action {
     /// A client holds a head, moves its hold or releases it.
     HoldHead(super::held_heads::HeldHead),
     Identity(IdentityEntry),
+    /// A follower says where it is, and whether it keeps an archive.
+    Enlist {
+        id: ServerId,
+        address: String,
+        is_archive: bool,
+    },
 }
 
 /// Adds a voter, removes a server of any kind, or both at once.
@@ -98,6 +105,7 @@ impl Action {
             Self::ChangeMembers { attempt, .. } => Some(*attempt),
             Self::Control { attempt, .. } => *attempt,
             Self::AddFollower { .. }
+            | Self::Enlist { .. }
             | Self::RemoveFollower { .. }
             | Self::SetArchive { .. }
             | Self::ArchivedFrom { .. }

@@ -47,6 +47,10 @@ impl Histories {
         Self(all)
     }
 
+    pub fn blocks(&self) -> impl Iterator<Item = (HistoryId, BlockSet)> {
+        self.0.iter().map(|(id, stock)| (*id, stock.blocks.clone()))
+    }
+
     /// All that the server may have, on any volume.
     pub fn stock(&self) -> Stock {
         self.0.values().sum()

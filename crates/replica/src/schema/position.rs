@@ -214,6 +214,12 @@ impl Position {
                 next.followers.insert(*id, address.clone());
                 Cow::Owned(Command::Nothing)
             }
+            Some(&Action::Enlist { id, ref address, is_archive }) => {
+                next.followers.insert(id, address.clone());
+                next.registry.enlisted.insert(id);
+                next.archives.extend(is_archive.then_some(id));
+                Cow::Owned(Command::Nothing)
+            }
             Some(Action::RemoveFollower { id }) => {
                 next.followers.remove(id);
                 Cow::Owned(Command::Nothing)
@@ -298,6 +304,7 @@ impl Position {
         next.followers.retain(|id, _| next.voters.get_node(id).is_none());
         next.archives
             .retain(|id| next.followers.contains_key(id) || next.voters.get_node(id).is_some());
+        next.registry.enlisted.retain(|id| next.followers.contains_key(id));
         next.registry.archived_from.retain(|id, _| next.archives.contains(id));
         next.registry.histories.retain(|id, _| next.archives.contains(id));
         (next, command)
@@ -351,6 +358,12 @@ impl Position {
     /// The members that obey the map's floor.
     pub fn fork_servers(&self) -> impl Iterator<Item = ServerId> {
         self.members().map(|member| member.id).filter(|id| !self.archives.contains(id))
+    }
+
+    /// The archives, and the followers that have yet to say that they are none.
+    pub fn possible_archives(&self) -> BTreeSet<ServerId> {
+        let unknown = self.followers.keys().filter(|id| !self.registry.enlisted.contains(id));
+        unknown.chain(&self.archives).copied().collect()
     }
 
     /// Whether `id` is a holder or a removed one, and no fork server.

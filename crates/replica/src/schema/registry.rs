@@ -7,7 +7,7 @@ use crate::schema::{
 use forkwood_control::{Chosen, LimitValues};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// It ends a stamp as JSON, so a new field needs no migration: older stamps give it its default.
 /// A stamp is saved again from its start to its last changed byte, so fields should change seldom.
@@ -24,6 +24,9 @@ pub struct Registry {
     /// The oldest block that each archive had logged before release 0.5.0, until it logs more.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub archived_from: BTreeMap<ServerId, BlockNumber>,
+    /// The followers that have said whether they keep an archive. Those of release 0.2.0 never did.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub enlisted: BTreeSet<ServerId>,
     /// The blocks that a restore has given other numbers than the log knows them by.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub renumbered: Option<Renumbered>,

@@ -1,10 +1,8 @@
 //! An archive's part of its store's inventory, and the name of its history.
 
-use super::{ARCHIVE, Archive, number_in};
+use super::{Archive, number_in};
 use crate::inventory::{BlockSet, HistoryId, Inventory};
-use forkwood_disk::{Disk, is_attached};
-use forkwood_trees::{Code, Result};
-use std::path::Path;
+use forkwood_trees::Result;
 
 /// Begins the name of an empty file, which ends with the history's id.
 const ID: &str = "history-id-";
@@ -26,21 +24,8 @@ impl Archive {
         Ok(HistoryId(id))
     }
 
-    /// For a server that has had a history: refuses a link to an empty directory that is no mount.
-    /// A volume that came late would hide all that was archived there.
-    pub fn check_awaits_no_volume(data_dir: &Path) -> Result<()> {
-        let link = data_dir.join(ARCHIVE);
-        let Some(target) = link.is_symlink().then(|| link.canonicalize()).transpose()? else {
-            return Ok(());
-        };
-        if is_attached(&target) || !Disk::read_only().list(&target)?.is_empty() {
-            return Ok(());
-        }
-        let target = target.display();
-        Err(Code::InvalidArgument.because(format!(
-            "this server has had a history, but {target} is empty, and nothing is mounted on it. \
-             Mount that volume; to begin another history there, run `touch {target}/new`"
-        )))
+    pub fn id(&self) -> HistoryId {
+        self.id
     }
 
     /// Adds the blocks to an inventory of the orders. `takes_blocks` says whether the store's own

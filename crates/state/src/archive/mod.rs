@@ -135,8 +135,8 @@ impl Archive {
         let has_foreign_blocks = spans.iter().any(|span| span.has_foreign_blocks())
             || strangers.iter().any(|(_, first)| *first == First::Foreign);
         if has_foreign_blocks && spans.iter().all(|span| span.last().0 == 0) {
-            let dir = archive.dir.display();
-            let why = format!("{dir} has the blocks of another chain; move it away");
+            let dir = archive.dir.canonicalize()?;
+            let why = format!("{} has the blocks of another chain; move it away", dir.display());
             return Err(Code::InvalidArgument.because(why));
         }
         strangers.into_iter().try_for_each(|(origin, _)| archive.set_aside(origin))?;

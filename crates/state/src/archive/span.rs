@@ -83,9 +83,9 @@ impl Span {
     /// None of its layers counts until it is [compared](Span::compare_from_start). It blocks.
     pub(super) fn open(disk: &Disk, dir: &Path, genesis: &Genesis, store: u64) -> Result<Self> {
         let (mut base_dir, new_base) = (dir.join(BASE), dir.join(NEW_BASE));
-        if new_base.exists() && disk.is_read_only() {
+        if new_base.try_exists()? && disk.is_read_only() {
             base_dir = new_base;
-        } else if new_base.exists() {
+        } else if new_base.try_exists()? {
             disk.remove_all(&base_dir)?;
             disk.rename(&new_base, &base_dir)?;
             disk.sync_dir(dir)?;

@@ -1,7 +1,9 @@
 //! The lock on a directory, and the marker of work that is begun there.
 
 use super::volumes::{Volumes, not_written_here};
-use super::{CHAIN, CHAIN_DRAFT, EXTENTS, Inspected, OTHER_NAMES, RAFT, VOLUMES, Work, entries};
+use super::{
+    CHAIN, CHAIN_DRAFT, EXTENTS, Inspected, OTHER_NAMES, RAFT, VOLUMES, Work, entries, last_user,
+};
 use crate::archive::ARCHIVE;
 use forkwood_disk::{Anchor, Disk, Fence, Scratch};
 use forkwood_trees::{Code, Error, Result};
@@ -211,9 +213,13 @@ impl DirectoryLock {
         let found = lock.inspect()?;
         found.check_has_store()?;
         if !disk.is_read_only() {
+            let passes = !found.is_a_servers() && last_user::check(dir)?;
             lock.anchor
                 .take_inner()
                 .map_err(|why| Code::InvalidArgument.because(why.to_string()))?;
+            if passes {
+                last_user::note(&lock.disk, dir)?;
+            }
         }
         Ok((lock, found))
     }

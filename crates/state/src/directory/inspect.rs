@@ -247,7 +247,7 @@ impl Inspected {
 
     /// Refuses a directory that has had a history, and has none.
     pub fn check_keeps_history(&self) -> Result<()> {
-        if self.has(HAS_HISTORY) && !self.has(ARCHIVE) {
+        if self.has(HAS_HISTORY) && !Archive::exists(&self.dir)? {
             return Err(self.refusal(&format!(
                 "has had a history, but {ARCHIVE}/ has none. Mount that volume; to go on without \
                  the history, delete the file `{HAS_HISTORY}`"
@@ -312,7 +312,7 @@ impl Inspected {
 
     /// Records that this server keeps its state here, and no other any more.
     pub fn mark_as_server_of(&self, disk: &Disk, cluster: &str, id: ServerId) -> Result<()> {
-        let own = format!("{}-{id}", server_marker(cluster));
+        let own = format!("{SERVER_MARKER}{}", server_name(cluster, id));
         if !self.has(&own) {
             Volumes::of(&self.dir)?.check_may_pass_to(&own)?;
             disk.create(&self.dir.join(&own))?;
@@ -364,5 +364,13 @@ impl Inspected {
 
 /// The cluster is in the name, so that the file has no content that could be damaged.
 fn server_marker(cluster: &str) -> String {
-    format!("{SERVER_MARKER}{:016x}", xxhash_rust::xxh3::xxh3_64(cluster.as_bytes()))
+    format!("{SERVER_MARKER}{}", cluster_tag(cluster))
+}
+
+pub(super) fn server_name(cluster: &str, id: ServerId) -> String {
+    format!("{}-{id}", cluster_tag(cluster))
+}
+
+fn cluster_tag(cluster: &str) -> String {
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(cluster.as_bytes()))
 }

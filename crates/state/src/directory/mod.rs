@@ -4,12 +4,15 @@
 //! an error is ever leave to create or to delete.
 
 mod claim;
+mod history_place;
 mod inspect;
+mod last_user;
 mod strangers;
 mod volumes;
 
 pub use crate::names::INCOMING;
 pub use claim::{Claim, DirectoryLock};
+pub use history_place::HistoryPlace;
 pub use inspect::{Contents, Inspected, Work};
 pub use volumes::Volumes;
 
@@ -44,6 +47,8 @@ pub const HOW_TO_EMPTY: &str = "empty its data directory; on an archive, first r
 const HAS_HISTORY: &str = "has-history";
 /// Begins the name of an empty file in a server's directory. The rest stands for its cluster and id.
 const SERVER_MARKER: &str = "server-of-";
+/// Begins the name of a volume, a link or a tie that is being made.
+const DRAFT: &str = "unfinished-";
 /// These may be links or mount points.
 const VOLUMES: [&str; 3] = [BASE, LAYERS, crate::archive::ARCHIVE];
 /// With the volumes and the chain file, all that a store replaces or deletes in its directory. None
@@ -75,8 +80,11 @@ pub(crate) fn entries(dir: &Path) -> Result<Vec<String>> {
 /// A link to a volume that is not mounted must not pass for a name that was never there.
 fn check_leads_somewhere(path: &Path) -> Result<()> {
     if path.is_symlink() && !path.try_exists()? {
-        let why = format!("{} is a link that leads nowhere. Mount its volume", path.display());
-        return Err(Code::InvalidArgument.because(why));
+        return Err(Code::InvalidArgument.because(format!(
+            "{} is a link that leads nowhere. Mount its volume, or put {} back",
+            path.display(),
+            path.read_link()?.display()
+        )));
     }
     Ok(())
 }

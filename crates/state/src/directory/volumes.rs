@@ -5,11 +5,11 @@
 //! any older disk of its own, also one from before its last emptying. Each tie has a spare, so that
 //! one lost file does not make a volume a stranger's.
 
-use super::{BASE, INCOMING, SERVER_MARKER, entries};
+use super::{BASE, DRAFT, INCOMING, SERVER_MARKER, entries, last_user};
 use crate::base::{PartId, holdings::HOLDS, index::KEYS};
 use crate::layer::files::LAYERS;
 use crate::names::{TIE, is_among_layers, is_tie};
-use forkwood_disk::{Disk, is_attached};
+use forkwood_disk::{Disk, is_attached, may_exist};
 use forkwood_trees::{Code, Error, Result};
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
@@ -17,8 +17,6 @@ use std::sync::LazyLock;
 
 pub(super) const TIED: [&str; 2] = [BASE, LAYERS];
 const SPARE: &str = "-spare";
-/// Begins the name of a volume or a tie that is being made.
-const DRAFT: &str = "unfinished-";
 
 /// A directory's `base/` and `layers/`, as they were found.
 pub struct Volumes {
@@ -69,7 +67,7 @@ impl Volumes {
     }
 
     fn untied(&self) -> impl Iterator<Item = &Volume> {
-        self.volumes.iter().filter(|volume| !self.is_tied(volume) && volume.path.exists())
+        self.volumes.iter().filter(|volume| !self.is_tied(volume) && may_exist(&volume.path))
     }
 
     /// Whether that volume has files of a store, and no tie that shows them to be this directory's.
@@ -188,7 +186,11 @@ impl Volumes {
         }
         self.tie(disk)?;
         let mut draft = self.due_tie.iter().map(|tie| self.dir.join(format!("{DRAFT}{tie}")));
-        Ok(draft.try_for_each(|draft| disk.remove_all(&draft))?)
+        draft.try_for_each(|draft| disk.remove_all(&draft))?;
+        if !self.due_tie.as_deref().is_some_and(is_a_servers) {
+            last_user::note(disk, &self.dir)?;
+        }
+        Ok(())
     }
 
     /// Makes both volumes this directory's, and no other server's. It comes before anything is

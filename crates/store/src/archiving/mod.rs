@@ -10,7 +10,7 @@ use forkwood_forks::block::{Block, Past};
 use forkwood_forks::trail::TrailedBlock;
 use forkwood_state::archive::{Archive, ArchiveSummary, Held, Keys, Span, Suspects};
 use forkwood_state::chain::Chain;
-use forkwood_state::inventory::BlockSet;
+use forkwood_state::inventory::{BlockSet, HistoryId};
 use forkwood_state::layer::Layer;
 use forkwood_transfer::repair::pull_layer;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, TreeId};
@@ -41,6 +41,8 @@ pub(crate) struct Archived {
     pub(crate) awaits_spans: AtomicBool,
     /// As of the last round of gathering orders.
     pub(crate) unwitnessed: Mutex<BlockSet>,
+    /// The blocks that may be in a history which the server now runs without.
+    elsewhere: Mutex<BlockSet>,
     saved_suspects: Mutex<Suspects>,
     /// Until those of the last run have been read again, nothing counts as sound.
     pub(crate) has_unread_suspects: AtomicBool,
@@ -61,6 +63,7 @@ impl Archived {
             changing_spans,
             awaits_spans,
             unwitnessed,
+            elsewhere: Mutex::default(),
             has_unread_suspects: (suspects != Suspects::default()).into(),
             saved_suspects: suspects.into(),
         })
@@ -101,9 +104,13 @@ impl Store {
         self.inner.archived.is_some()
     }
 
-    /// Refuses the directory of a server that has had a history, if that seems not to be mounted yet.
-    pub fn check_awaits_no_history(dir: &std::path::Path) -> Result<()> {
-        Archive::check_awaits_no_volume(dir)
+    /// Tells an archive what each history has that its server has run with. It calls no block pruned
+    /// that is in another than its present one, whose volume may only be late.
+    pub fn remember_histories(&self, all: impl Iterator<Item = (HistoryId, BlockSet)>) {
+        if let Some(archived) = &self.inner.archived {
+            let others = all.filter(|(id, _)| *id != archived.archive.id());
+            *archived.elsewhere.lock() = others.fold(<_>::default(), |sum, (_, it)| it.with(&sum));
+        }
     }
 
     /// What the store's archive has, if it keeps one.
@@ -156,6 +163,12 @@ impl Inner {
             ));
         }
         if archived.archive.reader_of(number).is_none() {
+            if archived.elsewhere.lock().contains(number) {
+                return Err(Code::Unavailable.because(format!(
+                    "block {number} may be in a history that this archive has had, and now runs \
+                     without: mount its volume, or replace the archive if that is lost"
+                )));
+            }
             let ranges = archived.archive.ranges(self.chain.read().tip().number);
             let ranges: Vec<_> =
                 ranges.iter().map(|it| format!("{} to {}", it.start(), it.end())).collect();

@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const GATHERING_PAUSE: Duration = Duration::from_secs(1);
+/// After every peer has said that it has none of those that are lacking.
+const HOPELESS_PAUSE: Duration = Duration::from_secs(30);
 /// As a multiple of the time that a listing takes. The scrub may take days to miss a file.
 const LISTING_PERIOD: u32 = 100;
 
@@ -39,21 +41,23 @@ impl Inner {
         Ok(sched::off_thread(keep).await)
     }
 
-    /// Gives an archive the orders that it lacks, so that they outlive the peers that have them.
-    /// Runs until the store closes.
+    /// Gives the store the orders that it lacks, so that they outlive the peers that have them. Runs
+    /// until it closes.
     pub(crate) fn keep_gathering_orders(&self, open: &AtomicBool) {
-        let Some(archived) = &self.archived else { return };
         let (mut told, mut list_at) = (None, Instant::now());
         loop {
             let began = Instant::now();
             if began >= list_at && self.orders.list_again().is_ok() {
                 list_at = began + LISTING_PERIOD * began.elapsed();
             }
-            let news = self.gather_orders(archived, open).transpose();
+            let news = match &self.archived {
+                Some(archived) => self.gather_orders(archived, open).transpose(),
+                None => self.gather_windows_orders(open).err().map(Err),
+            };
             match &news {
                 _ if news == told || !open.load(Relaxed) => {}
                 Some(Ok(news)) => tracing::info!("{news}"),
-                Some(Err(error)) => tracing::warn!(%error, "the archive lacks orders of writes"),
+                Some(Err(error)) => tracing::warn!(%error, "this store lacks orders of writes"),
                 None => {}
             }
             told = news.or(told);
@@ -63,7 +67,21 @@ impl Inner {
         }
     }
 
-    /// One round. If the peers have no more to give, it returns what to log. It blocks.
+    /// One round of a store that is no archive. It blocks.
+    fn gather_windows_orders(&self, open: &AtomicBool) -> Result<()> {
+        let (orders, chain) = (&self.orders, &*self.chain);
+        let Some(link) = self.link.get() else { return Ok(()) };
+        let window = chain.read().summary();
+        let window = BlockSet::from_iter([window.oldest.number..=window.tip.number]);
+        let go_on = &|| sched::rest(Duration::ZERO, open);
+        let left = OrderCopy { orders, chain, link, go_on }.fill(&window)?;
+        if left.is_final() && !left.lacking.is_empty() {
+            sched::rest(HOPELESS_PAUSE, open)?;
+        }
+        Ok(())
+    }
+
+    /// One round of an archive. If the peers have no more to give, it returns what to log. It blocks.
     fn gather_orders(&self, archived: &Archived, open: &AtomicBool) -> Result<Option<String>> {
         let (orders, chain) = (&self.orders, &*self.chain);
         let settled = orders.settle(chain);

@@ -48,10 +48,13 @@ impl Upkeep {
         upkeep.every_tick("repair", Inner::repair)?;
         upkeep.every_tick("scrub", Inner::scrub)?;
         upkeep.every_tick("audit", Inner::keep_auditing)?;
+        // A mirror's are of no use to its cluster.
+        if upkeep.inner.archived.is_some() || !upkeep.inner.forest.options.mirror {
+            upkeep.every_tick("orders", Inner::keep_gathering_orders)?;
+        }
         if upkeep.inner.archived.is_some() {
             upkeep.every_tick("archive-repair", Inner::repair_archive)?;
             upkeep.every_tick("archive-backfill", Inner::keep_backfilling)?;
-            upkeep.every_tick("archive-orders", Inner::keep_gathering_orders)?;
             upkeep.every_tick("archive-suspects", Inner::keep_suspects)?;
             upkeep.every_tick("archive-scrub", Inner::keep_scrubbing_archive)?;
         }

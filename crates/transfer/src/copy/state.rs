@@ -385,12 +385,12 @@ impl StateCopy<'_> {
         let genesis = progress.borrow().genesis.clone();
         // There is no chain here yet, so the roots are compared with it at the end.
         let roots = Mutex::new(progress.borrow().roots.clone());
-        let is_join = purpose.is_join();
+        let may_donor_stay = matches!(purpose, Purpose::Join | Purpose::Restore);
         let is_usable = |proved: &Proved| {
             let key = (proved.block, proved.piece.tree);
             // After an override another peer may have lost blocks, and the donor get no further
-            // until this server has joined.
-            let is_known = !is_join || roots.lock().contains_key(&key);
+            // until this server has joined. A restore's donor never does.
+            let is_known = !may_donor_stay || roots.lock().contains_key(&key);
             (is_known || self.borrower.has_passed(proved.block) == Ok(true))
                 && *roots.lock().entry(key).or_insert(proved.state) == proved.state
         };

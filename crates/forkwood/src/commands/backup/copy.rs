@@ -2,7 +2,7 @@
 
 use super::history::{self, Choice};
 use super::servers::{Donors, check_is_of_this_release};
-use crate::{left_out::tell_left_out, output, signals};
+use crate::{left_out::tell_left_out, output, recorded, signals};
 use anyhow::{Context, Result, ensure};
 use forkwood_access::progress;
 use forkwood_access::stopped::{check_has_history, history_of};
@@ -63,6 +63,7 @@ pub async fn copy(client: &Client, to: &Path, choice: Choice) -> Result<()> {
         Ok((copied.tip.number, unwitnessed.with_context(incomplete)?))
     });
     let (tip, unwitnessed) = copied.await?;
+    recorded::write(to, &options).await.with_context(incomplete)?;
     claim.finish()?;
     let history = Vec::from_iter(history::blocks_of(&lenders).ranges());
     let since = history.first().map(|first| {

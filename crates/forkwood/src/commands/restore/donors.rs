@@ -1,7 +1,7 @@
 //! The open sources, and the copies that are made of them.
 
 use super::source::Source;
-use crate::left_out::WitnessesArg;
+use crate::{left_out::WitnessesArg, recorded};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forkwood_access::progress;
 use forkwood_access::stopped::check_has_history;
@@ -47,6 +47,8 @@ pub struct Donors {
     scratch: PathBuf,
     /// The witnesses that the last copy lacks.
     shortfall: Shortfall,
+    /// What the backups among the sources had when they were finished.
+    recorded: Stock,
 }
 
 impl Donors {
@@ -123,6 +125,7 @@ impl Donors {
             let found = SurvivingLeaves::find(&holders, level, &stores[0]);
             leaves = Some(found.inspect(|leaves| leaves.lend_to(&stores[0])));
         }
+        let recorded = dirs.iter().map(|dir| recorded::read(dir)).collect::<Result<Vec<_>>>()?;
         Ok(Self {
             chain: stores[0].chain(),
             stores,
@@ -141,6 +144,7 @@ impl Donors {
             survivors: Some(survivors),
             scratch: scratch.into(),
             shortfall: Shortfall::default(),
+            recorded: recorded.iter().sum(),
         })
     }
 
@@ -260,6 +264,7 @@ impl Donors {
             // A log may have moved the window on since the copy.
             left.lacking = left.lacking.within(&BlockSet::after(oldest));
         }
+        left.known.extend(self.recorded.orders.ranges());
         if !left.silent.is_empty() {
             left.known = left.lacking.clone();
         }
@@ -343,7 +348,8 @@ impl Donors {
 
     /// The blocks of all the histories, but for those that were dropped after one had stopped.
     async fn archived(&self) -> Result<Vec<RangeInclusive<BlockNumber>>> {
-        let mut blocks = Vec::new();
+        let recorded = self.recorded.blocks.without(&BlockSet::after(self.furthest().tip().number));
+        let mut blocks = Vec::from_iter(recorded.ranges());
         for store in &self.stores {
             let Some(history) = store.archive() else { continue };
             let mut last = store.tip();

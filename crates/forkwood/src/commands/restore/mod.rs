@@ -94,10 +94,11 @@ async fn restore(
     witnesses: WitnessesArg,
 ) -> Result<Report> {
     let scratch = claim.scratch()?;
-    let mut donors = Donors::open(sources, block, kept.as_ref(), scratch.path()).await?;
-    donors.default_to(target.first.settings);
     // Every founder must get the same, so a kept holder counts only if all hosts read it.
-    kept.iter().filter(|_| is_a_source).try_for_each(|it| donors.add_revocations_of(it))?;
+    let named = kept.as_ref().filter(|_| is_a_source);
+    let mut donors = Donors::open(sources, block, named, scratch.path()).await?;
+    donors.default_to(target.first.settings);
+    named.into_iter().try_for_each(|it| donors.add_revocations_of(it))?;
     for source in sources {
         source.holder()?.iter().try_for_each(|it| donors.add_revocations_of(it))?;
     }

@@ -69,8 +69,10 @@ impl Target {
         let (dir, options) = (self.dir.join(EXTENTS), self.holder_options());
         let bar = progress::bar("Restoring extents", share.len() as u64);
         let count = || bar.inc(1);
-        let restored =
-            Holder::restore(&dir, (extent_level, &share), &donors.stores, &options, &count);
+        // A source that has gone past the restored window has leaves of no block in it.
+        let mut stores = donors.stores.clone();
+        stores.retain(|store| store.stats().folded <= oldest.number);
+        let restored = Holder::restore(&dir, (extent_level, &share), &stores, &options, &count);
         restored.await.map(|_| share.len()).map_err(|error| donors.explain(error))
     }
 

@@ -12,6 +12,7 @@ fn a_server_does_not_start_before_its_volumes_are_mounted() {
     shell.commit_blocks(CLUSTER, 1..=6);
     shell.kill("c/node-2/pid");
     shell.commit_blocks(CLUSTER, 7..=14);
+    shell.move_history_in("c/node-2");
     for volume in ["archive", "base", "layers"] {
         let (place, aside) = (shell.path("c/node-2/data").join(volume), shell.path("aside"));
         fs::rename(&place, &aside).unwrap();
@@ -87,6 +88,9 @@ fn a_server_that_started_on_an_empty_mount_point_stops_at_the_mount_and_loses_no
             fs::rename(shell.path("link"), shell.path(&node).join("data")).unwrap();
         };
         shell.kill(&format!("{node}/pid"));
+        if id == 4 {
+            shell.move_history_in(&node);
+        }
         fs::rename(shell.path(&node).join("data"), &volume).unwrap();
         fs::create_dir(&mount_point).unwrap();
         mount(&mount_point);
@@ -131,6 +135,7 @@ fn emptied_archive() -> Shell {
     shell.commit_blocks(CLUSTER, 1..=6);
     eventually("it has archived them", || archives(&shell, "folded") == 5);
     shell.kill("c/node-2/pid");
+    shell.move_history_in("c/node-2");
     fs::rename(shell.path("c/node-2/data/archive"), shell.path("volume")).unwrap();
     fs::remove_dir_all(shell.path("c/node-2/data")).unwrap();
     fs::create_dir(shell.path("c/node-2/data")).unwrap();

@@ -1,6 +1,9 @@
 //! No server or command replaces what is not its own, or shares a directory with another.
 
+mod chain_file;
+mod full_disks;
 mod healing;
+mod histories;
 mod late_mounts;
 mod owners;
 mod used_hosts;

@@ -14,7 +14,7 @@ pub const FOLLOWED: &str = "followed";
 
 /// Whether `dir` is a backup with blocks beyond those of its store, or may be.
 pub fn is_followed(dir: &Path) -> bool {
-    dir.join(FOLLOWED).is_file() || dir.join(LOG).is_dir()
+    [FOLLOWED, LOG].iter().any(|name| forkwood_disk::may_exist(&dir.join(name)))
 }
 
 /// Whether this path within a backup is of its log, and not of its copy of the state.

@@ -1,4 +1,4 @@
-//! What the archives may have, which no removal may shed and no backup may lack unasked.
+//! The old blocks and the witnesses that servers may have, which no removal may shed and no backup may lack unasked.
 
 use crate::schema::{histories::Declared, position::Position};
 use crate::{Losses, state::node::Node};
@@ -15,19 +15,31 @@ pub async fn check(
     accepted: Losses,
 ) -> Result<()> {
     let position = node.applier.position();
-    // A follower is listed before it has said whether it is an archive.
+    // A follower may have been given a history since it last said so.
     let may_archive =
         position.followers.contains_key(&leaver) || position.archives.contains(&leaver);
-    if accepted.history || !may_archive {
+    if accepted.history || position.only_holds(leaver) {
         return Ok(());
     }
     let store = node.applier.store()?;
     let (window, ask) = (window_of(&store), |id| inventory_of(node, id));
+    // Nobody need wait for a dead voter's answer.
+    if !may_archive && staying.contains(&node.me.id) {
+        let own = store.inventory().await;
+        if lacking(&window, own.iter()).is_empty() {
+            return Ok(());
+        }
+    }
     let (answer, others) = tokio::join!(ask(leaver), join_all(staying.into_iter().map(ask)));
     // One that does not answer is not counted on.
     let kept: Stock = others.iter().flatten().map(|it| &it.sound).chain([&window]).sum();
 
-    let lost = store.canonical_among(may_have(&position, leaver, &answer).beyond(&kept)).await?;
+    let mut lost = may_have(&position, leaver, &answer).beyond(&kept);
+    if let Ok(shown) = &answer {
+        let only_there = lacking(&window, others.iter().flatten()).within(&shown.possible.orders);
+        lost.orders.extend(only_there.ranges());
+    }
+    let lost = store.canonical_among(lost).await?;
     let has = match answer {
         _ if lost.is_empty() => return Ok(()),
         Err(_) => "does not answer, and may have",
@@ -38,7 +50,7 @@ pub async fn check(
         Some(block) => {
             format!("old blocks that no other sound archive shows, such as block {block}")
         }
-        None => format!("the witnesses of {}, which no other sound archive shows", lost.orders),
+        None => format!("the witnesses of {}, which no other server is known to keep", lost.orders),
     };
     Err(Code::InvalidArgument.because(format!(
         "server {leaver} {has} {what}; wait until another has copied them, or give them up for \
@@ -52,7 +64,7 @@ pub async fn archived(node: &Node) -> Result<Stock> {
     let (store, position) = (node.applier.store()?, &node.applier.position());
     let ask = async |id| may_have(position, id, &inventory_of(node, id).await);
     let window = window_of(&store);
-    let all: Stock = join_all(position.archives.iter().copied().map(ask)).await.iter().sum();
+    let all: Stock = join_all(position.possible_archives().into_iter().map(ask)).await.iter().sum();
     store.canonical_among(all.beyond(&window)).await
 }
 
@@ -61,12 +73,20 @@ fn window_of(store: &Store) -> Stock {
     Stock { blocks: BlockSet::since(oldest), orders: BlockSet::after(oldest) }
 }
 
+/// The orders of the window that none of these stores has, or gets with the blocks that are to come.
+fn lacking<'a>(window: &Stock, stores: impl Iterator<Item = &'a Inventory>) -> BlockSet {
+    let without = |left: BlockSet, store: &Inventory| {
+        left.without(&store.sound.orders).without(&BlockSet::after(store.tip))
+    };
+    stores.fold(window.orders.clone(), without)
+}
+
 /// By what the log remembers, and what the server has answered.
 fn may_have(position: &Position, id: ServerId, answer: &Result<Inventory>) -> Stock {
     match (position.registry.histories_of(id), answer.clone().ok().and_then(Declared::of)) {
         (known, Some(declared)) => known.unwrap_or_default().stock_beside(&declared),
         (Some(known), None) => known.stock(),
-        (None, None) if position.archives.contains(&id) => {
+        (None, None) if position.possible_archives().contains(&id) => {
             Stock::of(BlockSet::since(<_>::default()))
         }
         (None, None) => Stock::default(),

@@ -39,7 +39,7 @@ pub type Progress<'a> = &'a (dyn Fn(u64, u64) + Sync);
 
 /// Whether the store in `dir` has format 1, or its upgrade was interrupted.
 pub fn needs_upgrade(dir: &Path) -> bool {
-    dir.join(MARKER).exists() || has_format_1(&Disk::read_only(), dir)
+    forkwood_disk::may_exist(&dir.join(MARKER)) || has_format_1(&Disk::read_only(), dir)
 }
 
 /// Refuses a store of format 1 that lacks one of the parts `holds`, or without them, any part.
@@ -105,7 +105,7 @@ pub fn upgrade_logging(disk: &Disk, dir: &Path) -> Result<bool> {
 /// `None` if it has the present format.
 pub fn verify_format_1(dir: &Path, progress: Progress) -> Result<Option<Verified>> {
     let disk = Disk::default();
-    if dir.join(MARKER).exists() {
+    if dir.join(MARKER).try_exists()? {
         let message = "its upgrade was interrupted: finish it with `forkwood upgrade`";
         return Err(Code::InvalidArgument.because(message));
     }
@@ -179,7 +179,8 @@ fn convert_and_check(
     let part_name = |id: PartId| Path::new(BASE).join(id.to_string());
     let open = |id| OldPart::open(&dir.join(part_name(id)), id, &genesis);
     let mut parts = vec![open(PartId::TOP)?];
-    for id in parts[0].cut().ids().filter(|&id| dir.join(part_name(id)).exists()) {
+    for id in parts[0].cut().ids().filter(|&id| forkwood_disk::may_exist(&dir.join(part_name(id))))
+    {
         parts.push(open(id)?);
     }
     let layers = disk.list(&dir.join(LAYERS))?;

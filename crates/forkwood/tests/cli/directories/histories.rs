@@ -1,0 +1,64 @@
+//! An archive's history outlives its data directory.
+
+use super::{archives, stop};
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
+use serde_json::{Value, json};
+
+/// Only server 2, which is dead, has the blocks before 7.
+fn with_a_dead_archive() -> Shell {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=8);
+    eventually("it has archived them", || archives(&shell, "folded") == 7);
+    shell.kill("c/node-2/pid");
+    shell
+}
+
+fn error_at_block_3(shell: &Shell, cluster: &str) -> Value {
+    shell.script(cluster, &[json!({"op": "roots", "block": 3})])[0]["error"].clone()
+}
+
+#[test]
+fn an_only_archives_history_outlives_its_data_directory() {
+    let shell = with_a_dead_archive();
+    for empty in ["rm -r data", "rm -r data/*", "mv data aside"] {
+        shell.sh("c/node-2", empty);
+        shell.ok("cluster up --dir c");
+        assert_eq!(error_at_block_3(&shell, CLUSTER), Value::Null, "the history is lost");
+        shell.ok(&format!("witness get {CLUSTER} --block 3 --to w"));
+        stop(&shell);
+    }
+    shell.sh("c", "rm -r node-2/aside && mv node-2 ../moved");
+    assert_eq!(error_at_block_3(&shell, "--data moved/data"), Value::Null);
+}
+
+#[test]
+fn so_does_a_restored_archives() {
+    let (shell, [voter, archive]) = (with_a_dead_archive(), free_addresses());
+    stop(&shell);
+    shell.ok(&format!("init --dir new --voters {voter}"));
+    shell.ok(&format!("issue server {archive} --archive --offline --dir new"));
+    shell.sh("new", "cp node-1/genesis.toml node-2/");
+    for command in ["restore --from c/node-2/data", "found"] {
+        (1..=2)
+            .for_each(|id| _ = shell.ok(&format!("{command} --config new/node-{id}/server.toml")));
+    }
+    shell.sh("new/node-2", "rm -r data");
+    let _servers = ["new/node-1", "new/node-2"].map(|dir| shell.serve(dir));
+    let cluster = "--cluster new/client.toml";
+    let status =
+        || String::from_utf8(shell.output(&format!("status {cluster} --json"), b"").stdout);
+    eventually("both serve", || status().unwrap().matches("\"ready\":true").count() == 2);
+    assert_eq!(error_at_block_3(&shell, cluster), Value::Null, "the history is lost");
+}
+
+#[test]
+fn an_archive_whose_whole_disk_is_late_calls_none_of_its_blocks_pruned() {
+    let shell = with_a_dead_archive();
+    shell.sh("c", "cp -a node-2 ../disk && rm -rf node-2/data node-2/history-of-*");
+    shell.ok("cluster up --dir c");
+    assert_eq!(error_at_block_3(&shell, CLUSTER), "unavailable");
+    shell.kill("c/node-2/pid");
+    shell.sh("c", "rm -r node-2 && mv ../disk node-2");
+    shell.ok("cluster up --dir c");
+    assert_eq!(error_at_block_3(&shell, CLUSTER), Value::Null);
+}
