@@ -24,3 +24,21 @@ delay all others by half a second for each address. Neither can be told from a r
 
 **Considered, and not tried.** Serving an address's newest guest first would pass the expected-fail test, whose strangers come in one burst. A steady stream would bury the client all the same, and an honest rush would starve its first callers.
 A handshake for every guest needs memory for 8,192 of them.
+
+## At a client's own address, and at many
+
+These are strangers-hold-handshakes and strangers-at-many-addresses, which an independent model tester listed from the above.
+
+**Cause.** A handshake kept its turn while it waited for its caller, and was reckoned at a whole connection's 128 KiB.
+
+**Fix.** A turn now covers one step of computing. Every place in the lobby has the memory for a waiting handshake, which is reckoned at 24 KiB, so the memory sets the number of places. A caller takes one more place for each 6 KiB that it has sent, or is dropped.
+
+Since no handshake is spared for having its turn any more, a line that moves loses only guests that later ones have overtaken by a second. Otherwise a rush of slow clients would each be turned out just before their turn (reasoned).
+
+**The same mistake.** 256 silent callers held the HTTP port for 10 s at a time, so `/live` failed and a supervisor would restart the server. It now has a lobby too.
+
+**Test.** `strangers.rs`, whose expected failure is now a plain test. Its tests asserted that some stranger was still unanswered when the client got in. All are answered at once now, so they assert that no stranger has been dropped by then. Before the fix 706 of 768 had been, and 642 at many addresses.
+
+**Cost.** Under about 23 GiB of memory the lobby has fewer than 8,192 places, so more of a rush waits in the kernel's queue. A caller whose certificates take over 6 KiB may have to dial again while the lobby is full.
+
+**Still so.** A flood that keeps the lobby full delays a new caller by a second for each lobby-full in the kernel's queue of 4,096. No bounded server can give every caller its round trip.

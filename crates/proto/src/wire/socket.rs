@@ -33,13 +33,24 @@ pub struct Traffic {
 pub struct Counted {
     tcp: TcpStream,
     traffic: Arc<Traffic>,
+    received_bytes: Arc<AtomicU64>,
 }
 
 impl Counted {
     /// Wraps a connection, and sets it up with [`tune`].
     pub fn new(tcp: TcpStream, traffic: Arc<Traffic>) -> io::Result<Self> {
         tune(&tcp)?;
-        Ok(Self { tcp, traffic })
+        Ok(Self { tcp, traffic, received_bytes: Arc::default() })
+    }
+
+    /// The count of the bytes that have been read from this connection alone.
+    pub fn received_bytes(&self) -> Arc<AtomicU64> {
+        self.received_bytes.clone()
+    }
+
+    /// The connection itself. What passes through it directly is not counted.
+    pub fn get_ref(&self) -> &TcpStream {
+        &self.tcp
     }
 
     /// Has the current runtime, and no longer the one that made it, watch the socket.
@@ -104,7 +115,9 @@ impl AsyncRead for Counted {
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         Pin::new(&mut self.tcp).poll_read(cx, buffer).map_ok(|()| {
-            self.traffic.bytes_received.fetch_add((buffer.filled().len() - before) as u64, Relaxed);
+            let count = (buffer.filled().len() - before) as u64;
+            self.traffic.bytes_received.fetch_add(count, Relaxed);
+            self.received_bytes.fetch_add(count, Relaxed);
         })
     }
 }

@@ -6,6 +6,7 @@ use crate::{
     state::tasks::Tasks,
     transport::{
         gate::Gate,
+        lobby::Lobby,
         sockets::{accept, bind},
     },
 };
@@ -30,7 +31,6 @@ use std::{
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::Semaphore,
     time::timeout,
 };
 
@@ -90,16 +90,20 @@ impl Listener {
     }
 
     async fn serve(&self, pages: Arc<impl Pages>, tasks: &Tasks) -> Infallible {
-        let places = Arc::new(Semaphore::new(CONNECTIONS));
+        let lobby = Lobby::new(CONNECTIONS, CONNECTIONS);
         loop {
-            let place = places.clone().acquire_owned().await.expect("it is never closed");
             let (tcp, from) = accept(&self.tcp).await;
+            let guest = lobby.enter(from.ip()).await;
             let serving = serve_connection(pages.clone(), self.tls.clone(), tcp, from.ip());
             tasks.spawn_on(&Handle::current(), async move {
-                if let Ok(Err(error)) = timeout(TIMEOUT, serving).await {
+                let served = tokio::select! {
+                    biased;
+                    served = timeout(TIMEOUT, serving) => served,
+                    () = guest.until_turned_out() => return,
+                };
+                if let Ok(Err(error)) = served {
                     tracing::debug!(%from, "monitor connection ended: {error}");
                 }
-                drop(place);
             });
         }
     }

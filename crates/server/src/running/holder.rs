@@ -31,7 +31,6 @@ use std::{
 };
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
-    net::TcpStream,
     runtime::Handle,
     time::timeout,
 };
@@ -101,8 +100,11 @@ impl Entrance for PeersOnly {
         self.tasks.spawn_on(&Handle::current(), task);
     }
 
-    async fn admit(self: Arc<Self>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> Result<(), Failure> {
-        let tcp = Counted::new(tcp, self.traffic.clone())?;
+    fn traffic(&self) -> Arc<Traffic> {
+        self.traffic.clone()
+    }
+
+    async fn admit(self: Arc<Self>, tls: Option<Arc<Gate>>, tcp: Counted) -> Result<(), Failure> {
         let (pass, socket): (Option<Pass>, Box<dyn Socket>) = match tls {
             Some(tls) => {
                 let (identity, pass, socket) = tls.admit(tcp).await?;

@@ -19,7 +19,7 @@ use crate::{
     },
 };
 use bytes::Bytes;
-use forkwood_proto::wire::{self, Counted, Socket, Window};
+use forkwood_proto::wire::{self, Counted, Socket, Traffic, Window};
 use forkwood_replica::RPC_MARK;
 use forkwood_store::Share;
 use forkwood_trees::Result;
@@ -68,11 +68,13 @@ pub(crate) trait Entrance: Send + Sync + 'static {
     /// The task ends with the server.
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static);
 
+    fn traffic(&self) -> Arc<Traffic>;
+
     /// Shakes hands, and leaves the connection to a task of its own.
     fn admit(
         self: Arc<Self>,
         tls: Option<Arc<Gate>>,
-        tcp: TcpStream,
+        tcp: Counted,
     ) -> impl Future<Output = Result<(), Failure>> + Send;
 }
 
@@ -81,7 +83,11 @@ impl Entrance for Router {
         self.node.spawn(task);
     }
 
-    async fn admit(self: Arc<Self>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> Result<(), Failure> {
+    fn traffic(&self) -> Arc<Traffic> {
+        self.node.traffic.clone()
+    }
+
+    async fn admit(self: Arc<Self>, tls: Option<Arc<Gate>>, tcp: Counted) -> Result<(), Failure> {
         admit(self, tls, tcp).await
     }
 }
@@ -132,14 +138,16 @@ async fn wait_and_admit(
     // Tokio takes an accepted socket for ready without asking the kernel, so it is registered afresh.
     let tcp = TcpStream::from_std(tcp.into_std()?)?;
     timeout(HANDSHAKE_TIMEOUT, until_it_has_spoken(&tcp)).await??;
+    let tcp = Counted::new(tcp, entrance.traffic())?;
+    let received_bytes = tcp.received_bytes();
     let admit = move || async move {
         // After a rush, the line is full of callers who have given up. To spend a handshake on each
         // would keep those behind them waiting until they give up too.
-        until_it_has_spoken(&tcp).await?;
+        until_it_has_spoken(tcp.get_ref()).await?;
         entrance.admit(tls, tcp).await
     };
-    let admitted = guest.in_its_turn(admit).await;
-    admitted.ok_or("its handshake took too long")?.inspect(|()| guest.note_entry())
+    // Boxed only now, since it takes kilobytes.
+    guest.in_turns(Box::pin(admit()), &received_bytes).await?.inspect(|()| guest.note_entry())
 }
 
 /// Waits for a caller's first bytes, and for all of them if they start a handshake's record. Who
@@ -164,9 +172,8 @@ async fn until_it_has_spoken(tcp: &TcpStream) -> Result<(), Failure> {
     }
 }
 
-async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: TcpStream) -> Result<(), Failure> {
+async fn admit(router: Arc<Router>, tls: Option<Arc<Gate>>, tcp: Counted) -> Result<(), Failure> {
     let node = router.node.clone();
-    let tcp = Counted::new(tcp, node.traffic.clone())?;
     let here = |who: Identity| if node.config.mirror.is_some() { who.on_mirror() } else { who };
     let Some(tls) = tls else {
         tcp.hold_little_unsent();

@@ -1,7 +1,7 @@
 //! Where connections wait for their handshakes, before anyone knows who they are.
 //!
-//! All that is known of them is their address, so each address has a line of its own. Strangers can
-//! then keep waiting only those who share theirs.
+//! Each guest has the memory for a handshake, and takes a turn only to compute, so one that stalls
+//! keeps nobody waiting. If the lobby fills, the address with the most guests makes room.
 
 use parking_lot::Mutex;
 use std::{
@@ -9,8 +9,9 @@ use std::{
     net::{IpAddr, Ipv6Addr},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    task::Poll,
     time::Duration,
 };
 use tokio::{
@@ -19,28 +20,33 @@ use tokio::{
 };
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The time for a handshake while others wait for one, and for a stay while the lobby is full.
+/// The time for a stay while the lobby is full.
 const CROWDED_TIMEOUT: Duration = Duration::from_secs(1);
+/// TLS keeps what it has read up to twice, so a guest needs a place for each such part of it.
+const RECEIVED_BYTES_PER_PLACE: u64 = 6 << 10;
 
 pub(crate) struct Lobby {
     places: Arc<Semaphore>,
-    handshakes: Arc<Semaphore>,
+    /// The steps of handshakes that may queue for a thread, ahead of the open connections.
+    turns: Arc<Semaphore>,
     /// The most of those for one address.
-    handshakes_each: usize,
+    turns_each: usize,
     lines: Mutex<HashMap<IpAddr, Line>>,
 }
 
 struct Line {
-    handshakes: Arc<Semaphore>,
+    turns: Arc<Semaphore>,
     /// By the order of their coming.
     guests: BTreeMap<u64, Arc<Stay>>,
     /// When it began, or one of its guests last got in.
     moved_at: Instant,
+    /// When that guest had come.
+    served_up_to: Instant,
 }
 
 struct Stay {
     came: Instant,
-    has_its_turn: AtomicBool,
+    waits_for_turn: AtomicBool,
     turned_out: Notify,
 }
 
@@ -49,7 +55,7 @@ pub(crate) struct Guest {
     lobby: Arc<Lobby>,
     source: IpAddr,
     number: u64,
-    own_handshakes: Arc<Semaphore>,
+    own_turns: Arc<Semaphore>,
     stay: Arc<Stay>,
     _place: OwnedSemaphorePermit,
 }
@@ -67,12 +73,11 @@ async fn take(permits: &Arc<Semaphore>) -> OwnedSemaphorePermit {
 }
 
 impl Lobby {
-    pub fn new(places: usize, handshakes: usize) -> Arc<Self> {
+    pub fn new(places: usize, turns: usize) -> Arc<Self> {
         Arc::new(Self {
             places: Arc::new(Semaphore::new(places)),
-            handshakes: Arc::new(Semaphore::new(handshakes)),
-            // A guest in its handshake is not turned out, so those must leave some places.
-            handshakes_each: handshakes.min(places).div_ceil(2),
+            turns: Arc::new(Semaphore::new(turns)),
+            turns_each: turns.div_ceil(2),
             lines: Mutex::default(),
         })
     }
@@ -88,35 +93,36 @@ impl Lobby {
             }
         };
         let stay =
-            Stay { came: Instant::now(), has_its_turn: false.into(), turned_out: Notify::new() };
+            Stay { came: Instant::now(), waits_for_turn: false.into(), turned_out: Notify::new() };
         let (source, stay) = (source_of(address), Arc::new(stay));
         let mut lines = self.lines.lock();
         let line = lines.entry(source).or_insert_with(|| Line {
-            handshakes: Arc::new(Semaphore::new(self.handshakes_each)),
+            turns: Arc::new(Semaphore::new(self.turns_each)),
             guests: BTreeMap::new(),
             moved_at: stay.came,
+            served_up_to: stay.came,
         });
         let number = line.guests.last_key_value().map_or(0, |(last, _)| last + 1);
         line.guests.insert(number, stay.clone());
-        let own_handshakes = line.handshakes.clone();
-        Guest { lobby: self.clone(), source, number, own_handshakes, stay, _place: place }
+        let own_turns = line.turns.clone();
+        Guest { lobby: self.clone(), source, number, own_turns, stay, _place: place }
     }
 
-    /// Turns a guest out if one has had its time, and says when to look again. Handshakes under way
-    /// go on, or in a rush none might ever finish.
+    /// Turns a guest out if one has had its time, and says when to look again. A line that moves in
+    /// its order loses nobody, or in a rush no handshake might ever finish.
     ///
     /// Nobody is accepted meanwhile, from any address. So a line from which nobody gets in has its
     /// time once, and not for each guest.
     fn make_room(&self) -> Instant {
         let (now, lines) = (Instant::now(), self.lines.lock());
-        let longest = lines.values().max_by_key(|line| {
-            (line.guests.len(), line.guests.values().next().map(|stay| now - stay.came))
+        let with_oldest = lines.values().filter_map(|line| {
+            Some((line, line.guests.values().find(|it| !it.waits_for_turn.load(Relaxed))?))
         });
-        if let Some(line) = longest
-            && let Some(oldest) = line.guests.values().find(|it| !it.has_its_turn.load(Relaxed))
-        {
-            let due = oldest.came.min(line.moved_at) + CROWDED_TIMEOUT;
-            if now < due {
+        let longest = with_oldest.max_by_key(|(line, it)| (line.guests.len(), now - it.came));
+        if let Some((line, oldest)) = longest {
+            let is_overtaken = line.served_up_to >= oldest.came + CROWDED_TIMEOUT;
+            let due = line.moved_at + CROWDED_TIMEOUT;
+            if now < due && !is_overtaken {
                 return due;
             }
             oldest.turned_out.notify_one();
@@ -133,32 +139,40 @@ impl Guest {
     /// Its handshake has succeeded.
     pub fn note_entry(&self) {
         let mut lines = self.lobby.lines.lock();
-        lines.get_mut(&self.source).expect("a guest is in its line").moved_at = Instant::now();
+        let line = lines.get_mut(&self.source).expect("a guest is in its line");
+        (line.moved_at, line.served_up_to) = (Instant::now(), self.stay.came);
     }
 
-    /// Runs `handshake` in its turn. `None` if it takes too long.
-    pub async fn in_its_turn<T>(&self, handshake: impl AsyncFnOnce() -> T) -> Option<T> {
-        let _turn = (take(&self.own_handshakes).await, take(&self.lobby.handshakes).await);
-        self.stay.has_its_turn.store(true, Relaxed);
+    /// Runs each step of `handshake` in a turn. `received_bytes` counts what it has read.
+    pub async fn in_turns<T>(
+        &self,
+        mut handshake: impl Future<Output = T> + Unpin,
+        received_bytes: &AtomicU64,
+    ) -> Result<T, &'static str> {
+        let mut more_places = Vec::new();
+        let steps = async {
+            loop {
+                self.stay.waits_for_turn.store(true, Relaxed);
+                let turn = (take(&self.own_turns).await, take(&self.lobby.turns).await);
+                tokio::task::yield_now().await;
+                if let Poll::Ready(done) = futures::poll!(&mut handshake) {
+                    return Ok(done);
+                }
+                drop(turn);
+                self.stay.waits_for_turn.store(false, Relaxed);
+                let needed = received_bytes.load(Relaxed) / RECEIVED_BYTES_PER_PLACE;
+                for _ in more_places.len() as u64..needed {
+                    let place = self.lobby.places.try_acquire();
+                    more_places.push(place.or(Err("there is no room for so long a handshake"))?);
+                }
+                // The handshake wakes this task.
+                futures::pending!();
+            }
+        };
         tokio::select! {
             biased;
-            // Only now, since it takes kilobytes.
-            done = Box::pin(handshake()) => Some(done),
-            () = self.until_overdue() => None,
-        }
-    }
-
-    async fn until_overdue(&self) {
-        const TICKS: u32 = 8;
-        for _ in 0..HANDSHAKE_TIMEOUT.div_duration_f32(CROWDED_TIMEOUT) as u32 {
-            // Each tick waits its turn as the handshake does, so a busy server blames no caller.
-            for _ in 0..TICKS {
-                sleep(CROWDED_TIMEOUT / TICKS).await;
-            }
-            let wanted = [&self.own_handshakes, &self.lobby.handshakes, &self.lobby.places];
-            if wanted.iter().any(|permits| permits.available_permits() == 0) {
-                return;
-            }
+            done = steps => done,
+            () = sleep(HANDSHAKE_TIMEOUT) => Err("its handshake took too long"),
         }
     }
 }
@@ -217,14 +231,30 @@ async fn guests_have_their_time_while_others_of_their_line_get_in() {
 #[tokio::test]
 async fn stalled_handshakes_of_one_address_do_not_fill_the_lobby() {
     let lobby = Lobby::new(2, 100);
-    let enter = async || lobby.enter("192.0.2.1".parse().unwrap()).await;
-    let guests = [enter().await, enter().await];
-    let stall = |at: usize| Box::pin(guests[at].in_its_turn(std::future::pending::<()>));
-    let mut handshakes = [stall(0), stall(1)];
-    for handshake in &mut handshakes {
-        assert!(futures::poll!(handshake).is_pending());
+    for _ in 0..2 {
+        let guest = lobby.enter("192.0.2.1".parse().unwrap()).await;
+        tokio::spawn(async move {
+            let nothing = AtomicU64::new(0);
+            tokio::select! {
+                _ = guest.in_turns(std::future::pending::<()>(), &nothing) => std::mem::forget(guest),
+                () = guest.until_turned_out() => {}
+            }
+        });
     }
-    lobby.lines.lock().values_mut().for_each(|line| line.moved_at -= CROWDED_TIMEOUT);
-    lobby.make_room();
-    assert!(futures::FutureExt::now_or_never(guests[1].until_turned_out()).is_some());
+    let another = lobby.enter("192.0.2.2".parse().unwrap());
+    tokio::time::timeout(2 * HANDSHAKE_TIMEOUT, another).await.expect("none was turned out");
+}
+
+#[tokio::test]
+async fn a_line_that_moves_loses_only_the_guests_that_later_ones_have_overtaken() {
+    let lobby = Lobby::new(3, 2);
+    let enter = async || lobby.enter("192.0.2.1".parse().unwrap()).await;
+    let (stalled, of_its_rush) = (enter().await, enter().await);
+    sleep(CROWDED_TIMEOUT).await;
+    for (entrant, is_turned_out) in [(of_its_rush, false), (enter().await, true)] {
+        entrant.note_entry();
+        lobby.make_room();
+        let turned_out = futures::FutureExt::now_or_never(stalled.until_turned_out());
+        assert_eq!(turned_out.is_some(), is_turned_out);
+    }
 }

@@ -13,8 +13,12 @@ const LEAST_MEMORY_BYTES: u64 = 256 << 20;
 const _: () = assert!(LEAST_MEMORY_BYTES / 16 >= LEAST_ANSWERS_MEMORY_BYTES as u64);
 /// The log's newest entries, the threads and the program's tables.
 const PROCESS_BYTES: u64 = 64 << 20;
-/// All validators may connect in the same instant. Each takes about a kilobyte while it waits.
+/// All validators may connect in the same instant.
 const MOST_LOBBY_PLACES: u64 = 8192;
+/// A handshake that waits for its caller.
+const LOBBY_PLACE_BYTES: u64 = 24 << 10;
+/// The part of [`PROCESS_BYTES`] that is for those.
+const LEAST_LOBBY_BYTES: u64 = 8 << 20;
 /// A smaller server needs all its memory for forks, so by default it locks none.
 const LEAST_LOCKING_MEMORY_BYTES: u64 = 12 << 30;
 
@@ -34,6 +38,7 @@ pub(crate) struct Sizes {
     pub share_percent: u64,
     /// The most connections, calls and forks, however much memory is free.
     pub count_limits: [u64; 3],
+    /// The most handshakes that compute, or queue for a thread, at once.
     pub handshakes: u64,
     /// The most connections that have yet to finish their handshakes.
     pub lobby_places: u64,
@@ -99,6 +104,7 @@ impl Sizes {
         let resident_bytes = limits.resident_bytes.unwrap_or(default_resident_bytes);
         // The rest is for files and peers: without a descriptor, no block can be saved.
         let connections = limits.connections.unwrap_or(open_files / 2);
+        let lobby_places = (LEAST_LOBBY_BYTES + handshakes * CONNECTION_BYTES) / LOBBY_PLACE_BYTES;
         let unlimited = |limit: Option<u64>| limit.unwrap_or(u64::MAX);
         Self {
             lasting_bytes: unlocked_bytes.saturating_sub(resident_bytes),
@@ -109,7 +115,7 @@ impl Sizes {
             share_percent: limits.client_share_percent.unwrap_or(75),
             count_limits: [connections, unlimited(limits.calls), unlimited(limits.forks)],
             handshakes,
-            lobby_places: (open_files / 8).clamp(16, MOST_LOBBY_PLACES),
+            lobby_places: lobby_places.min(open_files / 8).clamp(16, MOST_LOBBY_PLACES),
             block_bytes,
             window_bytes,
             ordinary_window_bytes: window_bytes.max(memory_bytes / 4),
