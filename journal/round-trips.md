@@ -79,7 +79,7 @@ What each change gains, in seconds a slot at 400 ms. This is one run with 22 clu
 
 ## What it costs, and what is left
 
-- A fork that must wait for memory keeps 384 KiB of its responses for a resume. A distant client may now have more than that on its way, and loses the fork if its connection breaks just then. A view rebuilds. Keeping more could close a circle of waits.
+- A fork that must wait for memory keeps 384 KiB of its responses for a resume. A distant client may now have more than that on its way, and loses the fork if its connection breaks just then. A view rebuilds. Keeping more could close a circle of waits. This was [fixed later](bugs/brief-cut-loses-distant-fork.md).
 - A bulk upload can now fill a distant client's link, so that client's own small requests queue behind it. This was not measured.
 - The builder sends its keys twice. Naming the dry run's lists would save 0.16 s at 50 Mbit/s, but a server would have to keep a builder's secret reads.
 - The relays have no slow start. Real TCP starts again after a pause, unless `net.ipv4.tcp_slow_start_after_idle` is 0, and that would add several round trips to each burst (reasoned).

@@ -73,12 +73,21 @@ struct SlowFork {
 impl Reader {
     /// It reads from its socket at `bytes_per_s` at most.
     async fn connect(cluster: &Cluster, name: String, bytes_per_s: Option<u32>) -> Self {
+        Self::connect_at(&cluster.configs[0].members[0].address, cluster, name, bytes_per_s).await
+    }
+
+    async fn connect_at(
+        address: &str,
+        cluster: &Cluster,
+        name: String,
+        bytes_per_s: Option<u32>,
+    ) -> Self {
         let ClientConfig { servers, tls, .. } = cluster.client_config(&name, Access::Reader);
         let tcp = tokio::net::TcpSocket::new_v4().unwrap();
         bytes_per_s.inspect(|_| tcp.set_recv_buffer_size(64 << 10).unwrap());
-        let tcp = tcp.connect(servers[0].parse().unwrap()).await.unwrap();
+        let tcp = tcp.connect(address.parse().unwrap()).await.unwrap();
         tcp.set_nodelay(true).unwrap();
-        let host = tcp.peer_addr().unwrap().ip().into();
+        let host = servers[0].parse::<std::net::SocketAddr>().unwrap().ip().into();
         let tcp: Box<dyn wire::Socket> = match bytes_per_s {
             Some(rate) => Box::new(slow_down(tcp, rate)),
             None => Box::new(tcp),
@@ -101,13 +110,16 @@ impl Reader {
     }
 
     async fn fork(&self) -> SlowFork {
+        self.start(proto::ForkRequest { open: Some(<_>::default()), ..Default::default() }).await
+    }
+
+    async fn start(&self, first: proto::ForkRequest) -> SlowFork {
         let call =
             http::Request::post(format!("https://{}/forkwood.v1.Forkwood/Fork", self.address));
         let call = call.header("content-type", "application/grpc").body(()).unwrap();
         let mut calls = self.calls.clone().ready().await.unwrap();
         let (response, mut requests) = calls.send_request(call, false).unwrap();
-        let open = proto::ForkRequest { open: Some(Default::default()), ..Default::default() };
-        requests.send_data(wire::frame(&open), false).unwrap();
+        requests.send_data(wire::frame(&first), false).unwrap();
         let mut fork =
             SlowFork { requests, responses: response.await.unwrap().into_body(), seq: 0 };
         fork.take(Duration::ZERO).await;
@@ -118,9 +130,13 @@ impl Reader {
 impl SlowFork {
     /// Asks for about 14 MB.
     fn ask(&mut self) {
-        let get = proto::Get { tree: 1, keys: vec![1; 32 * 8000], form: 1, ..Default::default() };
+        self.ask_for_proofs(8000, self.seq);
+    }
+
+    fn ask_for_proofs(&mut self, count: usize, acked: u64) {
+        let get = proto::Get { tree: 1, keys: vec![1; 32 * count], form: 1, ..Default::default() };
         let ops = vec![proto::Op { op: Some(proto::op::Op::Get(get)) }];
-        let (seq, acked) = (self.seq + 1, self.seq);
+        let seq = self.seq + 1;
         let request = proto::ForkRequest { seq, acked, ops, ..Default::default() };
         self.requests.send_data(wire::frame(&request), false).unwrap();
         self.seq = seq;
@@ -257,5 +273,32 @@ async fn a_link_so_slow_that_pings_and_window_updates_are_late_loses_no_fork() {
     tokio::select! {
         _ = far_reads => unreachable!("they take minutes"),
         () = long_line => assert_eq!(counter(&admin, 1, "forks_lost").await, 0),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_that_waits_for_memory_is_resumed_with_all_responses_that_were_on_their_way() {
+    let _alone = ALONE.lock().await;
+    let limits = Limits { message_budget_bytes: Some(128 << 20), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let (link, channel) = (cluster.proxy(1), cluster.channel("far", Access::Reader).await);
+    let (_first_stream, id) = RawFork::open(&channel).await;
+    let resume = Some(proto::Resume { fork: id.clone(), ..Default::default() });
+    let far = Reader::connect_at(&link.address(), &cluster, "far".into(), Some(u32::MAX)).await;
+    let mut fork = far.start(proto::ForkRequest { resume, ..Default::default() }).await;
+    // This upload never comes, and the identity's next one must wait for it.
+    let mut uploader = far.fork().await;
+    let announce = |mib: u32| Bytes::from([&[0][..], &(mib << 20).to_be_bytes()].concat());
+    uploader.requests.send_data(announce(25), false).unwrap();
+    until(async || gauge(&cluster, "readers_bytes").await > 25 << 20).await;
+
+    link.hold_replies();
+    (0..4).for_each(|_| fork.ask_for_proofs(300, 0));
+    fork.requests.send_data(announce(25), false).unwrap();
+    until(async || waiters(&cluster).await > 0).await;
+    link.cut();
+    let mut resumed = RawFork::resume(&channel, &id, 0).await;
+    for seq in [4, 1, 2, 3, 4] {
+        assert_eq!(resumed.next().await.unwrap().seq, seq);
     }
 }

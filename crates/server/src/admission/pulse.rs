@@ -9,6 +9,8 @@ pub(crate) struct Pulse {
     state: Mutex<State>,
     /// Asks the connection for a ping.
     pub wanted: Notify,
+    /// Asks for one at once, however recent the last.
+    pub awaited: Notify,
     heard: Notify,
 }
 
@@ -18,12 +20,16 @@ struct State {
     silent_since: Option<Instant>,
     /// When a response that had to wait last went on.
     moved_at: Option<Instant>,
+    pings: u64,
+    answers: u64,
 }
 
 impl Pulse {
     /// A ping is on its way, or the connection has ended.
     pub fn await_answer(&self) {
-        self.state.lock().silent_since.get_or_insert_with(Instant::now);
+        let mut state = self.state.lock();
+        state.silent_since.get_or_insert_with(Instant::now);
+        state.pings += 1;
     }
 
     /// On a slow link the answer can be far behind other bytes, so those count too.
@@ -35,8 +41,16 @@ impl Pulse {
     }
 
     pub fn note_answer(&self) {
-        self.state.lock().silent_since = None;
+        let mut state = self.state.lock();
+        (state.silent_since, state.answers) = (None, state.pings);
         self.heard.notify_waiters();
+    }
+
+    /// Returns once the client has answered a new ping, and so has all that was written before.
+    pub async fn round_trip(&self) {
+        let earlier_pings = self.state.lock().pings;
+        self.awaited.notify_one();
+        self.until(|| self.state.lock().answers > earlier_pings).await;
     }
 
     pub fn note_movement(&self) {
@@ -54,9 +68,13 @@ impl Pulse {
 
     /// Returns once the client has been heard within the last `time`.
     pub(super) async fn until_heard(&self, time: Duration) {
+        self.until(|| !self.is_silent_for(time, Instant::now())).await;
+    }
+
+    async fn until(&self, holds: impl Fn() -> bool) {
         loop {
             let heard = self.heard.notified();
-            if !self.is_silent_for(time, Instant::now()) {
+            if holds() {
                 return;
             }
             heard.await;

@@ -116,6 +116,15 @@ impl Reservation {
         }
     }
 
+    /// Returns once the responses that it has sent have arrived, and never if the link is broken.
+    pub async fn until_delivered(&self) {
+        let connection = self.holder().connection();
+        // The first ping may overtake what is still queued.
+        for _ in 0..2 {
+            connection.pulse.round_trip().await;
+        }
+    }
+
     /// Notes what a request added to the fork, while the memory for its work is still held.
     /// `all_bytes` is what the changes of all forks take now.
     pub fn note_growth(&self, bytes: u64, all_bytes: u64) {

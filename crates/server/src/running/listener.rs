@@ -307,7 +307,13 @@ async fn until_dead(mut pings: PingPong, pulse: &Pulse, window: &Mutex<Window>) 
             Err(_) => return "it does not answer pings".into(),
         }
         window.lock().note_round_trip(pinged.elapsed());
-        sleep(SHORTEST_PING_PERIOD).await;
-        let _or_it_is_time = timeout(PING_PERIOD, pulse.wanted.notified()).await;
+        let due = async {
+            sleep(SHORTEST_PING_PERIOD).await;
+            timeout(PING_PERIOD, pulse.wanted.notified()).await
+        };
+        tokio::select! {
+            _ = due => {}
+            () = pulse.awaited.notified() => {}
+        }
     }
 }

@@ -283,11 +283,20 @@ impl Session {
         let memory = match futures::poll!(&mut memory) {
             Poll::Ready(memory) => memory,
             Poll::Pending => {
-                // To wait while keeping memory could close a circle of waits. Without it, all that
-                // is risked is the fork, should its connection break just now.
-                self.sent.forget_costly();
                 self.fork.forget_look_aheads();
-                unless_signalled(&mut self.signals, memory).await?
+                // To keep responses all through the wait could close a circle of waits. But a resume
+                // needs those that are on their way, and their arrival waits for no memory.
+                let let_go = async {
+                    if self.sent.has_costly() {
+                        _ = timeout(COSTLY_RESPONSE_LIFE, self.place.until_delivered()).await;
+                        self.sent.forget_costly();
+                    }
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    memory = unless_signalled(&mut self.signals, memory) => memory?,
+                    never = Box::pin(let_go) => never,
+                }
             }
         };
         memory.map_err(|refusal| lost(self.fork.revoke(&refusal.message)))
