@@ -44,7 +44,7 @@ pub use prefetch::Prefetch;
 pub use reserve::{Reserve, Volume};
 pub use scratch::Scratch;
 pub use sim::{Harm, Moment, Simulator, WriteFault};
-pub use stalls::{Reader, longest_stall, spawn_batch};
+pub use stalls::{READ_HANG, Reader, hung_read, longest_stall, spawn_batch};
 pub use turns::{take_short_turns, with_usual_turns};
 
 use std::{io, ops::Range, path::Path};

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
+/// One read that has lasted this long is taken to hang.
+pub const READ_HANG: Duration = Duration::from_secs(8);
 const RESTING: u64 = u64::MAX;
 
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -95,6 +97,11 @@ pub fn longest_stall() -> Duration {
         counted.filter(|step| step.awaited.lock().as_ref().is_none_or(|it| !it.initialized()));
     let oldest_ms = counted.map(|step| step.began_ms.load(Relaxed)).min().unwrap_or(RESTING);
     Duration::from_millis(now_ms().saturating_sub(oldest_ms))
+}
+
+/// What keeps this process's servers from being ready, if a read hangs.
+pub fn hung_read() -> Option<String> {
+    (longest_stall() >= READ_HANG).then(|| "a read of its disk hangs".into())
 }
 
 fn now_ms() -> u64 {

@@ -1,12 +1,10 @@
 //! A deadline for work that may take any time on a slow disk, but not wait for one that hangs.
 
 use crate::work::bulk;
-use forkwood_disk::longest_stall;
+use forkwood_disk::{READ_HANG as HANG, longest_stall};
 use forkwood_trees::{Code, Result};
 use std::time::Duration;
 
-/// One read that has lasted this long is taken to hang.
-const HANG: Duration = Duration::from_secs(8);
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 
 /// Drops `work` and fails once it has lasted as long as a read that hangs. That read may be another

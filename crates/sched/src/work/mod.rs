@@ -8,6 +8,7 @@ pub(crate) mod timeline;
 use crate::work::fair_queue::LongStep;
 use crate::work::timeline::{Observed, Timeline};
 use crate::{SLICE, since_epoch_ns};
+use forkwood_disk::Reader;
 use futures::future::{FutureExt, RemoteHandle};
 use parking_lot::Mutex;
 use std::cell::RefCell;
@@ -38,6 +39,8 @@ static SHORT_REQUESTS_UNTIL_NS: AtomicU64 = AtomicU64::new(0);
 thread_local! {
     /// The work that this thread is polling, and the end of its slice.
     static RUNNING: RefCell<Option<(Arc<Work>, Instant)>> = const { RefCell::new(None) };
+    /// Times the slices of short requests, which read any page that was evicted after its prefetch.
+    static READER: Reader = Reader::of_thread();
 }
 
 /// One client's claim on the CPU. All work that runs under its clones counts together.
@@ -209,8 +212,17 @@ impl Work {
     }
 
     async fn run<T: Send + 'static>(self: Arc<Self>, mut job: impl Job<T> + Unpin) -> T {
+        struct Rests;
+        impl Drop for Rests {
+            fn drop(&mut self) {
+                READER.with(Reader::rest);
+            }
+        }
         let in_place = poll_fn(|cx| {
             SHORT_SLICES.fetch_add(1, Relaxed);
+            let is_outermost = RUNNING.with_borrow(Option::is_none);
+            READER.with(Reader::step);
+            let _rests = is_outermost.then(|| Rests);
             let (polled, ended) = self.slice(|| Pin::new(&mut job).poll(cx));
             SHORT_SLICES.fetch_sub(1, Relaxed);
             note_short_request(since_epoch_ns(ended));

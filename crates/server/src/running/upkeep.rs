@@ -5,7 +5,6 @@ use crate::{
     state::{forks::Signal, node::Node},
 };
 use forkwood_proto::proto::forkwood_server::ForkwoodServer;
-use forkwood_replica::Phase;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 use tonic::server::NamedService;
@@ -23,7 +22,7 @@ pub(crate) async fn run(node: Arc<Node>, health: HealthReporter) {
             node.writes.forget_old();
         })
         .await;
-        if node.replica.status().phase != Phase::Serving {
+        if !node.can_serve() {
             node.lag.note(Instant::now());
         }
         let is_ready = node.is_ready();

@@ -21,9 +21,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) async fn run(node: Arc<Node>) {
     let mut lag = node.lag.0.subscribe();
     while lag.wait_for(Option::is_some).await.is_ok() {
-        // One that is cut off from holders alone can give the tip.
+        // One that is cut off from holders alone, or whose reads hang, can give the tip.
         if let Ok(Ok(_)) = timeout(PROMPT, node.replica.current()).await
             && node.replica.status().phase != Phase::CutOff
+            && forkwood_disk::hung_read().is_none()
         {
             node.lag.0.send_replace(None);
         }

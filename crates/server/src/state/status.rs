@@ -5,6 +5,7 @@ use crate::{
     gauges::memory::Memory,
     state::{limiting::Limiter, node::Node},
 };
+use forkwood_disk::hung_read;
 use forkwood_proto::proto::{BlockRange, ServerStatus};
 use forkwood_proto::wire::Traffic;
 use forkwood_replica::{Phase, ReplicaStatus, StatusSource};
@@ -47,7 +48,11 @@ pub(crate) fn of_process(
 
 impl Node {
     pub fn is_ready(&self) -> bool {
-        self.replica.status().phase == Phase::Serving && !self.draining.load(Relaxed)
+        self.can_serve() && !self.draining.load(Relaxed)
+    }
+
+    pub fn can_serve(&self) -> bool {
+        hung_read().is_none() && self.replica.status().phase == Phase::Serving
     }
 
     /// Lets the leader ask for [`Self::status`]. The pointer is weak, as this owns the replica.
@@ -72,7 +77,7 @@ impl Node {
                 (true, false) => replica.role.to_string(),
             },
             ready: self.is_ready(),
-            waiting_for: replica.reason,
+            waiting_for: hung_read().unwrap_or(replica.reason),
             joining: replica.is_joining,
             leader: replica.leader.map(|id| id.0),
             term: replica.term,

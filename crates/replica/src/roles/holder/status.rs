@@ -32,6 +32,7 @@ fn status_with(node: &HolderNode, Contents { extents, stats }: &Contents) -> Ser
     let is_heard =
         node.briefed.lock().is_some_and(|at| at.elapsed() < MISSED_BEATS * HEARTBEAT_PERIOD);
     let obstacle = (node.store().err().map(|error| error.message))
+        .or_else(forkwood_disk::hung_read)
         .or_else(|| (!is_heard).then(|| "no leader takes its heartbeats".into()))
         .or_else(|| {
             let is_in_doubt = extents.iter().any(|it| it.condition == Condition::Unconfirmed);
