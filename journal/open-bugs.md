@@ -32,8 +32,8 @@ Also: a socket goes back to genesis after a restore that lost its tip, and a res
 
 ## Known from 0.4.0, and not begun
 
-- **Rank 2:** unread-witness-charged-to-another, waiting-witnesses-keep-key-lists, waiting-witnesses-use-up-mappings, mirror-exits-at-one-short-log, commit-ends-mirrors-secret, drain-never-ends, followed-backup-loses-the-cluster.
-- **Rank 3:** verifying-view-refuses-valid-block, status-moves-the-tip, socket-forgets-chain-after-restore, long-name-exhausts-witness-check, restarted-holder-serves-revoked-server, lost-proposal-keeps-witness, third-publish-ends-the-first, witness-requests-block-each-other, sigterm-waits-for-hung-disk, mirror-cannot-deny-an-id, dead-archive-stops-events, proposal-past-window-unavailable, cluster-up-waits-for-revoked-follower, stalled-finality-is-not-reported, started-before-found.
+- **Rank 2:** mirror-exits-at-one-short-log, commit-ends-mirrors-secret, drain-never-ends, followed-backup-loses-the-cluster.
+- **Rank 3:** verifying-view-refuses-valid-block, status-moves-the-tip, socket-forgets-chain-after-restore, restarted-holder-serves-revoked-server, lost-proposal-keeps-witness, third-publish-ends-the-first, mirror-cannot-deny-an-id, dead-archive-stops-events, proposal-past-window-unavailable, cluster-up-waits-for-revoked-follower, stalled-finality-is-not-reported, started-before-found.
 
 ## Defaults that go wrong
 

@@ -1,9 +1,14 @@
 //! Ctrl-C, SIGTERM and SIGHUP.
 
 use anyhow::{Result, bail};
-use std::sync::{LazyLock, Once};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
+
+/// A signal within this time of the first is its echo, as from a parent that passes Ctrl-C on.
+const ECHO: Duration = Duration::from_secs(1);
 
 /// True once a stop was requested. It has a receiver while a command wants to clean up first.
 static STOP: LazyLock<watch::Sender<bool>> = LazyLock::new(watch::Sender::default);
@@ -13,7 +18,7 @@ pub fn handle_if_process_one() -> Result<()> {
     if std::process::id() == 1 { handle_stop_signals() } else { Ok(()) }
 }
 
-/// Resolves at Ctrl-C or SIGTERM. While it lives, they do not end the process.
+/// Resolves at Ctrl-C or SIGTERM. While it lives, only a second one ends the process.
 pub fn stop_request() -> Result<impl Future<Output = ()> + use<>> {
     let mut stop = STOP.subscribe();
     handle_stop_signals()?;
@@ -39,23 +44,36 @@ pub fn outlive_hangups() -> Result<()> {
     Ok(())
 }
 
+/// On a thread of its own, since a disk that hangs may hold all the others.
 fn handle_stop_signals() -> Result<()> {
-    static STARTED: Once = Once::new();
-    let interrupt = SignalKind::interrupt();
-    let terminate = SignalKind::terminate();
-    let mut interrupts = signal(interrupt)?;
-    let mut terminations = signal(terminate)?;
-    STARTED.call_once(|| {
-        tokio::spawn(async move {
+    static IS_STARTED: AtomicBool = AtomicBool::new(false);
+    if IS_STARTED.swap(true, Relaxed) {
+        return Ok(());
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    // It may not be dropped within the caller's.
+    let runtime = &*Box::leak(Box::new(runtime));
+    let _for_the_signals = runtime.enter();
+    let (interrupt, terminate) = (SignalKind::interrupt(), SignalKind::terminate());
+    let (mut interrupts, mut terminations) = (signal(interrupt)?, signal(terminate)?);
+    let listen = async move {
+        let mut first = None;
+        loop {
             let kind = tokio::select! {
                 _ = interrupts.recv() => interrupt,
                 _ = terminations.recv() => terminate,
             };
-            if STOP.send(true).is_err() {
+            let ends_now = match first {
+                None => STOP.send(true).is_err(),
+                Some(first) => Instant::now() >= first + ECHO,
+            };
+            first.get_or_insert_with(Instant::now);
+            if ends_now {
                 // The status that a shell shows for a process that the signal killed.
                 std::process::exit(128 + kind.as_raw_value());
             }
-        });
-    });
+        }
+    };
+    std::thread::Builder::new().name("signals".into()).spawn(|| runtime.block_on(listen))?;
     Ok(())
 }

@@ -71,6 +71,40 @@ fn a_server_stops_while_it_is_still_opening_its_store() {
     assert!(server.wait().unwrap().success());
 }
 
+/// Sends SIGTERM to a voter whose disk hangs: once, or until it ends. Gives its exit code.
+fn stop_beside_a_hung_disk(insists: bool) -> Option<i32> {
+    let shell = Shell::with_cluster("--voters 1");
+    let mut server = serve_again_with(&shell, |command| command.arg("--simulate-disk=ailment"));
+    shell.write("ailment", "Hung");
+    shell.write("script", "{\"op\":\"fork\",\"name\":\"f\"}\n{\"op\":\"commit\",\"fork\":\"f\"}");
+    let mut committers = Vec::new();
+    eventually("its disk hangs", || {
+        committers.push(shell.command(&format!("run script {CLUSTER}")).spawn().unwrap());
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let status = shell.output(&format!("status {CLUSTER}"), b"").stdout;
+        String::from_utf8_lossy(&status).contains("may hang")
+    });
+    committers.iter_mut().for_each(|it| drop(it.kill().and_then(|()| it.wait())));
+    let mut is_first = true;
+    eventually("it ends", || {
+        if std::mem::take(&mut is_first) || insists {
+            kill_process(Pid::from_child(&server), Signal::TERM).unwrap();
+        }
+        server.try_wait().unwrap().is_some()
+    });
+    server.wait().unwrap().code()
+}
+
+#[test]
+fn a_server_whose_disk_hangs_gives_up_its_orderly_stop() {
+    assert_eq!(stop_beside_a_hung_disk(false), Some(1));
+}
+
+#[test]
+fn a_second_signal_ends_a_stop_that_waits() {
+    assert_eq!(stop_beside_a_hung_disk(true), Some(128 + Signal::TERM.as_raw()));
+}
+
 #[test]
 fn bench_stops_while_it_seeds_its_cluster() {
     let shell = Shell::new();

@@ -24,6 +24,8 @@ use std::{
 };
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(6);
+/// For the whole of an orderly stop. To leave it unfinished is as safe as a crash.
+const STOP_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// Creates the data of one of a new cluster's servers. Without this, a server only ever joins.
 pub fn found(
@@ -134,15 +136,26 @@ async fn run(
 
     let result = tokio::select! {
         failure = node.replica.stopped() => Err(failure),
-        () = shutdown => {
-            let_busy_forks_finish(&node).await;
-            Ok(())
-        }
+        () = shutdown => Ok(()),
     };
-    // Peers must still be heard while the leadership is handed over.
-    node.replica.shutdown().await;
-    owner.end().await;
-    result
+    let stop = async {
+        if result.is_ok() {
+            let_busy_forks_finish(&node).await;
+        }
+        // Peers must still be heard while the leadership is handed over.
+        node.replica.shutdown().await;
+        owner.end().await;
+    };
+    // Not on the forks' threads, which a disk that hangs may all hold.
+    let overdue = node.control.spawn(async { tokio::time::sleep(STOP_TIMEOUT).await });
+    tokio::select! {
+        biased;
+        () = stop => result,
+        _ = overdue => result.and(Err(Code::Unavailable.because(format!(
+            "it did not finish stopping within {STOP_TIMEOUT:?}, so its disk may hang; its next \
+             start recovers as after a crash"
+        )))),
+    }
 }
 
 /// A server that hashed wrongly would take its own sound files for damaged, and replace them.
