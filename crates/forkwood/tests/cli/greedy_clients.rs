@@ -7,6 +7,7 @@ use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use forkwood_server::Limits;
 use forkwood_server::credentials::Access;
 use forkwood_trees::{Code, Error, Field, LeafIndex, Op, Read, ServerId, TreeId, Write};
+use forkwood_trees::{WitnessOf, WitnessRequest};
 use futures::future::join_all;
 use std::path::Path;
 use std::sync::Arc;
@@ -317,4 +318,25 @@ async fn connections_cannot_take_the_descriptors_that_the_files_need() {
     }
     assert!(held.len() > 100, "only {} clients got in", held.len());
     fork.commit(vec![]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_for_witnesses_leave_room_for_making_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let home = dir.path().join("c");
+    let (_cluster, own) = small_servers(&home, 1).await;
+    let fork = fork_with_notes(Client::connect(&own).await.unwrap(), 1, 10_000).await.unwrap();
+    let of = WitnessOf::Block(fork.commit(vec![]).await.unwrap().number);
+    let (authority, mut calls) = (Authority::open(&home.join("authority")).unwrap(), Vec::new());
+    // Half of the requests would fill the readers' memory, and one witness needs half of it.
+    for reader in 0..24 {
+        let files = authority.issue(&home, &format!("r{reader}"), Access::Reader, &[], 1).unwrap();
+        let tls = Some(files.beside(&home.join("client.toml")));
+        let client = Client::connect(&ClientConfig { tls, retry_ms: 0, ..own.clone() }).await;
+        let reads = vec![(TreeId::NULLIFIERS, vec![Field::from(reader); 130_000].into())];
+        calls.push((client.unwrap(), WitnessRequest { reads, ..of.clone().into() }));
+    }
+    for witness in join_all(calls.iter().map(|(client, request)| client.witness(request))).await {
+        witness.unwrap();
+    }
 }

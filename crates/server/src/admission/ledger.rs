@@ -35,7 +35,7 @@ pub(crate) enum Level {
 }
 
 impl ClientId {
-    fn levels(self) -> impl Iterator<Item = Level> {
+    pub fn levels(self) -> impl Iterator<Item = Level> {
         let readers = self.is_reader.then_some(Level::Readers);
         [Some(Level::Client(self)), readers, Some(Level::Everyone)].into_iter().flatten()
     }
@@ -73,6 +73,8 @@ pub(crate) struct Claim {
     pub bytes: u64,
     /// The part of `bytes` that may stay behind as a fork's changes.
     pub growth_bytes: u64,
+    /// For an upload, a guess of what its request will then claim in order to run.
+    pub later_bytes: u64,
 }
 
 /// What one level holds.
@@ -187,6 +189,16 @@ impl Ledger {
         change(&mut self.everyone);
     }
 
+    /// One level's count alone, for memory that clients share.
+    pub fn bytes_at(&mut self, level: Level, usage: Use) -> &mut u64 {
+        let held = match level {
+            Level::Client(client) => self.clients.entry(client).or_default(),
+            Level::Readers => &mut self.readers,
+            Level::Everyone => &mut self.everyone,
+        };
+        &mut held.bytes[usage as usize]
+    }
+
     /// The most that may last at a level.
     pub fn limit_bytes(&self, level: Level) -> u64 {
         match level {
@@ -213,6 +225,18 @@ impl Ledger {
 
     fn ceiling_bytes(&self, level: Level, class: Class) -> u64 {
         self.limit_bytes(level) + self.headroom_bytes(class)
+    }
+
+    pub fn has_room(&self, level: Level, class: Class, bytes: u64) -> bool {
+        self.held(level).total_bytes() + bytes <= self.ceiling_bytes(level, class)
+    }
+
+    /// Whether an upload's request could run without waiting for other uploads to go.
+    fn could_run(&self, upload: &Claim, level: Level) -> bool {
+        let (held, limit_bytes) = (self.held(level), self.limit_bytes(level));
+        let bytes = (upload.bytes + upload.later_bytes).min(limit_bytes / 4 * 3);
+        held.bytes_for(Use::Upload) == 0
+            || held.total_bytes() - held.bytes_for(Use::Work) + bytes <= limit_bytes
     }
 
     /// How much of a claim must fit under the limit, for it to be granted once messages have gone.
@@ -249,12 +273,15 @@ impl Ledger {
         {
             return Err(own);
         }
+        // It is only a guess, so no other client waits behind it or gives way for it.
+        if claim.later_bytes > 0 && !claim.client.levels().all(|at| self.could_run(claim, at)) {
+            return Err(own);
+        }
         self.check_may_grow(claim.client, self.need_bytes(claim)).map_err(|_| own)?;
         // A client's unread requests can fill its share, and only reading them frees that.
         let is_only_upload = claim.class == Class::Upload && uploading_bytes == 0;
         let class = |at| if is_only_upload && at == own { Class::Large } else { claim.class };
-        let is_full =
-            |at| self.held(at).total_bytes() + claim.bytes > self.ceiling_bytes(at, class(at));
+        let is_full = |at| !self.has_room(at, class(at), claim.bytes);
         claim.client.levels().find(|&level| is_full(level)).map_or(Ok(()), Err)
     }
 

@@ -10,11 +10,12 @@ mod ledger;
 mod pulse;
 pub(crate) mod reclaim;
 mod reservation;
+mod shared;
 
-pub(crate) use ledger::LARGE_STALL_TIMEOUT;
 pub(crate) use ledger::{Class, Held, Level, Use};
 pub(crate) use pulse::Pulse;
 pub(crate) use reservation::{Reservation, Reserved};
+pub(crate) use shared::SharedPermit;
 
 use crate::settings::{
     config::{CONNECTION_BYTES, Sizes},
@@ -38,6 +39,8 @@ use tokio::sync::{Notify, Semaphore};
 
 /// How many commands an identity's calls may have on their way through the log.
 const TURNS: usize = 8;
+/// How many witnesses an identity may have made at once, counting those that wait for memory.
+const WITNESS_TURNS: usize = 16;
 
 /// Enough for two commands at once.
 const ADMIN_CONNECTIONS: u64 = 4;
@@ -99,6 +102,7 @@ impl Admission {
             admission: self.clone(),
             holders: Mutex::default(),
             turns: Arc::new(Semaphore::new(TURNS)),
+            witness_turns: Arc::new(Semaphore::new(WITNESS_TURNS)),
         });
         if accounts.len() == accounts.capacity() {
             accounts.retain(|_, account| account.strong_count() > 0);
@@ -122,6 +126,7 @@ impl Admission {
 pub(crate) struct Account {
     pub name: String,
     pub turns: Arc<Semaphore>,
+    pub witness_turns: Arc<Semaphore>,
     id: ClientId,
     admission: Arc<Admission>,
     holders: Mutex<Vec<Weak<Holder>>>,
@@ -137,6 +142,7 @@ impl Account {
         Arc::new(Holder {
             account: self.clone(),
             seat_bytes: AtomicU64::new(0),
+            upload_bytes: AtomicU64::new(0),
             message_bytes: AtomicU64::new(0),
             connections: Mutex::default(),
             pulse: Pulse::default(),
@@ -181,6 +187,7 @@ impl Account {
 pub(crate) struct Holder {
     pub account: Arc<Account>,
     seat_bytes: AtomicU64,
+    upload_bytes: AtomicU64,
     message_bytes: AtomicU64,
     /// Those in which its responses may be stuck.
     connections: Mutex<Vec<Weak<Holder>>>,
@@ -232,7 +239,10 @@ impl Holder {
         bytes: u64,
         growth_bytes: u64,
     ) -> Result<Permit> {
-        let claim = self.claim(class, usage, bytes, growth_bytes);
+        self.wait_for(self.claim(class, usage, bytes, growth_bytes)).await
+    }
+
+    async fn wait_for(self: &Arc<Self>, claim: Claim) -> Result<Permit> {
         let mut waiting = Waiting { ledger: self.ledger(), claim, ticket: None };
         let decision = poll_fn(|cx| {
             let mut ledger = waiting.ledger.lock();
@@ -253,7 +263,7 @@ impl Holder {
             Poll::Ready(decision)
         });
         decision.await.map_err(out_of_memory)?;
-        Ok(self.permit(usage, bytes))
+        Ok(self.permit(claim.usage, claim.bytes))
     }
 
     /// [`Holder::reserve`] for running a request, in the class of its size.
@@ -327,12 +337,17 @@ impl Holder {
         self.evicted.notify_waiters();
     }
 
+    /// All that only its client can move on.
+    fn transit_bytes(&self) -> u64 {
+        self.upload_bytes.load(Relaxed) + self.message_bytes.load(Relaxed)
+    }
+
     fn ledger(&self) -> &Mutex<Ledger> {
         &self.account.admission.ledger
     }
 
     fn claim(&self, class: Class, usage: Use, bytes: u64, growth_bytes: u64) -> Claim {
-        Claim { client: self.account.id, class, usage, bytes, growth_bytes }
+        Claim { client: self.account.id, class, usage, bytes, growth_bytes, later_bytes: 0 }
     }
 
     /// A permit for bytes that the ledger has counted.
@@ -345,7 +360,8 @@ impl Holder {
     fn meter(&self, usage: Use) -> Option<&AtomicU64> {
         match usage {
             Use::Connection | Use::Call | Use::Fork => Some(&self.seat_bytes),
-            Use::Upload | Use::Message => Some(&self.message_bytes),
+            Use::Upload => Some(&self.upload_bytes),
+            Use::Message => Some(&self.message_bytes),
             Use::Work => None,
         }
     }
@@ -394,6 +410,10 @@ pub(crate) struct Permit {
 }
 
 impl Permit {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// Grows or shrinks at once, for messages that have arrived and so cannot wait.
     pub fn resize(&mut self, bytes: u64) -> Result<()> {
         if bytes <= self.bytes {

@@ -128,7 +128,7 @@ fn evict(account: &Account, shortage: Shortage, forks: &Forks<impl Evictable>) {
     let (is_of_messages, now) = (shortage.of != Wanted::WhatLasts, Instant::now());
     let bytes_of = |holder: &Arc<Holder>| {
         if is_of_messages {
-            return holder.message_bytes.load(Relaxed);
+            return holder.transit_bytes();
         }
         let holdings = fork_of.get(&Arc::as_ptr(holder)).into_iter().flat_map(|entry| &entry.1);
         let changes_bytes: u64 = holdings.map(|(id, bytes)| bytes / sharers[id]).sum();
@@ -139,9 +139,8 @@ fn evict(account: &Account, shortage: Shortage, forks: &Forks<impl Evictable>) {
     let timeout = if is_of_messages { MESSAGE_EVICTION_TIMEOUT } else { EVICTION_TIMEOUT };
     let lingers =
         |holder: &Holder| holder.evicted_at.get().is_some_and(|at| at.elapsed() > timeout);
-    holders.retain(|(bytes, holder)| {
-        *bytes > 0 && (!lingers(holder) || holder.message_bytes.load(Relaxed) > 0)
-    });
+    holders
+        .retain(|(bytes, holder)| *bytes > 0 && (!lingers(holder) || holder.transit_bytes() > 0));
     holders.retain(|(_, holder)| shortage.of != Wanted::StuckMessages || holder.is_stuck(now));
     holders.sort_by_cached_key(|(bytes, holder)| {
         let may_move = is_of_messages && !holder.is_stuck(now);
@@ -155,7 +154,8 @@ fn evict(account: &Account, shortage: Shortage, forks: &Forks<impl Evictable>) {
         if covered_bytes >= shortage.bytes {
             break;
         }
-        if lingers(&holder) {
+        // An upload goes as soon as its task has run, however long that takes.
+        if lingers(&holder) && holder.message_bytes.load(Relaxed) > 0 {
             // Only closing a connection frees what is stuck in it, and its forks can resume.
             let connections = holder.connections.lock().clone();
             let open: Vec<_> =
@@ -187,7 +187,7 @@ impl Admission {
             let holders = account.holders();
             holders.iter().for_each(|holder| holder.pulse.wanted.notify_one());
             let stuck = holders.iter().filter(|holder| holder.is_stuck(now));
-            (account.id, stuck.map(|holder| holder.message_bytes.load(Relaxed)).sum())
+            (account.id, stuck.map(|holder| holder.transit_bytes()).sum())
         };
         accounts.iter().map(stuck_of).collect()
     }

@@ -1,6 +1,6 @@
 //! The memory of one fork, or of one read at a block, as each of its requests goes through.
 
-use super::{Account, Class, Holder, Permit, Seat, Use};
+use super::{Account, Claim, Class, Holder, Permit, Seat, Use};
 use forkwood_trees::{Code, Result};
 use std::{
     sync::{
@@ -60,6 +60,16 @@ impl Reservation {
 
     /// Memory for a request that has yet to be read.
     pub async fn reserve_request(self: &Arc<Self>, bytes: u64) -> Result<Reserved> {
+        self.reserve_request_before(bytes, 0).await
+    }
+
+    /// The same, but a large one waits until there is also room for about `work_bytes`, which it
+    /// leaves free. So the last that gets in can run, and uploads do not all wait for each other.
+    pub async fn reserve_request_before(
+        self: &Arc<Self>,
+        bytes: u64,
+        work_bytes: u64,
+    ) -> Result<Reserved> {
         if let Some(own) = self.take_allowance(bytes) {
             return Ok(own);
         }
@@ -68,7 +78,8 @@ impl Reservation {
             let claim = || self.holder().reserve(Class::Small, Use::Message, bytes, 0);
             self.while_heard(claim).await.map(Reserved::Small)
         } else {
-            let claim = || self.holder().reserve(Class::Upload, Use::Upload, bytes, 0);
+            let upload = self.holder().claim(Class::Upload, Use::Upload, bytes, 0);
+            let claim = || self.holder().wait_for(Claim { later_bytes: work_bytes, ..upload });
             self.while_heard(claim).await.map(Reserved::Large)
         }
     }

@@ -18,6 +18,8 @@ pub(crate) async fn pull(
     let reply = node.replica.answer_mirror(&caller.identity.name, body).await?;
     let (total_bytes, mut memory) = (reply.len() as u64, caller.connection.for_messages());
     memory.resize(total_bytes)?;
+    // It may be a file's mapping, and no account bounds the number of those.
+    let reply = Vec::from(reply);
     let starts = stream::iter((0..reply.len()).step_by(PIECE_BYTES));
     Ok(Box::pin(starts.map(move |start| {
         let _until_the_last_piece = &memory;

@@ -41,5 +41,6 @@ mod support;
 mod timing;
 mod verifying_view;
 mod view_edges;
+mod waiting_witnesses;
 mod wallets;
 mod witnesses;

@@ -13,7 +13,7 @@ use tokio::{
     sync::{mpsc, oneshot},
     task::JoinHandle,
 };
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Identity};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 
 type Running = (oneshot::Sender<()>, JoinHandle<Result<()>>);
 
@@ -167,6 +167,10 @@ impl Cluster {
     }
 
     pub async fn channel_to(&self, id: u64, name: &str, role: Access) -> Channel {
+        self.endpoint(id, name, role).connect().await.unwrap()
+    }
+
+    pub fn endpoint(&self, id: u64, name: &str, role: Access) -> Endpoint {
         let ClientConfig { servers, tls, .. } = self.client_config(name, role);
         let (files, read) = (tls.unwrap(), |path| fs::read(path).unwrap());
         let tls = ClientTlsConfig::new()
@@ -174,7 +178,7 @@ impl Cluster {
             .identity(Identity::from_pem(read(files.cert), read(files.key)));
         let address = &servers[id as usize - 1];
         let endpoint = Channel::from_shared(format!("https://{address}")).unwrap();
-        endpoint.tls_config(tls).unwrap().connect().await.unwrap()
+        endpoint.tls_config(tls).unwrap()
     }
 }
 

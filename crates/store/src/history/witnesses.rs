@@ -33,18 +33,30 @@ impl Store {
         owner: &Owner,
         share: &Share,
     ) -> Result<Transition> {
+        self.transition_since(Instant::now(), of, owner, share).await
+    }
+
+    /// [`Store::transition`], whose wait for a publication counts from when it was `asked` for.
+    #[doc(hidden)]
+    pub async fn transition_since(
+        &self,
+        asked: Instant,
+        of: &WitnessOf,
+        owner: &Owner,
+        share: &Share,
+    ) -> Result<Transition> {
         match of {
             WitnessOf::Block(block) => self.transition_to(*block).await,
             WitnessOf::Proposal(id) => self.transition_to_proposal(*id, owner, share).await,
             WitnessOf::Published { base: Parent::Block(base), trees } => {
                 self.load(*base).await?;
-                self.transition_from(self.inner.view(Some(*base))?, trees).await
+                self.transition_from(self.inner.view(Some(*base))?, trees, asked).await
             }
             WitnessOf::Published { base: Parent::Proposal(id), trees } => {
                 let found = self.inner.find_proposal(*id, owner, share).await?;
                 let (base, sealed) = self.inner.view_of(*id, &found)?;
                 let is_public = sealed.is_none_or(|sealed| sealed.is_published());
-                Ok(Transition { is_public, ..self.transition_from(base, trees).await? })
+                Ok(Transition { is_public, ..self.transition_from(base, trees, asked).await? })
             }
         }
     }
@@ -87,12 +99,18 @@ impl Store {
     }
 
     /// The published fork of `base` with these trees, or the block that it has become.
-    async fn transition_from(&self, base: View, trees: &[TreeState]) -> Result<Transition> {
-        let (started, height) = (Instant::now(), Height(base.block.header.height.0 + 1));
-        while started.elapsed() < ANNOUNCEMENT_TIMEOUT {
+    async fn transition_from(
+        &self,
+        base: View,
+        trees: &[TreeState],
+        asked: Instant,
+    ) -> Result<Transition> {
+        let height = Height(base.block.header.height.0 + 1);
+        let steps_due = (asked + STEPS_TIMEOUT).into();
+        loop {
             let names = self.names_of(&base, self.inner.publications.bases_of(trees)).await?;
             let published = self.inner.publications.writes_to(&base, &names, trees);
-            if let Ok(Some(writes)) = tokio::time::timeout(STEPS_TIMEOUT, published).await {
+            if let Ok(Some(writes)) = tokio::time::timeout_at(steps_due, published).await {
                 return Ok(Transition {
                     parent: base,
                     after: trees.into(),
@@ -107,6 +125,9 @@ impl Store {
                 if committed.parent.block.header.trees == base.block.header.trees {
                     return Ok(committed);
                 }
+            }
+            if asked.elapsed() >= ANNOUNCEMENT_TIMEOUT {
+                break;
             }
             tokio::time::sleep(ANNOUNCEMENT_POLL).await;
         }

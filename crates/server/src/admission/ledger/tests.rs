@@ -13,11 +13,18 @@ fn ledger() -> Ledger {
 }
 
 fn response(client: ClientId, class: Class, bytes: u64) -> Claim {
-    Claim { client, class, usage: Use::Message, bytes, growth_bytes: 0 }
+    Claim { client, class, usage: Use::Message, bytes, growth_bytes: 0, later_bytes: 0 }
 }
 
 fn write(client: ClientId, bytes: u64) -> Claim {
-    Claim { client, class: Class::Large, usage: Use::Work, bytes, growth_bytes: bytes }
+    Claim {
+        client,
+        class: Class::Large,
+        usage: Use::Work,
+        bytes,
+        growth_bytes: bytes,
+        later_bytes: 0,
+    }
 }
 
 fn ask(ledger: &mut Ledger, claim: Claim) -> (Ticket, Claim) {
@@ -342,6 +349,22 @@ fn unread_requests_that_fill_a_share_are_read_one_at_a_time() {
     assert_eq!(answer(&mut ledger, second), None);
     assert!(is_granted_at_once(&mut ledger, upload(SECOND)));
     ledger.subtract(FIRST, Use::Upload, 2 * MIB);
+    ledger.grant();
+    assert_eq!(answer(&mut ledger, second), Some(Ok(())));
+}
+
+#[test]
+fn an_upload_waits_for_room_to_run_only_behind_other_uploads_and_at_nobodys_cost() {
+    let mut ledger = ledger();
+    let upload = |client| Claim { usage: Use::Upload, ..response(client, Class::Upload, MIB) };
+    let hungry = |client| Claim { later_bytes: 8000 * MIB, ..upload(client) };
+    ledger.add(THIRD, Use::Message, ledger.limit_bytes(Level::Readers) / 2);
+    assert!(is_granted_at_once(&mut ledger, hungry(FIRST)));
+    let second = ask(&mut ledger, hungry(SECOND));
+    assert_eq!(answer(&mut ledger, second), None);
+    assert_eq!(ledger.review(Instant::now() + 10 * LARGE_STALL_TIMEOUT), []);
+    assert!(is_granted_at_once(&mut ledger, upload(THIRD)));
+    [FIRST, THIRD].into_iter().for_each(|client| ledger.subtract(client, Use::Upload, MIB));
     ledger.grant();
     assert_eq!(answer(&mut ledger, second), Some(Ok(())));
 }
