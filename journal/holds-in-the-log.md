@@ -23,7 +23,7 @@
   A new run asks for the logged `seq` and leaps past it, which needs neither a clock nor a write at each move.
 - Two nodes must never share a hold. So a socket mixes its directory's inode into the id, and a node that is told of a `seq` above its own takes a new id.
 - The stored refusal has only a block number. The server adds the nodes' names as it answers, so the `chain` file's format stays.
-- A cluster that is founded on a restore starts with no holds. Those of a backup are old, and may be of identities that no longer exist. Running nodes repeat theirs within 2 s.
+- A cluster that is founded on a restore keeps the holds. We first left them out as old, which [dropped held blocks](bugs/restored-cluster-has-no-holds.md).
 
 **Cost.** A dead node and a cut-off one look alike. So a socket that is stopped, and an adapter that was not closed, hold up each reorg below their heads until those are final or an operator runs `forkwood rewind`, as a node with a stuck source always did.
 The refusal and `status` name the node and that command. In return, a new leader no longer bars reorgs for 10 s.
@@ -31,7 +31,7 @@ The refusal and `status` name the node and that command. In return, a new leader
 Each node logs one small entry for each block that it syncs or commits, which is one synced write on a majority where there was only a round trip. The adapter reads up to two more headers in a sync. None of this was timed.
 While the voters cannot write, no node syncs a block that is not final, even one that the cluster has. Every stamp carries the holds, at about 150 bytes each, so an identity's limit fell from 1,024 to 256.
 
-**What is left.** If every node lags, nobody holds the good block. A rewind that is logged just before a hold wins, and that node then reads a dropped block, as if it had come a moment later.
+**What is left.** If every node lags, nobody holds the good block. A rewind that is logged just before a hold wins, and that node's sync is [refused](bugs/dropped-block-passes-for-synced.md).
 
 ## Tests that changed
 

@@ -67,6 +67,25 @@ describe('genesis', { concurrency: 4 }, () => {
     });
   }
 
+  test('a node that may have either header is refused until that is named', async (context) => {
+    const bed = Bed.for(context);
+    const others = ['--prefilled-nullifiers', JSON.stringify(NULLIFIERS.slice(1))];
+    const unnamed = await bed.start(FORKWOOD, 'node', { ids: true });
+    await assert.rejects(genesisRoot(unnamed), /set FORKWOOD_AZTEC_HEADER/);
+    await unnamed.stop();
+    await assert.rejects(run(bed, ...others), /set FORKWOOD_AZTEC_HEADER/);
+    const named = await bed.start(FORKWOOD, 'node', { ids: true, header: 6 });
+    assert.notEqual(await genesisRoot(named), await genesisRoot(await bed.start(FORKWOOD, 'bare')));
+  });
+
+  test('a state with blocks is refused if another header is named', async (context) => {
+    const bed = Bed.for(context);
+    const node = await bed.start(FORKWOOD, 'node');
+    await syncFirstBlock(node);
+    await node.stop();
+    await assert.rejects(run({ dir: `${bed.dir}/node` }, '--aztec-header', 6), /another header/);
+  });
+
   test('with the other header and no blocks, a store is made anew and a cluster is refused', async (context) => {
     const bed = Bed.for(context);
     const node = await bed.start(FORKWOOD, 'node', { more: OLDER });

@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import fs from 'node:fs';
 import { describe, test } from 'node:test';
-import { LocalCluster } from '../typescript/dist/test/support/cluster.js';
+import { LocalCluster, until } from '../typescript/dist/test/support/cluster.js';
 import {
   CASES,
   poll,
@@ -10,6 +10,7 @@ import {
   simulate,
 } from '../typescript/dist/test/support/lagging-nodes.js';
 import { LATE_CASES } from '../typescript/dist/test/support/late-changes.js';
+import { LEAP_CASES } from '../typescript/dist/test/support/lost-voters.js';
 import { at, build, field, LATEST } from './drivers.mjs';
 import { Bed, FORKWOOD, forkwood, REAL, SHAPE } from './servers.mjs';
 
@@ -25,13 +26,13 @@ const nodeOf = ({ call, stop }) => ({
   sync: (block) => call('SyncBlock', block),
 });
 
-async function rigFor(context, { isEmbedded = false, archives = 0 } = {}) {
+async function rigFor(context, { isEmbedded = false, archives = 0, voters = 1 } = {}) {
   const bed = Bed.for(context);
   const cluster = isEmbedded
     ? undefined
     : await LocalCluster.start(
         '--voters',
-        '1',
+        `${voters}`,
         '--profile',
         'aztec-5',
         '--archives',
@@ -93,6 +94,9 @@ describe('reorgs', { concurrency: 4 }, () => {
   for (const [name, run] of Object.entries({ ...CASES, ...LATE_CASES }))
     test(name, async (context) => run(await rigFor(context)));
 
+  for (const [name, run] of Object.entries(LEAP_CASES))
+    test(name, async (context) => run(await rigFor(context, { voters: 3 })));
+
   for (const seed of [1, 2, 3, 4, 5, 6]) {
     const mayReturn = seed % 2 === 0;
     test(`random lags, restarts and reorgs${mayReturn ? ' that return' : ''}, seed ${seed}`, async (context) => {
@@ -100,9 +104,7 @@ describe('reorgs', { concurrency: 4 }, () => {
     });
   }
 
-  test('a node that was stopped and cleared follows its next reorg', {
-    todo: true,
-  }, async (context) => {
+  test('a node that was stopped and cleared follows its next reorg', async (context) => {
     const { start, rivals, dir } = await rigFor(context);
     const [first, [a, b]] = [await start('node'), await rivals()];
     await poll(first, a);
@@ -111,6 +113,38 @@ describe('reorgs', { concurrency: 4 }, () => {
     const cleared = await start('node');
     for (const chain of [a, b]) await poll(cleared, chain);
     assert.equal(await cleared.hashAt(2), b[1].hash);
+  });
+
+  test('a directory that was renamed keeps its hold from a new node at its old path', async (context) => {
+    const { start, rivals, dir } = await rigFor(context);
+    const [first, [a, b]] = [await start('node'), await rivals()];
+    await poll(first, a);
+    await first.stop();
+    fs.renameSync(`${dir}/node`, `${dir}/renamed`);
+    const renamed = await start('renamed');
+    await renamed.height();
+    await renamed.stop();
+    const second = await start('node');
+    await poll(second, a);
+    await assert.rejects(poll(second, b), /holds block 2.*\/renamed" of/);
+  });
+
+  test('a block that is dropped just before it is held is not synced', async (context) => {
+    const { client, start, build } = await rigFor(context);
+    const [node, block] = [await start('node'), await build([])];
+    await node.height();
+    await (await client.fork()).commit();
+    await client.rewind(1, 0);
+    // The node's hold has to wait for room.
+    const hold = (id, head) =>
+      client.holdHead({ id: Buffer.alloc(16, id), seq: 1, head, name: '' });
+    for (let id = 0; id < 256; id++) await hold(id, 1);
+    const refused = assert.rejects(node.sync(block.content), /just dropped/);
+    await until(async () => (await client.tip()).number === 2);
+    await client.rewind(2, 0);
+    await hold(0);
+    await refused;
+    assert.equal(await node.height(), 0);
   });
 
   test('an embedded store follows its node back to a branch', async (context) => {
@@ -238,6 +272,20 @@ describe('reorgs', { concurrency: 4 }, () => {
     await poll(node, a);
     await fork();
     assert.equal((await client.tip()).height, 2);
+  });
+
+  test('a node that starts after a restore goes on from its last block that is left', async (context) => {
+    const { cluster, start, build, rivals } = await rigFor(context);
+    const [node, [a, b]] = [await start('node'), await rivals()];
+    for (const _ of [3, 4, 5]) b.push(await build(b));
+    for (const chain of [a, b.slice(0, 3)]) await poll(node, chain);
+    await node.call('FinalizeBlocks', { toBlockNumber: 2 });
+    const oldDisk = await cluster.copyDisk();
+    await poll(node, b);
+    await node.stop();
+    await cluster.restore(oldDisk);
+    const { status } = await (await start('node')).call('GetStatus');
+    assert.deepEqual([status.unfinalizedBlockNumber, status.finalizedBlockNumber], [3, 2]);
   });
 
   test('a node that is ahead of a restored cluster says what to do', async (context) => {

@@ -33,7 +33,7 @@ export class Bed {
   }
 
   /** The same name gives the same data directory. */
-  async start(binary, name, { more = [], cluster, ids, witnessOf } = {}) {
+  async start(binary, name, { more = [], cluster, ids, header, witnessOf } = {}) {
     fs.mkdirSync(`${this.dir}/${name}`, { recursive: true });
     const args = ['--data-dir', `${this.dir}/${name}`, ...SHAPE, ...more];
     const server = await start(binary, `${this.dir}/${name}.sock`, args, {
@@ -41,6 +41,7 @@ export class Bed {
       env: {
         FORKWOOD_CLUSTER: cluster,
         FORKWOOD_WITNESS_OF: witnessOf,
+        FORKWOOD_AZTEC_HEADER: header,
         FORKWOOD_MIN_HISTORY_BLOCKS: 1,
       },
     });
@@ -75,7 +76,7 @@ export class Bed {
   async compare(drive, { before, tamper = (reply) => reply, ...options } = {}) {
     const sides = [
       await this.start(REAL, 'real', { more: options.more }),
-      await this.start(FORKWOOD, 'ours', options),
+      await this.start(FORKWOOD, 'ours', { header: options.ids ? 5 : undefined, ...options }),
     ];
     const differences = [];
     let requests = 0;

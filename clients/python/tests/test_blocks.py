@@ -223,3 +223,14 @@ def test_a_wallet_finds_a_block_and_checks_many_proofs_as_one(client):
         genesis.verify_multiproof(MAP, notes, proof)
     with pytest.raises(forkwood.CorruptError, match="no leaves"):
         genesis.verify_multiproof(MAP, notes, state.multiproof(MAP, []))
+
+
+@pytest.mark.parametrize("opener", ["fork", "view"])
+def test_a_batch_has_a_subtree_path_only_if_that_proves_it(client, opener):
+    with getattr(client, opener)() as fork:
+        height = client.genesis.trees["nullifiers"].height
+        # Aligned, too many, aligned, not aligned, and with a whole path.
+        batches = [(4, 2, height - 2), (4, 1, 0), (1, 2, height - 2), (1, 2, 0), (3, 0, height)]
+        for count, subtree_height, siblings in batches:
+            made = fork.insert_batch("nullifiers", [0] * count, subtree_height)
+            assert len(made.subtree_path) == siblings

@@ -58,7 +58,7 @@ class Script:
                 made = wait(self.fork(line).insert_sequential(tree, items))
                 return {name: self.witnesses(tree, it) for name, it in made._asdict().items()}
             case {"op": "insert", "witness": "batch", "leaves": items, "subtree_height": height}:
-                made = wait(self.fork(line).insert_batch(tree, items, height))
+                made = wait(self.fork(line).insert_batch(tree, items, height, unchecked=True))
                 is_map = client.genesis.trees[tree].kind == "indexed_map"
                 return made._asdict() | {
                     "low_leaves": self.witnesses(tree, made.low_leaves),

@@ -59,6 +59,7 @@ export class Client implements AsyncDisposable {
     tip: (routing) => this.#askHeader('Tip', [], routing),
   };
   /** By `from` and `to`, so that asking again learns the outcome and does not rewind again. */
+  #lastRefused: string | undefined;
   readonly #rewindsInDoubt = new Doubts((attempt) => this.#outcome(attempt));
 
   private constructor(cluster: Cluster, genesis: Genesis) {
@@ -135,7 +136,13 @@ export class Client implements AsyncDisposable {
 
   #handleTo(channel: Channel, keepAliveMs?: number): Fork {
     const branch = (recipe: Promise<Recipe>) => this.#branchOf(channel, recipe, keepAliveMs);
-    return new Fork(this.genesis, channel, (id) => this.#proposals.noteSealed(id), branch);
+    return new Fork(
+      this.genesis,
+      channel,
+      (id) => this.#proposals.noteSealed(id),
+      branch,
+      (attempt) => attempt === this.#lastRefused,
+    );
   }
 
   /** Until it is woken the client does not hold it, so a branch that is dropped leaves nothing. */
@@ -362,6 +369,12 @@ export class Client implements AsyncDisposable {
     return await this.#cluster.onFirst(send);
   }
 
+  /** @internal */
+  async heldHeads(): Promise<proto.HeldHead[]> {
+    const ask = (link: Link) => link.unary('Status', [], proto.ServerStatus);
+    return (await this.#cluster.onFirst(ask)).heldHeads;
+  }
+
   /** @internal Bars every commit and rewind that names a version from before this call. */
   raiseVersion(): Promise<void> {
     return this.#change('RaiseVersion', encode(proto.Attempt, { id: randomBytes(16) }));
@@ -390,7 +403,12 @@ export class Client implements AsyncDisposable {
    * the log, which it now never will. `outcome_unknown` while there is no majority.
    */
   async outcome(attempt: string): Promise<Header> {
-    return this.genesis.header(await this.#outcome(idBytes('an attempt id', attempt), true));
+    try {
+      return this.genesis.header(await this.#outcome(idBytes('an attempt id', attempt), true));
+    } catch (error) {
+      if (hasCode(error, 'not_committed', 'stale_base')) this.#lastRefused = attempt;
+      throw error;
+    }
   }
 
   /** One server's own state. */

@@ -1,11 +1,11 @@
 // The handle to a fork, and its writes.
 
 import { type Change, type Channel, type Recipe, recipeOf, Seal } from './channel.js';
-import { hasCode } from './errors.js';
+import { ForkwoodError, hasCode } from './errors.js';
 import { FIELD_BYTES, type Field, orZero, pack, unpack } from './field.js';
 import type * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
-import { entries, invalid, list, whole } from './input.js';
+import { entries, invalid, list, options, whole } from './input.js';
 import type { Dormant } from './replay/dormant.js';
 import { type Answer, type Op, PendingOp, Publish, Renewal } from './request.js';
 import type {
@@ -34,6 +34,11 @@ export class Fork extends View implements AsyncDisposable {
   /** For a fork of a proposal, the newest block under that which was committed when it opened. */
   readonly base: Header;
   readonly #channel: Channel;
+  /**
+   * Set once `attempt` has been read. A promise cannot tell whether its caller still waits for it.
+   * So that id's refusal also ends the next commit, unless its `code` or the new id was read.
+   */
+  #saved: { attempt: string; refusal?: unknown } | undefined;
   /** The changes whose promises are not settled yet. */
   readonly #unheard = new Set<Change>();
   /**
@@ -51,6 +56,8 @@ export class Fork extends View implements AsyncDisposable {
     channel: Channel,
     private readonly onSealed: (id: Buffer) => void,
     private readonly branchBy: (recipe: Promise<Recipe>) => [Fork, Dormant],
+    /** Whether `Client.outcome` has told of this attempt's refusal. */
+    private readonly wasTold: (attempt: string) => boolean,
   ) {
     super(genesis);
     this.#channel = channel;
@@ -76,7 +83,8 @@ export class Fork extends View implements AsyncDisposable {
   /** The id of the commit that is in doubt, or else of the next one, for `Client.outcome`. */
   get attempt(): string {
     this.#channel.keepAttempt?.();
-    return this.#channel.attempt.toString('hex');
+    this.#saved = { attempt: this.#channel.attempt.toString('hex') };
+    return this.#saved.attempt;
   }
 
   /** Whether the last commit's outcome is still to be learned. */
@@ -136,18 +144,34 @@ export class Fork extends View implements AsyncDisposable {
 
   /** Writes to an indexed tree one item at a time, with witnesses. */
   insertSequential(tree: string, items: readonly Item[]): Promise<SequentialWitness> {
-    const op = (): Op => ({ $case: 'insert', value: { items: this.#items(tree, items) } });
+    const op = (): Op => ({
+      $case: 'insert',
+      value: { items: this.#items(tree, items), unchecked: false },
+    });
     return this.#change(op, 'sequential', ({ lowLeaves, insertions }) => ({
       lowLeaves: lowLeaves.map(witness),
       insertions: insertions.map(witness),
     }));
   }
 
-  /** Writes to an indexed tree as one subtree, with witnesses. The blank ones are one object. */
-  insertBatch(tree: string, items: readonly Item[], subtreeHeight: number): Promise<BatchWitness> {
+  /**
+   * Writes to an indexed tree as one subtree, with witnesses. The blank ones are one object. The
+   * subtree path is empty where it would prove nothing, unless it is `unchecked`, as in Aztec.
+   */
+  insertBatch(
+    tree: string,
+    items: readonly Item[],
+    subtreeHeight: number,
+    given: { unchecked?: boolean } = {},
+  ): Promise<BatchWitness> {
     const op = (): Op => {
       whole('subtree height', subtreeHeight, this.genesis.tree(tree).height);
-      return { $case: 'insert', value: { items: this.#items(tree, items), subtreeHeight } };
+      const { unchecked = false } = options('`insertBatch`', given, 'unchecked');
+      if (typeof unchecked !== 'boolean') throw invalid('`unchecked` must be a boolean');
+      return {
+        $case: 'insert',
+        value: { items: this.#items(tree, items), subtreeHeight, unchecked },
+      };
     };
     return this.#change(op, 'batch', (batch): BatchWitness => {
       const keys = unpack(batch.sortedLeaves?.keys ?? Buffer.alloc(0));
@@ -231,7 +255,26 @@ export class Fork extends View implements AsyncDisposable {
     roots?: ExpectedRoots,
   ): Promise<Header> {
     const content = { ...this.genesis.commitContent(metadata, roots), ifVersion };
-    return this.genesis.header(await this.#channel.commit(content, this.#trusted()));
+    const saved = this.#saved;
+    if (saved?.refusal) {
+      this.#saved = undefined;
+      if (!this.wasTold(saved.attempt)) throw saved.refusal;
+    }
+    try {
+      return this.genesis.header(await this.#channel.commit(content, this.#trusted()));
+    } catch (error) {
+      const isRefusal = error instanceof ForkwoodError && !hasCode(error, 'outcome_unknown');
+      throw this.#saved && isRefusal ? this.#keepUntilHeard(this.#saved.attempt, error) : error;
+    }
+  }
+
+  #keepUntilHeard(attempt: string, refusal: ForkwoodError): ForkwoodError {
+    this.#saved = { attempt, refusal };
+    const get = () => {
+      if (this.#saved?.refusal === refusal) this.#saved = undefined;
+      return refusal.code;
+    };
+    return Object.defineProperty(new ForkwoodError(refusal.code, refusal.reason), 'code', { get });
   }
 
   /** Lets go of the fork once the operations already submitted have run. It never fails. */

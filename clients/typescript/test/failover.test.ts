@@ -153,3 +153,17 @@ test('a replayable fork fails a commit behind a refusal, and reports a loss that
     calls.map((call) => assert.rejects(call, { code: 'fork_not_found', message: /budget/ })),
   );
 });
+
+for (const replayable of [false, true]) {
+  test(`the refusal of an abandoned commit frees no saved id${replayable ? ', if replayable' : ''}`, async () => {
+    await using fork = await direct.fork({ replayable });
+    const parent = await fork.seal();
+    const { attempt } = fork;
+    await Promise.race([fork.commit(), Promise.resolve()]);
+    await fork.roots();
+    await direct.commitProposal(parent.id);
+    await assert.rejects(fork.commit(), { code: 'stale_base' });
+    await assert.rejects(direct.outcome(attempt), { code: 'stale_base' });
+    assert.deepEqual(await fork.commit(), await direct.tip());
+  });
+}

@@ -218,3 +218,12 @@ test('an abort ends a watcher that is waiting', async () => {
   abort.abort();
   assert.equal((await waiting).done, true);
 });
+
+test('a batch that is not aligned has a subtree path only if it is unchecked', async () => {
+  await using fork = await client.fork();
+  const siblings = async (unchecked?: boolean) =>
+    (await fork.insertBatch('nullifiers', [field(0)], 8, { unchecked })).subtreePath.length;
+  await siblings();
+  const { height } = client.genesis.tree('nullifiers');
+  assert.deepEqual([await siblings(), await siblings(true)], [0, height - 8]);
+});

@@ -2,7 +2,7 @@
 
 use super::{
     fork::Fork,
-    genesis::{Geneses, TREES, is_same},
+    genesis::{Geneses, Grounds, NAME_THE_HEADER, TREES, is_same},
     requests::Tree,
 };
 use crate::SOCKET_HISTORY_BLOCKS;
@@ -28,6 +28,8 @@ const HEADERS_IN_FLIGHT: usize = 64;
 
 pub struct Backend {
     pub target: Target,
+    /// Whether the genesis is known to be right only for a node whose requests have no ids.
+    pub needs_bare_requests: bool,
     ids: [TreeId; 5],
     /// Aztec reads and forks block 0 for good, so a store of just that block stands in once it is
     /// pruned. Each run makes it anew, since the next may be of another genesis.
@@ -47,22 +49,30 @@ impl Backend {
             Some(config) => Target::Cluster(connect(config).await?),
             None => embedded(&store_dir, genesis)?,
         };
-        // 0.3.0 made Aztec 5's header for every node. A state that has taken blocks has the right one.
-        let has_other_header = is_same(target.genesis(), &geneses.other);
-        let fits = match &target {
-            Target::Embedded { store, replicated: false, .. }
-                if has_other_header && store.chain().next_number.0 == 1 =>
-            {
-                drop(target);
-                std::fs::rename(&store_dir, scratch.join("unused"))?;
-                target = embedded(&store_dir, genesis)?;
-                true
+        let has_blocks = match &target {
+            Target::Embedded { store, replicated, .. } => {
+                *replicated || store.chain().next_number.0 > 1
             }
-            Target::Embedded { .. } if has_other_header => true,
-            Target::Cluster(client) if has_other_header => {
-                retrying(|| client.tip()).await?.height.0 > 0
-            }
-            _ => is_same(target.genesis(), genesis),
+            Target::Cluster(client) => retrying(|| client.tip()).await?.height.0 > 0,
+        };
+        ensure!(has_blocks || geneses.grounds != Grounds::OtherNullifiers, NAME_THE_HEADER);
+        let fits = if !is_same(target.genesis(), &geneses.other) {
+            is_same(target.genesis(), genesis)
+        } else if has_blocks {
+            // 0.3.0 made Aztec 5's header for every node. Only an operator knows better than a chain.
+            ensure!(
+                geneses.grounds != Grounds::Named,
+                "the state's blocks follow another header than FORKWOOD_AZTEC_HEADER names. If that \
+                 is right, their archive roots are wrong: sync anew on an empty state"
+            );
+            true
+        } else if matches!(target, Target::Embedded { .. }) {
+            drop(target);
+            std::fs::rename(&store_dir, scratch.join("unused"))?;
+            target = embedded(&store_dir, genesis)?;
+            true
+        } else {
+            false
         };
         if !fits {
             let file = dir.join("genesis.toml");
@@ -72,9 +82,16 @@ impl Backend {
                 file.display()
             );
         }
+        let needs_bare_requests = !has_blocks && geneses.grounds == Grounds::NoNullifiers;
         let has = target.genesis();
         let ids = TREES.map(|name| has.tree_named(name).expect("the trees were compared"));
-        Ok(Self { target, ids, block_0: OnceCell::new(), block_0_dir: scratch.join("store") })
+        Ok(Self {
+            target,
+            needs_bare_requests,
+            ids,
+            block_0: OnceCell::new(),
+            block_0_dir: scratch.join("store"),
+        })
     }
 
     /// A block that leaves the window is final and unreadable, whatever Aztec holds of it.

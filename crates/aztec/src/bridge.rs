@@ -5,6 +5,7 @@ use super::{
     chain::{Chain, Synced},
     changes::Writer,
     fork::Fork,
+    genesis::NAME_THE_HEADER,
     reads::Reader,
     replies::{self, Value, map},
     requests::{ChainRequest, Change, NEWEST, Question, Request, Revision, invalid},
@@ -48,6 +49,14 @@ impl Bridge {
             Self(Arc::new(Shared { backend, chain, chain_queue, forks: Mutex::default() }));
         tokio::spawn(bridge.clone().serve_chain(jobs));
         Ok(bridge)
+    }
+
+    /// Refuses a node whose requests have ids, if that leaves its genesis in doubt.
+    pub fn check_framing(&self, is_bare: bool) -> Result<()> {
+        match self.0.backend.needs_bare_requests && !is_bare {
+            true => Err(invalid(NAME_THE_HEADER)),
+            false => Ok(()),
+        }
     }
 
     /// Tells the cluster that this node has stopped.

@@ -22,7 +22,9 @@ impl Writer<'_> {
             }
             Change::Append(tree, items) => self.append(tree, items).await?,
             Change::BatchInsert { tree, items, subtree_height } => {
-                return self.insert(tree, items, WitnessKind::Batch { subtree_height }).await;
+                return self
+                    .insert(tree, items, WitnessKind::UncheckedBatch { subtree_height })
+                    .await;
             }
             Change::SequentialInsert(tree, items) => {
                 return self.insert(tree, items, WitnessKind::Sequential).await;

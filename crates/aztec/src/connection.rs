@@ -53,6 +53,7 @@ async fn converse(bridge: Bridge, busy_poll: BusyPoll, socket: UnixStream) -> io
         let (bridge, order) = (&bridge, order.as_ref());
         async move {
             let (name, request) = decoded.map_err(io::Error::other)?;
+            let request = bridge.check_framing(is_bare).and(request);
             let turn =
                 OptionFuture::from(order.map(|it| it.turn_of(must_run_alone(&request)))).await;
             // The request takes its place in its fork's order here, and not when it is awaited.

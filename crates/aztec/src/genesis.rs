@@ -26,7 +26,34 @@ pub struct Geneses {
     pub wanted: Genesis,
     /// The same with the other layout of the header.
     pub other: Genesis,
+    pub grounds: Grounds,
 }
+
+/// Why a node is taken to have one layout of the header. No option of Aztec's names its version.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Grounds {
+    /// The operator has named it.
+    Named,
+    /// The node prefills the nullifiers of 6.0.0.
+    KnownNullifiers,
+    /// None at all: builds with either header prefill some.
+    OtherNullifiers,
+    /// It has Aztec 5's if its requests have no ids, which came before the longer header.
+    NoNullifiers,
+}
+
+pub const NAME_THE_HEADER: &str = "this node's options do not tell which block header its genesis \
+    has: set FORKWOOD_AZTEC_HEADER to 6 for Aztec 6.0.0 and later, or to 5 for earlier builds";
+
+/// Those of the protocol's contracts, from Aztec's `genesis_protocol_nullifiers.hpp`.
+const NULLIFIERS_OF_6: [&str; 6] = [
+    "04287df03953b0d68b0e83e08a89067afc602626defd6002277cd6df34696818",
+    "0d99507b7ecac720c73bf197a0e7366a5ed80c1c1b0afe8ff8c6ecc7b5a7aefe",
+    "0eb50b367fb754d3a7d1238bfc105cc9b391a02e187be69038876ae9a502e877",
+    "16f917edd8e333013e5bb0633f7f484725bd19403854d6112992dccef4961e32",
+    "1cea539e01abaa5db980e7ff52ef0d2a7772310306ac625783ae435756ee326d",
+    "268b77cfa59397698ab19812d17573156d9a964fae96ab2d80929882f4a93837",
+];
 
 /// Whether a state with the genesis `has` serves a node that implies `wanted`.
 pub fn is_same(has: &Genesis, wanted: &Genesis) -> bool {
@@ -57,21 +84,27 @@ pub struct Args {
     /// JSON: keys in hex
     #[arg(long, default_value = "[]")]
     prefilled_nullifiers: String,
-    /// Which Aztec's block header the genesis has [default: 6 with prefilled nullifiers, else 5]
+    /// Which Aztec's block header the genesis has [default: as the node shows, if it does]
     #[arg(long, env = "FORKWOOD_AZTEC_HEADER", value_name = "VERSION")]
     aztec_header: Option<HeaderLayout>,
 }
 
 impl Args {
-    /// No option of Aztec's names its version. But a node of 6.0.0 passes the nullifiers of its
-    /// protocol contracts, and the older server has no such option.
     pub fn derive(&self) -> Result<Geneses> {
-        let has_nullifiers = !self.nullifiers().context("--prefilled-nullifiers")?.is_empty();
-        let implied = if has_nullifiers { HeaderLayout::Aztec6 } else { HeaderLayout::Aztec5 };
+        let nullifiers = self.nullifiers().context("--prefilled-nullifiers")?;
+        let is_prefilled = |key| field(key).is_ok_and(|key| nullifiers.contains(&key.into()));
+        let (layout, grounds) = match self.aztec_header {
+            Some(named) => (named, Grounds::Named),
+            None if nullifiers.is_empty() => (HeaderLayout::Aztec5, Grounds::NoNullifiers),
+            None if NULLIFIERS_OF_6.into_iter().all(is_prefilled) => {
+                (HeaderLayout::Aztec6, Grounds::KnownNullifiers)
+            }
+            None => (HeaderLayout::Aztec6, Grounds::OtherNullifiers),
+        };
         let (five, six) = (self.with_header::<23>()?, self.with_header::<24>()?);
-        Ok(match self.aztec_header.unwrap_or(implied) {
-            HeaderLayout::Aztec5 => Geneses { wanted: five, other: six },
-            HeaderLayout::Aztec6 => Geneses { wanted: six, other: five },
+        Ok(match layout {
+            HeaderLayout::Aztec5 => Geneses { wanted: five, other: six, grounds },
+            HeaderLayout::Aztec6 => Geneses { wanted: six, other: five, grounds },
         })
     }
 

@@ -207,14 +207,21 @@ impl Writer {
         self.insert(py, tree, items, WitnessKind::Sequential)
     }
 
+    #[pyo3(signature = (tree, items, subtree_height, *, unchecked = false))]
     fn insert_batch(
         &self,
         py: Python,
         tree: &str,
         items: &Bound<PyAny>,
         subtree_height: Arg<u8>,
+        unchecked: bool,
     ) -> Returned {
-        self.insert(py, tree, items, WitnessKind::Batch { subtree_height: subtree_height.0 })
+        let subtree_height = subtree_height.0;
+        let kind = match unchecked {
+            true => WitnessKind::UncheckedBatch { subtree_height },
+            false => WitnessKind::Batch { subtree_height },
+        };
+        self.insert(py, tree, items, kind)
     }
 
     fn seal(&self, py: Python) -> Returned {

@@ -111,7 +111,12 @@ pub enum WitnessKind {
     /// All low leaves are changed first, and the new leaves are then appended together. An empty
     /// item or an update leaves padding at its position.
     Batch {
-        /// The levels that [`BatchWitness::subtree_path`] leaves out. Alignment is not checked.
+        /// The levels that [`BatchWitness::subtree_path`] leaves out.
+        subtree_height: u8,
+    },
+    /// The same, but like Aztec it gives a subtree path even where that proves nothing.
+    UncheckedBatch {
+        /// The levels that [`BatchWitness::subtree_path`] leaves out.
         subtree_height: u8,
     },
 }
@@ -252,6 +257,7 @@ pub struct BatchWitness {
     /// The position in the request of each of `sorted_leaves`.
     pub sorted_indices: Vec<u64>,
     /// The path of the first new position, after the low leaves have changed, without its first
-    /// `subtree_height` siblings.
+    /// `subtree_height` siblings. It is empty if the rest would not prove the insert: if any are
+    /// left out, and the batch does not start such a subtree or does not fit in it.
     pub subtree_path: Vec<Field>,
 }

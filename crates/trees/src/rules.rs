@@ -32,11 +32,29 @@ impl TreeSpec {
             _ if items.len() > MAX_INSERT_ITEMS => {
                 format!("an insert holds at most {MAX_INSERT_ITEMS} items")
             }
-            WitnessKind::Batch { subtree_height } if subtree_height > self.height => {
+            WitnessKind::Batch { subtree_height }
+            | WitnessKind::UncheckedBatch { subtree_height }
+                if subtree_height > self.height =>
+            {
                 format!("subtree_height is above {}'s {}", self.name, self.height)
             }
             _ => return Ok(()),
         }))
+    }
+
+    /// How many siblings, counted from the root, the subtree path has for so many `items` in a tree
+    /// of this `size`. The insert has passed [`check_insert`](Self::check_insert).
+    pub fn subtree_path_len(&self, size: u64, items: usize, kind: WitnessKind) -> usize {
+        let fills =
+            |positions: u128| u128::from(size) % positions == 0 && items as u128 <= positions;
+        let left_out = match kind {
+            WitnessKind::UncheckedBatch { subtree_height } => subtree_height,
+            // A whole path has every node that any append needs.
+            WitnessKind::Batch { subtree_height: 0 } => 0,
+            WitnessKind::Batch { subtree_height } if fills(1 << subtree_height) => subtree_height,
+            WitnessKind::Batch { .. } | WitnessKind::Sequential => self.height,
+        };
+        (self.height - left_out).into()
     }
 
     /// Refuses to fill so many more `positions` of a tree of this `size`, if it has no room.

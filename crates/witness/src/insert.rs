@@ -3,7 +3,7 @@
 //! Their paths are left open at first, so that those of many inserts are hashed together.
 
 use crate::tree::Tree;
-use forkwood_trees::{Answer, BatchWitness, Code, Item, Leaf, LeafIndex, Result};
+use forkwood_trees::{Answer, BatchWitness, Code, Field, Item, Leaf, LeafIndex, Result};
 use forkwood_trees::{SequentialWitness, Witness, WitnessKind, batch_order};
 
 impl Tree {
@@ -11,7 +11,7 @@ impl Tree {
     pub fn insert(&mut self, items: &[Item], kind: WitnessKind) -> Result<Answer> {
         self.spec.check_insert(items, kind)?;
         if kind != WitnessKind::Sequential {
-            return self.insert_batch(items).map(Answer::Batch);
+            return self.insert_batch(items, kind).map(Answer::Batch);
         }
         let mut witness = SequentialWitness::default();
         let mut filled = items.iter().filter(|item| !item.is_empty());
@@ -28,11 +28,12 @@ impl Tree {
         Ok(())
     }
 
-    fn insert_batch(&mut self, items: &[Item]) -> Result<BatchWitness> {
+    fn insert_batch(&mut self, items: &[Item], kind: WitnessKind) -> Result<BatchWitness> {
         if self.check_room(items.len().max(1) as u64).is_err() {
             let message = format!("{} has no room for the batch", self.spec.name);
             return Err(Code::TreeFull.because(message));
         }
+        let subtree_path_len = self.spec.subtree_path_len(self.size, items.len(), kind);
         let order = batch_order(items)?;
         let (mut low_leaves, mut new) = (Vec::new(), vec![None; items.len()]);
         // Keys descend, so no new leaf is ever a low leaf.
@@ -56,17 +57,18 @@ impl Tree {
             low_leaves,
             sorted_leaves: order.iter().map(|&at| items[at]).collect(),
             sorted_indices: order.into_iter().map(|at| at as u64).collect(),
-            subtree_path: Vec::new(),
+            subtree_path: vec![Field::ZERO; subtree_path_len],
         })
     }
 
     /// Fills in the paths of the oldest insert that lacks them.
-    pub fn complete(&mut self, answer: &mut Answer, kind: WitnessKind) {
-        match (answer, kind) {
-            (Answer::Sequential(witness), _) => self.complete_in_turn(witness),
-            (Answer::Batch(witness), WitnessKind::Batch { subtree_height }) => {
+    pub fn complete(&mut self, answer: &mut Answer) {
+        match answer {
+            Answer::Sequential(witness) => self.complete_in_turn(witness),
+            Answer::Batch(witness) => {
                 self.complete_each(witness.low_leaves.iter_mut());
-                witness.subtree_path = self.next_path().split_off(subtree_height.into());
+                let mut path = self.next_path();
+                witness.subtree_path = path.split_off(path.len() - witness.subtree_path.len());
             }
             _ => unreachable!("an insert's answer is of its kind"),
         }

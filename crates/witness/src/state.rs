@@ -141,8 +141,8 @@ impl PartialState {
     pub fn run(&mut self, ops: &[Op]) -> Vec<Result<Answer>> {
         let mut answers: Vec<_> = ops.iter().map(|op| self.run_one(op)).collect();
         for (op, answer) in ops.iter().zip(&mut answers) {
-            if let (Op::Insert { tree, witness, .. }, Ok(answer)) = (op, answer) {
-                self.trees[tree.at()].complete(answer, *witness);
+            if let (Op::Insert { tree, .. }, Ok(answer)) = (op, answer) {
+                self.trees[tree.at()].complete(answer);
             }
         }
         answers

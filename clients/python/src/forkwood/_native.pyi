@@ -270,8 +270,12 @@ class Writer(Reader[_Mode]):
     def insert_sequential(self, tree: str, items: Iterable[Item]) -> SequentialWitness:
         """Writes to an indexed tree one item after another, and proves each change."""
     @_waits
-    def insert_batch(self, tree: str, items: Iterable[Item], subtree_height: int) -> BatchWitness:
-        """Changes all the low leaves, appends the new leaves together, and proves that."""
+    def insert_batch(
+        self, tree: str, items: Iterable[Item], subtree_height: int, *, unchecked: bool = False
+    ) -> BatchWitness:
+        """Changes all the low leaves, appends the new leaves together, and proves that.
+
+        The subtree path is empty where it would prove nothing, unless it is `unchecked`."""
     @_waits
     def seal(self) -> Proposal:
         """Makes the writes so far a proposal, and goes on on top of it."""

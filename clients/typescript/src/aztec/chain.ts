@@ -12,7 +12,7 @@ import { ForkwoodError, hasCode } from '../errors.js';
 import { field } from '../field.js';
 import { invalid } from '../input.js';
 import type { Snapshot } from '../snapshot.js';
-import type { ChainSummary, Header, Roots } from '../types.js';
+import type { ChainSummary, Header, Leaf, Roots } from '../types.js';
 import { isParent } from './block.js';
 import { stateOf, TREES, toStateReference } from './convert.js';
 
@@ -219,12 +219,23 @@ export class Chain {
     return this.#lastRead;
   }
 
+  /** It also answers for a block of the chain that has left the window, so that a node can catch up. */
+  async archiveLeaf(block: Header, index: number): Promise<Leaf | undefined> {
+    const read = (view: Snapshot) => view.leaf(TREES[MerkleTreeId.ARCHIVE], index);
+    try {
+      return await this.atCopyOf(block, read);
+    } catch (error) {
+      if (!hasCode(error, 'block_pruned') || !(await this.twinOf(block))) throw error;
+      // Such a block is final.
+      return index > this.numberOf(block) ? undefined : read(this.view(await this.tip()));
+    }
+  }
+
   /** Whether this block is the Aztec block with this header, by its state, its parent and its hash. */
   async holds(block: Header, header: BlockHeader): Promise<boolean> {
     if (!toStateReference(block.trees).equals(header.state)) return false;
-    const archive = TREES[MerkleTreeId.ARCHIVE];
     const [leaf, parent] = await Promise.all([
-      this.atCopyOf(block, (view) => view.leaf(archive, this.numberOf(block))),
+      this.archiveLeaf(block, this.numberOf(block)),
       block.height > 0 && this.client.header(block.parent),
     ]);
     if (parent && !isParent(parent, header)) return false;

@@ -46,13 +46,15 @@ export class Follower {
   }
 
   /**
-   * The block that the node is synced to. If that has left the window, its twin takes its place,
-   * or else the node starts anew at the tip.
+   * The block that the node is synced to. If that has left the window, its twin takes its place.
+   * A node that has never synced, or whose block is then not of the chain, starts anew at the tip.
    */
   async head(): Promise<Header> {
     const head = this.#head ?? (await this.#take(await this.chain.tip()));
     const copy = await this.chain.readableCopyOf(head);
     if (copy?.number === head.number) return head;
+    const kept = !copy && this.#isSynced && (await this.chain.twinOf(head));
+    if (kept) return this.#take(kept);
     await this.#take(copy ?? (await this.chain.tip()));
     this.shared.forgetSource();
     return this.head();
@@ -77,9 +79,9 @@ export class Follower {
   noteCommit(base: Header, block: Header): Promise<void> {
     return this.inTurn(async () => {
       const head = this.#head;
-      this.shared.noteBuilt(block);
-      if (!head || head.number >= block.number) return;
-      if (this.#isSynced && head.number !== base.number) {
+      this.shared.noteBuilt();
+      if (head && head.number >= block.number) return;
+      if (head && this.#isSynced && head.number !== base.number) {
         if (base.height > head.height) return;
         const own = await this.at(this.chain.numberOf(base));
         if (!isDeepStrictEqual(own.trees, base.trees)) return;
@@ -115,11 +117,14 @@ export class Follower {
   }
 
   async #syncAfter(base: Header, block: L2Block, messages: Fr[]): Promise<void> {
-    const { head, refusal } = await this.shared.findOrCommit(base, block, messages);
-    this.#moveTo(await this.#take(head));
+    const { head, refusal, wasCanonical } = await this.shared.findOrCommit(base, block, messages);
+    await this.hold.moveTo(head);
+    if (wasCanonical && !(await this.chain.twinOf(head))) {
+      const why = `this node's source may lag, since another node has just dropped block ${block.number}`;
+      throw new ForkwoodError('stale_base', why);
+    }
+    this.#moveTo(head);
     if (refusal) throw refusal;
-    // Another node may have dropped it before it was held.
-    await this.shared.checkNotReplaced(head);
   }
 
   async unwind(number: number): Promise<void> {

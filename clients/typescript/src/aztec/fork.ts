@@ -21,7 +21,6 @@ import type { Chain } from './chain.js';
 import * as convert from './convert.js';
 import { TREES } from './convert.js';
 import type { Follower } from './follower.js';
-import type { Marks } from './hold.js';
 import { hashOf, metadataOf } from './metadata.js';
 import { Reader } from './reader.js';
 
@@ -56,7 +55,7 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   /** The fork as `updateArchive` left it at the end of its first block. */
   #block: { header: BlockHeader; metadata: Buffer; roots: Roots } | undefined;
   /** The chain's version that a commit has named, unless that was refused. A repeat names it too. */
-  #marks: Marks | undefined;
+  #version: number | undefined;
   /** Whether the node knows of the commit. A repeat must not undo an unwind. */
   #isNoted = false;
 
@@ -65,6 +64,8 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
     chain: Chain,
     private readonly follower: Follower,
     private readonly view: ExecutorView,
+    /** The cluster's next block number when the fork was opened. */
+    private readonly nextBlock: number,
     private readonly closeDelayMs = 0,
   ) {
     super(chain, revisionOf(view));
@@ -95,7 +96,11 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
       const [, archived] = await Promise.all([written, fork.roots()]);
       const blocks = (trees: Roots) => convert.stateOf(trees, MerkleTreeId.ARCHIVE).size;
       if (blocks(roots) === blocks(this.view.base.trees)) {
-        this.#block = { header: header.clone(), metadata, roots: archived };
+        this.#block = {
+          header: header.clone(),
+          metadata: Buffer.concat([metadata, this.follower.hold.id]),
+          roots: archived,
+        };
       }
     });
   }
@@ -106,7 +111,9 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
     subtreeHeight: number,
   ): Promise<BatchInsertionResult<Height, PathHeight>> {
     const items = leaves.map((leaf) => convert.toItem(treeId, leaf));
-    const made = await this.once((fork) => fork.insertBatch(TREES[treeId], items, subtreeHeight));
+    const made = await this.once((fork) =>
+      fork.insertBatch(TREES[treeId], items, subtreeHeight, { unchecked: true }),
+    );
     return {
       lowLeavesWitnessData: convert.toWitnessData(treeId, made.lowLeaves),
       newSubtreeSiblingPath: convert.toSiblingPath(made.subtreePath),
@@ -160,7 +167,7 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
   /**
    * Makes this fork the next block without executing it again, which Aztec cannot do. The fork
    * must hold exactly one block, ended by `updateArchive`, and nothing after it. Its base must be
-   * the parent that the header names, and still be the tip.
+   * the parent that the header names, and no block may have been committed since it was opened.
    */
   commit(): Promise<Header> {
     return this.atomically(async () => {
@@ -178,22 +185,29 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
 
   async #commit(metadata: Buffer, roots: Roots): Promise<Header> {
     const { hold } = this.follower;
-    const isRepeat = this.#marks !== undefined;
-    for (let marks = this.#marks ?? (await hold.marks()); ; ) {
-      this.#marks = marks;
+    const isRepeat = this.#version !== undefined;
+    for (let version = this.#version ?? (await this.#versionNow()); ; ) {
+      this.#version = version;
       try {
-        return await hold.track(this.view.commitIf(marks.version, metadata, roots));
+        return await hold.track(this.view.commitIf(version, metadata, roots));
       } catch (error) {
         if (hasCode(error, 'outcome_unknown')) throw error;
-        this.#marks = undefined;
+        this.#version = undefined;
         if (isRepeat || !hasCode(error, 'stale_base')) throw error;
-        // The tip would not tell, since it can come back.
-        const now = await hold.marks();
-        const isOnlyRaised = now.nextBlock === marks.nextBlock && now.version !== marks.version;
-        if (!isOnlyRaised) throw error;
-        marks = now;
+        const raised = await this.#versionNow();
+        if (raised === version) throw error;
+        version = raised;
       }
     }
+  }
+
+  /** Refuses if any block has been committed. The tip would not tell, since it can come back. */
+  async #versionNow(): Promise<number> {
+    const { version, nextBlock } = await this.follower.hold.marks();
+    // A leap of the numbers is no commit.
+    if (nextBlock === this.nextBlock || !(await this.chain.client.headerFrom(this.nextBlock)))
+      return version;
+    throw new ForkwoodError('stale_base', 'a block has been committed since the fork was opened');
   }
 
   /** Lets other nodes' forks share the work of this one as it now stands. */

@@ -11,7 +11,7 @@ import type { Client } from '../client.js';
 import { ForkwoodError, hasCode } from '../errors.js';
 import type { Header } from '../types.js';
 
-/** A repeat makes up for a move that failed, and tells a restored cluster of the hold. */
+/** A repeat makes up for a move that failed, and for a hold that was lost or overruled. */
 const REPEAT_MS = 2000;
 /** Outlasts an election. */
 const RELEASE_TIMEOUT_MS = 10_000;
@@ -58,6 +58,16 @@ export class Hold {
     const hold = new Hold(client, id.subarray(0, ID_BYTES), shown);
     await hold.settle();
     return hold;
+  }
+
+  get id(): Buffer {
+    return this.#wanted.id;
+  }
+
+  /** The number that the cluster's next commit gets. */
+  async nextBlock(): Promise<number> {
+    const asking = { id: randomBytes(ID_BYTES), seq: 0, name: '' };
+    return (await this.client.holdHead(asking)).nextBlock;
   }
 
   /** Succeeds once the log has the hold. After a failure, the repeats go on asking for it. */

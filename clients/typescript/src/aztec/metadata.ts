@@ -1,5 +1,5 @@
 // What the adapter keeps in a block's header: Aztec's hash of the block, and then its slot.
-// Blocks that 0.2.0 committed have the hash alone.
+// A fork's commit adds the id of its builder's hold. Blocks that 0.2.0 committed have the hash alone.
 
 import type { BlockHeader } from '@aztec/stdlib/tx';
 import { FIELD_BYTES } from '../field.js';
@@ -18,6 +18,11 @@ export function hashOf({ metadata }: Pick<Header, 'metadata'>): Buffer {
 }
 
 export function slotOf({ metadata }: Header): number | undefined {
-  if (metadata.length !== FIELD_BYTES + SLOT_BYTES) return undefined;
+  if (metadata.length < FIELD_BYTES + SLOT_BYTES) return undefined;
   return Number(metadata.readBigUInt64BE(FIELD_BYTES));
+}
+
+/** In hex. It is empty unless a fork made the commit. */
+export function builderOf({ metadata }: Header): string {
+  return metadata.toString('hex', FIELD_BYTES + SLOT_BYTES);
 }

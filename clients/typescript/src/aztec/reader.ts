@@ -14,7 +14,7 @@ import type { BlockHeader, StateReference } from '@aztec/stdlib/tx';
 import type { WorldStateRevision } from '@aztec/stdlib/world-state';
 import { ForkwoodError } from '../errors.js';
 import { field } from '../field.js';
-import type { TreeState } from '../types.js';
+import type { Leaf, TreeState } from '../types.js';
 import type { View } from '../view.js';
 import type { Chain } from './chain.js';
 import * as convert from './convert.js';
@@ -38,6 +38,10 @@ export abstract class Reader implements MerkleTreeReadOperations {
 
   /** Runs several requests that must all see one state. */
   protected abstract atomically<T>(requests: (view: TreeReads) => Promise<T>): Promise<T>;
+
+  protected leaf(treeId: MerkleTreeId, index: number): Promise<Leaf | undefined> {
+    return this.once((view) => view.leaf(TREES[treeId], index));
+  }
 
   getInitialHeader(): BlockHeader {
     return this.chain.initialHeader;
@@ -76,7 +80,7 @@ export abstract class Reader implements MerkleTreeReadOperations {
     treeId: IndexedTreeId,
     index: bigint,
   ): Promise<IndexedTreeLeafPreimage | undefined> {
-    const leaf = await this.once((view) => view.leaf(TREES[treeId], Number(index)));
+    const leaf = await this.leaf(treeId, Number(index));
     return leaf && convert.toPreimage(treeId, leaf);
   }
 
@@ -84,7 +88,7 @@ export abstract class Reader implements MerkleTreeReadOperations {
     treeId: ID,
     index: bigint,
   ): Promise<MerkleTreeLeafType<ID> | undefined> {
-    const leaf = await this.once((view) => view.leaf(TREES[treeId], Number(index)));
+    const leaf = await this.leaf(treeId, Number(index));
     if (leaf) return convert.toLeafValue(treeId, leaf) as MerkleTreeLeafType<ID>;
     // Aztec's VM reads past the size of such a tree, and relies on finding zero there.
     const isAppendOnly = this.chain.client.genesis.tree(TREES[treeId]).kind === 'append_only';

@@ -6,7 +6,8 @@
 //
 // - A witness, whose source gave it the cluster's newest commit and has withdrawn that since.
 // - A node with a block that the cluster never held, of a later slot than the tip.
-// - A builder whose fork made the newest commit, once its source gives a rival of that.
+// - A node whose source gives a rival of blocks that only forks have committed, while their builders
+//   are there to hold them.
 //
 // Any other node reads a dropped block without committing it, or waits.
 //
@@ -21,7 +22,7 @@ import { blockLeaves, checkParent } from './block.js';
 import type { Chain } from './chain.js';
 import { checkState } from './convert.js';
 import type { Hold } from './hold.js';
-import { hashOf, metadataOf, slotOf } from './metadata.js';
+import { builderOf, hashOf, metadataOf, slotOf } from './metadata.js';
 
 /** How to get from the tip to a new block's parent. */
 interface Route {
@@ -36,18 +37,12 @@ interface Route {
   rivals: Header[];
 }
 
-/** The latest commits of the node's own forks, each on the one before. */
-interface Built {
-  base: number;
-  last: number;
-  /** How far the source had come before them. */
-  seen: number;
-}
-
 /** Where a sync leaves the node. A refusal moves it too, or its source would give no other block. */
 export interface Synced {
   head: Header;
   refusal?: ForkwoodError;
+  /** Whether the block was of the cluster's chain, and so must still be once it is held. */
+  wasCanonical?: boolean;
 }
 
 export class SharedChain {
@@ -56,7 +51,7 @@ export class SharedChain {
    * several times counts as the first of those after this one, as the source may lag that far.
    */
   #seen: number | undefined;
-  #built: Built | undefined;
+  #seenBeforeBuilding = 0;
 
   private constructor(
     private readonly chain: Chain,
@@ -75,24 +70,33 @@ export class SharedChain {
     this.#seen = undefined;
   }
 
-  /** A fork of this node has made this commit, which its source will therefore never give it. */
-  noteBuilt({ number, parent }: Header): void {
-    const before = this.#built;
-    if (before && before.last >= number) return;
-    const base = before?.last === parent ? before.base : parent;
-    this.#built = { base, last: number, seen: this.#seen ?? before?.seen ?? 0 };
+  /** A fork of this node has made a commit, which its source will therefore never give it. */
+  noteBuilt(): void {
+    this.#seenBeforeBuilding = this.#seen ?? this.#seenBeforeBuilding;
   }
 
   /** Whether a block with these earlier commits shows that the source is past the newest commit. */
-  #isWitness({ newest, shared }: Route, copies: Header[]): boolean {
+  async #isWitness({ newest, shared }: Route, copies: Header[]): Promise<boolean> {
     if (this.#seen === newest) return true;
-    if (this.#built?.last !== newest) return false;
-    // The source may still lag behind the commits of other nodes.
-    const { base, seen } = this.#built;
-    return Math.max(shared.number, seen) >= base && copies.every(({ number }) => number <= seen);
+    const seen = this.#seen ?? this.#seenBeforeBuilding;
+    const passed = Math.max(shared.number, seen);
+    if (newest <= passed || copies.some(({ number }) => number > seen)) return false;
+    const builders = new Set<string>();
+    for (let number = newest; number > passed; ) {
+      const commit = await this.chain.client.header(number);
+      // Some source has given this block, and the node's may still lag behind that.
+      if (!builderOf(commit)) return false;
+      builders.add(builderOf(commit));
+      number = commit.parent;
+    }
+    builders.delete(this.hold.id.toString('hex'));
+    if (builders.size === 0) return true;
+    // A builder that has gone may have seen its block win. Any other holds it, if it still has it.
+    for (const { id } of await this.chain.client.heldHeads()) builders.delete(id);
+    return builders.size === 0;
   }
 
-  async checkNotReplaced(block: Header): Promise<void> {
+  async #checkNotReplaced(block: Header): Promise<void> {
     const { shared, dropped } = await this.chain.branchOf(block);
     const refusal = dropped.length > 0 && replaced(block, shared, await this.chain.tip());
     if (refusal) throw refusal;
@@ -100,7 +104,7 @@ export class SharedChain {
 
   /** The source has given a block that the node already had. */
   async confirm(block: Header): Promise<void> {
-    await this.checkNotReplaced(block);
+    await this.#checkNotReplaced(block);
     if (this.#seen !== undefined) return;
     const commits = await this.chain.commits(await this.#searchFrom(block), block.number);
     this.#seen = (commits.find((it) => hashOf(it).equals(hashOf(block))) ?? block).number;
@@ -135,13 +139,13 @@ export class SharedChain {
     if (!found) commits.push(...(await chain.commits(tip.number)));
     const hash = (await block.hash()).toBuffer();
     const copies = commits.filter((it) => hashOf(it).equals(hash) || it.number === found?.number);
-    if (found) return this.#take(found, copies);
+    if (found) return { ...this.#take(found, copies), wasCanonical: true };
 
     checkParent(base, block.header);
     const newest = commits.at(-1)?.number ?? after;
     const { shared, dropped } = await chain.branchOf(base);
     const route = { tip, newest, shared, dropped, rivals: rivalsOf(dropped, commits) };
-    if (!this.#isWitness(route, copies) || dropped.length > 0) {
+    if (dropped.length > 0 || !(await this.#isWitness(route, copies))) {
       const copy = copies.at(-1);
       if (copy) {
         checkState(copy.trees, block.header.state, 'synch block');
@@ -162,7 +166,7 @@ export class SharedChain {
     }
     try {
       const committed = await this.#commit(version(), route, block, messages);
-      return this.#take(committed, [committed]);
+      return { ...this.#take(committed, [committed]), wasCanonical: true };
     } catch (error) {
       if (hasCode(error, 'not_committed') && shared.number !== tip.number) throw held(block, error);
       // Another node has moved the tip meanwhile, most likely to this very block.

@@ -1,7 +1,8 @@
 // Aztec's views of committed blocks.
 
+import { MerkleTreeId } from '@aztec/stdlib/trees';
 import { WorldStateRevision } from '@aztec/stdlib/world-state';
-import type { Header } from '../types.js';
+import type { Header, Leaf } from '../types.js';
 import type { View } from '../view.js';
 import type { Chain } from './chain.js';
 import type { Follower } from './follower.js';
@@ -45,6 +46,11 @@ export class BlockReader extends Reader {
 
   protected async once<T>(request: (view: View) => Promise<T>): Promise<T> {
     return this.chain.atCopyOf(await this.block(), request);
+  }
+
+  protected override async leaf(treeId: MerkleTreeId, index: number): Promise<Leaf | undefined> {
+    if (treeId !== MerkleTreeId.ARCHIVE) return super.leaf(treeId, index);
+    return this.chain.archiveLeaf(await this.block(), index);
   }
 
   protected atomically<T>(requests: (view: View) => Promise<T>): Promise<T> {

@@ -30,7 +30,7 @@ export async function fullStatus(chain: Chain, head: Header): Promise<FullStatus
     unfinalizedBlockNumber: BlockNumber(headNumber),
     finalizedBlockNumber: BlockNumber(await chain.finalizedOf(head, ends)),
     oldestHistoricalBlock: BlockNumber(
-      Math.max(chain.oldestFor(head), chain.numberOf(ends.oldestReadable)),
+      Math.max(chain.oldestFor(head), Math.min(headNumber, chain.numberOf(ends.oldestReadable))),
     ),
     treesAreSynched: true,
   };

@@ -77,12 +77,14 @@ export class ForkwoodWorldState implements MerkleTreeAdminDatabase {
     const base = await (blockNumber === undefined
       ? this.#follower.latest()
       : this.#follower.at(blockNumber));
+    // Without an answer, the fork commits only if no block at all has followed its base.
+    const nextBlock = this.#follower.hold.nextBlock().catch(() => base.number + 1);
     const view = await ExecutorView.open(this.chain.client, {
       // After a return, only the newer copy of a block can be built on.
       block: ((await this.chain.twinOf(base)) ?? base).number,
       keepAliveMs: KEEP_ALIVE_MS,
     });
-    return new AztecFork(this.chain, this.#follower, view, options?.closeDelayMs);
+    return new AztecFork(this.chain, this.#follower, view, await nextBlock, options?.closeDelayMs);
   }
 
   /**

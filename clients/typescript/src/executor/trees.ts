@@ -111,8 +111,9 @@ export class ViewTrees {
     tree: string,
     items: readonly types.Item[],
     subtreeHeight: number,
+    options?: { unchecked?: boolean },
   ): Promise<types.BatchWitness> {
-    const insert = (fork: Fork) => fork.insertBatch(tree, items, subtreeHeight);
+    const insert = (fork: Fork) => fork.insertBatch(tree, items, subtreeHeight, options);
     return this.writer.change(() => this.#change(tree, items, insert));
   }
 

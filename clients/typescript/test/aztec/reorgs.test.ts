@@ -9,7 +9,7 @@ import { BlockHeader } from '@aztec/stdlib/tx';
 import type { MerkleTreeAdminDatabase } from '@aztec/world-state';
 import { blockLeaves } from '../../src/aztec/block.js';
 import { ForkwoodWorldState } from '../../src/aztec/index.js';
-import { ForkwoodError } from '../../src/index.js';
+import { type ExecutorView, ForkwoodError } from '../../src/index.js';
 import { BlockMaker, type Built, execute, openNative, stopHasher } from '../support/aztec.js';
 import { LocalCluster, until } from '../support/cluster.js';
 import {
@@ -21,6 +21,7 @@ import {
   simulate,
 } from '../support/lagging-nodes.js';
 import { LATE_CASES } from '../support/late-changes.js';
+import { LEAP_CASES } from '../support/lost-voters.js';
 import { Network } from '../support/proxy.js';
 
 after(stopHasher);
@@ -41,7 +42,8 @@ function nodeOf<State extends MerkleTreeAdminDatabase>(state: State) {
 }
 
 async function rigFor(context: TestContext, ...more: string[]) {
-  const cluster = await LocalCluster.start('--voters', '1', '--profile', 'aztec', ...more);
+  const voters = more.includes('--voters') ? [] : ['--voters', '1'];
+  const cluster = await LocalCluster.start(...voters, '--profile', 'aztec', ...more);
   const [client, native] = [await cluster.connect(), nodeOf(await openNative())];
   const [maker, started] = [new BlockMaker('reorgs'), [native as Node<Built>]];
   context.after(async () => {
@@ -94,6 +96,10 @@ const last = (chain: Block<Built>[]) => chain.at(-1)?.content ?? assert.fail();
 describe('reorgs', { concurrency: 4 }, () => {
   for (const [name, run] of Object.entries({ ...CASES, ...LATE_CASES })) {
     test(name, async (context) => run(await rigFor(context)));
+  }
+
+  for (const [name, run] of Object.entries(LEAP_CASES)) {
+    test(name, async (context) => run(await rigFor(context, '--voters', '3')));
   }
 
   for (const seed of [1, 2, 3, 4, 5, 6]) {
@@ -259,6 +265,64 @@ describe('reorgs', { concurrency: 4 }, () => {
     await poll(other, common);
     for (const node of [builder, other]) await poll(node, b);
     assert.equal((await client.tip()).height, 3);
+  });
+
+  for (const how of ['has restarted', 'never heard of its commit', 'was built upon']) {
+    test(`a builder whose block loses drops it, though it ${how}`, async (context) => {
+      const { client, start, extend } = await rigFor(context);
+      const common = await extend([], 1);
+      const [b, a] = [await extend(common, 3), await extend(common, 2)];
+      let builder = await start('builder');
+      await poll(builder, common);
+      await using fork = await builder.state.fork();
+      await execute(fork, last(a.slice(0, 2)));
+      if (how === 'never heard of its commit') {
+        const view: ExecutorView = Reflect.get(fork, 'view');
+        const commitIf = view.commitIf.bind(view);
+        const unknown = new ForkwoodError('outcome_unknown', 'the reply was lost');
+        view.commitIf = (...args) => commitIf(...args).then(() => Promise.reject(unknown));
+        await assert.rejects(fork.commit(), unknown);
+      } else await fork.commit();
+      if (how === 'has restarted') {
+        await builder.stop();
+        builder = await start('builder');
+      }
+      if (how === 'was built upon') {
+        const second = await start();
+        await built(second, a);
+        await second.unwind(1);
+      }
+      await poll(builder, b);
+      assert.equal((await client.tip()).height, 4);
+    });
+  }
+
+  test('an adapter that only commits holds its block, which stays once it has gone', async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const [earlier, a, later] = [await extend([], 1), await extend([], 1), await extend([], 1)];
+    const [builder, other] = [await start('builder'), await start()];
+    await using fork = await builder.state.fork();
+    await execute(fork, last(a));
+    const tip = await fork.commit();
+    await assert.rejects(poll(other, later), /waits for "builder"/);
+    await builder.stop();
+    await assert.rejects(poll(other, earlier), /source may lag/);
+    assert.deepEqual(await client.tip(), tip);
+  });
+
+  test('a block that is dropped just before it is held is not synced', async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const [node, chain] = [await start(), await extend([], 2)];
+    await poll(node, chain.slice(0, 1));
+    const holdHead = node.client.holdHead.bind(node.client);
+    let rewound: Promise<unknown> | undefined;
+    node.client.holdHead = async (hold) => {
+      if (hold.head === 2) rewound ??= client.rewind(2, 1);
+      await rewound;
+      return holdHead(hold);
+    };
+    await assert.rejects(poll(node, chain), /just dropped/);
+    assert.equal(await node.height(), 1);
   });
 
   test('a builder whose source lags behind the commits of others drops nothing', async (context) => {

@@ -1,6 +1,7 @@
 // A local cluster of real server processes, with mutual TLS, for one test file.
 
-import { execFile } from 'node:child_process';
+import { execFile, spawn } from 'node:child_process';
+import { once } from 'node:events';
 import { cp, mkdtemp, readdir, readFile, rename, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
@@ -145,6 +146,44 @@ export class LocalCluster implements AsyncDisposable {
     };
     await refound('between', oldDisk ?? survivor);
     await refound(config.cluster, survivor);
+    await this.up();
+  }
+
+  /** Copies the whole machines of voters 1 and 2. The function that it gives puts them back. */
+  async copyMachines(): Promise<() => Promise<void>> {
+    const machines = [1, 2].map((id) => join(this.dir, `node-${id}`));
+    await this.down();
+    for (const machine of machines)
+      await promisify(execFile)('cp', ['-a', machine, `${machine}.old`]);
+    await this.up();
+    return async () => {
+      for (const machine of machines) {
+        await rm(machine, { recursive: true });
+        await rename(`${machine}.old`, machine);
+      }
+    };
+  }
+
+  /** Three voters lose power, and go on by `admin lost` without the third's disk. */
+  async loseThirdVoter(meanwhile?: () => Promise<void>): Promise<void> {
+    for (const id of [1, 2, 3]) await this.signal(id, 'SIGKILL');
+    await rm(join(this.dir, 'node-3/data'), { recursive: true });
+    await meanwhile?.();
+    const serve = (id: number) =>
+      spawn(FORKWOOD, ['serve', '--config', join(this.dir, `node-${id}/server.toml`)], {
+        stdio: 'ignore',
+      });
+    const servers = [1, 2].map(serve);
+    const ended = servers.map((server) => once(server, 'exit'));
+    const succeeds = (command: Promise<unknown>) =>
+      command.then(
+        () => true,
+        () => false,
+      );
+    await until(() => succeeds(this.operate('admin', 'lost', '3')));
+    await until(() => succeeds(forkwood('tip', '--cluster', this.configPath)));
+    for (const server of servers) server.kill();
+    await Promise.all(ended);
     await this.up();
   }
 

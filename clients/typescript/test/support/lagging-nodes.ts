@@ -331,6 +331,21 @@ export const CASES: Record<string, Case> = {
     await clusterIs('ccb');
   },
 
+  'a node whose tip a restore has lost holds the blocks that are left': async (rig) => {
+    const { follows, waits, clusterIs } = lettered(rig);
+    const lagging = await rig.start('lagging');
+    await follows(lagging, 'ca');
+    const oldDisk = await rig.cluster.copyDisk();
+    await follows(await rig.start('ahead'), 'caa');
+    await rig.cluster.restore(oldDisk);
+    const isRepeated = async () =>
+      (await rig.client.status(1)).heldHeads.some(({ name }) => name.endsWith('ahead'));
+    const deadline = Date.now() + 60_000;
+    await until(async () => Date.now() > deadline || isRepeated());
+    await waits(lagging, 'cb', held(3));
+    await clusterIs('ca');
+  },
+
   'a node that lags behind a return which no node has seen drops nothing': async (rig) => {
     const { follows, waits, clusterIs } = lettered(rig);
     const [current, lagging] = [await rig.start('current'), await rig.start('lagging')];

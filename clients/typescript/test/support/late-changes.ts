@@ -120,6 +120,15 @@ export const LATE_CASES: Record<string, Case> = {
     await late.clusterIs('cb');
   },
 
+  'the hold of a node that is stopped outlasts a restore': async (rig) => {
+    const other = await rig.start('other');
+    await using late = await stopped(rig, 'ca', 'caa');
+    await late.follows(other, 'ca');
+    await rig.cluster.restore();
+    await assert.rejects(late.follows(other, 'cb'), /holds block 2/);
+    await late.clusterIs('ca');
+  },
+
   'a node that was cut off takes its hold over when it starts again': async (rig) => {
     const other = await rig.start('other');
     await using late = await stopped(rig, 'ca', 'caa');

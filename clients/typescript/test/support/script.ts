@@ -140,7 +140,9 @@ export class Script {
       return { low_leaves: witnesses(made.lowLeaves), insertions: witnesses(made.insertions) };
     }
     if (line.witness !== 'batch') throw invalid(`there is no witness "${line.witness}"`);
-    const made = await this.#fork(line).insertBatch(tree, items, line.subtree_height);
+    const made = await this.#fork(line).insertBatch(tree, items, line.subtree_height, {
+      unchecked: true,
+    });
     return {
       low_leaves: witnesses(made.lowLeaves),
       sorted_leaves: made.sortedLeaves.map(fromItem),

@@ -6,34 +6,27 @@
 //! Each rewind and commit names the chain's version, so it cannot land behind any other commit.
 //! The node raises the version when it starts or stops, and after it has missed a verdict.
 
+use super::hold_files::HoldFiles;
 use crate::backend::retrying;
-use anyhow::Context;
 use forkwood_client::Client;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, ChainVersion, Code, HeadHold, Header, Height, Result};
 use parking_lot::Mutex;
-use std::{
-    io::ErrorKind,
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{path::Path, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
-const ID_FILE: &str = "forkwood-hold.json";
 /// A repeat tells the node of the window, and a restored cluster of the hold.
 const REPEAT_PERIOD: Duration = Duration::from_secs(2);
 /// Aztec kills a server that takes 5 s to stop.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
-/// More requests than an earlier run can have had on their way.
-const SEQ_LEAP: u64 = 1 << 20;
+/// More requests than a run can make.
+const SEQ_LEAP: u64 = 1 << 32;
 
 pub struct Hold {
     client: Client,
     /// What an operator knows the node by.
     name: String,
-    id_file: IdFile,
+    files: HoldFiles,
     state: Mutex<State>,
 }
 
@@ -41,6 +34,8 @@ struct State {
     wanted: HeadHold,
     /// The last that the cluster has acknowledged.
     logged: Option<HeadHold>,
+    /// The id that this run has noted beside the directory.
+    noted: Option<u128>,
     /// Of the cluster's window, as last heard.
     oldest: Height,
     /// Whether a change of this run or an earlier one may still be on its way.
@@ -56,29 +51,6 @@ impl State {
     }
 }
 
-/// The id is mixed with the directory's inode, so that a copy of the directory is another node.
-struct IdFile {
-    disk: Disk,
-    path: PathBuf,
-    inode: u128,
-}
-
-impl IdFile {
-    fn read_or_draw(&self) -> anyhow::Result<u128> {
-        match self.disk.read(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(self.draw()?),
-            read => Ok(serde_json::from_slice::<u128>(&read?)? ^ self.inode),
-        }
-    }
-
-    fn draw(&self) -> Result<u128> {
-        let drawn: u128 = rand::random();
-        let write = || self.disk.write_atomic(&self.path, drawn.to_string().as_bytes());
-        tokio::task::block_in_place(write)?;
-        Ok(drawn ^ self.inode)
-    }
-}
-
 impl Hold {
     /// Takes over the hold of the directory's last run, and moves it to `head`.
     pub async fn resume(
@@ -87,8 +59,18 @@ impl Hold {
         dir: &Path,
         head: BlockNumber,
     ) -> anyhow::Result<Arc<Self>> {
-        let id_file = IdFile { disk, path: dir.join(ID_FILE), inode: dir.metadata()?.ino().into() };
-        let id = id_file.read_or_draw().with_context(|| id_file.path.display().to_string())?;
+        let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+        let name = format!("{}:{}", host.trim(), dir.display());
+        let files = HoldFiles::of(disk, dir, &name)?;
+        let id = files.read_or_draw()?;
+        if let Some(former) = files.noted().filter(|former| former.id != id) {
+            // If that directory was only moved, and has run since, its requests are later than this.
+            let seq = former.seq.saturating_add(SEQ_LEAP / 2);
+            match retrying(|| client.hold_head(HeadHold { seq, head: None, ..former })).await {
+                Err(error) if error.code != Code::PermissionDenied => return Err(error.into()),
+                _ => {}
+            }
+        }
         let seq = match retrying(|| client.hold_head(HeadHold { id, seq: 0, head: None })).await {
             Err(error) if error.code == Code::PermissionDenied => 0,
             marks => marks?.seq,
@@ -96,13 +78,12 @@ impl Hold {
         let state = Mutex::new(State {
             wanted: HeadHold { id, seq: seq.saturating_add(SEQ_LEAP), head: Some(head) },
             logged: None,
+            noted: None,
             oldest: Height(0),
             is_in_doubt: true,
             is_stopping: false,
         });
-        let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
-        let name = format!("{}:{}", host.trim(), dir.display());
-        let hold = Arc::new(Self { client, name, id_file, state });
+        let hold = Arc::new(Self { client, name, files, state });
         retrying(|| hold.settle()).await?;
         tokio::spawn(hold.clone().keep_repeating());
         Ok(hold)
@@ -136,7 +117,7 @@ impl Hold {
     /// Repeats the hold, and gives the version that the node's next change must name.
     pub async fn version(&self) -> Result<ChainVersion> {
         loop {
-            let sent = self.state.lock().wanted;
+            let sent = self.noted_request();
             let marks = self.client.hold_head_as(&self.name, sent).await?;
             let mut state = self.state.lock();
             state.oldest = state.oldest.max(marks.oldest);
@@ -145,7 +126,7 @@ impl Hold {
             }
             if state.wanted == sent && marks.seq > sent.seq {
                 tracing::warn!("another process has moved this node's hold, so it takes a new one");
-                state.wanted.id = self.id_file.draw()?;
+                state.wanted.id = self.files.draw()?;
             } else if state.wanted == sent {
                 state.logged = Some(sent);
             }
@@ -153,6 +134,15 @@ impl Hold {
                 return Ok(marks.version);
             }
         }
+    }
+
+    /// Aztec starts short-lived nodes in temporary directories. They sync nothing, and leave no note.
+    fn noted_request(&self) -> HeadHold {
+        let State { wanted, noted, .. } = &mut *self.state.lock();
+        if wanted.head > Some(BlockNumber(0)) && noted.replace(wanted.id) != Some(wanted.id) {
+            tokio::task::block_in_place(|| self.files.note(*wanted));
+        }
+        *wanted
     }
 
     pub fn oldest(&self) -> Height {
@@ -181,7 +171,7 @@ impl Hold {
     /// If this fails, the next start or commit bars the node's changes.
     pub async fn leave(&self) {
         self.state.lock().is_stopping = true;
-        if matches!(self.id_file.path.try_exists(), Ok(false)) {
+        if self.files.is_deleted() {
             self.state.lock().want(None);
         }
         let told = async { tokio::join!(self.client.raise_version(), self.version()) };

@@ -3,8 +3,10 @@
 //! The cluster's chain may be ahead of it or on another branch. The node's roots and archive leaves
 //! come from headers, so it can start and catch up when its tip has left the window.
 
+mod ancestry;
 mod evidence;
 mod hold;
+mod hold_files;
 mod status;
 mod sync;
 
@@ -73,6 +75,9 @@ struct Marks {
     oldest: u64,
     /// 0.2.0 saved none.
     evidence: Option<Evidence>,
+    /// Of the tip. 0.4.0 saved none.
+    #[serde(default)]
+    ancestors: Vec<ancestry::Run>,
 }
 
 impl Own {
@@ -165,12 +170,17 @@ impl Chain {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
             read => Some(serde_json::from_slice(&read?)?),
         };
-        if let Some(Marks { tip, .. }) = marks
-            && self.backend.is_lost(tip).await?
+        if let Some(marks) = &mut marks
+            && self.backend.is_lost(marks.tip).await?
         {
-            // Only its header would say which blocks came before it.
-            tracing::warn!("a restore has lost block {tip}, so this node syncs anew");
-            marks = None;
+            let left = self.synced(&ancestry::last_left(&marks.ancestors, &self.backend).await?)?;
+            tracing::warn!(
+                "a restore has lost this node's tip, so it goes on from {}",
+                left.height
+            );
+            (marks.tip, marks.tip_hash) = (left.number, left.hash);
+            marks.finalized = marks.finalized.min(left.height);
+            marks.oldest = marks.oldest.min(left.height);
         }
         let tip = marks.as_ref().map_or(BlockNumber(0), |marks| marks.tip);
         ensure!(self.backend.find_header(tip).await?.is_some(), OF_ANOTHER_CHAIN);
@@ -186,7 +196,7 @@ impl Chain {
         }
         let mut own = Own::default();
         blocks.into_iter().rev().for_each(|block| own.push(block));
-        if let Some(Marks { tip, tip_hash, finalized, oldest, evidence }) = marks {
+        if let Some(Marks { tip, tip_hash, finalized, oldest, evidence, .. }) = marks {
             ensure!(own.tip().hash == tip_hash, OF_ANOTHER_CHAIN);
             (own.finalized, own.oldest) = (finalized, oldest);
             own.evidence = match evidence {
@@ -225,6 +235,7 @@ impl Chain {
             finalized: own.finalized.min(tip.height),
             oldest: own.oldest.min(tip.height.max(1)),
             evidence: Some(own.evidence.clone()),
+            ancestors: ancestry::runs_of(&own.blocks[1..tip.height.max(1) as usize]),
         };
         drop(own);
         edit(&mut marks);

@@ -14,6 +14,15 @@ use futures::future::OptionFuture;
 
 const DIVERGED: &str = "world state has diverged from the canonical chain";
 
+/// The cluster's copy of a block.
+struct Found {
+    header: Header,
+    /// Among which it was looked for.
+    commits: Vec<Header>,
+    /// If not, the node is known to lag, and only reads it.
+    was_canonical: bool,
+}
+
 impl Chain {
     pub async fn sync(&self, mut block: Block) -> Result<()> {
         let base = self.own.read().tip();
@@ -35,10 +44,17 @@ impl Chain {
         }
         let write = Op::from(write);
         // An attempt whose outcome is unknown may be repeated, since the next one finds its block.
-        let (header, commits) = retrying(|| self.find_or_commit(&base, &block, &write)).await?;
+        let Found { header, commits, was_canonical } =
+            retrying(|| self.find_or_commit(&base, &block, &write)).await?;
         let synced = self.synced(&header)?;
         let ancestors = self.ancestors_numbered_anew(&header).await?;
         retrying(|| self.hold(&synced)).await?;
+        if was_canonical && retrying(|| self.shared_twin_of(&synced)).await?.is_none() {
+            return Err(invalid(format!(
+                "Can't sync block {}: this node's source may lag, since another node has just dropped it",
+                block.number
+            )));
+        }
         for (block, number) in self.own.write().blocks.iter_mut().rev().zip(ancestors) {
             block.number = number;
         }
@@ -48,13 +64,7 @@ impl Chain {
         })
     }
 
-    /// Gives the cluster's block, and the commits among which it was looked for.
-    async fn find_or_commit(
-        &self,
-        base: &Synced,
-        block: &Block,
-        write: &Op,
-    ) -> Result<(Header, Vec<Header>)> {
+    async fn find_or_commit(&self, base: &Synced, block: &Block, write: &Op) -> Result<Found> {
         self.settle().await?;
         // Read first, so that a rewind or a commit is refused if the chain has moved since.
         let tip = self.backend.target.tip().await?;
@@ -70,7 +80,7 @@ impl Chain {
             let mut commits =
                 self.backend.commits(after, Some(BlockNumber(next.number.0 - 1))).await?;
             commits.push(next.clone());
-            return Ok((next, commits));
+            return Ok(Found { header: next, commits, was_canonical: true });
         }
         // Likewise, before the newest commit is looked for. Only a node that makes a change needs it.
         let version = OptionFuture::from(self.hold.as_deref().map(Hold::version)).await;
@@ -85,7 +95,7 @@ impl Chain {
         if self.is_shared() && !route.is_witnessed(&evidence) {
             for commit in commits.iter().rev() {
                 if self.is_the_block(commit, base, block).await? {
-                    return Ok((commit.clone(), commits));
+                    return Ok(Found { header: commit.clone(), commits, was_canonical: false });
                 }
             }
             if let Err(doubt) = route.check_unwitnessed(block.number) {
@@ -112,7 +122,7 @@ impl Chain {
         }
         let header =
             self.noted(fork.commit(block.hash.to_bytes().into(), version).await).map_err(lost)?;
-        Ok((header.clone(), vec![header]))
+        Ok(Found { commits: vec![header.clone()], header, was_canonical: true })
     }
 
     fn noted(&self, verdict: Result<Header>) -> Result<Header> {

@@ -18,7 +18,7 @@ pub(super) struct OpenAnswer {
     /// The tree whose paths the answer has.
     pub tree: TreeId,
     /// The levels that a batch witness leaves out of its subtree's path.
-    pub subtree_height: u8,
+    pub subtree_path_len: usize,
 }
 
 impl Deferred {
@@ -70,7 +70,7 @@ impl View {
             }
             _ => unreachable!("only paths and roots are deferred"),
         };
-        deferred.leave_open(OpenAnswer { place, tree, subtree_height: 0 });
+        deferred.leave_open(OpenAnswer { place, tree, subtree_path_len: 0 });
         answer
     }
 
@@ -116,7 +116,7 @@ fn complete(answer: &mut Answer, open: &OpenAnswer, trees: &mut [Option<Observed
         Answer::Batch(witness) => {
             witness.low_leaves.iter_mut().for_each(|low_leaf| fill(&mut low_leaf.path));
             fill(&mut witness.subtree_path);
-            witness.subtree_path.drain(..usize::from(open.subtree_height));
+            witness.subtree_path.drain(..witness.subtree_path.len() - open.subtree_path_len);
         }
         Answer::Roots(states) => {
             for (state, tree) in states.iter_mut().zip(trees) {

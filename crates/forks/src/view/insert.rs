@@ -24,16 +24,18 @@ impl View {
         deferred: &mut Deferred,
     ) -> Result<Answer> {
         self.spec(tree)?.check_insert(items, kind)?;
-        let (answer, subtree_height) = match kind {
+        let size = self.cursors[tree.at()].size;
+        let subtree_path_len = self.spec(tree)?.subtree_path_len(size, items.len(), kind);
+        let answer = match kind {
             WitnessKind::Sequential => {
-                (self.insert_in_turn(tree, items, deferred).await.map(Answer::Sequential), 0)
+                self.insert_in_turn(tree, items, deferred).await.map(Answer::Sequential)
             }
-            WitnessKind::Batch { subtree_height } => {
-                (self.insert_batch(tree, items, deferred).await.map(Answer::Batch), subtree_height)
+            WitnessKind::Batch { .. } | WitnessKind::UncheckedBatch { .. } => {
+                self.insert_batch(tree, items, deferred).await.map(Answer::Batch)
             }
         };
         let answer = self.block.if_still_valid(answer)?;
-        deferred.leave_open(OpenAnswer { place, tree, subtree_height });
+        deferred.leave_open(OpenAnswer { place, tree, subtree_path_len });
         Ok(answer)
     }
 

@@ -172,7 +172,10 @@ impl<'a> Object<'a> {
                 let items = self.items("leaves", genesis.tree(tree)?.kind)?;
                 let witness = match self.get::<String>("witness")?.as_str() {
                     "sequential" => WitnessKind::Sequential,
-                    "batch" => WitnessKind::Batch { subtree_height: self.get("subtree_height")? },
+                    // Scripts are held to Aztec's answers, also for batches that are not aligned.
+                    "batch" => {
+                        WitnessKind::UncheckedBatch { subtree_height: self.get("subtree_height")? }
+                    }
                     _ => return Err(invalid("witness", "must be \"sequential\" or \"batch\"")),
                 };
                 Op::Insert { tree, items, witness }

@@ -43,12 +43,14 @@ pub fn decode_op(message: &[u8]) -> Result<WireOp<'_>> {
         1..=7 => Op::Read(decode_read(tag, body)?),
         8 => return Ok(WireOp::Write(body)),
         9 => {
-            let [items, height] = parse_exactly(body)?;
+            let [items, height, unchecked] = parse_exactly(body)?;
             let (tree, items) = decode_items(items.bytes()?)?;
-            let witness = if height.is_present() {
-                WitnessKind::Batch { subtree_height: small(height, "subtree_height")? }
-            } else {
-                WitnessKind::Sequential
+            let subtree_height = small(height, "subtree_height")?;
+            let witness = match (height.is_present(), unchecked.uint()? != 0) {
+                (true, false) => WitnessKind::Batch { subtree_height },
+                (true, true) => WitnessKind::UncheckedBatch { subtree_height },
+                (false, false) => WitnessKind::Sequential,
+                (false, true) => return Err(malformed("only a batch insert can be `unchecked`")),
             };
             Op::Insert { tree, items, witness }
         }
@@ -176,8 +178,13 @@ pub(super) fn encode_op(w: &mut Writer, op: &Op, by_digest: bool) {
         }
         Op::Insert { tree, items, witness } => w.nested(9, |w| {
             w.nested(1, |w| encode_items(w, *tree, items));
-            if let WitnessKind::Batch { subtree_height } = *witness {
-                w.uint(2, subtree_height.into());
+            match *witness {
+                WitnessKind::Sequential => {}
+                WitnessKind::Batch { subtree_height } => w.uint(2, subtree_height.into()),
+                WitnessKind::UncheckedBatch { subtree_height } => {
+                    w.uint(2, subtree_height.into());
+                    w.uint(3, 1);
+                }
             }
         }),
         Op::Checkpoint => w.bytes(10, &[]),

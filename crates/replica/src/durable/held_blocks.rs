@@ -2,7 +2,9 @@
 
 use crate::schema::held_heads::{HeldHead, HeldHeads};
 use forkwood_store::Store;
-use forkwood_trees::{BlockNumber, Code, Header, Height, Result};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Header, Height, Result};
+
+const NAME_BYTES: usize = 32;
 
 /// The holds, each with its head, that cover a block which a rewind to `to` would drop.
 pub async fn in_the_way(
@@ -21,22 +23,56 @@ pub async fn in_the_way(
         }
         Ok(found)
     };
-    let found = tokio::task::spawn_blocking(find).await;
-    found.map_err(|error| Code::Unavailable.because(error.to_string()))?
+    off_the_runtime(find).await
 }
 
 /// Whether `head` or an ancestor has the content of a canonical block above `kept`. Numbers do not
 /// count, since a client may hold a dropped copy of a block that has been committed again.
 fn covers_any_above(store: &Store, head: BlockNumber, kept: Height) -> Result<bool> {
+    if header_if_any(store, head)?.is_none() {
+        // It was lost, so any block from before it may be an ancestor.
+        return Ok(store.canonical_at(Height(kept.0 + 1))?.is_some_and(|it| it.number < head));
+    }
     let mut next = head;
     while let Some(held) = header_if_any(store, next)?.filter(|it| it.height > kept) {
-        let is_twin = |it: &Header| (&it.trees, &it.metadata) == (&held.trees, &held.metadata);
+        let is_twin = |it: &Header| it.trees == held.trees && name(it) == name(&held);
         if store.canonical_at(held.height)?.as_deref().is_some_and(is_twin) {
             return Ok(true);
         }
         next = held.parent;
     }
     Ok(false)
+}
+
+/// The start of the metadata, by which a block is found. The rest may say who committed this copy.
+fn name(header: &Header) -> &[u8] {
+    header.metadata.get(..NAME_BYTES).unwrap_or(&header.metadata)
+}
+
+/// Whether the store will make this rewind, if that is its next command.
+pub async fn will_rewind(
+    store: &Store,
+    attempt: AttemptId,
+    from: BlockNumber,
+    to: BlockNumber,
+) -> Result<bool> {
+    if store.chain().tip.number != from || store.verdict(attempt).await?.is_some() {
+        return Ok(false);
+    }
+    let store = store.clone();
+    off_the_runtime(move || {
+        let Some(kept) = header_if_any(&store, to)? else { return Ok(false) };
+        let is_canonical = store.canonical_at(kept.height)?.is_some_and(|it| it.number == to);
+        Ok(is_canonical && kept.height >= store.chain().finalized.height)
+    })
+    .await
+}
+
+async fn off_the_runtime<T: Send + 'static>(
+    read: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let read = tokio::task::spawn_blocking(read).await;
+    read.map_err(|error| Code::Unavailable.because(error.to_string()))?
 }
 
 /// It may block.

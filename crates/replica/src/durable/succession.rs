@@ -29,6 +29,7 @@ pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Co
     position.registry.inherited =
         inherited.passed_on([&before.cluster, &config.cluster], revoked, identities.authorities);
     position.registry.limits = before.registry.limits.clone();
+    position.registry.held_heads = before.registry.held_heads.clone();
     if keeps_holders(&before) {
         position.map = before.map;
     }

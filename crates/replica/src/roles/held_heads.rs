@@ -9,7 +9,7 @@ use crate::{
 };
 use forkwood_proto::proto;
 use forkwood_store::Store;
-use forkwood_trees::{BlockNumber, ChainMarks, Code, Error, HeadHold, Height, Result};
+use forkwood_trees::{BlockNumber, ChainMarks, Code, Error, HeadHold, Result};
 use itertools::Itertools;
 
 const MOST_NAME_CHARS: usize = 128;
@@ -30,13 +30,14 @@ pub async fn hold(
     if head >= current.chain().next_number {
         return Err(Code::BlockNotFound.because(format!("there is no block {head} to hold")));
     }
-    // A block that a restore has lost has no header, and so its hold has ended.
+    // A block that was lost has no header. Those of its ancestors that count are no higher than this.
+    let tip = current.chain().tip.height;
     let header = blocking(move || header_if_any(&current, head)).await??;
     let asked = HeldHead {
         identity: identity.into(),
         name: name.chars().filter(|it| !it.is_control()).take(MOST_NAME_CHARS).collect(),
         hold,
-        height: header.map_or(Height(0), |header| header.height),
+        height: header.map_or(tip, |header| header.height),
     };
     loop {
         let position = node.applier.position();

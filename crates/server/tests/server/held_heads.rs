@@ -42,11 +42,29 @@ async fn a_hold_through_any_server_covers_its_ancestors_and_their_twins() {
         assert_eq!(rewind(&client.on(5 - server), 3, 1).await, Err(Code::NotCommitted));
     }
     client.rewind(BlockNumber(3), BlockNumber(1)).await.unwrap();
+    hold(&client, 3).await.unwrap();
     let (twin, rival) = (commit(&client, 2).await, commit(&client, 9).await);
     assert_eq!(rewind(&client, rival, 1).await, Err(Code::NotCommitted));
     assert_eq!(rewind(&client, rival, twin).await, Ok(()));
     hold(&client, 1).await.unwrap();
     assert_eq!(rewind(&client, twin, 1).await, Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operators_rewind_ends_the_holds_in_its_way_unless_it_is_refused() {
+    let cluster = Cluster::of(1).await;
+    let (client, below) = (cluster.admin().await, cluster.client("ann", Access::Committer).await);
+    hold(&below, commit(&client, 1).await).await.unwrap();
+    rewind(&client, commit(&client, 9).await, 1).await.unwrap();
+    commit(&client, 2).await;
+    hold(&client, commit(&client, 3).await).await.unwrap();
+    for (from, to) in [(3, 1), (4, 2)] {
+        client.rewind(BlockNumber(from), BlockNumber(to)).await.unwrap_err();
+        assert_eq!(rewind(&client, 4, 1).await, Err(Code::NotCommitted));
+    }
+    client.rewind(BlockNumber(4), BlockNumber(1)).await.unwrap();
+    assert_eq!(rewind(&client, commit(&client, 2).await, 1).await, Ok(()));
+    assert_eq!(rewind(&client, 1, 0).await, Err(Code::NotCommitted));
 }
 
 #[tokio::test(flavor = "multi_thread")]

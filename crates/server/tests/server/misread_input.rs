@@ -34,7 +34,7 @@ async fn a_maps_values_are_zero_only_when_the_write_says_so() {
     let items = |zero_values| proto::Items { tree, keys: vec![1; 32], values: vec![], zero_values };
     let write =
         |zero_values| proto::op::Op::Write(proto::Write { trees: vec![items(zero_values)] });
-    let insert = proto::Insert { items: Some(items(false)), subtree_height: None };
+    let insert = proto::Insert { items: Some(items(false)), ..Default::default() };
     fork.send(1, [write(false), proto::op::Op::Insert(insert), write(true)]);
     let answers = fork.next().await.unwrap().answers.into_iter().flat_map(|answer| answer.answer);
     let answers: Vec<_> = answers.collect();

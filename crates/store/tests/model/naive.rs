@@ -174,7 +174,12 @@ impl Tree {
         Answer::Sequential(SequentialWitness { low_leaves, insertions })
     }
 
-    fn batch(&mut self, items: &[Item], subtree_height: u8, faults: &mut Vec<Code>) -> Answer {
+    fn batch(
+        &mut self,
+        items: &[Item],
+        subtree_height: u8,
+        faults: &mut Vec<Code>,
+    ) -> BatchWitness {
         let mut order: Vec<usize> = (0..items.len()).collect();
         order.sort_by(|&a, &b| items[b].key.cmp(&items[a].key));
         let (size, mut new) = (self.leaves.len(), vec![Leaf::EMPTY; items.len()]);
@@ -193,12 +198,12 @@ impl Tree {
         faults.extend((subtree_height > self.spec.height).then_some(Code::InvalidArgument));
         let subtree_path = self.path(size as u64).into_iter().skip(subtree_height.into()).collect();
         new.into_iter().for_each(|leaf| self.push(leaf));
-        Answer::Batch(BatchWitness {
+        BatchWitness {
             low_leaves,
             sorted_leaves: order.iter().map(|&at| items[at]).collect(),
             sorted_indices: order.iter().map(|&at| at as u64).collect(),
             subtree_path,
-        })
+        }
     }
 
     fn find(&self, value: Field, from: LeafIndex) -> Option<LeafIndex> {
@@ -279,8 +284,16 @@ impl State {
             match witness {
                 None => tree.write(items, &mut faults),
                 Some(WitnessKind::Sequential) => answer = tree.sequential(items, &mut faults),
+                Some(WitnessKind::UncheckedBatch { subtree_height }) => {
+                    answer = Answer::Batch(tree.batch(items, subtree_height, &mut faults));
+                }
                 Some(WitnessKind::Batch { subtree_height }) => {
-                    answer = tree.batch(items, subtree_height, &mut faults);
+                    let (first, room) = (tree.leaves.len(), 1 << subtree_height);
+                    let mut made = tree.batch(items, subtree_height, &mut faults);
+                    if room > 1 && (first % room > 0 || items.len() > room) {
+                        made.subtree_path.clear();
+                    }
+                    answer = Answer::Batch(made);
                 }
             }
             if tree.leaves.len() as u64 > 1 << tree.spec.height {

@@ -107,7 +107,12 @@ impl Tree {
                 self.change_low_leaf(items[at], self.size + at as u64)?.unwrap_or_default();
         }
         low_leaves.resize(items.len(), self.blank_witness());
-        let subtree_path = self.merkle.path(self.size).split_off(subtree as usize);
+        let mut subtree_path = self.merkle.path(self.size).split_off(subtree as usize);
+        if subtree > 0
+            && (self.size.trailing_zeros() < subtree.into() || items.len() > 1 << subtree)
+        {
+            subtree_path.clear();
+        }
         leaves.into_iter().for_each(|leaf| self.push(leaf));
         Ok(BatchWitness {
             low_leaves,

@@ -1,8 +1,9 @@
-// The adapter's bugs that stand. Each test asserts what ought to happen.
+// Two adapters, of which one builds or stalls while the other syncs.
 
 import assert from 'node:assert/strict';
 import { after, type TestContext, test } from 'node:test';
 import { BlockNumber } from '@aztec/foundation/branded-types';
+import { MerkleTreeId } from '@aztec/stdlib/trees';
 import { ForkwoodWorldState } from '../../src/aztec/index.js';
 import { Client } from '../../src/index.js';
 import { BlockMaker, type Built, execute, stopHasher } from '../support/aztec.js';
@@ -36,7 +37,7 @@ async function build(on: ForkwoodWorldState, height: number) {
   return { built, fork };
 }
 
-test("a committer's block that loses halts no node", { todo: true }, async (context) => {
+test("a committer's block that loses halts no node", async (context) => {
   const { admin, other: builder } = await twoNodes(context, 'committer');
   // The rival is of the slot before.
   const [rival, own] = [await build(admin, 2), await build(builder, 2)];
@@ -46,9 +47,7 @@ test("a committer's block that loses halts no node", { todo: true }, async (cont
   await sync(admin, rival.built);
 });
 
-test('a fork does not commit after a later block has come and gone', {
-  todo: true,
-}, async (context) => {
+test('a fork does not commit after a later block has come and gone', async (context) => {
   const { admin, other: builder } = await twoNodes(context, 'admin');
   const [own, rival] = [await build(builder, 2), await build(admin, 2)];
   await sync(admin, rival.built);
@@ -56,8 +55,30 @@ test('a fork does not commit after a later block has come and gone', {
   await assert.rejects(own.fork.commit(), { code: 'stale_base' });
 });
 
-test('a node that falls a window behind keeps its tip', { todo: true }, async (context) => {
+test('a node that falls a window behind keeps its tip, and catches up', async (context) => {
   const { admin, other: stalled } = await twoNodes(context, 'admin', '--history-blocks', '2');
-  for (let height = 2; height <= 6; height++) await sync(admin, (await build(admin, height)).built);
+  const missed: Built[] = [];
+  for (let height = 2; height <= 6; height++) {
+    const { built } = await build(admin, height);
+    await sync(admin, built);
+    missed.push(built);
+  }
   assert.equal((await stalled.getStatusSummary()).unfinalizedBlockNumber, 1);
+  const hashAt = (on: ForkwoodWorldState, height: bigint) =>
+    on.getCommitted().getLeafValue(MerkleTreeId.ARCHIVE, height);
+  assert.deepEqual(await hashAt(stalled, 1n), await hashAt(admin, 1n));
+  assert.ok((await hashAt(stalled, 2n))?.isZero());
+  for (const built of missed) {
+    assert.equal((await sync(stalled, built)).summary.unfinalizedBlockNumber, built.block.number);
+  }
+});
+
+// A known issue. The fix makes the last sync succeed.
+test("expected to fail: a committer's block on a final one that loses halts no node", async (context) => {
+  const { admin, other: builder } = await twoNodes(context, 'committer');
+  await admin.setFinalized(BlockNumber(1));
+  const [rival, own] = [await build(admin, 2), await build(builder, 2)];
+  await own.fork.commit();
+  await builder.unwindBlocks(BlockNumber(1));
+  await assert.rejects(sync(admin, rival.built), /run `forkwood rewind --from 2 --to 1`/);
 });
