@@ -209,6 +209,24 @@ async fn a_refusal_does_not_drop_a_newcomer_that_another_command_is_adding() {
     added.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_archive_is_not_forgotten_when_it_is_refused_as_a_voter() {
+    let cluster = Cluster::founded(1, 1, |_| {}).await;
+    let [voter, archive] = [1, 2].map(ServerId);
+    cluster.edit(voter, |config| config.voters_file = cluster.dir.path().join("missing/voters"));
+    cluster.edit(archive, |config| config.store.archive = true);
+    cluster.start_all([voter, archive]).await;
+    for _ in 0..10 {
+        cluster.commit(archive).await;
+    }
+    cluster.shut_down(archive).await;
+    cluster.edit(archive, |config| config.members.last_mut().unwrap().role = Role::Voter);
+    cluster.start(archive).await;
+    assert_eq!(cluster.admin(voter, add(archive)).await.unwrap_err().code, Code::InvalidArgument);
+    cluster.current(voter).await;
+    assert_eq!(Vec::from_iter(cluster.replica(voter).archives()), [archive]);
+}
+
 /// The lone voter cannot record a newcomer, so none can be added.
 async fn assert_no_restart_waits_after(try_to_add: impl AsyncFn(&Cluster, ServerId, ServerId)) {
     let cluster = Cluster::founded(1, 0, |_| {}).await;

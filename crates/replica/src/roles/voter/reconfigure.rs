@@ -2,9 +2,11 @@
 
 use super::{
     handover::hand_over_to,
+    last_history,
     quorum::{self, Change},
 };
 use crate::{
+    Losses,
     durable::pace::HANG,
     raft::{
         Host, Incarnation, Raft, Witnesses,
@@ -110,17 +112,25 @@ pub async fn dismiss_abandoned_newcomers(
         };
         if let Some(id) = abandoned {
             tracing::warn!(server = id.0, "giving up on a server that was to become a voter");
-            let _tried_again = dismiss(node, run, id).await;
+            if let Err(error) = dismiss(node, run, id).await {
+                tracing::warn!(server = id.0, %error, "it stays until it is added or removed");
+                run.awaited.lock().remove(&id);
+            }
         }
     }
 }
 
-/// Takes a server out of the members, if it is only a newcomer that no command is adding.
+/// Takes a server out of the members, if it is only a newcomer that no command is adding. It may
+/// have been an archive for long, and the log would forget its history.
 pub async fn dismiss(node: &Host, run: &Incarnation, id: ServerId) -> Result<()> {
     // A command that has just made it a voter must not be undone.
     let turn = run.change_turn.lock().await;
     let is_wanted = run.being_added.lock().get(&id).is_some_and(|it| it.strong_count() > 0);
-    if is_newcomer(&node.applier.position(), id) && !is_wanted {
+    let position = node.applier.position();
+    if is_newcomer(&position, id) && !is_wanted {
+        let staying =
+            position.goal().voter_ids().into_iter().chain(position.followers.keys().copied());
+        Box::pin(last_history::check(node, id, staying.collect(), Losses::default())).await?;
         let change = MemberChange { add: None, remove: Some(id) };
         let attempt = AttemptId(rand::random());
         submit(node, Action::ChangeMembers { attempt, change }).await?;
