@@ -32,7 +32,7 @@ Each was run once.
 
 These were only read, or seen once.
 
-- Dismissing a newcomer skips the check for last copies.
+-
 - A restore applies an unacknowledged rewind without saying so.
 - A stale map may pass to servers that copy from its owner, since nothing compares maps.
 - `verify` passed 12 of 284 flipped bits, possibly in unused bytes.

@@ -1,23 +1,17 @@
-# A voter that fills its disk in the minority stays full
-
-It stands.
+# A voter that filled its disk in the minority stayed full
 
 **Found by** a model, reading the rule by which [the leader takes a block](known-6-lag-outage.md).
 
-**How it shows.** Blocks go on while a majority has room, so a voter with a smaller disk takes them until it is full. `admin history` then frees the others' disks and not its own. Nothing is lost, and its status says why it is behind.
-The operator must make room on it, or empty it.
+**How it showed.** Blocks go on while a majority has room, so a voter with a smaller disk took them until it was full. `admin history` then freed the others' disks and not its own. It stayed behind until an operator made room, and so did a follower.
 
 **Cause.** That command is in the log behind the blocks for which it has no room.
 
-**Why it is not fixed.** Three ways were thought through, and the last was written.
+**Fix.** Every 10 s that its disk refuses writes, a server asks the voters how much disk their states take. If a majority of them is sound and further on, with states that would leave a quarter of its layers' room free, it deletes its chain, layers and index, and copies the state. Its log and its vote stay.
 
-- To stop taking entries while it is nearly full leaves the command behind the same blocks.
-- To shorten its window ahead of the log would change the verdicts of the rewinds in between.
-- To copy the state would work, but on a short disk a copy first deletes the old store. It would do so too when another program has taken the room for a minute, or when no state fits.
+An earlier try weighed those states against the free room, and was left out because another program could take that room. Now the copy must fit in what the server's own state takes, so a disk that another program has filled causes none, and each such copy leaves a smaller state.
 
-**Tried.** After 5 s of refused writes, the server asked the voters how much disk their states and logs took. If a majority was ahead of it, and one's state would fit on each of its volumes and at least double its free room, it deleted its own chain, layers and index, and copied that state.
-The test below then passed, as did one for a follower, and one in which nothing fitted and the voter kept its state. Each ran once, on simulated disks with a whole base.
+**Not chosen.** To stop taking entries while nearly full leaves the command behind the same blocks. To shorten the window ahead of the log would change the verdicts of the rewinds in between.
 
-It was left out. A voter would delete its store unasked, on an estimate, to cure what costs only availability and an operator can cure. Another program could still take the room before the copy does, and there was no time to soak it.
+**Cost.** The old state goes before the copy is checked, as in any copy on a short disk, so that server serves no old block meanwhile. An archive, a mirror and a server with parts of a strided base have what no copy brings back, and still wait for room. So does a disk on which the voters' state would barely fit.
 
-**Test.** `replica::room::a_voter_that_filled_its_disk_in_the_minority_recovers_by_a_shorter_history` is expected to fail.
+**Test.** `a_voter_that_filled_its_disk_in_the_minority_…` and `a_voter_and_a_follower_with_one_full_volume_…` in `crates/replica/tests/cluster/room.rs`.

@@ -56,7 +56,7 @@ pub use forkwood_state::command::{
     Candidate, Command, LayerSource, Links, NoPeers, Setting, Squash, Verdict,
 };
 pub use forkwood_state::directory::{
-    Claim, Contents, EXTENTS, HOW_TO_EMPTY, HistoryPlace, Inspected, RAFT, RAFT_LOG, Work,
+    BASE, Claim, Contents, EXTENTS, HOW_TO_EMPTY, HistoryPlace, Inspected, RAFT, RAFT_LOG, Work,
 };
 pub use forkwood_state::inventory::{BlockSet, HistoryId, Inventory, Stock};
 pub use forkwood_state::layer::files::LAYERS;
@@ -71,7 +71,7 @@ pub use forkwood_state::verify::Verified;
 pub use forkwood_state::{base, keys, layer, record};
 pub use forkwood_transfer::copy::{
     Shortfall, abandon_copy, back_up_chain, back_up_state, copy_archive, copy_orders, copy_state,
-    finish_copy, is_being_copied, lacks_archive, repair_store,
+    finish_copy, is_being_copied, lacks_archive, make_room_for_copy, repair_store,
 };
 pub use forkwood_transfer::peers;
 pub use forkwood_transfer::spread::Route;

@@ -39,6 +39,8 @@ pub enum Request {
     Probe { address: String, surveyor: Option<u64>, to_reserve: u64, voters: Voters },
     /// Whether the receiver's log syncs a write that it makes now: `bool`.
     TryWrite,
+    /// [`Footprint`].
+    Footprint,
     /// [`Health`].
     Ping,
     /// Keep the log for now, as the sender is copying a state and will need it: `()`.
@@ -161,6 +163,14 @@ pub struct Health {
     pub applied: u64,
     /// Whether its state is damaged, and so unfit to be copied.
     pub damaged: bool,
+}
+
+/// The disk that a state takes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Footprint {
+    pub applied: u64,
+    pub base_bytes: u64,
+    pub layer_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]

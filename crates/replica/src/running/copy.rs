@@ -1,14 +1,19 @@
-//! Replaces the store with a copy of a peer's, when it is missing, too far behind or beyond repair.
+//! Replaces the store with a copy of a peer's, when it is missing, too far behind, beyond repair or too
+//! large for its disk.
 
 use crate::{
     durable::directory::mark_as_own,
     peer::{Health, LOG_HOLD, Lane, Request},
-    running::store_peers::{StorePeers, open_store},
+    running::{
+        outgrown,
+        store_peers::{StorePeers, open_store},
+    },
     state::node::{Node, blocking},
     upkeep::{learning::learn_members, relay},
 };
 use forkwood_store::{
-    NeedsCopy, OpenError, Options, Store, abandon_copy, copy_state, is_being_copied, repair_store,
+    NeedsCopy, OpenError, Options, Store, abandon_copy, copy_state, is_being_copied,
+    make_room_for_copy, repair_store,
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::join_all;
@@ -23,6 +28,8 @@ use tokio::time::sleep;
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 /// The store gets this long to repair damage in place, which is far cheaper.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(15);
+/// A disk that stays full is compared with the voters' this often, and no sooner.
+const FULL_PATIENCE: Duration = Duration::from_secs(10);
 /// This many of the servers with the fewest clients are asked before the nearest.
 const IDLE_DONORS: usize = 2;
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
@@ -62,6 +69,8 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
         shut,
         had_donor_at: Instant::now(),
         has_copied: false,
+        full_since: None,
+        outgrown_at: None,
     };
     let mut last_failure = None;
     let mut needed_since = None;
@@ -71,9 +80,13 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
         let need = store.as_ref().and_then(Store::needs_copy);
         needed_since = need.as_ref().and(needed_since.or(Some(Instant::now())));
         let has_store = store.is_some();
+        if has_store {
+            copier.weigh_store().await;
+        }
         let is_needed = match (store, &need) {
             (None, _) => *node.applier.wanted.borrow() > 0,
             (Some(store), Some(need)) if is_passed_over(&node, &store, need) => true,
+            _ if copier.outgrown_at.is_some() => true,
             _ if needed_since.is_some_and(|since| since.elapsed() > REPAIR_TIMEOUT) => true,
             _ => std::mem::take(&mut node.progress.lock().too_far_behind),
         };
@@ -87,8 +100,10 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
             return node.halt(no_second_copy(cause(need.as_ref())));
         }
         if has_store && last_failure.is_none() {
+            let outgrown =
+                copier.outgrown_at.map(|_| "its disk is full, and the voters' is smaller");
             tracing::warn!(
-                why = cause(need.as_ref()),
+                why = outgrown.unwrap_or_else(|| cause(need.as_ref())),
                 "this server must copy the state from a peer"
             );
         }
@@ -170,12 +185,24 @@ struct Copier {
     /// When a try last ended that had found a donor.
     had_donor_at: Instant,
     has_copied: bool,
+    full_since: Option<Instant>,
+    /// The old store is to go before the copy begins, for one with at least this many entries.
+    outgrown_at: Option<u64>,
 }
 
 impl Copier {
     /// A mirror's first copy may be overtaken by the log. Nobody relies on it until it is ready.
     fn may_replace(&self) -> bool {
         !self.node.config.store.mirror || self.has_copied && !self.node.progress.lock().has_joined
+    }
+
+    async fn weigh_store(&mut self) {
+        let since = self.full_since.unwrap_or_else(Instant::now);
+        self.full_since = outgrown::is_full(&self.node).then_some(since);
+        self.outgrown_at = match self.full_since.take_if(|since| since.elapsed() > FULL_PATIENCE) {
+            Some(_) => outgrown::smaller_states(&self.node).await,
+            None => None,
+        };
     }
 
     async fn replace_store(&mut self, must_be_ahead: bool) -> Result<(), CopyError> {
@@ -195,6 +222,7 @@ impl Copier {
             }
         }
         let least_applied = node.applier.applied().max(1) + u64::from(must_be_ahead);
+        let least_applied = least_applied.max(self.outgrown_at.unwrap_or(0));
         let donor = match choose_donor(&node, least_applied, &self.failed_donors).await {
             Ok(donor) => donor,
             Err(error) => {
@@ -219,6 +247,11 @@ impl Copier {
         blocking(move || drop(old)).await?;
         let own = config.clone();
         blocking(move || mark_as_own(&own)).await??;
+        if self.outgrown_at.is_some() {
+            let own = config.clone();
+            blocking(move || make_room_for_copy(&own.data_dir, &own.store)).await??;
+            self.outgrown_at = None;
+        }
 
         self.failed_donors.retain(|&failed| failed != donor);
         self.failed_donors.push(donor);

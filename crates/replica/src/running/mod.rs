@@ -4,6 +4,7 @@
 pub mod copy;
 pub mod founding;
 pub mod lifecycle;
+mod outgrown;
 pub mod replica;
 pub mod service;
 pub mod store_peers;

@@ -5,6 +5,7 @@ use crate::{
     peer::{Answerer, Links, Request},
     raft::{Floor, Host, lost, tail, tenure, to_leader},
     roles::{confirm, control, feed, holder::HolderNode, identities, submit, voter},
+    running::outgrown,
     schema::codec,
     state::{node::blocking, roster::Roster},
     upkeep::{abridge, expulsion, gossip},
@@ -119,6 +120,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::Publications { .. } => {
             return Err(Code::InvalidArgument.because("publications are announced to a member"));
         }
+        Request::Footprint => encode(&outgrown::answer(node).await?),
         Request::Ping => encode(&node.health()),
         Request::HoldLog => {
             node.oversight.lock().copied_at = Some(std::time::Instant::now());

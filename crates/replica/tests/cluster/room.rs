@@ -8,9 +8,10 @@ use crate::{
 use forkwood_disk::Simulator;
 use forkwood_replica::AdminCommand;
 use forkwood_store::{Command, Store};
-use forkwood_trees::{Code, Header, ServerId};
+use forkwood_trees::{AttemptId, Code, Header, Item, ServerId, TreeId, Write};
 use std::{
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -180,7 +181,6 @@ async fn the_room_that_was_reserved_for_a_large_block_is_given_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "it stays full"]
 async fn a_voter_that_filled_its_disk_in_the_minority_recovers_by_a_shorter_history() {
     let cluster = Cluster::founded(3, 0, |_| {}).await;
     let (leader, small) = (ServerId(1), ServerId(3));
@@ -199,6 +199,45 @@ async fn a_voter_that_filled_its_disk_in_the_minority_recovers_by_a_shorter_hist
     let replica = cluster.replica(small);
     let caught_up = tokio::time::timeout(Duration::from_secs(30), replica.until(has_tip)).await;
     caught_up.expect("it stays full");
+}
+
+/// Commits a block that adds a layer, and next to nothing to the base.
+async fn rewrite_keys(cluster: &Cluster, via: ServerId, keys: u64) -> Arc<Header> {
+    let (mut fork, value) = (cluster.current(via).await.fork(None).unwrap(), rand::random::<u64>());
+    let pairs = (1000..1000 + keys).map(|key| Item { key: key.into(), value: value.into() });
+    fork.run_one(Write::default().with(TreeId::PUBLIC_DATA, pairs)).await.unwrap();
+    let candidate = fork.propose(AttemptId(value.into()), Vec::new()).await.unwrap();
+    cluster.settle(via, Command::Commit(candidate)).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_and_a_follower_with_one_full_volume_keep_their_states_until_a_smaller_one_fits() {
+    let cluster = Cluster::founded(3, 1, |config| config.log_keep_bytes = 1 << 20).await;
+    let (leader, small) = (ServerId(1), [3, 4].map(ServerId));
+    std::fs::create_dir(cluster.data_dir(small[1])).unwrap();
+    let disks = small.map(|id| simulate(&cluster, id));
+    // Or they would copy the state for being too far behind.
+    cluster.edit(leader, |config| config.log_keep_bytes = 1 << 30);
+    cluster.start_all(1..=4).await;
+    cluster.admin(leader, AdminCommand::HandOver { to: Some(leader) }).await.unwrap();
+    cluster.settle(leader, Command::SetHistory { blocks: 1000 }).await.unwrap();
+    for disk in &disks {
+        disk.set_capacity(disk.used_bytes() + (32 << 20));
+        disk.enforce_capacity();
+    }
+    let mut filling = Vec::from(small);
+    while !filling.is_empty() {
+        rewrite_keys(&cluster, leader, 4000).await;
+        filling.retain(|id| !cluster.status(*id).reason.contains("no storage space"));
+    }
+    let tip = rewrite_keys(&cluster, leader, 16_000).await;
+    let copied = || small.map(|id| cluster.status(id).copied_bytes);
+    let before = copied();
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    assert_eq!(copied(), before);
+    assert!(small.iter().all(|id| cluster.replica(*id).store().is_ok()));
+    cluster.settle(leader, Command::SetHistory { blocks: 1 }).await.unwrap();
+    cluster.assert_all_at(&tip).await;
 }
 
 /// A voter with 12 MiB for its log, and the disk of a joiner that has not started.

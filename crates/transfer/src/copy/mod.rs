@@ -22,7 +22,9 @@ pub use donor::CopySessions;
 pub use missing_layers::repair_store;
 pub use orders::{OrderCopy, Shortfall, canonical_among, copy_orders, order_from_peers};
 pub use part::{PartCopy, PartProgress, Workers};
-pub use staging::{abandon_copy, finish_copy, is_being_copied, read_progress, save_progress};
+pub use staging::{
+    abandon_copy, finish_copy, is_being_copied, make_room_for_copy, read_progress, save_progress,
+};
 pub use state::restore;
 pub use state::{back_up_chain, back_up_state, copy_state};
 

@@ -45,6 +45,14 @@ pub fn abandon_copy(dir: &Path, disk: &Disk) -> Result<()> {
     Staging::new(disk, dir).discard()
 }
 
+/// Removes all of the closed store in `dir` but the records of its base, for a copy that would
+/// otherwise have no room even to begin. It blocks.
+pub fn make_room_for_copy(dir: &Path, options: &Options) -> Result<()> {
+    let lock = options.lock(dir)?;
+    lock.inspect()?.check_is_mounted()?;
+    Staging::new(&options.disk, dir).give_up_old_store()
+}
+
 impl<'a> Staging<'a> {
     pub fn new(disk: &'a Disk, dir: &'a Path) -> Self {
         let old = Paths::of(dir);
