@@ -21,3 +21,16 @@ No order of the line can fix that, since any of those who wait may be the one th
 But when 72 idle identities came just after the reader, it waited 17.4 s, where it now waits 5.6 s (one run each). A fix would have to move untaken responses out of memory, to disk, and that was not written.
 
 **Tried.** Undoing the first fix, which brought back a wait of 6 s for each frozen claim. **Rejected.** Taking a response back after a second without progress, which would end the forks of clients that pause for less than the 6 s that they may.
+
+## One timeout for the whole line
+
+The 6 s are there for a client that pauses, and a paused client answers no ping. So once a large claim's timeout has cost others their messages and it still waits, a response counts as stuck when its client has answered three pings,
+400 ms or more apart, and taken nothing. No single pause explains that. Each further memory-full of idle clients then costs about 1.5 s (reasoned from the pings' period).
+
+**Test.** `idle_clients_that_have_waited_out_a_timeout_in_line_get_no_second_one` in `frozen.rs`.
+
+**Cost.** In such a line, a generated client whose library answers pings while its program reads nothing for 1.5 s loses that fork.
+
+**Still so.** The wait still grows with the number of such identities, and by the full 6 s if each falls silent just as its response comes. So the expected failure stays, and the manual gives its two timeouts only for a line that stands still.
+
+**Rejected, on paper.** Spooling responses to disk. Readers could then write hundreds of megabytes a second beside a voter's log, and a client that takes a few bytes now and then would defeat it.

@@ -222,6 +222,23 @@ async fn any_number_of_identities_that_answer_pings_and_take_nothing_cost_one_ti
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn idle_clients_that_have_waited_out_a_timeout_in_line_get_no_second_one() {
+    let _alone = ALONE.lock().await;
+    let (cluster, admin) = small_server().await;
+    let _idle = ask_for_too_much(&cluster, 7 * ROOM).await;
+    let count = async |name| counter(&admin, 1, name).await;
+    // It needs to happen only once that a response is made and taken back within a timeout.
+    let mut earlier = Vec::new();
+    until(async || {
+        earlier.push((std::time::Instant::now(), count("reads").await));
+        let lost = count("forks_lost").await;
+        assert!(lost < 5 * ROOM as u64, "each memory-full has had a timeout of its own");
+        earlier.iter().any(|(at, run)| lost > *run && at.elapsed() < Duration::from_secs(5))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn identities_that_take_nothing_hold_up_a_request_for_one_timeout_and_not_one_each() {
     const IDENTITIES: u32 = 12;
     let _alone = ALONE.lock().await;

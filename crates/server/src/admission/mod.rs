@@ -30,7 +30,7 @@ use std::{
     future::poll_fn,
     sync::{
         Arc, OnceLock, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::Poll,
     time::Instant,
@@ -57,6 +57,8 @@ pub(crate) struct Admission {
     /// The accounts by name, and by whether it may only read.
     accounts: Mutex<HashMap<(String, bool), Weak<Account>>>,
     accounts_opened: AtomicU64,
+    /// [`Ledger::is_overdue`], as of the last round of [`reclaim`].
+    is_overdue: AtomicBool,
     /// Told when a claim has to wait.
     pub pressure: Notify,
 }
@@ -68,6 +70,7 @@ impl Admission {
             sizes: ArcSwap::from_pointee(sizes),
             accounts: Mutex::default(),
             accounts_opened: AtomicU64::new(0),
+            is_overdue: AtomicBool::new(false),
             pressure: Notify::new(),
         })
     }
@@ -315,12 +318,18 @@ impl Holder {
 
     /// Whether its client has shown that it does not move its messages on: for longer than any pause
     /// that loses no fork, it has said nothing at all, or has taken no part of any response.
+    ///
+    /// A line waits that time out once, for all who are in it. From then on it is enough that the
+    /// client takes nothing though it is not paused.
     fn is_stuck(self: &Arc<Self>, now: Instant) -> bool {
         let (connection, time) = (self.connection(), ledger::LARGE_STALL_TIMEOUT);
-        let has_waited = self.sending_since.lock().is_some_and(|since| now >= since + time);
+        let sending_since = *self.sending_since.lock();
+        let has_waited = sending_since.is_some_and(|since| now >= since + time);
+        let is_idle = sending_since.is_some_and(|since| connection.pulse.is_idle_after(since));
         self.evicted_at.get().is_some()
             || connection.pulse.is_silent_for(time, now)
             || (has_waited && connection.pulse.is_still_for(time, now))
+            || (is_idle && self.account.admission.is_overdue.load(Relaxed))
     }
 
     /// Returns once this holder must let go of all that it has.

@@ -4,6 +4,9 @@ use parking_lot::Mutex;
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
+/// Answers that are closer together may all follow one pause.
+const ANSWERS_APART: Duration = Duration::from_millis(400);
+
 #[derive(Default)]
 pub(crate) struct Pulse {
     state: Mutex<State>,
@@ -22,6 +25,8 @@ struct State {
     moved_at: Option<Instant>,
     pings: u64,
     answers: u64,
+    /// The latest answers that are [`ANSWERS_APART`], newest first. No one pause explains three.
+    answered_at: [Option<Instant>; 3],
 }
 
 impl Pulse {
@@ -43,6 +48,10 @@ impl Pulse {
     pub fn note_answer(&self) {
         let mut state = self.state.lock();
         (state.silent_since, state.answers) = (None, state.pings);
+        if state.answered_at[0].is_none_or(|at| at.elapsed() >= ANSWERS_APART) {
+            state.answered_at.rotate_right(1);
+            state.answered_at[0] = Some(Instant::now());
+        }
         self.heard.notify_waiters();
     }
 
@@ -60,6 +69,12 @@ impl Pulse {
 
     pub(super) fn is_silent_for(&self, time: Duration, now: Instant) -> bool {
         self.state.lock().silent_since.is_some_and(|since| now >= since + time)
+    }
+
+    /// Whether the client has kept answering pings, and has taken nothing, after `since`.
+    pub(super) fn is_idle_after(&self, since: Instant) -> bool {
+        let state = self.state.lock();
+        state.answered_at[2] > state.moved_at.max(Some(since))
     }
 
     pub(super) fn is_still_for(&self, time: Duration, now: Instant) -> bool {

@@ -56,6 +56,7 @@ pub(crate) fn round<F: Evictable>(
     changes.insert(Level::Everyone, store.as_ref().map_or(0, |store| store.fork_bytes()));
     let server_bytes = store.as_ref().map_or(0, server_bytes);
     let is_congested = admission.ledger.lock().is_congested(Instant::now());
+    admission.is_overdue.store(admission.ledger.lock().is_overdue(Instant::now()), Relaxed);
     let stuck_bytes = if is_congested { admission.find_stuck() } else { HashMap::new() };
 
     let mut ledger = admission.ledger.lock();

@@ -61,6 +61,14 @@ impl Ledger {
         self.waiting.values().any(|queue| now >= queue[0].asked_at + SMALL_STALL_TIMEOUT)
     }
 
+    /// Whether a large claim still waits, after its timeout has cost other clients their messages.
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        self.waiting.values().map(|queue| &queue[0]).any(|head| {
+            matches!(head.claim.class, Class::Upload | Class::Large)
+                && self.stalls.is_overdue(head, now)
+        })
+    }
+
     /// Says how many bytes of messages each client is known not to move on.
     pub fn set_stuck(&mut self, bytes: HashMap<ClientId, u64>) {
         self.stalls.stuck_bytes = bytes;
