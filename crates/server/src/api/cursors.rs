@@ -1,4 +1,4 @@
-//! Cursors as clients see them: a store's own, with a tag above it that names the cluster.
+//! Cursors as clients see them: a store's own, with a tag in its high bits that names the cluster.
 
 use forkwood_replica::Replica;
 use forkwood_store::Store;
@@ -21,15 +21,18 @@ impl ClusterTag {
     pub fn put_on(self, page: &mut EventsPage) {
         for cursor in page.events.iter_mut().map(|event| &mut event.cursor).chain([&mut page.next])
         {
-            cursor.0 |= self.0 << Store::CURSOR_BITS;
+            cursor.0 ^= self.0 << Store::CURSOR_BITS;
         }
     }
 
     /// Releases before 0.4.0 gave cursors no tag. Such a one is not a restored cluster's own.
     pub fn take_off(self, cursor: EventCursor, store: &Store) -> Result<EventCursor> {
-        let tag = cursor.0 >> Store::CURSOR_BITS;
-        if tag == self.0 || (tag == 0 && !Replica::was_restored(store)?) {
-            return Ok(EventCursor(cursor.0 ^ tag << Store::CURSOR_BITS));
+        let own = EventCursor(cursor.0 ^ self.0 << Store::CURSOR_BITS);
+        if store.knows_mark_of(own) {
+            return Ok(own);
+        }
+        if cursor.0 >> Store::CURSOR_BITS == 0 && !Replica::was_restored(store)? {
+            return Ok(cursor);
         }
         Err(Code::InvalidArgument.because(format!(
             "cursor {} is another cluster's; if this one was restored from that, follow from the \

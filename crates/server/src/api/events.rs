@@ -27,8 +27,9 @@ pub(crate) async fn events(
     let tag = ClusterTag::of(&node.config.cluster);
     let mut known = None;
     if let EventsFrom::Cursor(cursor) = &mut from {
-        *cursor = match node.replica.store() {
-            Ok(store) => tag.take_off(*cursor, &store)?,
+        *cursor = match node.replica.store().and_then(|store| tag.take_off(*cursor, &store)) {
+            Ok(own) => own,
+            // It may be from after a leap that this server has yet to apply.
             Err(_) => tag.take_off(*cursor, &node.current(max_lag).await?)?,
         };
         let news = node.replica.until(|store| store.event_cursor() != *cursor);

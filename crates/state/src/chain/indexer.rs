@@ -105,10 +105,11 @@ impl Indexer {
             return Ok(Replay::default());
         }
         let body = body.and_then(|body| body.strip_prefix(MAGIC));
-        let decoded = body.and_then(|body| postcard::from_bytes(body).ok());
-        let (mut saved, runs, version_raises): (Replay, Vec<RunId>, u64) =
+        // One of release 0.4.0 ends before the leaps, and a zero is an empty list.
+        let decoded = body.and_then(|body| postcard::from_bytes(&[body, &[0]].concat()).ok());
+        let (mut saved, runs, version_raises, leaps): (Replay, Vec<RunId>, u64, _) =
             decoded.ok_or_else(|| record::damaged("the checkpoint of the chain's index".into()))?;
-        saved.chain.version_raises = version_raises;
+        (saved.chain.version_raises, saved.chain.history.leaps) = (version_raises, leaps);
         if saved.last.1 != hash(Journal::record(journal, saved.last.0.start)?) {
             return Err(Code::Corrupt.because("the chain's index belongs to another chain file"));
         }
@@ -197,7 +198,7 @@ impl Indexer {
 
     fn save(&mut self, next: Replay) -> Result<()> {
         let runs: Vec<_> = next.chain.chain_index.runs.iter().map(|run| run.id).collect();
-        let content = (&next, &runs, next.chain.version_raises);
+        let content = (&next, &runs, next.chain.version_raises, &next.chain.history.leaps);
         let body = postcard::to_extend(&content, MAGIC.to_vec()).expect("it is plain data");
         self.disk.write_atomic(&self.dir.join(CHECKPOINT), &record::sealed(&body))?;
         self.saved = next;

@@ -16,6 +16,7 @@ mod run;
 
 pub use event::Event;
 pub(crate) use event::Record;
+pub use history::MARK_SHIFT;
 pub(crate) use index::ChainIndex;
 pub use index::Lookup;
 pub(crate) use indexer::Indexer;

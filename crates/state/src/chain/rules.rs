@@ -268,7 +268,10 @@ impl Chain {
                 self.history_blocks = blocks
             }
             Event::Administered { setting: Setting::Version, .. } => self.version_raises += 1,
-            Event::SeriesSkipped { count } => self.numbering.skip(u64::from(count) << u32::BITS),
+            Event::SeriesSkipped { count } => {
+                self.numbering.skip(u64::from(count) << u32::BITS);
+                self.history.leap_to(self.numbering.next());
+            }
             Event::NumbersSkipped { count } => {
                 self.numbering.skip(count);
                 self.history.skip(count);

@@ -4,19 +4,26 @@
 //! follows from a block may get a *shortcut*: the fewest events that lead from there to the tip.
 
 use crate::Store;
-use forkwood_state::chain::Chain;
+use forkwood_state::chain::{Chain, MARK_SHIFT};
 use forkwood_trees::{BlockNumber, ChainEvent, EventCursor, EventKind, EventsFrom, EventsPage};
 use forkwood_trees::{Header, Height, Result};
 use std::sync::Arc;
 
 /// The most events on one page.
 pub const EVENTS_PER_PAGE: usize = 64;
-/// A cursor within a shortcut is this, plus the serial of the block that the follower has reached.
+/// A cursor within a shortcut has this bit, with the serial and the mark of the block that the
+/// follower has reached.
 const SHORTCUT: u64 = 1 << u32::BITS;
 
 impl Store {
-    /// A store's cursors fit in this many bits. A server keeps the others for its cluster's tag.
-    pub const CURSOR_BITS: u32 = u32::BITS + 1;
+    /// A cursor's bits above so many mark the last leap before its event. A server mixes its
+    /// cluster's tag into them.
+    pub const CURSOR_BITS: u32 = MARK_SHIFT;
+
+    /// Whether this store has given cursors with the high bits of this one.
+    pub fn knows_mark_of(&self, cursor: EventCursor) -> bool {
+        self.inner.chain.read().history().knows_mark_of(cursor)
+    }
 
     /// The cursor after the newest event.
     pub fn event_cursor(&self) -> EventCursor {
@@ -26,7 +33,8 @@ impl Store {
     /// How many events this store has after `cursor`. `None` if that is within a shortcut, whose
     /// events depend on the tip.
     pub fn events_after(&self, cursor: EventCursor) -> Option<u64> {
-        (cursor.0 < SHORTCUT).then(|| self.event_cursor().0.saturating_sub(cursor.0))
+        let count = |cursor: EventCursor| cursor.0 % SHORTCUT;
+        (cursor.0 & SHORTCUT == 0).then(|| count(self.event_cursor()).saturating_sub(count(cursor)))
     }
 
     /// The next events, without waiting for any. For a pruned block's header this reads the disk.
@@ -34,8 +42,12 @@ impl Store {
         let chain = self.inner.chain.read();
         let start = match from {
             EventsFrom::Now => Ok(chain.history().end()),
-            EventsFrom::Cursor(EventCursor(at)) if (SHORTCUT..2 * SHORTCUT).contains(&at) => {
-                Err(chain.number_of(at as u32))
+            EventsFrom::Cursor(cursor) if cursor.0 & SHORTCUT != 0 => {
+                let block = chain.number_of(cursor.0 as u32);
+                if cursor != cursor_in_a_shortcut(&chain, block) {
+                    return Err(chain.history().refusal_of(cursor));
+                }
+                Err(block)
             }
             EventsFrom::Cursor(cursor) => Ok(chain.history().check(cursor).map(|()| cursor)?),
             EventsFrom::AfterBlock(block) => replayable_after(&chain, block).ok_or(block),
@@ -76,7 +88,7 @@ impl Store {
             shared = self.header(shared.parent)?;
         };
         let event = |kind, block: &Header| {
-            let cursor = EventCursor(SHORTCUT + u64::from(block.number.serial()));
+            let cursor = cursor_in_a_shortcut(&self.inner.chain.read(), block.number);
             ChainEvent { kind, block: block.clone(), cursor }
         };
         let mut events = Vec::new();
@@ -94,6 +106,10 @@ impl Store {
         }
         Ok(EventsPage { events, next: end })
     }
+}
+
+fn cursor_in_a_shortcut(chain: &Chain, block: BlockNumber) -> EventCursor {
+    EventCursor(chain.history().mark_of(block) | SHORTCUT | u64::from(block.serial()))
 }
 
 /// The cursor of the block's commit, if every event since is kept, and so are the changes of every
