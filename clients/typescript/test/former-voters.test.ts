@@ -34,14 +34,14 @@ test('a removed voter that is restored as it was refuses only a client that know
 });
 
 test('a new client that reaches a later voter does not believe an earlier one', async () => {
-  await using cluster = await LocalCluster.start('--voters', '1');
+  await using cluster = await LocalCluster.start('--voters', '1', '--followers', '1');
   const machine = join(cluster.dir, 'earlier');
   await cluster.down();
   await cp(join(cluster.dir, 'node-1'), machine, { recursive: true });
   await cluster.up();
   await forkwood('cluster', 'add', '--dir', cluster.dir, '--voter');
   await using knowing = await cluster.connect();
-  const [first = '', later = ''] = knowing.servers.map(({ address }) => address);
+  const [first = '', followers = '', later = ''] = knowing.servers.map(({ address }) => address);
   await forkwood('admin', 'remove', '1', '--cluster', cluster.configPath);
   await cluster.signal(1, 'SIGKILL');
   // At its old address the later voter would call it, and it would stop. So it takes its monitor's.
@@ -49,17 +49,18 @@ test('a new client that reaches a later voter does not believe an earlier one', 
   const config = await readFile(file, 'utf8');
   const [line = '', elsewhere = ''] = /^monitor = "(.*)"$/m.exec(config) ?? [];
   await writeFile(file, config.replace(line, '').replaceAll(first, elsewhere));
-  const servers = [elsewhere, later];
+  const atANewAddress = { servers: [elsewhere, later] };
+  const atAReusedOne = { servers: [elsewhere, followers], via: { [followers]: later } };
 
   const restored = spawn(FORKWOOD, ['serve', '--config', file]);
   try {
     await using unaware = await cluster.connect({ servers: [elsewhere], retryMs: 60_000 });
     await unaware.tip();
-    for (let round = 0; round < 20; round++) {
-      await using fresh = await cluster.connect({ servers });
+    for (let round = 0; round < 40; round++) {
+      await using fresh = await cluster.connect(round < 20 ? atANewAddress : atAReusedOne);
       assert.deepEqual(
         fresh.servers.map(({ id }) => id),
-        [2],
+        [2, 3],
       );
     }
   } finally {

@@ -14,7 +14,11 @@ use crate::{
     wire::{self, Broken, Response, ResponseBody, Weight},
 };
 use forkwood_trees::{Answer, BlockNumber, Code, Genesis, Op, Parent, Read, Result};
-use futures::{StreamExt, future::join_all, stream};
+use futures::{
+    StreamExt,
+    future::{join_all, select_ok},
+    stream,
+};
 use parking_lot::{Mutex, RwLock};
 use prost::Message;
 use std::{
@@ -80,9 +84,10 @@ impl Client {
         config.validate()?;
         let dialer = Dialer::new(config)?;
         let timeout = Duration::from_millis(config.retry_ms);
-        let described = describe(seeds(&dialer), timeout, Freshness::Any).await?;
+        let seeds = seeds(&dialer);
+        let described = describe(seeds.clone(), timeout, Freshness::Any).await?;
         dialer.cluster.get_or_init(|| wire::cluster_header(&described.cluster_id));
-        let described = describe_at_later_voters(&dialer, &described).await.unwrap_or(described);
+        let described = describe_at_later_voters(&dialer, &seeds).await.unwrap_or(described);
         let is_partial = described.offered_cores.len() < described.servers.len();
         let list_life = if is_partial { SHORT_LIST_LIFE } else { SERVER_LIST_LIFE };
         let cluster = Cluster {
@@ -317,21 +322,21 @@ fn seeds(dialer: &Arc<Dialer>) -> Vec<Arc<Link>> {
     dialer.config.servers.iter().map(link).collect()
 }
 
-/// Voters that have gone back in time do not know those that came later. So each configured address
-/// that `first` leaves out is asked too, and its membership then bars the earlier voters.
+/// Voters that have gone back in time do not know those that came later, which may even have an
+/// address that they list. So every configured address is asked, and the latest membership then bars
+/// the earlier voters. `None` if the first answer had it.
 async fn describe_at_later_voters(
-    dialer: &Arc<Dialer>,
-    first: &proto::Description,
+    dialer: &Dialer,
+    seeds: &[Arc<Link>],
 ) -> Option<proto::Description> {
-    let (before, mut unlisted) = (dialer.membership(), seeds(dialer));
-    unlisted.retain(|link| first.servers.iter().all(|it| it.address != link.server.address));
-    if dialer.config.servers.len() == 1 {
+    if seeds.len() == 1 {
         return None;
     }
-    let ask = |links| describe(links, Duration::ZERO, Freshness::Any);
-    let all = join_all(unlisted.iter().map(|link| ask(vec![link.clone()])).collect::<Vec<_>>());
-    let _some_may_be_silent = tokio::time::timeout(dialer.liveness(), all).await;
-    if dialer.membership() == before { None } else { ask(unlisted).await.ok() }
+    let ask =
+        |link: &Arc<Link>| Box::pin(describe(vec![link.clone()], Duration::ZERO, Freshness::Any));
+    let (before, ask_all) = (dialer.membership(), || Vec::from_iter(seeds.iter().map(ask)));
+    let _some_may_be_silent = tokio::time::timeout(dialer.liveness(), join_all(ask_all())).await;
+    if dialer.membership() == before { None } else { Some(select_ok(ask_all()).await.ok()?.0) }
 }
 
 /// What a server must know for its list to be taken. If none does, any list is.

@@ -120,7 +120,7 @@ export class Cluster {
       try {
         const first = await askAny(seeds, timeoutMs);
         this.#facts.id ??= first.clusterId;
-        return (await this.#describeAtLaterVoters(first, seeds, askAny)) ?? first;
+        return (await this.#describeAtLaterVoters(seeds, askAny)) ?? first;
       } finally {
         for (const link of seeds) this.#seeds.delete(link) && link.close();
       }
@@ -144,21 +144,21 @@ export class Cluster {
   }
 
   /**
-   * Voters that have gone back in time do not know those that came later. So each seed that `first`
-   * leaves out is asked too, and its membership then bars the earlier voters.
+   * Voters that have gone back in time do not know those that came later, which may even have an
+   * address that they list. So every seed is asked, and the latest membership then bars the earlier
+   * voters. Gives nothing if the first answer had it.
    */
   async #describeAtLaterVoters(
-    first: proto.Description,
     seeds: Link[],
     askAny: (links: Link[]) => Promise<proto.Description>,
   ): Promise<proto.Description | undefined> {
-    const listed = new Set(first.servers.map(({ address }) => address));
-    const unlisted = seeds.filter((link) => !listed.has(link.server.address));
-    if (seeds.length === 1 || unlisted.length === 0) return undefined;
+    if (seeds.length === 1) return undefined;
     const before = this.#facts.membership;
-    const all = Promise.allSettled(unlisted.map((link) => askAny([link])));
-    await Promise.race([all, sleep(this.settings.livenessMs, 0, { ref: false })]);
-    return this.#facts.membership === before ? undefined : askAny(unlisted).catch(() => undefined);
+    const askAll = () => seeds.map((link) => askAny([link]));
+    const patience = sleep(this.settings.livenessMs, 0, { ref: false });
+    await Promise.race([Promise.allSettled(askAll()), patience]);
+    if (this.#facts.membership === before) return undefined;
+    return Promise.any(askAll()).catch(() => undefined);
   }
 
   /** Fetches a list that is older than this again, without waiting. */

@@ -127,7 +127,6 @@ fn a_new_client_that_reaches_a_later_voter_does_not_believe_an_earlier_one() {
 }
 
 #[test]
-#[should_panic = "the earlier voter's tip"]
 fn nor_does_it_if_the_earlier_voter_knows_that_address() {
     assert_a_new_client_finds_the_later_voter(true);
 }
@@ -141,8 +140,9 @@ fn assert_a_new_client_finds_the_later_voter(is_reused: bool) {
     shell.ok("cluster add --dir c --voter");
     let address = |at: usize| shell.status()["servers"][at]["address"].to_string();
     // At its old address the later voter would call it, and it would stop.
-    let ([elsewhere], [first, later]) = (crate::support::free_addresses(), [0, 1].map(address));
-    let (elsewhere, reused) = (format!("{elsewhere:?}"), is_reused.then(|| address(2)));
+    let ([elsewhere], [first, later]) =
+        (crate::support::free_addresses(), [0, 1 + usize::from(is_reused)].map(address));
+    let (elsewhere, reused) = (format!("{elsewhere:?}"), is_reused.then(|| address(1)));
     let listing = |file: &str, servers: &str| shell.read(file).replace(&first, servers);
     shell.write("earlier/server.toml", listing("earlier/server.toml", &elsewhere));
     shell.write("c/first.toml", listing("c/client.toml", &elsewhere));
