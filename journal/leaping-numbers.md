@@ -32,9 +32,9 @@ across the leap found that. So this leap is a command of its own, `SkipSeries`, 
 - Every use leaps, though nearly all lose nothing. Programs that keep 32 bits, or add one to a number, break, as after a restore. The command's question and the changelog say so.
 - The chain's version leaps too, so a conditional commit that spans the command is refused once.
 - Two commands that know nothing of each other draw the same leap once in 8,192 times.
-- Cursors do not leap. One that was given for a lost event is refused while it is past the end, and later names another event.
+- Cursors did not leap at first, so a lost event's later named another. They now [carry a mark](bugs/cursor-skips-blocks-after-leap.md).
 - An entry at the end of a survivor's log, which the lost history had replaced, is committed before the leap, under a number that the lost history gave to another block. It cannot be renumbered, since after a
-  power cut the same entry may have been acknowledged. We thought that this takes a well-timed snapshot. It takes only [a former leader among the survivors](bugs/fallen-leaders-block-precedes-the-leap.md).
+  power cut the same entry may have been acknowledged. We thought that this takes a well-timed snapshot. It takes only [a former leader among the survivors](bugs/fallen-leaders-block-precedes-the-leap.md), which now withdraws what it can.
 
 ## Tests that changed
 

@@ -32,6 +32,7 @@ with the fence. The model loses a block without that.
 
 We also claimed that a command which is not refused always lets the rest elect one of them. The model found an exception while a voter is added: the newcomer has
 the longest log, may not campaign, and its vote is needed. No voter waits in that state, and Raft alone elects no one there either, until the named voter returns.
+Since 0.5.0 [the newcomer votes](bugs/newcomer-blocks-the-election.md).
 
 ## How it is built
 

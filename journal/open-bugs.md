@@ -12,14 +12,13 @@ Independent model testers showed each bug on real processes, at least twice and 
 
 | Rank | Bug | To show it | Cause, and a rule |
 |---|---|---|---|
-| 2 | What is left of backup-misses-the-leap | After an `admin lost` that loses only a finalization, `backup --follow` lags for good without a word | It takes no foreign entry any more, but does not exit while a voter is dead |
 | 3 | allow-missing-drops-whole-history | Flip a bit in the only archive, and give `--allow-missing-history` | `Choice::donors` drops an archive with any fault. Leave out only what cannot be given |
 | 3 | lost-first-orders-go-unnoticed | Delete an archive's oldest orders | They pass for blocks from before 0.4.0. Record the first block that had one |
 | 3 | A half-written order stays (seen in `failing_disk`, which excuses it) | Fail both an archive's write of an order and its removal. `verify` then fails | |
 
 ## Known from 0.4.0, and not begun
 
-- **Rank 2:** mirror-exits-at-one-short-log, commit-ends-mirrors-secret, drain-never-ends, followed-backup-loses-the-cluster.
+- **Rank 2:** mirror-exits-at-one-short-log, commit-ends-mirrors-secret, drain-never-ends.
 - **Rank 3:** verifying-view-refuses-valid-block, status-moves-the-tip, socket-forgets-chain-after-restore, restarted-holder-serves-revoked-server, lost-proposal-keeps-witness, third-publish-ends-the-first, mirror-cannot-deny-an-id, dead-archive-stops-events, proposal-past-window-unavailable, cluster-up-waits-for-revoked-follower, stalled-finality-is-not-reported, started-before-found.
 
 ## Defaults that go wrong

@@ -8,8 +8,8 @@
 
 **Fix.** The backup names the term of its last entry, and a voter whose entry there has another refuses it as another chain's. What it has then stays restorable, and its lag grows.
 
-**What stands.** With the named voter dead, the command goes on trying, and neither says why nor exits. So the tester's script still fails.
+**A second fix.** With the named voter dead, the command went on trying for a minute, as it does while a silent voter's log may reach back. A lost block also passed for a pruned log, since its number is skipped. Now a voter that a majority confirms refuses with a code of its own, and the command exits at once and says why. A backup that runs at the time [bars the command](../evidence-of-old-voters.md) in the first place.
 
 **Cost.** A backup must follow with this release's program.
 
-**Test.** `replica::gone_back::a_backup_with_a_lost_finalization_is_told_that_it_is_of_another_chain`.
+**Tests.** `cli::lost_voters::a_backup_with_lost_entries_says_so_and_ends_though_a_voter_is_dead`, and `replica::gone_back::a_backup_with_a_lost_finalization_is_told_that_it_is_of_another_chain`.

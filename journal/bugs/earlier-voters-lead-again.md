@@ -12,7 +12,7 @@
 
 **Cost.** A client whose config lists a silent address that is no member takes `liveness_ms` longer to connect. One that knows the servers by other names makes one more round of calls.
 
-**What could still be closed.** A tester found, as `reused-address-hides-later-voter`, that a later voter at an address which the earlier ones list is not asked. Asking every configured server would end that, and make every start wait for any silent one.
+**Closed since.** A client now asks [every configured address](reused-address-hides-later-voter.md), so any silent one costs that time. Earlier voters also wait for [a holder, a mirror or a followed backup](../evidence-of-old-voters.md) in reach that has seen more.
 
 **Why the rest has no fix.** Take the cluster at the moment of the snapshots, and cut its power. It must start again and serve a client that knows only its servers. Now take the snapshots, run later, cut off from every later server, with that same client. Each process has the same files and gets the same messages in both cases, so it does the same. Only something outside them could differ: a clock, on which no answer may depend and which a long power cut moves too, or a service that never goes back, which Forkwood does not have. So [no change makes such a set a minority](../earlier-voters.md), and the rest stands.
 

@@ -12,6 +12,6 @@
 
 **Cost.** After a restart of all voters, silent followers are waited for, together for up to 1.5 s. A stop takes one more sync, and waits up to 2 s for a disk that hangs.
 
-**What stands.** Data from the last 10 s before a *crash* of all voters passes, unless a follower answers. A follower that the old data does not list counts only if it has called by then.
+**What stands.** Data from the last 10 s before a *crash* of all voters passes, unless a follower or [another witness](../evidence-of-old-voters.md) is in reach. A voters file that 0.4.0 left with a higher term of a chain that was given up looks just like a true one, so the voters wait for it, and name the way out. A follower that the old data does not list counts only if it has called by then.
 
 **Tests.** The model's `after_clean_stops_no_number_of_old_data_directories_loses_a_block` and `the_recorded_entry_never_stops_a_sound_majority`. In `replica::gone_back`: `voters_wait_if_all_their_data_is_from_just_before_a_clean_stop`, `one_voters_file_is_enough_…` and `so_is_a_follower`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more look into the leader's index for each round, and one for each leap since the voter's start.
 
-**Test.** `replica::gone_back::a_named_voter_that_never_stopped_gives_no_lost_tip`. It passes without the fix too, probably since an assertion in Raft's debug build stops such a voter first. The tester's script was run on a debug build only, so the fix is not proved.
+**Tests.** `replica::gone_back::a_named_voter_that_never_stopped_gives_no_lost_tip` passes without the fix too, since a `debug_assert` in Raft's `has_log_id` stops such a voter first. So `a_voter_that_has_applied_true_entries_after_lost_ones_is_not_confirmed` applies the entries as a release build would, and then asks a leader. The tester's script passes on a release build, paused and cut off.

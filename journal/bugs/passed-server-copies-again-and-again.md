@@ -13,3 +13,13 @@ A fast chain makes that likelier, since its window passes in under a minute.
 and no rule could help it.
 
 **Test.** `replica::floor::a_copy_that_outlasts_the_deadline_for_pins_is_not_passed_over`.
+
+## Past the budget
+
+**What was left.** A copy during which the chain wrote more than `pin_budget_bytes` was still passed, however much disk was free. We had said that no rule could help it, which is true only of a server that copies more slowly than the chain writes.
+
+**Fix.** A server says with each request for the log whether it has got further. While it has, and every voter has room for that budget once more, only the spare disk bounds the layers' bytes. Those layers do not count as a pile, or commits would have been refused at twice the budget.
+
+**Cost.** A slow copy can take about half of the leader's free disk. The budgets for keys and for files stay, since they bound memory and mappings, so a copy that outlasts those is still passed.
+
+**Test.** `replica::floor::a_copy_that_advances_is_waited_for_beyond_the_disks_budget_for_pins`.

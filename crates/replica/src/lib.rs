@@ -30,6 +30,7 @@ pub use peer::{ENTRY_BYTES_HEADER, PeerService, RPC_MARK};
 pub use raft::verify_log;
 pub use raft::voters_file::{check_voters_file, newest_voters};
 pub use roles::holder::{HolderServer, KeptExtents, revoked_on};
+pub use roles::mirror::only_swaps_receipts;
 pub use running::founding::{found, found_with};
 pub use running::replica::Replica;
 pub use schema::config::{

@@ -55,22 +55,31 @@ impl Store {
     /// The final block up to which layers must go, if the rest are to fit the budget for pins, and
     /// to take no more than the disk has to spare.
     pub fn over_pin_budget(&self) -> BlockNumber {
-        self.over_share_of_pin_budget(1)
+        self.over_share_of_pin_budget(1, true)
     }
 
     /// [`Store::over_pin_budget`] for half of the budget and of the spare room.
     pub fn over_half_pin_budget(&self) -> BlockNumber {
-        self.over_share_of_pin_budget(2)
+        self.over_share_of_pin_budget(2, true)
     }
 
-    fn over_share_of_pin_budget(&self, shares: u64) -> BlockNumber {
+    /// [`Store::over_pin_budget`], if the layers may take all the disk that there is to spare.
+    pub fn over_budget_for_a_copy(&self) -> BlockNumber {
+        self.over_share_of_pin_budget(1, false)
+    }
+
+    fn over_share_of_pin_budget(&self, shares: u64, counts_bytes: bool) -> BlockNumber {
         let chain = self.inner.chain.read();
         let kept = self.inner.layers_through(&chain, chain.oldest().number);
         drop(chain);
         let from = |block| &kept[kept.partition_point(|layer| layer.number() < block)..];
         let spare_bytes = self.inner.forest.drafts.spare_bytes.load(Relaxed) / shares;
         let is_too_much = |layers: &[Arc<Layer>]| {
-            self.inner.budgets_used_by(layers).iter().any(|&(used, most, _)| used > most / shares)
+            let [bytes, keys, files] =
+                self.inner.budgets_used_by(layers).map(|(used, most, _)| used > most / shares);
+            (counts_bytes && bytes)
+                || keys
+                || files
                 || layers.iter().map(|layer| layer.disk_bytes()).sum::<u64>() > spare_bytes
         };
         let over = kept.partition_point(|layer| is_too_much(from(layer.number())));

@@ -21,11 +21,14 @@ impl Running {
 
     /// Returns once the follower is current. Until then `verify` could take its directory from it.
     pub fn following(shell: &Shell) -> Self {
-        let mut follower = Self::start(shell, &follow());
-        let mut lines = BufReader::new(follower.0.stdout.as_mut().unwrap()).lines();
+        Self::start(shell, &follow()).current()
+    }
+
+    fn current(mut self) -> Self {
+        let mut lines = BufReader::new(self.0.stdout.as_mut().unwrap()).lines();
         let is_current = lines.any(|line| line.unwrap().ends_with("is current."));
-        assert!(is_current, "{}", follower.end().1);
-        follower
+        assert!(is_current, "{}", self.end().1);
+        self
     }
 
     /// Whether it succeeded, and all that it printed.
@@ -338,4 +341,41 @@ fn a_strangers_file_may_come_and_go_in_a_followed_backup() {
     shell.sh(".", &format!("rm b/notes.txt && kill {}", follower.0.id()));
     let (is_fine, said) = follower.end();
     assert!(is_fine && said.contains("has all that was acknowledged"), "{said}");
+}
+
+fn with_its_only_voter_replaced(is_paused: bool) -> (Running, Shell) {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.write("c/first.toml", shell.read("c/client.toml"));
+    let config = if is_paused { CLUSTER } else { "--cluster c/first.toml" };
+    let follower = Running::start(&shell, &format!("backup {config} --to b --follow")).current();
+    let signal =
+        |name| is_paused.then(|| shell.sh("", &format!("kill -{name} {}", follower.0.id())));
+    shell.commit_blocks(CLUSTER, 1..=1);
+    until_covered(&shell, "b", 1);
+    signal("STOP");
+    shell.ok("cluster add --dir c --voter");
+    // Far less than the usual life of a client's list.
+    std::thread::sleep(Duration::from_secs(8));
+    let status = status(&shell);
+    let [old, new] = [0, 1].map(|at| status["servers"][at]["address"].to_string());
+    shell.ok(&format!("admin remove 1 {CLUSTER}"));
+    shell.kill("c/node-1/pid");
+    shell.write("c/client.toml", shell.read("c/first.toml").replace(&old, &new));
+    signal("CONT");
+    shell.commit_blocks(CLUSTER, 2..=2);
+    (follower, shell)
+}
+
+#[test]
+fn it_follows_a_quick_replacement_of_all_voters() {
+    let (_follower, shell) = with_its_only_voter_replaced(false);
+    until_covered(&shell, "b", 2);
+}
+
+#[test]
+fn it_reads_its_config_again_if_all_were_replaced_during_a_pause() {
+    let (mut follower, _shell) = with_its_only_voter_replaced(true);
+    let (is_fine, said) = follower.end();
+    // A new voter's log begins at its copy of the state.
+    assert!(!is_fine && said.contains("server 2: its log no longer has"), "{said}");
 }

@@ -188,17 +188,36 @@ fn assert_the_voter_waits<T>(options: &str, goes_on: impl Fn(&Shell) -> T) {
     });
 }
 
+fn until_holders_fold(shell: &Shell) {
+    shell.commit_blocks(CLUSTER, 1..=24);
+    eventually("they fold", || shell.status()["floor"]["drop_to"].as_u64() > Some(0));
+}
+
 #[test]
-#[should_panic = "it goes on"]
 fn voters_wait_while_holders_have_folded_later_blocks() {
+    assert_the_voter_waits("--holders 3", until_holders_fold);
+}
+
+#[test]
+fn voters_wait_for_such_holders_if_those_have_restarted_too() {
     assert_the_voter_waits("--holders 3", |shell| {
-        shell.commit_blocks(CLUSTER, 1..=24);
-        eventually("they fold", || shell.status()["floor"]["drop_to"].as_u64() > Some(0));
+        until_holders_fold(shell);
+        (1..=4).for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
+        let holders = [2, 3, 4].map(|id| shell.serve(&format!("c/node-{id}")));
+        (2..=4).for_each(|id| until_it_listens(shell, &format!("c/node-{id}")));
+        holders
     });
 }
 
 #[test]
-#[should_panic = "it goes on"]
+fn voters_wait_for_a_holder_that_they_have_forgotten() {
+    assert_the_voter_waits("", |shell| {
+        shell.ok("cluster add --dir c --holder");
+        until_holders_fold(shell);
+    });
+}
+
+#[test]
 fn voters_wait_while_a_followed_backup_has_later_blocks() {
     assert_the_voter_waits("", |shell| {
         let backup = Running::following(shell);
@@ -206,4 +225,56 @@ fn voters_wait_while_a_followed_backup_has_later_blocks() {
         until_covered(shell, "b", 2);
         backup
     });
+}
+
+#[test]
+fn voters_wait_while_a_mirror_has_later_blocks_even_if_it_has_restarted() {
+    assert_the_voter_waits("", |shell| {
+        shell.commit_blocks(CLUSTER, 1..=2);
+        let dir = mirror::set_up(shell);
+        let mirror = Running(shell.serve(&dir));
+        mirror::until_ready(shell);
+        eventually("it has a receipt", || shell.path(format!("{dir}/data/receipts")).exists());
+        shell.kill("c/node-1/pid");
+        drop(mirror);
+        let mirror = Running(shell.serve(&dir));
+        until_it_listens(shell, &dir);
+        mirror
+    });
+}
+
+fn until_it_listens(shell: &Shell, dir: &str) {
+    let config: toml::Table = shell.read(&format!("{dir}/server.toml")).parse().unwrap();
+    let members = config["members"].as_array().unwrap();
+    let own = members.iter().find(|member| member["id"] == config["id"]).unwrap();
+    eventually("it listens", || {
+        std::net::TcpStream::connect(own["address"].as_str().unwrap()).is_ok()
+    });
+}
+
+/// The backup is stopped meanwhile, or the command would be refused.
+#[test]
+fn a_backup_with_lost_entries_says_so_and_ends_though_a_voter_is_dead() {
+    for loses_a_block in [false, true] {
+        let shell = Shell::with_cluster("");
+        shell.commit_blocks(CLUSTER, 1..=1);
+        shell.ok("cluster down --dir c");
+        shell.sh("", "mkdir earlier && cp -a c/node-1 c/node-2 earlier");
+        shell.ok("cluster up --dir c");
+        shell.ok(&format!("finalize 1 --yes {CLUSTER}"));
+        if loses_a_block {
+            shell.commit_blocks(CLUSTER, 2..=2);
+        }
+        drop(Running::following(&shell));
+        (1..=3).for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
+        shell.sh("", "rm -r c/node-1 c/node-2 && mv earlier/* c");
+        let _servers = start_waiting(&shell, [1, 2], "[3] have not answered");
+        shell.ok(&format!("admin lost 3 {CLUSTER} --yes"));
+        shell.commit_blocks(CLUSTER, 3..=12);
+
+        let follow = format!("backup {CLUSTER} --to b --follow");
+        let (is_fine, said) = Running::start(&shell, &follow).end();
+        assert!(!is_fine && said.contains("another chain"), "{said}");
+        assert!(!said.contains("goes on trying"), "{said}");
+    }
 }

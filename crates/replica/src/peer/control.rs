@@ -1,5 +1,6 @@
 //! What servers ask the leader about each other. Any fork server passes it on.
 
+use crate::schema::consensus::LogId;
 use forkwood_control::{Heartbeat, Inventory, Orders, RollCall, Silence};
 use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, ServerId};
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,8 @@ pub struct HolderFigures {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Briefing {
     pub leader: ServerId,
+    /// The last entry that the leader has applied.
+    pub applied: Option<LogId>,
     /// For a fork server: the holders that do not answer.
     pub silence: Silence,
     /// For a fork server, which can thus answer it even while it applies no entries.

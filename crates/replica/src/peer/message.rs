@@ -43,8 +43,9 @@ pub enum Request {
     Footprint,
     /// [`Health`].
     Ping,
-    /// Keep the log for now, as the sender is copying a state and will need it: `()`.
-    HoldLog,
+    /// Keep the log for now, as the sender is copying a state and will need it: `()`. While it
+    /// `is_advancing`, the layers that it will need may pass the disk's budget for pins.
+    HoldLog { is_advancing: bool },
     /// From the sender's store to the receiver's: whatever that answers.
     Store(bytes::Bytes),
     /// [`Request::Store`], once the receiver has had `block` or has waited that long for it.
@@ -64,8 +65,9 @@ pub enum Request {
         /// The client who asks, of whose revocation the sender may not know yet.
         by: Option<String>,
     },
-    /// An entry that is not before any that was acknowledged before the request: `LogId`.
-    ReadIndex(Asker),
+    /// An entry that is not before any that was acknowledged before the request: `LogId`. It comes
+    /// with the digest of the asker's state.
+    ReadIndex(Asker, Option<Digest>),
     /// To the leader: the count of entries after which it has taken effect, as `u64`.
     Admin(Order),
     /// Committed entries, waiting briefly for the first: [`Feed`].
@@ -116,6 +118,12 @@ pub enum Request {
     Farewell,
     /// `()` unless the receiver's log revokes this identity, even in an entry that is not applied.
     CheckIdentity(Credential),
+    /// The newest committed entry that the receiver knows of: `Furthest`.
+    Furthest,
+    /// From a holder that reaches no leader, which knows that this entry was committed: `()`.
+    HasSeen(LogId),
+    /// From a mirror, with the last receipt that this voter gave it: `Option<Receipt>`.
+    SwapReceipt(Option<Receipt>),
 }
 
 /// A [`Request::Submit`] or [`Request::Append`] whose published blocks lack their steps.
@@ -138,6 +146,13 @@ impl Request {
             _ => None,
         }
     }
+}
+
+/// A voter's word that an entry is committed. Only that voter can make it or check it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub entry: LogId,
+    pub seal: [u8; 32],
 }
 
 /// Who wants a [`Request::ReadIndex`], and what must be true of the history that it is given for.

@@ -13,7 +13,7 @@ pub use control::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, ToLeader};
 pub use dial::Socket;
 pub use frames::RPC_MARK;
 pub use links::{Answerer, Incoming, Lane, Links};
-pub use message::{Abridged, Asker, Ballot, Feed, Footprint, Health, LOG_HOLD, Request};
+pub use message::{Abridged, Asker, Ballot, Feed, Footprint, Health, LOG_HOLD, Receipt, Request};
 pub use serving::PeerService;
 
 #[allow(clippy::all)]

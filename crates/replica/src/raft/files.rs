@@ -17,6 +17,8 @@ use std::{
 const DAMAGED_LOG: &str = "damaged-log";
 /// An empty file. Without it, the voter knows that it has lost a log since it was last caught up.
 const INTACT: &str = "intact";
+/// Random bytes, which never leave this voter.
+const RECEIPT_KEY: &str = "receipt-key";
 
 #[derive(Clone)]
 pub struct Files {
@@ -82,6 +84,15 @@ impl Files {
             true => Ok(()),
             false => self.disk.write_atomic(&self.dir.join(RECORDED), mark),
         }
+    }
+
+    /// It is made once, so any earlier copy of these files has it too.
+    pub(super) fn receipt_key(&self) -> Option<[u8; 32]> {
+        let path = self.dir.join(RECEIPT_KEY);
+        let new = || {
+            Some(rand::random()).filter(|key: &[u8; 32]| self.disk.write_atomic(&path, key).is_ok())
+        };
+        std::fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok()).or_else(new)
     }
 
     fn mark_lost(&self) -> io::Result<()> {

@@ -4,9 +4,11 @@ use super::{
     Files, Raft,
     backlog::MOST_UNAPPLIED_COMMANDS,
     deliveries::Deliveries,
+    evidence::Told,
     intake::Intake,
     probe, stopped,
     survey::{Floor, Standing},
+    unanswered::Answered,
     voters_file::{self, Recorded},
 };
 use crate::{
@@ -55,6 +57,8 @@ pub struct Incarnation {
     pub answers_wanted: Notify,
     /// Who has probed this voter before it caught up. They may be all that is left of the voters.
     pub callers: Mutex<BTreeSet<ServerId>>,
+    pub told: Told,
+    pub(super) answered: Answered,
     /// What the voters file holds.
     pub recorded: Mutex<Recorded>,
     /// Held by the leader from its check of a change of members to the verdict.
@@ -118,6 +122,8 @@ impl Incarnation {
             id: rand::random_range(0..1 << 53),
             log,
             intact: files.is_intact() && has_record,
+            answered: Answered::default(),
+            told: Told::new(files.receipt_key()),
             files,
             answers: Mutex::default(),
             answers_wanted: Notify::new(),
@@ -308,7 +314,15 @@ impl Incarnation {
         self.is_caught_up() || self.floor().is_some_and(|floor| request.last_log_id >= floor.last)
     }
 
-    pub async fn pre_vote(&self, request: VoteRequest<Types>) -> Result<Ballot> {
+    /// The request as Raft is to judge it, which compares the logs whatever this server's part is.
+    fn as_judged(&self, node: &Node, request: VoteRequest<Types>) -> VoteRequest<Types> {
+        let own = self.standing(node, 0);
+        let waived = own.last.filter(|_| own.waives_its_log(node.me.id, request.last_log_id));
+        VoteRequest { last_log_id: request.last_log_id.max(waived), ..request }
+    }
+
+    pub async fn pre_vote(&self, node: &Node, request: VoteRequest<Types>) -> Result<Ballot> {
+        let request = self.as_judged(node, request);
         let response = match self.may_vote_for(&request) {
             true => Some(self.raft()?.pre_vote(request).await.map_err(stopped)?),
             false => None,
@@ -316,8 +330,14 @@ impl Incarnation {
         Ok(Ballot { response, ticket: self.ticket.read().await.value })
     }
 
-    pub async fn vote(&self, request: VoteRequest<Types>, quoted: Option<u64>) -> Result<Ballot> {
+    pub async fn vote(
+        &self,
+        node: &Node,
+        request: VoteRequest<Types>,
+        quoted: Option<u64>,
+    ) -> Result<Ballot> {
         let ticket = self.ticket.read().await;
+        let request = self.as_judged(node, request);
         let response = match quoted == Some(ticket.value) && self.may_vote_for(&request) {
             true => Some(self.raft()?.vote(request).await.map_err(stopped)?),
             false => None,

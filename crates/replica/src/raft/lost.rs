@@ -5,9 +5,10 @@
 
 use super::{
     Incarnation,
-    followers::Furthest,
+    evidence::Furthest,
     probe::{self, probe},
     survey::{self, Floor, Heard, Standing},
+    unanswered,
 };
 use crate::{
     peer::{Lane, Request},
@@ -39,6 +40,7 @@ pub async fn declare(
     if lost.is_empty() {
         return Err(refused("no voter is named".into()));
     }
+    tokio::time::sleep(run.told.time_left()).await;
     // Asked first, so that a sound majority has this entry by the time that it answers.
     let furthest = Furthest::ask(node, run, lost).await;
     let first = hear_all(node, run).await;
@@ -119,6 +121,7 @@ pub async fn fence(node: &Node, run: &Incarnation, bound: u64, vote: Vote) -> Re
     let fenced = async {
         // A named candidate may count a forgotten vote, in a term that is above the fence.
         run.change_ticket().await;
+        unanswered::withdraw(run).await?;
         run.raise_vote(vote).await?;
         let standing = run.standing(node, 0);
         run.log.flush().await?;

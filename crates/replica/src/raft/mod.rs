@@ -2,8 +2,8 @@
 
 mod backlog;
 mod deliveries;
+pub mod evidence;
 mod files;
-mod followers;
 mod incarnation;
 mod intake;
 pub mod lost;
@@ -17,6 +17,7 @@ mod survey;
 pub mod tail;
 pub mod tenure;
 pub mod to_leader;
+pub mod unanswered;
 pub mod voters_file;
 mod witnesses;
 
@@ -127,4 +128,39 @@ fn raft_config(config: &ReplicaConfig) -> Result<Arc<openraft::Config>> {
 
 pub fn stopped(error: impl Display) -> Error {
     Code::Unavailable.because(format!("Raft is not running: {error}"))
+}
+
+#[tokio::test]
+async fn a_newcomer_with_the_longest_log_votes_for_any_that_has_its_voters() {
+    use crate::schema::{
+        consensus::{self, Vote},
+        position::Position,
+    };
+    use crate::{Member, Role, durable::log::tests::entry};
+    use openraft::{EntryPayload, Membership, raft::VoteRequest, storage::RaftLogStorageExt};
+    let (dir, id) = (tempfile::tempdir().unwrap(), ServerId(4));
+    let members = vec![Member { id, address: "a.invalid:1".into(), role: Role::Voter }];
+    let config = ReplicaConfig::new("test".into(), id, dir.path().join("data"), members);
+    let run = Arc::new(Incarnation::open(&config).unwrap());
+    let node = Arc::new(Node::new(config, tokio::runtime::Handle::current()).unwrap());
+    let mut naming = entry(1, 1);
+    let named = Membership::new_with_defaults(vec![[1, 2, 3].map(ServerId).into()], [id]);
+    naming.payload = EntryPayload::Membership(named);
+    let mut position = Position::default();
+    (position.last, position.voters) = (Some(naming.log_id), consensus::voters(&naming).unwrap());
+    run.raise_vote(Vote::new(2, ServerId(1))).await.unwrap();
+    run.log.clone().blocking_append([entry(1, 0), naming, entry(2, 2)]).await.unwrap();
+    let network = Network { node: node.clone(), run: run.clone(), target: id };
+    let applier = StateMachine::new(node.clone(), run.clone(), &position);
+    node.applier.position.send_replace(position.into());
+    let config = raft_config(&node.config).unwrap();
+    run.started(Raft::new(id, config, network, run.log.clone(), applier).await.unwrap());
+    run.set_caught_up();
+
+    for (last, is_granted) in [(entry(1, 0), false), (entry(1, 2), true)] {
+        let request = VoteRequest::new(Vote::new(3, ServerId(2)), Some(last.log_id));
+        let trial = run.pre_vote(&node, request.clone()).await.unwrap();
+        let ballot = run.vote(&node, request, Some(trial.ticket)).await.unwrap();
+        assert_eq!([trial, ballot].map(|it| it.response.unwrap().vote_granted), [is_granted; 2]);
+    }
 }

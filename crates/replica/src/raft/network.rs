@@ -106,6 +106,7 @@ impl RaftNetworkV2<Types> for Network {
         if self.is_cut_off() {
             return Err(unreachable("this leader reaches no majority").into());
         }
+        let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
         let result: StreamAppendResult<Types> = if request.entries.is_empty() {
             if self.run.deliveries.lock().stands_aside == Some(request.vote.leader_id) {
                 return Err(unreachable("this leader stands aside").into());
@@ -118,6 +119,9 @@ impl RaftNetworkV2<Types> for Network {
         } else {
             self.deliver(request).await?
         };
+        if result.is_ok() {
+            super::unanswered::hear(&self.run, last).await.map_err(unreachable)?;
+        }
         Ok(result.map_err(Into::into))
     }
 

@@ -3,7 +3,7 @@
 
 use super::{
     Incarnation,
-    followers::Furthest,
+    evidence::Furthest,
     survey::{self, Floor, Heard, Standing},
 };
 use crate::{
@@ -138,11 +138,16 @@ pub async fn survey(node: &Node, run: &Incarnation) -> (Floor, Heard) {
     }
 }
 
-/// [`survey::decide`], which also hears the followers if it has only the voters' disks to go by.
+/// [`survey::decide`], which also hears the others if it has only the voters' disks to go by.
 async fn decide(node: &Node, run: &Incarnation, heard: &Heard) -> Result<Floor, String> {
     let floor = survey::decide(heard)?;
     if !survey::is_vouched_for(heard) {
-        let furthest = Furthest::ask(node, run, &heard.keys().copied().collect()).await;
+        // To found a cluster is the operator's word that it has no past.
+        let has_run = survey::newest_entry(heard).is_some_and(|entry| entry.index > 0);
+        if has_run && !run.told.time_left().is_zero() {
+            return Err("it listens for a moment, in case a caller has later blocks".into());
+        }
+        let furthest = Furthest::ask(node, run, &BTreeSet::new()).await;
         // The others may have gone on meanwhile.
         let newest = survey::newest_entry(heard).max(survey::newest_entry(&self::heard(node, run)));
         if let Err(why) = furthest.check_is_in(newest) {

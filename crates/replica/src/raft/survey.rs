@@ -75,6 +75,18 @@ impl Standing {
         self.intact && self.last >= self.reached
     }
 
+    /// Whether this server, `id`, votes for a log that ends at `last` even if its own is longer. One
+    /// that is being added cannot campaign, so nobody could win who needs its vote. That is safe
+    /// since such a candidate needs a majority of the voters that this server knows, too.
+    pub fn waives_its_log(&self, id: ServerId, last: Option<LogId>) -> bool {
+        let is_newcomer =
+            self.voters.get_node(&id).is_some() && self.voters.voter_ids().all(|voter| voter != id);
+        is_newcomer
+            && self.caught_up
+            && self.previous_voters.is_none()
+            && last >= *self.voters.log_id()
+    }
+
     pub fn leaves_out(&self, id: ServerId) -> bool {
         self.knows_voters() && self.voters.get_node(&id).is_none()
     }
@@ -83,7 +95,7 @@ impl Standing {
 type VoterSet = BTreeSet<ServerId>;
 
 /// No server has this id, so a vote for it elects no one.
-const NOBODY: ServerId = ServerId(0);
+pub const NOBODY: ServerId = ServerId(0);
 pub const RESTORE: &str = "`forkwood restore` founds a new cluster from the data that is left";
 
 /// At least what the voter can have promised. It takes this vote as its own, and until its log
@@ -161,7 +173,8 @@ fn check_logs_reach_the_files(heard: &Heard) -> Result<(), String> {
     match files.find(|(_, standing)| standing.reached > newest_entry(heard)) {
         Some((id, _)) => Err(format!(
             "the `voters_file` of server {id} shows committed entries that every log lacks, so a \
-             majority has older data than it had. If the newer cannot be put back, {RESTORE}"
+             majority has older data than it had. If the newer cannot be put back, {RESTORE}. If \
+             that file is of a chain that was given up before, delete it and restart its server"
         )),
         None => Ok(()),
     }

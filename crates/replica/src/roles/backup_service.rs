@@ -1,9 +1,9 @@
 //! A voter's answers to backups.
 
 use crate::{
-    Role,
-    durable::backup::{BackupRequest, Batch, Decided},
-    raft::Host,
+    Credential, Role,
+    durable::backup::{BackupRequest, Batch, Decided, board::check_name},
+    raft::{Host, lost},
     roles::{feed, voter},
     schema::{
         codec,
@@ -12,7 +12,7 @@ use crate::{
     state::node::blocking,
 };
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Code, Error, Result, TreeState};
+use forkwood_trees::{BlockNumber, Code, Result, TreeState};
 use std::time::{Duration, Instant};
 
 /// How long a batch waits for this server's own verdicts.
@@ -22,7 +22,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough for an election, and then for an archive that is silent.
 const ARCHIVES_TIMEOUT: Duration = Duration::from_secs(15);
 
-pub async fn answer(node: &Host, request: &[u8]) -> Result<Bytes> {
+pub async fn answer(node: &Host, request: &[u8], by: Option<&Credential>) -> Result<Bytes> {
     if node.me.role != Role::Voter {
         return Err(Code::Unavailable.because("only a voter has the log"));
     }
@@ -40,6 +40,19 @@ pub async fn answer(node: &Host, request: &[u8]) -> Result<Bytes> {
         }
         BackupRequest::Lag { name, lag } => codec::encode(&node.backups.note_lag(name, lag)?),
         BackupRequest::Post { name, note } => codec::encode(&node.backups.post(name, note)?),
+        BackupRequest::HasSeen { name, founding, entry } => {
+            check_name(&name)?;
+            // A cluster that was just founded again from the same files is a new one.
+            let own = node.applier.position();
+            if let Some(entry) = entry.filter(|_| founding == own.founding && own.applied() > 1)
+                && !node.in_touch()
+            {
+                let run = node.run()?;
+                by.map_or(Ok(()), |by| lost::check_identity(node, &run, by))?;
+                run.told.note_backup(entry, &name);
+            }
+            codec::encode(&())
+        }
     };
     Ok(reply.into())
 }
@@ -62,14 +75,25 @@ async fn batch(
     };
     let confirmed = tokio::time::timeout(CATCH_UP_TIMEOUT, confirmed).await.ok();
     let feed = feed::answer(node, from).await?;
+    let another_chain = |why: &str| {
+        // A voter that no majority confirms may be the one of another chain.
+        let code = if confirmed.is_some() { Code::StaleBase } else { Code::Unavailable };
+        Err(code.because(format!(
+            "the backup is of another chain, since {why}: the cluster has been founded again, or \
+             has gone back in time"
+        )))
+    };
     if confirmed.is_some_and(|count| count < from) {
-        return Err(another_chain("its log is longer than the cluster's"));
+        return another_chain("its log is longer than the cluster's");
     }
-    if confirmed.is_some() || feed.entries.as_ref().is_some_and(|it| !it.is_empty()) {
-        node.within(APPLY_TIMEOUT, check_has_block(node, from, newest)).await?;
+    let block = newest.0;
+    if (confirmed.is_some() || feed.entries.as_ref().is_some_and(|it| !it.is_empty()))
+        && !node.within(APPLY_TIMEOUT, has_block(node, from, newest)).await?
+    {
+        return another_chain(&format!("its block {block} is not the cluster's"));
     }
     if feed.previous.is_some_and(|entry| entry.leader_id.term != last_term) {
-        return Err(another_chain("its last entry is not the cluster's"));
+        return another_chain("its last entry is not the cluster's");
     }
     let purged = || Code::BlockPruned.because(format!("its log no longer has entry {from}"));
     let mut entries = Vec::new();
@@ -101,24 +125,14 @@ async fn block_won_by(node: &Host, entry: &Entry) -> Result<Option<BlockNumber>>
     Ok(verdict.ok().map(|header| header.number))
 }
 
-/// Refuses a backup unless the first `count` entries have made its newest block here too.
-async fn check_has_block(
+/// Whether the first `count` entries have made a backup's newest block here too.
+async fn has_block(
     node: &Host,
     count: u64,
     (block, trees): (BlockNumber, Vec<TreeState>),
-) -> Result<()> {
+) -> Result<bool> {
     node.applier.reach(count).await;
     let store = node.applier.store_with(count)?;
-    match blocking(move || store.header(block)).await? {
-        Ok(header) if header.trees == trees => Ok(()),
-        Err(error) if error.code != Code::BlockNotFound => Err(error),
-        _ => Err(another_chain(&format!("its block {block} is not the cluster's"))),
-    }
-}
-
-fn another_chain(why: &str) -> Error {
-    Code::InvalidArgument.because(format!(
-        "the backup is of another chain, since {why}: the cluster has been founded again, or has \
-         gone back in time"
-    ))
+    let header = blocking(move || store.header_from(block)).await??;
+    Ok(header.is_some_and(|it| it.number == block && it.trees == trees))
 }

@@ -5,7 +5,7 @@
 
 use crate::{
     peer::{Answerer, Feed, Lane, Links, PeerService, Request, proto::Envelope},
-    raft::Host,
+    raft::{Host, evidence},
     roles::{confirm, feed},
     schema::{
         codec,
@@ -33,6 +33,12 @@ struct Door {
     identity: String,
 }
 
+/// Whether the body of a `Pull` may be answered before this server has caught up.
+pub fn only_swaps_receipts(body: &[u8]) -> bool {
+    let request = Envelope::decode(body).map(|it| codec::decode("a mirror's request", &it.body));
+    matches!(request, Ok(Ok(Request::SwapReceipt(_))))
+}
+
 /// Answers the body of a `Pull` from the mirror with this identity.
 pub async fn answer(node: &Arc<Host>, identity: &str, body: &[u8]) -> Result<Bytes> {
     let envelope =
@@ -58,9 +64,12 @@ impl Answerer for Door {
             Request::Ping => encode(&node.health()),
             Request::Roster => encode(&Roster::of(&node.applier.position(), &node.config)),
             Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
-            Request::ReadIndex(asker) => encode(&confirm::answer(node, asker).await?),
+            Request::ReadIndex(asker, state) => encode(&confirm::answer(node, asker, state).await?),
+            Request::SwapReceipt(shown) => {
+                encode(&evidence::swap_receipt(node, &*node.run()?, &self.identity, shown))
+            }
             // What a voter keeps for this is bounded, and the same for any number of askers.
-            Request::HoldLog => {
+            Request::HoldLog { .. } => {
                 node.oversight.lock().mirror_copied_at = Some(std::time::Instant::now());
                 encode(&())
             }
@@ -158,7 +167,7 @@ async fn a_mirror_can_neither_join_nor_write_nor_hold_back_the_floor() {
     let node = Arc::new(Host::new(Node::new(config, tokio::runtime::Handle::current()).unwrap()));
     let ask =
         |request| Arc::new(Door { node: node.clone(), identity: "m".into() }).answer(id, request);
-    ask(Request::HoldLog).await.unwrap();
+    ask(Request::HoldLog { is_advancing: true }).await.unwrap();
     assert!(node.oversight.lock().must_keep_log());
     assert!(!node.oversight.lock().is_being_copied(), "the floor would wait for it");
 
@@ -168,6 +177,7 @@ async fn a_mirror_can_neither_join_nor_write_nor_hold_back_the_floor() {
     for request in [
         Request::Submit { leader, submission, built_on: None, layer_bytes: None, by: None },
         Request::Hail { address: "b:1".into() },
+        Request::HasSeen(consensus::LogId::new(leader, 1)),
         Request::ToLeader { question: ToLeader::Health, leader_only: false },
         Request::LogTail { from: 0, last: consensus::LogId::new(leader, 1) },
     ] {

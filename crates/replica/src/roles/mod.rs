@@ -11,6 +11,7 @@ pub mod held_heads;
 pub mod holder;
 pub mod identities;
 pub mod mirror;
+pub mod receipts;
 pub mod revoke;
 pub mod submit;
 pub mod voter;

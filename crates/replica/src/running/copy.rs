@@ -323,9 +323,14 @@ fn is_voter(node: &Node, id: ServerId) -> bool {
 /// Keeps asking the voters to keep their logs. Without this, a copy that took longer than the log
 /// lasts would be followed by another.
 async fn hold_logs<T>(node: &Node) -> T {
+    let mut before = None;
     loop {
+        let copied_bytes = node.progress.lock().copied_bytes;
+        let now = (copied_bytes, node.applier.applied());
+        let request =
+            Request::HoldLog { is_advancing: before.replace(now).is_some_and(|it| it != now) };
         // A voter that does not answer is not one to get entries from.
-        let hold = |id| node.links.call::<()>(id, Lane::Control, &Request::HoldLog, PING_TIMEOUT);
+        let hold = |id| node.links.call::<()>(id, Lane::Control, &request, PING_TIMEOUT);
         let voters = relay::upstream(node).into_iter().filter(|&id| is_voter(node, id));
         join_all(voters.map(hold)).await;
         sleep(LOG_HOLD / 10).await;

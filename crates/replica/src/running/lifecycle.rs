@@ -9,7 +9,7 @@ use crate::{
         enlist::{declare_archive, enlist, keep_archive_declared},
         feed,
         holder::Holding,
-        identities, mirror, revoke, voter,
+        identities, mirror, receipts, revoke, voter,
     },
     running::{
         copy,
@@ -78,6 +78,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     node.spawn(watch_disk(node.shared.clone()));
     if node.config.store.mirror {
         node.spawn(mirror::follow_publications(node.clone()));
+        node.spawn(receipts::run(node.shared.clone()));
         return Ok(None);
     }
     node.spawn(gossip::run(node.shared.clone()));

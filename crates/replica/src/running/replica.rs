@@ -379,7 +379,7 @@ impl Replica {
 
     /// Answers an encoded [`crate::durable::backup::BackupRequest`].
     pub async fn answer_backup(&self, request: &[u8]) -> Result<bytes::Bytes> {
-        backup_service::answer(&self.node, request).await
+        backup_service::answer(&self.node, request, self.client.as_deref()).await
     }
 
     /// For each backup that has followed the log since this voter started, how old it may be.

@@ -3,7 +3,7 @@
 use crate::{
     Role,
     peer::{Answerer, Links, Request},
-    raft::{Floor, Host, lost, tail, tenure, to_leader},
+    raft::{Floor, Host, evidence::Furthest, lost, tail, tenure, to_leader},
     roles::{confirm, control, feed, holder::HolderNode, identities, submit, voter},
     running::outgrown,
     schema::codec,
@@ -70,17 +70,26 @@ impl Answerer for Roles {
                     _ => error,
                 }),
             },
+            (Request::Furthest, _) => {
+                Ok(codec::encode(&furthest(&self.host).max(self.holder.furthest())).into())
+            }
             (request, _) => answer(&self.host, from, request).await,
         }
     }
+}
+
+fn furthest(node: &Host) -> Furthest {
+    Furthest::known_to(node, node.run().ok().as_deref())
 }
 
 async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<Bytes> {
     use codec::encode;
     let reply = match request {
         Request::Append(append) => encode(&node.run()?.append(node, append).await?),
-        Request::PreVote(request) => encode(&node.run()?.pre_vote(request).await?),
-        Request::Vote { request, ticket } => encode(&node.run()?.vote(request, ticket).await?),
+        Request::PreVote(request) => encode(&node.run()?.pre_vote(node, request).await?),
+        Request::Vote { request, ticket } => {
+            encode(&node.run()?.vote(node, request, ticket).await?)
+        }
         Request::HandOver(request) => encode(&node.run()?.take_over(request).await?),
         Request::SkipTo { vote, meta } => encode(&node.run()?.skip_to(node, vote, meta).await?),
         Request::Probe { address, surveyor, to_reserve, .. } => {
@@ -117,15 +126,14 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::Drain { .. } => {
             return Err(Code::InvalidArgument.because("a fork server is drained by its client"));
         }
-        Request::Publications { .. } => {
-            return Err(Code::InvalidArgument.because("publications are announced to a member"));
+        Request::Publications { .. } | Request::SwapReceipt(_) => {
+            return Err(Code::InvalidArgument.because("only a mirror asks that"));
         }
         Request::Footprint => encode(&outgrown::answer(node).await?),
+        Request::Furthest => encode(&furthest(node)),
+        Request::HasSeen(entry) => encode(&node.run()?.told.note(entry, format!("server {from}"))),
         Request::Ping => encode(&node.health()),
-        Request::HoldLog => {
-            node.oversight.lock().copied_at = Some(std::time::Instant::now());
-            encode(&())
-        }
+        Request::HoldLog { is_advancing } => encode(&control::hold_for_a_copy(node, is_advancing)),
         Request::Store(request) => return node.applier.store()?.answer(request).await,
         Request::StoreAfter { block, wait, request } => {
             let store = node.applier.store()?;
@@ -148,7 +156,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             Some(whole) => encode(&Some(Box::pin(answer(node, from, whole)).await?)),
             None => encode(&None::<Bytes>),
         },
-        Request::ReadIndex(asker) => encode(&confirm::answer(node, asker).await?),
+        Request::ReadIndex(asker, state) => encode(&confirm::answer(node, asker, state).await?),
         Request::FinishRemoval(id) => {
             encode(&Box::pin(identities::finish_removal(node, id)).await?)
         }

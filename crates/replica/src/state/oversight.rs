@@ -27,7 +27,9 @@ pub struct Oversight {
     pub folded_early: BlockNumber,
     /// When a server that copies the state last asked for the log to be kept.
     pub copied_at: Option<Instant>,
-    /// The same for a mirror, for which only the log is kept and no fold waits.
+    /// When one last said that it had got further, and the voters had room to wait for it.
+    pub copy_advanced_at: Option<Instant>,
+    /// When a mirror last asked, for which only the log is kept and no fold waits.
     pub mirror_copied_at: Option<Instant>,
     /// Each oldest block that there has been since, and from when.
     windows: VecDeque<(Instant, BlockNumber)>,
@@ -43,6 +45,10 @@ impl Oversight {
 
     pub fn is_being_copied(&self) -> bool {
         self.copied_at.is_some_and(|at| at.elapsed() < LOG_HOLD)
+    }
+
+    pub fn has_an_advancing_copy(&self) -> bool {
+        self.copy_advanced_at.is_some_and(|at| at.elapsed() < LOG_HOLD)
     }
 
     pub fn must_keep_log(&self) -> bool {

@@ -107,6 +107,28 @@ async fn a_copy_that_outlasts_the_deadline_for_pins_is_not_passed_over() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_advances_is_waited_for_beyond_the_disks_budget_for_pins() {
+    let (cluster, disk, _holders) = founded(|config| config.store.pin_budget_bytes = 1).await;
+    cluster.settle(VOTER, Command::SetHistory { blocks: 150 }).await.unwrap();
+    for _ in 0..150 {
+        cluster.commit_leaves(VOTER, 200).await;
+    }
+    cluster.wire.throttle_calls_of(FOLLOWER, 50_000);
+    cluster.start(FOLLOWER).await;
+    cluster.until("it is under way", || cluster.status(FOLLOWER).copied_bytes > 200_000).await;
+    let oldest = cluster.current(VOTER).await.chain().oldest.number;
+    // So many would otherwise count as a pile, and commits be refused.
+    commit(&cluster, 140).await;
+    sleep(A_WHILE).await;
+    commit(&cluster, 1).await;
+    assert!(folded(&cluster) <= oldest, "the floor has not waited");
+    assert_eq!(cluster.status(FOLLOWER).phase, Phase::Copying);
+    cluster.wire.heal();
+    assert_catches_up(&cluster, &disk).await;
+    until_folded_but_for(&cluster, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_full_server_is_passed_over_by_the_budget_or_the_time_and_catches_up_once_it_has_room() {
     let by_budget = |config: &mut ReplicaConfig| config.store.pin_budget_layers = 2;
     let by_time = |config: &mut ReplicaConfig| config.store.pin_deadline = Duration::from_secs(5);

@@ -3,9 +3,9 @@
 
 use crate::former_voters::{ids, put_snapshots_back, put_voters_files_back, take_snapshots};
 use crate::harness::Cluster;
-use forkwood_replica::{Phase, backup::BackupLog};
+use forkwood_replica::{AdminCommand, Phase, backup::BackupLog};
 use forkwood_store::{Command, Store};
-use forkwood_trees::{EventsFrom, ServerId};
+use forkwood_trees::{AttemptId, BlockNumber, EventKind, EventsFrom, ServerId};
 
 const FIRST: ServerId = ServerId(1);
 const FOLLOWER: ServerId = ServerId(4);
@@ -112,9 +112,14 @@ async fn a_voter_with_a_shorter_lost_history_gives_no_tip() {
 /// Voter 1 runs on, cut off, with `lost` blocks and a finalization that the others have lost. They
 /// have made 8 blocks since. Returns its store.
 async fn after_a_mistaken_command(lost: u64) -> (Cluster, Store) {
+    mistaken_after(async |_| {}, lost).await
+}
+
+async fn mistaken_after(opening: impl AsyncFn(&Cluster), lost: u64) -> (Cluster, Store) {
     let cluster = Cluster::founded(3, 0, |config| config.log_keep_bytes = 1 << 26).await;
     let rest = ids(2..=3);
     cluster.start_all(1..=3).await;
+    opening(&cluster).await;
     let kept = cluster.commit(FIRST).await;
     cluster.assert_all_at(&kept).await;
     take_snapshots(&cluster, &rest).await;
@@ -152,31 +157,130 @@ async fn a_backup_with_a_lost_finalization_is_told_that_it_is_of_another_chain()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a lost event's cursor resumes")]
 async fn the_cursor_of_a_lost_event_is_refused() {
-    let (cluster, store) = after_a_mistaken_command(2).await;
-    let from = EventsFrom::Cursor(store.event_cursor());
-    let page = cluster.current(ServerId(2)).await.events(from);
-    assert!(page.is_err(), "a lost event's cursor resumes");
+    let (cluster, lost) = after_a_mistaken_command(2).await;
+    let given = lost.events(EventsFrom::AfterBlock(BlockNumber(0))).unwrap().events;
+    let store = cluster.current(ServerId(2)).await;
+    let resume = |cursor| store.events(EventsFrom::Cursor(cursor)).map(|page| page.events);
+    assert_eq!(given.len(), 4);
+    for event in &given[1..] {
+        let refusal = resume(event.cursor).expect_err("a lost event's cursor resumes");
+        assert!(refusal.message.contains("was lost"), "{refusal}");
+    }
+    let since = resume(given[0].cursor).unwrap();
+    assert_eq!(since.iter().filter(|event| event.kind == EventKind::Committed).count(), 8);
+    assert_eq!(resume(since[0].cursor).unwrap(), since[1..]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a number was given twice")]
-async fn a_fallen_leaders_block_does_not_take_a_lost_ones_number() {
-    let (cluster, [fallen, old, named]) = (Cluster::of(3).await, [1, 2, 3].map(ServerId));
-    take_snapshots(&cluster, &[old]).await;
-    let hand_over = forkwood_replica::AdminCommand::HandOver { to: Some(fallen) };
-    cluster.admin(fallen, hand_over).await.unwrap();
-    let proposal = cluster.propose(fallen, 5).await;
-    cluster.wire.cut(&[fallen], &[old, named]);
-    crate::catch_up::log_in_vain(&cluster, fallen, proposal).await;
-    let lost = cluster.commit(named).await;
-    cluster.kill(named).await;
-    put_snapshots_back(&cluster, &[old]).await;
-    put_voters_files_back(&cluster, &[old]);
+async fn so_is_that_of_a_lost_block_in_a_shortcut() {
+    // A reorg whose dropped block has left the window leaves only a shortcut from block 0.
+    let (cluster, lost) = mistaken_after(
+        async |cluster| {
+            let [to, from] =
+                [cluster.commit(FIRST).await.number, cluster.commit(FIRST).await.number];
+            cluster
+                .settle(FIRST, Command::Rewind { attempt: AttemptId(1), from, to })
+                .await
+                .unwrap();
+        },
+        6,
+    )
+    .await;
+    let store = cluster.current(ServerId(2)).await;
+    let [given, own] =
+        [&lost, &store].map(|it| it.events(EventsFrom::AfterBlock(BlockNumber(0))).unwrap().events);
+    assert!(given.iter().chain(&own).all(|event| event.kind != EventKind::Rewound));
+    let resume = |cursor| store.events(EventsFrom::Cursor(cursor)).map(|page| page.events);
+    assert!(resume(given[2].cursor).is_err(), "a lost block's cursor resumes");
+    assert_eq!(resume(given[1].cursor).unwrap(), own[2..]);
+    assert_eq!(resume(own[2].cursor).unwrap(), own[3..]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_gives_no_lost_tip_though_other_entries_have_the_same_ids() {
+    let (cluster, follower) = (Cluster::founded(1, 1, |_| {}).await, ServerId(2));
+    cluster.start_all(1..=2).await;
+    take_snapshots(&cluster, &[FIRST]).await;
+    cluster.assert_all_at(&*cluster.commit(FIRST).await).await;
+    cluster.shut_down(follower).await;
+    put_snapshots_back(&cluster, &[FIRST]).await;
+    put_voters_files_back(&cluster, &[FIRST]);
+    cluster.start_all([FIRST]).await;
+    cluster.settle(FIRST, Command::Fence { attempt: AttemptId(1) }).await.unwrap_err();
+    cluster.start(follower).await;
+    let tip = cluster.replica(follower).current().await.map(|store| store.tip().number);
+    assert!(tip.is_err(), "it gives {tip:?} as the tip");
+}
+
+/// Voter 1 logs a block as the leader, while it is cut off with its side. Returns that commit.
+async fn fall(cluster: &Cluster, its_side: &[ServerId], others: &[ServerId]) -> Command {
+    cluster.admin(FIRST, AdminCommand::HandOver { to: Some(FIRST) }).await.unwrap();
+    cluster.assert_all_at(&*cluster.commit(FIRST).await).await;
+    let logged = || its_side.iter().map(|id| cluster.status(*id).log_bytes);
+    let (proposal, before) = (cluster.propose(FIRST, 5).await, Vec::from_iter(logged()));
+    cluster.wire.cut(its_side, others);
+    let command = crate::catch_up::log_in_vain(cluster, FIRST, proposal).await;
+    cluster.until("its side has it", || logged().zip(&before).all(|(now, then)| now > *then)).await;
+    cluster.until_says(FIRST, "not in touch").await;
+    command
+}
+
+/// The others give that number to another block. Then the `old` are put back, and the `named` die.
+async fn no_number_is_given_twice(its_side: &[u64], old: &[u64], named: &[u64], restarted: &[u64]) {
+    let [its_side, old, named, restarted] =
+        [its_side, old, named, restarted].map(|it| ids(it.to_vec()));
+    let cluster = Cluster::of(2 * its_side.len() as u64 + 1).await;
+    take_snapshots(&cluster, &old).await;
+    fall(&cluster, &its_side, &cluster.ids()[its_side.len()..]).await;
+    let lost = cluster.commit(old[0]).await;
+    for &id in named.iter().chain(&restarted) {
+        cluster.kill(id).await;
+    }
+    put_snapshots_back(&cluster, &old).await;
+    put_voters_files_back(&cluster, &old);
     cluster.wire.heal();
-    cluster.restart_together(&[fallen, old]).await;
-    cluster.declare(&[fallen, old], &[named]).await.unwrap();
-    let same_number = cluster.current(fallen).await.header(lost.number);
+    cluster.restart_together(&restarted).await;
+    cluster.declare(&cluster.ids(), &named).await.unwrap();
+    let same_number = cluster.current(old[0]).await.header(lost.number);
     assert!(same_number.is_err(), "a number was given twice");
+    cluster.assert_all_at(&*cluster.commit(old[0]).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fallen_leaders_block_does_not_take_a_lost_ones_number() {
+    no_number_is_given_twice(&[1], &[2], &[3], &[1, 2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_if_that_leader_never_stopped() {
+    no_number_is_given_twice(&[1], &[2], &[3], &[2]).await;
+}
+
+/// The rest are just as a power cut leaves them once voters 1, 2 and 5 have saved that block.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a number was given twice")]
+async fn nor_does_it_if_another_of_five_voters_has_logged_it() {
+    no_number_is_given_twice(&[1, 2], &[3, 4], &[1, 5], &[2, 3, 4]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_withdraws_no_block_that_it_has_committed_after_all() {
+    let (cluster, [behind, named]) = (Cluster::of(3).await, [2, 3].map(ServerId));
+    cluster.admin(FIRST, AdminCommand::HandOver { to: Some(FIRST) }).await.unwrap();
+    cluster.wire.cut(&[behind], &[named]);
+    let command = fall(&cluster, &[FIRST], &[behind, named]).await;
+    // Only its log is to have the block.
+    let chain = cluster.data_dir(FIRST).join("chain");
+    let before = std::fs::read(&chain).unwrap();
+    cluster.kill(behind).await;
+    cluster.wire.heal();
+    let header = cluster.settle(FIRST, command).await.unwrap();
+    cluster.kill(named).await;
+    cluster.kill(FIRST).await;
+    std::fs::write(chain, before).unwrap();
+    cluster.restart_together(&[FIRST, behind]).await;
+    assert_ne!(cluster.replica(FIRST).store().unwrap().tip(), header);
+    cluster.declare(&[FIRST, behind], &[named]).await.unwrap();
+    cluster.assert_all_at(&header).await;
 }

@@ -71,9 +71,15 @@ fn role_for(path: &str) -> Access {
 
 /// Whether a call is served before the server has the cluster's revocations and limits. These show no
 /// state to a client, and without them no operator could see why a cluster waits, or end that wait.
+/// Mirrors and backups may only show how far they are, which the handlers of their calls see to.
 fn serves_recovery(path: &str) -> bool {
     let method = path.strip_prefix(SERVICE_PATH);
-    matches!(method, None | Some("Describe" | "Status" | "Overview" | "ListForks" | "Administer"))
+    matches!(
+        method,
+        None | Some(
+            "Describe" | "Status" | "Overview" | "ListForks" | "Administer" | "Pull" | "BackUp"
+        )
+    )
 }
 
 /// Whether a call is taken on a server that has its most calls. A stream may resume a fork, which has

@@ -15,6 +15,9 @@ pub(crate) async fn pull(
     caller: &Caller,
     body: &[u8],
 ) -> Result<BoxStream<PullPiece>> {
+    if !forkwood_replica::only_swaps_receipts(body) {
+        node.check_has_caught_up()?;
+    }
     let reply = node.replica.answer_mirror(&caller.identity.name, body).await?;
     let (total_bytes, mut memory) = (reply.len() as u64, caller.connection.for_messages());
     memory.resize(total_bytes)?;

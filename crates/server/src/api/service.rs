@@ -334,6 +334,13 @@ impl Forkwood for Service {
 
     async fn back_up(&self, request: Request<proto::BackupMessage>) -> Reply<proto::BackupMessage> {
         let answer = async {
+            let proto::BackupMessage { body, for_voter } = request.get_ref();
+            if *for_voter && forkwood_replica::backup::BackupRequest::only_shows(body) {
+                let replica = self.0.replica_for(caller(&request));
+                let body = replica.answer_backup(body).await?.into();
+                return Ok(Response::new(proto::BackupMessage { body, for_voter: true }));
+            }
+            self.0.check_has_caught_up()?;
             let room = Room::for_answer(&caller(&request).connection, BACKUP_ANSWER_BYTES).await?;
             if request.get_ref().for_voter {
                 let body = self.0.replica.answer_backup(&request.get_ref().body).await?;

@@ -6,7 +6,7 @@
 use super::schedule;
 use crate::{Inner, Store};
 use forkwood_state::base::Base;
-use forkwood_trees::{Code, Error, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Result};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -30,6 +30,8 @@ pub(crate) struct Pace {
     waiters: AtomicUsize,
     folds_owed: AtomicUsize,
     refusal: Mutex<Option<Error>>,
+    /// The layers up to this block were kept for a copy of the state.
+    kept_for_a_copy: Mutex<BlockNumber>,
 }
 
 impl Pace {
@@ -57,6 +59,13 @@ impl Pace {
 }
 
 impl Store {
+    /// The layers that have left the window by now are kept on purpose, so their bytes do not count
+    /// towards [`Store::check_takes_blocks`].
+    pub fn keep_layers_for_a_copy(&self) {
+        let oldest = self.inner.chain.read().oldest().number;
+        *self.inner.pace.kept_for_a_copy.lock() = oldest;
+    }
+
     /// Fails as `storage` while too many layers wait to be folded. Commits that are decided are
     /// still applied, so it is for whoever admits new ones.
     pub fn check_takes_blocks(&self) -> Result<()> {
@@ -114,7 +123,12 @@ impl Inner {
         let passed = match short_part {
             Some(_) if pile.len() > MAX_FOLDS_BEHIND => self.budget_passed_by(&pile),
             None if base.floor().is_some() && pile.len() > 2 * MAX_FOLDS_BEHIND => {
+                let kept = *self.pace.kept_for_a_copy.lock();
+                let [_, (keys, most_keys, _), _] = self.budgets_used_by(&pile[..pile.len() / 2]);
+                let excused = pile.partition_point(|it| keys <= most_keys && it.number() <= kept);
+                let pile = &pile[excused..];
                 let passed = self.budget_passed_by(&pile[..pile.len() / 2]);
+                let passed = passed.filter(|_| pile.len() > 2 * MAX_FOLDS_BEHIND);
                 passed.filter(|_| !base.searches_alone()).map(|budget| format!("twice {budget}"))
             }
             _ => None,

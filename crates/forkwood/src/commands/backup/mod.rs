@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use forkwood_client::Client;
 use forkwood_replica::backup::BackupRequest;
 use forkwood_store::{Contents, Inspected};
-use servers::{REPORT_PERIOD, tell_voters};
+use servers::{REPORT_PERIOD, refresh_servers, tell_voters};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -55,9 +55,10 @@ impl Args {
             tokio::select! {
                 copied = copy() => copied?,
                 never = hold_logs(&client) => never,
+                never = async { loop { refresh_servers(&client).await; } } => never,
             }
         }
-        follow::follow(&client, &dir, &name).await
+        follow::follow(&self.cluster, &client, &dir, &name).await
     }
 }
 

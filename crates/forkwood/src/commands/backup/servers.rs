@@ -42,6 +42,13 @@ impl Peers for Donors {
     }
 }
 
+/// Fetches the list of servers after a short pause, and says whether any answered. A script replaces
+/// all the voters in seconds, and after that none is left to name the new ones.
+pub async fn refresh_servers(client: &Client) -> bool {
+    tokio::time::sleep(REPORT_PERIOD).await;
+    client.refresh_servers().await.is_ok()
+}
+
 pub fn voters(client: &Client) -> Vec<u64> {
     client.servers().iter().filter(|server| server.voter).map(|server| server.id).collect()
 }

@@ -4,7 +4,7 @@ use crate::{left_out::tell_left_out, output};
 use anyhow::Result;
 use forkwood_replica::Renumbered;
 use forkwood_store::{ChainSummary, Fit, Stock};
-use forkwood_trees::ExtentId;
+use forkwood_trees::{BlockNumber, ExtentId};
 use std::collections::BTreeMap;
 
 pub struct Report {
@@ -88,8 +88,16 @@ fn tell_kept(fits: &BTreeMap<ExtentId, Fit>, dir: &str) -> Result<()> {
 fn tell_doubts(chain: &ChainSummary, renumbered: Option<Renumbered>) -> Result<()> {
     let leap = renumbered.map_or(0, |renumbered| renumbered.leap);
     let next = chain.next_number.0 - leap;
-    if let Some(first) = renumbered.map(|it| it.first.0).filter(|first| *first < next) {
-        let last = next - 1;
+    let (first, end) = (renumbered.map_or(BlockNumber(next), |it| it.first), BlockNumber(next));
+    let count = end.serial().saturating_sub(first.serial());
+    if count > 0 && first.series() != end.series() {
+        output::line(format_args!(
+            "The last {count} block(s), from about the time of an `admin lost`, were only in a log, \
+             and may or may not have been acknowledged. They are kept under numbers that are {leap} \
+             higher, since the old cluster may give theirs to others."
+        ))?;
+    } else if count > 0 {
+        let (first, last) = (first.0, next - 1);
         output::line(format_args!(
             "Blocks {first} to {last} were only in a log, and may or may not have been \
              acknowledged. They are kept as blocks {} to {}, since the old cluster may give their \

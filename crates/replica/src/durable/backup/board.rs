@@ -97,7 +97,7 @@ impl Board {
     }
 }
 
-fn check_name(name: &str) -> Result<()> {
+pub fn check_name(name: &str) -> Result<()> {
     let long = || Code::InvalidArgument.because("the name of the backup is too long");
     (name.len() <= MOST_NAME_BYTES).then_some(()).ok_or_else(long)
 }

@@ -14,11 +14,15 @@ pub use segments::{is_followed, is_of_the_log};
 pub use writing::BackupLog;
 
 use crate::schema::codec;
-use crate::schema::consensus::{self, Entry};
+use crate::schema::consensus::{self, Entry, LogId};
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Result, TreeState};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
+
+/// How often those whom no voter calls show the voters how far the log has got. A voter that starts
+/// listens for several times as long.
+pub const SHOW_PERIOD: Duration = Duration::from_millis(200);
 
 /// What a backup asks of a voter. Each names the type of its reply.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,7 +32,7 @@ pub enum BackupRequest {
     ///
     /// A cluster that is founded anew from the same files has the same digest, so it must also have
     /// the backup's `newest` block. And its entry before `from` must be of `last_term`,
-    /// as the backup's is.
+    /// as the backup's is. If not, it fails as `StaleBase`, once a majority has confirmed that.
     Entries { founding: Vec<u8>, from: u64, newest: (BlockNumber, Vec<TreeState>), last_term: u64 },
     /// Keeps the log for a few seconds more, as for a server that copies the state: `()`.
     HoldLog,
@@ -38,11 +42,18 @@ pub enum BackupRequest {
     Post { name: String, note: Note },
     /// All that the archives may have from before the window: `Stock`.
     Archived,
+    /// The backup of this name has that entry, which voters that start may have lost: `()`.
+    HasSeen { name: String, founding: Vec<u8>, entry: Option<LogId> },
 }
 
 impl BackupRequest {
     pub fn encode(&self) -> Bytes {
         codec::encode(self).into()
+    }
+
+    /// Whether these bytes are a [`Self::HasSeen`], whose reply has nothing of the state.
+    pub fn only_shows(request: &[u8]) -> bool {
+        matches!(codec::decode("a backup's request", request), Ok(Self::HasSeen { .. }))
     }
 
     pub fn decode_reply<T: DeserializeOwned>(reply: &[u8]) -> Result<T> {

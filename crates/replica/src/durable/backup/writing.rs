@@ -89,6 +89,15 @@ impl BackupLog {
         }
     }
 
+    /// Says how far the backup of this name has got.
+    pub fn has_seen(&self, name: &str) -> BackupRequest {
+        BackupRequest::HasSeen {
+            name: name.into(),
+            founding: self.founding.clone(),
+            entry: self.last,
+        }
+    }
+
     /// The batch is durable on return.
     pub fn append(&mut self, batch: &Batch) -> Result<()> {
         for decided in &batch.entries {

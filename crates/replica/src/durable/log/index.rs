@@ -19,6 +19,8 @@ pub enum Record {
     PurgeThrough(LogId),
     /// Only a hint, which is synced with whatever comes next.
     Committed(LogId),
+    /// The first entry that no peer has answered to this leader, or `None` once one has.
+    Unanswered(Option<LogId>),
 }
 
 #[derive(Clone)]
@@ -40,6 +42,9 @@ pub struct Index {
     pub purged: Option<LogId>,
     /// An entry that is in the log, or was purged from it, and is known to be committed.
     pub committed: Option<LogId>,
+    /// This voter has appended the entries from this one on as the leader, and nobody counts on its
+    /// copies of them.
+    pub unanswered: Option<LogId>,
     /// No [`Action::ChangeMembers`] lies beyond this many entries.
     pub members_settled_at: u64,
     /// The names of each [`Action::Revoke`], by its index.
@@ -53,7 +58,13 @@ pub struct Index {
 impl Index {
     pub fn record(&mut self, record: Record) {
         match record {
-            Record::Vote(vote) => self.vote = Some(vote),
+            Record::Vote(vote) => {
+                // The next leader may count them.
+                self.unanswered
+                    .take_if(|first| vote.committed && vote.leader_id != first.leader_id);
+                self.vote = Some(vote);
+            }
+            Record::Unanswered(first) => self.unanswered = first,
             Record::Committed(id) => self.committed = self.committed.max(Some(id)),
             Record::Entry(entry) => {
                 self.truncate(entry.log_id.index);
@@ -82,6 +93,7 @@ impl Index {
 
     fn truncate(&mut self, from: u64) {
         self.committed.take_if(|id| id.index >= from);
+        self.unanswered.take_if(|id| id.index >= from);
         self.members_settled_at = self.members_settled_at.min(from);
         self.revocations.split_off(&from);
         self.bytes -= self.slots.drain(self.place_of(from)..).map(|slot| slot.bytes).sum::<u64>();

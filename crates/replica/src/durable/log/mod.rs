@@ -13,7 +13,7 @@ use crate::{
         pace::{HANG, Pace},
         watched,
     },
-    schema::consensus::{self, Entry, LogId, Types, Vote},
+    schema::consensus::{self, Entry, Leadership, LogId, Types, Vote},
 };
 use forkwood_disk::Disk;
 use futures::{Stream, stream};
@@ -90,7 +90,46 @@ impl Log {
         std::thread::Builder::new()
             .name("log-writer".into())
             .spawn(move || writer::run(segments, for_writer, queue))?;
-        Ok(Self { shared, jobs })
+        let log = Self { shared, jobs };
+        log.withdraw_unanswered()?;
+        Ok(log)
+    }
+
+    fn withdraw_unanswered(&self) -> io::Result<()> {
+        let (permit, mut index) = (self.jobs.try_reserve().map_err(|_| closed())?, self.index());
+        if let Some(kept) = index.unanswered.and_then(|first| index.before(first.index)) {
+            self.enqueue(
+                permit,
+                &mut index,
+                vec![Record::TruncateAfter(Some(kept))],
+                IOFlushed::noop(),
+            );
+        }
+        Ok(())
+    }
+
+    /// Notes that no peer has answered this voter's entries after `answered`, if it is still the
+    /// `leader` and has any. They are dropped when the log is next opened.
+    pub async fn note_unanswered(
+        &self,
+        leader: Leadership,
+        answered: Option<LogId>,
+    ) -> io::Result<bool> {
+        let permit = self.jobs.reserve().await.map_err(|_| closed())?;
+        let mut index = self.index();
+        let settled = answered.max(index.committed);
+        let leads = index.vote == Some(Vote { leader_id: leader, committed: true });
+        let is_open = |id: &LogId| leads && id.leader_id == leader && Some(*id) > settled;
+        let first = index.slots(..).map(|slot| slot.id).find(is_open);
+        if first.is_some() {
+            self.enqueue(permit, &mut index, vec![Record::Unanswered(first)], IOFlushed::noop());
+        }
+        Ok(first.is_some())
+    }
+
+    /// Takes that note back, durably.
+    pub async fn note_answered(&self) -> io::Result<()> {
+        self.write_durably(vec![Record::Unanswered(None)]).await
     }
 
     /// Includes changes that are not durable yet.
@@ -211,11 +250,20 @@ impl Log {
 
     async fn write(&self, records: Vec<Record>, callback: IOFlushed<Types>) -> io::Result<()> {
         let permit = self.jobs.reserve().await.map_err(|_| closed())?;
-        let mut index = self.index();
+        self.enqueue(permit, &mut self.index(), records, callback);
+        Ok(())
+    }
+
+    fn enqueue(
+        &self,
+        permit: mpsc::Permit<Job>,
+        index: &mut Index,
+        records: Vec<Record>,
+        callback: IOFlushed<Types>,
+    ) {
         records.iter().for_each(|record| index.record(record.clone()));
         self.shared.unwritten_bytes.send_modify(|bytes| *bytes += writer::weight_bytes(&records));
         permit.send(Job::Write(records, callback));
-        Ok(())
     }
 
     async fn write_durably(&self, records: Vec<Record>) -> io::Result<()> {

@@ -74,7 +74,7 @@ impl Segments {
             Record::Entry(entry) => self.active.entries.push(entry.log_id),
             Record::Vote(vote) => self.vote = Some(*vote),
             Record::PurgeThrough(last) => self.purged = self.purged.max(Some(*last)),
-            Record::TruncateAfter(_) | Record::Committed(_) => {}
+            Record::TruncateAfter(_) | Record::Committed(_) | Record::Unanswered(_) => {}
         }
         Ok(())
     }
@@ -239,7 +239,7 @@ fn decode(bytes: &[u8]) -> io::Result<Record> {
         Record::Entry(Entry { log_id: id, .. })
         | Record::PurgeThrough(id)
         | Record::Committed(id) => Some(*id),
-        Record::TruncateAfter(id) => *id,
+        Record::TruncateAfter(id) | Record::Unanswered(id) => *id,
         Record::Vote(_) => None,
     };
     // Everything that follows adds to indices without checking.

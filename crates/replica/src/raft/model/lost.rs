@@ -117,11 +117,7 @@ impl Cluster {
             }
         }
         state.note_catching_up();
-        // With no restart at all, too, Raft elects no one who needs the vote of such a newcomer.
-        let log = |id: usize| state.servers[id].log;
-        let may_lead = self.survivors().filter(|id| self.is_voter(state.config(log(*id)), *id));
-        let newcomer_is_ahead = self.survivors().map(log).max() > may_lead.map(log).max();
-        newcomer_is_ahead || self.has_a_winner(&state, !self.lost)
+        self.has_a_winner(&state, !self.lost)
     }
 }
 

@@ -86,6 +86,8 @@ struct Cluster {
     /// Whether a server can get the entry that removes it. Servers withhold it, but a log from an
     /// earlier version may have it.
     tells_leavers: bool,
+    /// Whether a leader may step down, and drop the entries that no peer has answered.
+    withdraws: bool,
     /// An operator may say once, at any time, that these are lost.
     lost: Set,
     /// Whether all its fences and answers are one step, where the search would be too large.
@@ -109,6 +111,7 @@ impl Cluster {
             crashing,
             stepwise,
             tells_leavers: false,
+            withdraws: false,
             lost: 0,
             fences_at_once: false,
             opening,
@@ -170,7 +173,7 @@ impl Cluster {
         ids().any(|candidate| {
             let log = state.servers[candidate].log;
             let phase = state.servers[candidate].phase;
-            let grants = ids().filter(|id| state.servers[*id].may_vote_for(log));
+            let grants = ids().filter(|id| self.grants(state, *id, log));
             phase == Phase::CaughtUp
                 && self.is_voter(state.config(log), candidate)
                 && self.is_quorum(state.config(log), grants.map(|id| 1 << id).sum())
@@ -297,6 +300,14 @@ fn the_recorded_entry_never_stops_a_sound_majority() {
     let three = Cluster { stops: Stops::Clean, ..Cluster::of(3, 2, crashes(2)) };
     three.holds();
     Cluster { lost: 1, ..three }.holds();
+}
+
+#[test]
+fn a_leader_may_withdraw_what_no_peer_has_answered() {
+    let three = Cluster { withdraws: true, ..Cluster::of(3, 2, crashes(1)) };
+    Cluster { terms: 3, ..three }.holds();
+    Cluster { lost: 0b10, ..three }.holds();
+    three.changing_to(&[0, 1]).holds();
 }
 
 #[test]

@@ -39,6 +39,11 @@ pub enum Step {
     ChangeVoters {
         leader: usize,
     },
+    /// The peers that are `reached` have got the leader's log, and their answers were lost.
+    Withdraw {
+        leader: usize,
+        reached: Set,
+    },
     Restart {
         server: usize,
         vote: Vote,
@@ -113,6 +118,9 @@ impl Cluster {
                 }
                 Role::Leader { .. } => {
                     steps.push(Step::ChangeVoters { leader: id });
+                    let sets =
+                        (0..1 << self.ids().end).filter(|set| self.withdraws && set >> id & 1 == 0);
+                    steps.extend(sets.map(|reached| Step::Withdraw { leader: id, reached }));
                     for to in others.filter(|to| self.may_send(state, server.log, *to)) {
                         let append = |entries| Step::Append { leader: id, to, entries };
                         steps.extend((0..=server.log.1).map(append));
@@ -183,6 +191,7 @@ impl Cluster {
             Step::Vote { by, candidate } => self.vote(state, by, candidate)?,
             Step::Append { leader, to, entries } => self.append(state, leader, to, entries)?,
             Step::ChangeVoters { leader } => self.change_voters(state, leader)?,
+            Step::Withdraw { leader, reached } => self.withdraw(state, leader, reached)?,
             Step::Restart { server, vote, log, empty } => {
                 let Server { forgetful, promised, recorded, .. } = state.servers[server];
                 let reached = self.reached_at_a_stop(state, server);
@@ -235,12 +244,48 @@ impl Cluster {
         Some(())
     }
 
+    pub(super) fn grants(&self, state: &State, by: usize, log: Entry) -> bool {
+        let waives = || {
+            let own = state.report(by);
+            let last = self.standing(state, Report { log, ..own }).last;
+            self.standing(state, own).waives_its_log(ServerId(by as u64), last)
+        };
+        let voter = &state.servers[by];
+        voter.may_vote_for(log) || !self.is_voter(state.config(voter.log), by) && waives()
+    }
+
+    fn withdraw(&self, state: &mut State, leader: usize, reached: Set) -> Option<()> {
+        let Server { log, vote, role: Role::Leader { matched }, .. } = state.servers[leader] else {
+            return None;
+        };
+        let config = state.config(log);
+        (config != Config::Joint && !self.is_quorum(config, 1 << leader)).then_some(())?;
+        for id in self.ids().filter(|id| reached >> id & 1 == 1) {
+            let may_send = self.may_send(state, log, id);
+            let peer = &mut state.servers[id];
+            (may_send && peer.phase != Phase::Surveying && vote >= peer.vote).then_some(())?;
+            *peer = Server {
+                vote,
+                log,
+                promised: peer.promised.max(log),
+                role: Role::Follower,
+                ..*peer
+            };
+        }
+        let answered = self.ids().filter(|id| *id != leader).map(|id| matched[id]).max()?;
+        let kept = state.entries(log).find(|entry| *entry <= (log.0, answered))?;
+        let server = &mut state.servers[leader];
+        (server.log, server.promised, server.role) = (kept, kept, Role::Follower);
+        Some(())
+    }
+
     fn vote(&self, state: &mut State, by: usize, candidate: usize) -> Option<()> {
         let asker = state.servers[candidate];
         let Role::Candidate { votes, stale_tickets } = asker.role else { return None };
+        let grants = self.grants(state, by, asker.log);
         let voter = &mut state.servers[by];
         let quoted = stale_tickets >> by & 1 == 0;
-        (quoted && voter.may_vote_for(asker.log) && asker.vote >= voter.vote).then_some(())?;
+        (quoted && grants && asker.vote >= voter.vote).then_some(())?;
         voter.vote = asker.vote;
         voter.role = Role::Follower;
         let votes = votes | 1 << by;

@@ -1,13 +1,29 @@
 //! The chain as the planner sees it.
 
 use crate::{
+    raft::Host,
     schema::position::Position,
     state::node::{Node, blocking},
 };
 use forkwood_control::{Chain, Chosen, Situation};
 use forkwood_store::{ChainSummary, Store};
 use forkwood_trees::{BlockNumber, Error, Result, ServerId, TreeId};
-use std::cell::OnceCell;
+use std::{cell::OnceCell, time::Instant};
+
+/// Keeps the log and the layers for a server that copies the state. Past the disk's budget for pins,
+/// it keeps them only while the copy advances, and every voter has room for that budget once more.
+pub fn hold_for_a_copy(node: &Host, is_advancing: bool) {
+    node.oversight.lock().copied_at = Some(Instant::now());
+    let (true, Ok(run), Ok(store)) = (is_advancing, node.run(), node.applier.store()) else {
+        return;
+    };
+    let rooms = Vec::from_iter(run.answers.lock().values().filter_map(|it| it.standing.room));
+    let budget_bytes = node.config.store.budgets().pin_budget_bytes;
+    if rooms.into_iter().chain(node.room()).all(|room| room.for_blocks > budget_bytes) {
+        store.keep_layers_for_a_copy();
+        node.oversight.lock().copy_advanced_at = Some(Instant::now());
+    }
+}
 
 /// Asks `decide` about the situation, on a thread that may block.
 pub async fn consider<T: Send + 'static>(
@@ -15,16 +31,23 @@ pub async fn consider<T: Send + 'static>(
     decide: impl FnOnce(Situation) -> T + Send + 'static,
 ) -> Result<T> {
     let (position, store) = (node.applier.position(), node.applier.store()?);
-    let (heartbeats, expired, is_being_copied) = {
+    let (heartbeats, expired, is_being_copied, is_advancing) = {
         let oversight = node.oversight.lock();
         let expired = [oversight.expired, oversight.half_expired];
-        (oversight.heartbeats.clone(), expired, oversight.is_being_copied())
+        (
+            oversight.heartbeats.clone(),
+            expired,
+            oversight.is_being_copied(),
+            oversight.has_an_advancing_copy(),
+        )
     };
     blocking(move || {
         let (store, position) = (&store, &*position);
         // A copy that the deadline passed would be followed by another, which takes as long.
         let [expired, half_expired] = if is_being_copied { [BlockNumber(0); 2] } else { expired };
-        let overdue = expired.max(store.over_pin_budget());
+        let over_budget =
+            if is_advancing { store.over_budget_for_a_copy() } else { store.over_pin_budget() };
+        let overdue = expired.max(over_budget);
         let half_due = half_expired.max(store.over_half_pin_budget());
         let (summary, failure) = (store.chain(), OnceCell::new());
         let chain =

@@ -164,6 +164,7 @@ fn hear(
     oversight.figures.extend(figures.map(|it| (from, it)));
     let mut briefing = oversight.briefings.get(&from).cloned().unwrap_or_default();
     (briefing.leader, briefing.called) = (node.me.id, position.custody.called());
+    briefing.applied = node.applier.position().last;
     if inventory.is_some_and(|inventory| oversight.roll.hear(from, *inventory)) {
         node.roll_has_news.notify_one();
     }

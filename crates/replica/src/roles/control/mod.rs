@@ -11,3 +11,4 @@ mod reach;
 pub mod routes;
 
 pub use chain::consider;
+pub use chain::hold_for_a_copy;

@@ -6,6 +6,7 @@ use super::{
     status::{self, Contents},
 };
 use crate::{
+    durable::backup::SHOW_PERIOD,
     peer::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, Request, ToLeader},
     schema::{codec, known_revocations::KnownRevocations},
     state::{node::blocking, roster::Roster},
@@ -22,6 +23,7 @@ use tokio::time::{sleep, timeout};
 
 /// For a server that only holds.
 pub async fn run(node: Arc<HolderNode>) {
+    node.spawn(show_what_it_has_seen(node.clone()));
     let mut last_failure = None;
     for turn in 0_usize.. {
         let servers = node.fork_servers();
@@ -38,6 +40,23 @@ pub async fn run(node: Arc<HolderNode>) {
     }
 }
 
+/// Voters that have gone back to before this holder joined do not ask it.
+/// So while it has no leader, it tells each in turn, and they ask each other.
+async fn show_what_it_has_seen(node: Arc<HolderNode>) {
+    for turn in 0_usize.. {
+        sleep(SHOW_PERIOD).await;
+        let is_led =
+            node.briefed.lock().is_some_and(|at| at.elapsed() < HEARTBEAT_PERIOD + SHOW_PERIOD);
+        let Some(seen) = node.seen.lock().filter(|_| !is_led) else { continue };
+        let (voters, caller) = (node.voters(), node.clone());
+        if let Some(&voter) = voters.get(turn % voters.len().max(1)) {
+            node.spawn(
+                async move { drop(ask::<()>(&caller, voter, Request::HasSeen(seen)).await) },
+            );
+        }
+    }
+}
+
 async fn beat(node: &Arc<HolderNode>, via: ServerId) -> Result<()> {
     let (report, figures) = take_stock(node).await?;
     let heartbeat = Heartbeat { fork_server: None, holder: report? };
@@ -48,7 +67,7 @@ async fn beat(node: &Arc<HolderNode>, via: ServerId) -> Result<()> {
 
 /// Takes in the reply to a heartbeat. Whatever else it needs, it asks of the server `via`.
 pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> Result<()> {
-    let Briefing { leader, orders, twins, roster_digest, unwell, .. } = briefing;
+    let Briefing { leader, applied, orders, twins, roster_digest, unwell, .. } = briefing;
     *node.unwell.lock() = unwell;
     *node.leader.lock() = Some(leader);
     node.is_unlisted.store(orders.is_none() && node.orders.borrow().is_none(), Relaxed);
@@ -71,12 +90,13 @@ pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> 
     {
         ask::<()>(node, via, to_leader(ToLeader::Folded(block))).await?;
     }
+    *node.seen.lock() = applied;
     take(node, orders);
     *node.briefed.lock() = Some(Instant::now());
     let KnownRevocations { revoked, inherited, authorities, .. } =
         node.config.revocations.borrow().clone();
-    node.save(|it| (it.revoked, it.inherited, it.authorities) = (revoked, inherited, authorities))
-        .await
+    let known = (revoked, inherited, authorities);
+    node.save(|it| (it.revoked, it.inherited, it.authorities) = known.clone()).await
 }
 
 /// A deposed leader's orders may come after its successor's.
@@ -114,7 +134,7 @@ async fn create(node: &Arc<HolderNode>, charter: Charter) -> Result<()> {
         node.halt(misfit.clone());
         return Err(misfit);
     }
-    node.save(|stamp| stamp.founding = founding).await
+    node.save(|stamp| stamp.founding = founding.clone()).await
 }
 
 /// What a heartbeat carries, from one listing of the extents' files.

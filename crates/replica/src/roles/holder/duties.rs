@@ -54,7 +54,8 @@ async fn release(node: &HolderNode) {
             for &extent in &orders.release {
                 node.store()?.release(extent).await?;
             }
-            node.save(|stamp| stamp.version = orders.version).await
+            let seen = *node.seen.lock();
+            node.save(|stamp| (stamp.version, stamp.obeyed) = (orders.version, seen)).await
         };
         node.releasing.lock().begin(Instant::now());
         match went_well("a release", released.await).await {
@@ -65,7 +66,7 @@ async fn release(node: &HolderNode) {
 }
 
 async fn fold(node: &HolderNode, fetched: &Notify) {
-    let mut turns = FoldTurns::default();
+    let (mut turns, mut recorded) = (FoldTurns::default(), None);
     loop {
         let fold_to = orders_where(node, |_| true).await.floor.fold_to;
         let keys = node.store().map_or(0, |store| store.keys_searched());
@@ -74,6 +75,12 @@ async fn fold(node: &HolderNode, fetched: &Notify) {
         let _or_its_turn_has_come = timeout(wait, orders_where(node, is_urgent)).await;
         let orders = orders_where(node, |_| true).await;
         node.folding.lock().begin(Instant::now());
+        if recorded != Some(orders.floor.fold_to) {
+            // It is only evidence for the voters, so a fold goes on without it.
+            let seen = *node.seen.lock();
+            let saved = node.save(|stamp| stamp.obeyed = seen).await;
+            recorded = saved.is_ok().then_some(orders.floor.fold_to);
+        }
         if went_well("a fold", async { node.store()?.follow(floor(&orders)).await }.await).await {
             node.folding.lock().end();
             tokio::select! {

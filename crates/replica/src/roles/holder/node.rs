@@ -4,7 +4,8 @@ use super::{stall::Stall, stamp::Stamp};
 use crate::{
     HolderConfig, ReplicaConfig, Role,
     peer::{Links, Request},
-    schema::{codec, known_revocations::KnownRevocations, position::Position},
+    raft::evidence::Furthest,
+    schema::{codec, consensus::LogId, known_revocations::KnownRevocations, position::Position},
     state::roster::HeardRoster,
 };
 use bytes::Bytes;
@@ -56,6 +57,8 @@ pub struct HolderNode {
     pub stamp: Mutex<Stamp>,
     /// The newest.
     pub orders: watch::Sender<Option<Orders>>,
+    /// The last entry that a leader has said is committed.
+    pub seen: Mutex<Option<LogId>>,
     /// When a leader last gave it orders.
     pub briefed: Mutex<Option<Instant>>,
     pub drains: Mutex<Drains>,
@@ -87,6 +90,7 @@ impl HolderNode {
             store: watch::Sender::default(),
             stamp: Mutex::new(stamp),
             orders: watch::Sender::default(),
+            seen: Mutex::default(),
             briefed: Mutex::default(),
             last_status: Mutex::default(),
             drains: Mutex::default(),
@@ -106,10 +110,15 @@ impl HolderNode {
         self.store.borrow().clone().ok_or_else(none)
     }
 
+    pub fn furthest(&self) -> Furthest {
+        Furthest::of_server(self.config.id, *self.seen.lock())
+    }
+
     /// Takes a store that has just been opened, unless it is another server's.
     pub fn install(self: &Arc<Self>, store: Holder) -> Result<()> {
         if let Some(stamp) = Stamp::of(&store)? {
             stamp.check_is_own(&self.config)?;
+            *self.seen.lock() = stamp.obeyed;
             self.note_saved(stamp);
         }
         store.connect(Arc::new(ForkServers(Arc::downgrade(self))));
@@ -118,11 +127,19 @@ impl HolderNode {
     }
 
     /// Changes the stamp on the disk, and only then the one that others see.
-    pub async fn save(&self, change: impl FnOnce(&mut Stamp)) -> Result<()> {
+    pub async fn save(&self, change: impl Fn(&mut Stamp)) -> Result<()> {
+        let changed = || {
+            let before = self.stamp.lock().clone();
+            let mut stamp = before.clone();
+            change(&mut stamp);
+            (stamp != before).then_some(stamp)
+        };
+        // A heartbeat with no news does not wait for the disk.
+        if changed().is_none() {
+            return Ok(());
+        }
         let _alone = self.saving.lock().await;
-        let mut stamp = self.stamp.lock().clone();
-        change(&mut stamp);
-        if stamp != *self.stamp.lock() {
+        if let Some(stamp) = changed() {
             self.store()?.save_stamp(codec::encode(&stamp)).await?;
             self.note_saved(stamp);
         }
@@ -134,6 +151,11 @@ impl HolderNode {
         KnownRevocations::inherit(&self.config.revocations, &stamp.inherited, &stamp.authorities);
         self.position.send_modify(|it| Arc::make_mut(it).founding = stamp.founding.clone());
         *self.stamp.lock() = stamp;
+    }
+
+    pub fn voters(&self) -> Vec<ServerId> {
+        let members = self.roster.members(&self.position.borrow().clone(), &self.config);
+        members.into_iter().filter(|it| it.role == Role::Voter).map(|it| it.id).collect()
     }
 
     /// Each holder starts at its own process or else at another, which shares out the cutting of

@@ -3,6 +3,7 @@
 use super::{node::HolderNode, status::status};
 use crate::{
     peer::{Answerer, Links, Request},
+    schema::codec,
     state::node::blocking,
 };
 use bytes::Bytes;
@@ -25,6 +26,7 @@ impl Answerer for HolderNode {
         match request {
             Request::Store(request) => self.store()?.answer(request).await,
             Request::Ping => Ok(Bytes::new()),
+            Request::Furthest => Ok(codec::encode(&self.furthest()).into()),
             Request::Hail { address } => {
                 self.links.learn_address(from, &address);
                 *self.leader.lock() = Some(from);

@@ -4,6 +4,7 @@ use crate::{
     ReplicaConfig,
     schema::{
         codec,
+        consensus::LogId,
         inherited::{Authorities, Inherited},
         revoked::Revocations,
     },
@@ -31,6 +32,8 @@ pub struct Stamp {
     /// What each former cluster had revoked. Hosts that are restored after this one read it too.
     revoked_in_former: BTreeMap<String, Revocations>,
     pub authorities: Authorities,
+    /// An entry of the log that is as new as any that has made it fold or release.
+    pub obeyed: Option<LogId>,
 }
 
 impl Stamp {
@@ -41,9 +44,9 @@ impl Stamp {
     /// `None` for extents that are only seeded or restored.
     pub fn of(holder: &Holder) -> Result<Option<Self>> {
         let stamp = Some(holder.stamp()).filter(|stamp| !stamp.is_empty());
-        // One of release 0.4.0 ends before `inherited`, and a zero is an empty list.
+        // One of release 0.4.0 ends before `inherited`, and a zero is an empty list or no entry.
         stamp
-            .map(|stamp| codec::decode("the holder's stamp", &[&stamp[..], &[0; 4]].concat()))
+            .map(|stamp| codec::decode("the holder's stamp", &[&stamp[..], &[0; 5]].concat()))
             .transpose()
     }
 

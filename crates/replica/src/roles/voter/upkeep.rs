@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     raft::{
-        CLOSE_BEHIND_ENTRIES, Floor, Host, Incarnation, Raft, probe, stopped, tail,
+        CLOSE_BEHIND_ENTRIES, Floor, Host, Incarnation, Raft, probe, stopped, tail, unanswered,
         voters_file::{self, Recorded},
     },
     schema::consensus::{LogId, has_a_tip},
@@ -43,6 +43,7 @@ pub async fn run(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallib
             keep_recording(node, run).await
         },
         chores(node, run, raft),
+        unanswered::keep_noted(node, run, raft),
         hang::make_way(node, run, raft),
         stand_aside::run(node, run, raft),
         reconfigure::run(node, run, raft),
@@ -67,7 +68,7 @@ async fn follow(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallibl
         let leader = successor.or(vote.committed.then_some(vote.leader_id));
         if node.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
             tracing::info!(
-                term = vote.leader_id.term,
+                term = crate::schema::leaps::elections_of(vote.leader_id.term),
                 leader = node.leader_id().map(|id| id.0),
                 "leadership"
             );

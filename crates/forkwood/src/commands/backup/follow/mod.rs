@@ -3,16 +3,19 @@
 mod files;
 
 use super::board;
-use super::servers::{REPORT_PERIOD, ask_voter, check_is_of_this_release, tell_voters, voters};
-use crate::{output, shares::Manifest, signals};
+use super::servers::{
+    REPORT_PERIOD, ask_voter, check_is_of_this_release, refresh_servers, tell_voters, voters,
+};
+use crate::{arguments::ClusterArg, output, shares::Manifest, signals};
 use anyhow::{Context, Result, bail, ensure};
 use files::{Files, check_has_extents};
 use forkwood_access::stopped::reading;
 use forkwood_client::Client;
 use forkwood_disk::Disk;
-use forkwood_replica::backup::{BackupLog, BackupRequest, Batch, LoggedBlocks};
+use forkwood_replica::backup::{BackupLog, BackupRequest, Batch, LoggedBlocks, SHOW_PERIOD};
 use forkwood_store::Store;
 use forkwood_trees::{Code, Error, Header};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -33,7 +36,7 @@ const WATCH_PERIOD: Duration = Duration::from_secs(1);
 const WATCH_SHARE: u32 = 20;
 
 /// Runs until it is stopped, or can no longer catch up. `dir` has the store of the backup `name`.
-pub async fn follow(client: &Client, dir: &Path, name: &str) -> Result<()> {
+pub async fn follow(cluster: &ClusterArg, client: &Client, dir: &Path, name: &str) -> Result<()> {
     // Other readers stay welcome, and a server cannot start there.
     let mut reading = reading();
     let claim = reading.claim(dir)?;
@@ -52,21 +55,30 @@ pub async fn follow(client: &Client, dir: &Path, name: &str) -> Result<()> {
     for (_, status) in client.status().await {
         status.iter().try_for_each(|status| check_is_of_this_release(&status.version))?;
     }
-    let log = BackupLog::open(Disk::default(), dir, &stamp, &client.cluster_name().await?)?;
+    let cluster_name = client.cluster_name().await?;
+    let log = BackupLog::open(Disk::default(), dir, &stamp, &cluster_name)?;
     if let Some(manifest) = &manifest {
         board::say_is_complete(client, name, manifest).await;
     }
 
     let is_dead = || format!("{shown} can no longer be restored; begin a new backup");
     let files = Arc::new(Mutex::new(Files::since_first_followed(dir).with_context(is_dead)?));
-    let follower = Follower { client, dir, current_at: None.into() };
+    let follower = Follower {
+        client: client.clone().into(),
+        dir,
+        name,
+        current_at: None.into(),
+        has_seen: log.has_seen(name).into(),
+    };
     tokio::select! {
         () = signals::stop_request()? => {}
         failed = follower.append_all(log, &copied) => {
             return failed.with_context(|| format!("{shown} is no longer kept current, and keeps what it has"));
         }
         failed = watch(dir, stamp, files.clone()) => return failed.with_context(is_dead),
-        never = follower.report(name) => never,
+        never = follower.report() => never,
+        never = follower.keep_in_touch(cluster, &cluster_name) => never,
+        () = follower.keep_showing() => unreachable!("it does not end"),
     }
     block_in_place(|| files.lock().check()).with_context(is_dead)?;
     let current_at = *follower.current_at.lock();
@@ -87,18 +99,38 @@ async fn watch(dir: &Path, stamp: Vec<u8>, files: Arc<Mutex<Files>>) -> Result<(
 }
 
 struct Follower<'a> {
-    client: &'a Client,
+    client: Mutex<Client>,
     dir: &'a Path,
+    name: &'a str,
+    has_seen: Mutex<BackupRequest>,
     /// All that was acknowledged before this moment is durable in the backup.
     current_at: Mutex<Option<Instant>>,
 }
 
 impl Follower<'_> {
+    fn client(&self) -> Client {
+        self.client.lock().clone()
+    }
+
+    /// If every server that it knew was replaced while it was paused or cut off, only its config
+    /// can name the new ones.
+    async fn keep_in_touch<T>(&self, cluster: &ClusterArg, cluster_name: &str) -> T {
+        loop {
+            if !refresh_servers(&self.client()).await
+                && let Ok(new) = cluster.connect().await
+                && new.cluster_name().await.is_ok_and(|name| name == cluster_name)
+            {
+                *self.client.lock() = new;
+            }
+        }
+    }
+
     async fn append_all(&self, mut log: BackupLog, copied: &Header) -> Result<()> {
         let mut turn = usize::from(rand::random::<u16>());
         loop {
             let (batch, asked_at) = self.next_batch(&log.request(copied), &mut turn).await?;
             block_in_place(|| log.append(&batch).and_then(|()| log.check_is_in_place()))?;
+            *self.has_seen.lock() = log.has_seen(self.name);
             if batch.is_current {
                 let before = self.current_at.lock().replace(asked_at);
                 if before.is_none_or(|at| at.elapsed() > LONG_LAG) {
@@ -118,15 +150,19 @@ impl Follower<'_> {
         let (began, mut timeout) = (Instant::now(), FIRST_TIMEOUT);
         let (mut failures, mut has_warned) = (BTreeMap::new(), false);
         loop {
-            let voters = voters(self.client);
+            let client = self.client();
+            let voters = voters(&client);
             for _ in 0..voters.len() {
                 let (voter, asked_at) = (voters[*turn % voters.len()], Instant::now());
-                let failure = match ask_voter::<Batch>(self.client, voter, request, timeout).await {
+                let failure = match ask_voter::<Batch>(&client, voter, request, timeout).await {
                     Ok(batch) if batch.is_current || !batch.is_empty() => {
                         *turn += usize::from(!batch.keeps_up);
                         return Ok((batch, asked_at));
                     }
                     Ok(_) => Code::Unavailable.because("it is behind, or hears no leader"),
+                    Err(Error { code: Code::StaleBase, message, .. }) => {
+                        bail!("{message}. Begin a new backup")
+                    }
                     Err(error) => error,
                 };
                 failures.insert(voter, failure);
@@ -149,17 +185,28 @@ impl Follower<'_> {
             }
             failures.clear();
             timeout = LONGEST_TIMEOUT.min(FIRST_TIMEOUT.max(began.elapsed()));
-            let _the_known_ones_will_do = self.client.refresh_servers().await;
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
 
-    async fn report<T>(&self, name: &str) -> T {
+    /// Voters that have lost what the backup has must not go on. A silent one delays no round.
+    async fn keep_showing(&self) {
+        let show = |()| async move {
+            let has_seen = self.has_seen.lock().clone();
+            tell_voters::<()>(&self.client(), &has_seen).await;
+        };
+        stream::repeat(SHOW_PERIOD).then(tokio::time::sleep).for_each_concurrent(None, show).await;
+    }
+
+    async fn report<T>(&self) -> T {
         loop {
             let current_at = *self.current_at.lock();
             if let Some(lag) = current_at.map(|at| at.elapsed()) {
-                tell_voters::<()>(self.client, &BackupRequest::Lag { name: name.into(), lag })
-                    .await;
+                tell_voters::<()>(
+                    &self.client(),
+                    &BackupRequest::Lag { name: self.name.into(), lag },
+                )
+                .await;
             }
             tokio::time::sleep(REPORT_PERIOD).await;
         }

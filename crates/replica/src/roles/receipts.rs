@@ -1,0 +1,72 @@
+//! A mirror keeps each voter's newest receipt, and shows it to a voter that may have forgotten it.
+
+use crate::{
+    durable::backup::SHOW_PERIOD,
+    peer::{Lane, Receipt, Request},
+    schema::codec,
+    state::node::{Node, blocking},
+    upkeep::relay,
+};
+use forkwood_trees::ServerId;
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{
+    sync::watch,
+    time::{MissedTickBehavior, interval, sleep},
+};
+
+/// In the data directory, since whatever stops the voters may stop the mirror too.
+const RECEIPTS: &str = "receipts";
+const SAVE_PERIOD: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+type Receipts = BTreeMap<ServerId, Receipt>;
+
+pub async fn run(node: Arc<Node>) {
+    let path = node.config.data_dir.join(RECEIPTS);
+    // The voters check them, so a damaged file is only a lost one.
+    let read = move || codec::decode(RECEIPTS, &std::fs::read(path)?);
+    let receipts = watch::Sender::new(blocking(read).await.flatten().unwrap_or_default());
+    tokio::join!(keep_saved(&node, receipts.subscribe()), keep_swapping(&node, &receipts));
+}
+
+/// A silent voter holds up no call to another.
+async fn keep_swapping(node: &Node, receipts: &watch::Sender<Receipts>) {
+    let swap = |voter| async move {
+        let request = Request::SwapReceipt(receipts.borrow().get(&voter).copied());
+        if let Ok(Some(new)) = node.links.call(voter, Lane::Control, &request, TIMEOUT).await {
+            receipts.send_if_modified(|all| all.insert(voter, new) != Some(new));
+        }
+        voter
+    };
+    let (mut asked, mut swaps) = (BTreeSet::new(), FuturesUnordered::new());
+    let mut ticks = interval(SHOW_PERIOD);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            Some(voter) = swaps.next() => drop(asked.remove(&voter)),
+            _ = ticks.tick() => {
+                let voters = relay::upstream(node).into_iter();
+                swaps.extend(voters.filter(|id| asked.insert(*id)).map(swap));
+            }
+        }
+    }
+}
+
+async fn keep_saved(node: &Node, mut receipts: watch::Receiver<Receipts>) {
+    while receipts.changed().await.is_ok() {
+        let (config, bytes) = (node.config.clone(), codec::encode(&*receipts.borrow_and_update()));
+        let written = blocking(move || {
+            let _locked = config.store.claim.upgrade().ok_or(std::io::ErrorKind::Interrupted)?;
+            config.store.disk.write_atomic(&config.data_dir.join(RECEIPTS), &bytes)
+        });
+        if let Ok(Err(error)) = written.await {
+            tracing::debug!(%error, "the voters' receipts cannot be saved");
+        }
+        sleep(SAVE_PERIOD).await;
+    }
+}
