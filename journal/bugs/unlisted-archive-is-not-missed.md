@@ -6,13 +6,15 @@
 
 **Cause.** Only an archive's own entry lists it, and 0.2.0 logged none. No entry meant "no archive".
 
-**Fix.** A follower now enlists with its word on that, and one from an earlier release does so once more. Until then it counts as an archive that may have every block.
+**Fix.** A follower now enlists with its word on that, and one from an earlier release does so once more. Until then removals and backups count it as an archive that may have every block.
 
 **Test.** `cli::old_data::an_archive_that_the_log_has_never_listed_is_missed_while_it_is_down`, which fails on the program before the fix.
 
-**Cost.** A follower that has been dead since before the upgrade takes `--drop-history` to remove. Until then backups fail, and pruned blocks are `unavailable`.
+**Cost.** A follower that has been dead since before the upgrade takes `--drop-history` to remove. Until then backups fail.
 
 ## What stands
+
+Clients are not told of such a follower, so the blocks of an archive of 0.2.0 are `block_pruned` until its first start. We tried telling them. `migration::one_copy_may_be_dead` then failed: with any follower dead over an upgrade, every pruned block was `unavailable`.
 
 A restored archive that has never started is no member. Nothing is lost, but until it starts its blocks are `block_pruned`, and backups lack them. `cli::restoring_from_several::a_restored_archive_is_missed_before_its_first_start` is expected to fail.
 

@@ -8,6 +8,8 @@ pub const INCOMING: &str = "incoming";
 pub(crate) const TIE: &str = "store-id-";
 /// In `layers/`: the layers that a store found there at its upgrade, of blocks that it does not know.
 pub(crate) const SET_ASIDE: &str = "set-aside";
+/// In an archive, or in `layers/` while that has no room: the layers of a store that was replaced.
+pub(crate) const WINDOW: &str = "window";
 /// In the data directory, or in an archive's own: the order of each block's writes.
 pub const ORDERS: &str = "orders";
 /// Begins each file there.
@@ -29,4 +31,5 @@ pub(crate) fn is_among_layers(name: &str) -> bool {
     stem.parse::<u64>().is_ok()
         || is_tie(name)
         || [INCOMING, SET_ASIDE, LOST_AND_FOUND].contains(&name)
+        || stem == WINDOW
 }

@@ -87,8 +87,8 @@ impl Store {
     }
 
     /// Deletes the store's own folded leaves, and reads them from the holders from now on. Only a pin
-    /// below the floor notices, and ends. It refuses unless the store has a floor, and a holder that
-    /// is heard for each extent.
+    /// below the floor notices, and ends. It refuses unless the store has a floor that it has not
+    /// passed, and a holder that is heard for each extent.
     ///
     /// A crash may leave some of the files, which only another call deletes. With none left, a call
     /// does nothing.
@@ -102,7 +102,11 @@ impl Store {
             let _no_fold_or_repair = inner.pruning.lock();
             let unbound =
                 || Code::InvalidArgument.because("a store without a floor keeps its base");
-            base.floor().ok_or_else(unbound)?;
+            // It has no layers with which to read from holders that are further back.
+            if base.folded() > base.floor().ok_or_else(unbound)?.drop_to {
+                let why = "this server keeps its base until the holders have folded as far";
+                return Err(Code::Unavailable.because(why));
+            }
             if let Some(extent) = inner.reader.unheard_extent(base) {
                 let why = format!("this server keeps its base, since no holder serves {extent}");
                 return Err(Code::Unavailable.because(why));

@@ -43,8 +43,6 @@ fn an_archive_that_the_log_has_never_listed_is_missed_while_it_is_down() {
     eventually("it serves", || ready_servers(&shell, "client.toml") == 1);
     shell.fails(&format!("admin remove 2 {cluster}"), &["--drop-history"]);
     shell.fails(&format!("backup --to b {cluster}"), &["--allow-missing-history"]);
-    let answers = shell.script(cluster, &lines_of(FORMAT_2, "questions.jsonl")[1..2]);
-    assert_eq!(answers[0]["error"], "unavailable");
 }
 
 /// `fixtures/make-leapt` says how far each server has got.

@@ -2,6 +2,7 @@
 
 use crate::directories::assert_does_not_start;
 use crate::followed_backup::{NEW, Running, until_covered};
+use crate::last_copies::until_status;
 use crate::restoring_holders::{found_and_serve, init, mv, restore};
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_store::{Options, Store};
@@ -181,4 +182,44 @@ fn a_restored_archive_is_missed_before_its_first_start() {
     eventually("it serves", || shell.output(&format!("tip {NEW}"), b"").status.success());
     let answers = shell.script(NEW, &[json!({"op": "roots", "block": 1})]);
     assert!(answers[0]["error"] != "block_pruned", "its blocks are called pruned");
+}
+
+#[test]
+fn a_revocation_that_only_a_gathered_state_has_is_kept_beside_a_further_survivor() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.ok("issue client bob --role committer --dir c --out bob");
+    shell.sh("", "cp -r c/authority before");
+    let follower = Running::following(&shell);
+    shell.commit_blocks(CLUSTER, 1..=3);
+    until_status(&shell, 2, "tip", json!(3));
+    shell.kill("c/node-2/pid");
+    shell.ok(&format!("admin revoke bob {CLUSTER}"));
+    shell.commit_blocks(CLUSTER, 4..=4);
+    until_covered(&shell, "b", 4);
+    drop(follower);
+    shell.ok("cluster down --dir c");
+    shell.sh("", "rm -r c/authority && mv before c/authority");
+    shell.ok("restore --from b --block 1 --data gathered");
+    shell.ok(&format!("init --dir new --keep-authority c --voters {}", free_addresses::<1>()[0]));
+    shell.ok(&format!("{} --block 1", restore("gathered c/node-2/data", "new", 3)));
+    shell.ok("found --config new/node-3/server.toml");
+    let _servers = [shell.serve("new/node-3")];
+    eventually("it serves", || shell.output(&format!("tip {NEW}"), b"").status.success());
+    assert_bob_is_refused(&shell);
+}
+
+#[test]
+fn a_server_that_is_filled_from_an_archive_is_ready_only_with_the_layers_that_holders_need() {
+    let layout = "--voters 1 --followers 1 --archives 1 --holders 1 --copies 1 --history-blocks 2";
+    let shell = Shell::with_cluster(layout);
+    // These are too few for the floor to rise.
+    shell.commit_blocks(CLUSTER, 1..=6);
+    until_status(&shell, 3, "folded", json!(5));
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    shell.kill("c/node-2/pid");
+    shell.sh("c/node-2", "rm -r data");
+    shell.ok(&restore("b", "c", 2));
+    shell.ok("cluster up --dir c");
+    assert!(shell.path("c/node-1/data/layers/1").exists());
+    assert!(shell.path("c/node-2/data/layers/1").exists(), "it is ready without them");
 }

@@ -148,6 +148,8 @@ fn holders_keep_their_extents_under_new_ids_when_the_voters_are_lost() {
     shell.fails(&restore(from, "new", 2), &["no extents to keep", "only start it"]);
     shell.fails(&format!("restore --from {from} --data d"), &["a holder of each extent"]);
     shell.fails("restore --from c/node-4/data --data d", &["holders have no chain"]);
+    assert!(shell.ok(&restore(from, "new", 1)).contains("has no extents"));
+    mv(&shell, "new/node-1/data", "without-extents");
     mv(&shell, "c/node-9/data/extents", "new/node-1/data/extents");
     (2..=6).for_each(|id| {
         mv(&shell, &format!("c/node-{}/data", id + 2), &format!("new/node-{id}/data"))

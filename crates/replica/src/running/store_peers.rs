@@ -33,15 +33,34 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     // A member must delete no layer before its map is read. No holder waits for a mirror's.
     let floor = (!config.store.mirror).then(Floor::default);
     let options = Options { floor, ..config.store.clone() };
-    let opened = blocking(move || Store::open_if_sound(&config.data_dir, options));
-    let store = opened.await.map_err(OpenError::Refused)??;
-    let position = Position::of(&store, &node.config).map_err(OpenError::Refused)?;
+    let opened = blocking(move || {
+        let store = Store::open_if_sound(&config.data_dir, options)?;
+        let position = Position::of(&store, &config).map_err(OpenError::Refused)?;
+        if floor.is_some() && !store.is_archive() {
+            check_has_layers(&store, &position).map_err(OpenError::Damaged)?;
+        }
+        Ok((store, position))
+    });
+    let (store, position) = opened.await.map_err(OpenError::Refused)??;
     let carrier = node.links.reads_runtime.enter();
     store.connect(node.me.id, StorePeers::new(node));
     drop(carrier);
     node.applier.install(store, position);
     node.progress.lock().copying = None;
     Ok(())
+}
+
+/// The blocks after the floor are saved only as the fork servers' layers. An archive folds past it.
+fn check_has_layers(store: &Store, position: &Position) -> Result<()> {
+    let folded = store.stats().folded;
+    let Some(floor) = position.floor_for(store).filter(|it| it.drop_to < folded) else {
+        return Ok(());
+    };
+    Err(Code::Corrupt.because(format!(
+        "the holders need the layers after block {}, and this state has none up to {folded}, as one \
+         that comes from an archive may not",
+        floor.drop_to
+    )))
 }
 
 /// An emptied directory has forgotten that it had a history, but the log has not.

@@ -12,7 +12,7 @@ use crate::{
     },
 };
 use forkwood_control::{Custody, Limit, Map};
-use forkwood_store::{Command, Setting, Store};
+use forkwood_store::{Command, Floor, Setting, Store};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
@@ -358,6 +358,14 @@ impl Position {
     /// The members that obey the map's floor.
     pub fn fork_servers(&self) -> impl Iterator<Item = ServerId> {
         self.members().map(|member| member.id).filter(|id| !self.archives.contains(id))
+    }
+
+    /// The floor that a member's store must obey, unless it is an archive.
+    pub fn floor_for(&self, store: &Store) -> Option<Floor> {
+        // A server that migrates reads the old parts, which are folded no further.
+        let lacks_leaves = store.is_top_only() || store.share().is_some();
+        let obeys = if lacks_leaves { self.map.is_spread() } else { self.map.has_floor() };
+        obeys.then_some(Floor { fold_to: self.map.floor.fold_to, drop_to: self.map.floor.drop_to })
     }
 
     /// The archives, and the followers that have yet to say that they are none.

@@ -43,7 +43,7 @@ impl Roster {
             applied: position.applied(),
             membership: position.membership(),
             members: position.members().map(readdress).collect(),
-            archives: position.possible_archives(),
+            archives: position.archives.clone(),
             revoked: position.registry.revoked.clone(),
             inherited: position.registry.inherited.clone(),
             authorities: position.registry.identities.authorities.clone(),
@@ -112,11 +112,9 @@ impl HeardRoster {
         self.newer_than(position).map_or(position.map.is_spread(), |roster| roster.is_spread)
     }
 
-    /// Those of [`Self::members`] that may keep an archive.
+    /// Those of [`Self::members`] that keep an archive.
     pub fn archives(&self, position: &Position) -> BTreeSet<ServerId> {
-        self.newer_than(position)
-            .as_ref()
-            .map_or_else(|| position.possible_archives(), |it| it.archives.clone())
+        self.newer_than(position).as_ref().map_or(&position.archives, |it| &it.archives).clone()
     }
 
     /// Whether [`Self::members`] leaves out `id`. A config always lists its own server.

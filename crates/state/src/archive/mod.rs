@@ -206,7 +206,7 @@ impl Archive {
         if self.disk.is_read_only() {
             return Ok(());
         }
-        self.rename_aside(&origin.to_string())
+        self.rename_aside(&self.dir_of(origin))
     }
 
     /// The open spans with their key indexes, by origin.

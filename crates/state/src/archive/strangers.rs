@@ -1,8 +1,8 @@
 //! Telling a stranger's files from an archive's, under the names that an archive renames or deletes.
 
-use super::{ARCHIVE, Archive, frozen::UNFINISHED, number_in, span, window::WINDOW};
+use super::{ARCHIVE, Archive, frozen::UNFINISHED, number_in, span};
 use crate::base::PartId;
-use crate::names::is_among_layers;
+use crate::names::{WINDOW, is_among_layers};
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Result};
 use std::path::Path;

@@ -8,17 +8,17 @@ use super::{ARCHIVE, Archive};
 use crate::chain::Chain;
 use crate::layer::Layer;
 use crate::layer::files::LAYERS;
+use crate::names::WINDOW;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Header, Result};
 use parking_lot::RwLock;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-pub(super) const WINDOW: &str = "window";
-
 impl Archive {
     /// Moves the layers that are `leaving` the store in `data_dir` to its archive, if it has one.
-    /// They are copied, since that may be on another volume. It blocks, and may be repeated.
+    /// They are copied, since that may be on another volume. Those that it refuses stay on their own,
+    /// since the store is gone by now. It blocks, and may be repeated.
     pub fn take_layers(
         disk: &Disk,
         data_dir: &Path,
@@ -33,8 +33,18 @@ impl Archive {
             match disk.read(&from) {
                 Err(error) if error.kind() == ErrorKind::InvalidData => {}
                 bytes => {
-                    disk.create_dir(&window)?;
-                    disk.write_atomic(&to, &bytes?)?;
+                    let bytes = bytes?;
+                    if disk
+                        .create_dir(&window)
+                        .and_then(|()| disk.write_atomic(&to, &bytes))
+                        .is_err()
+                    {
+                        let kept = layers.join(WINDOW);
+                        disk.create_dir(&kept)?;
+                        disk.rename(&from, &kept.join(block.to_string()))?;
+                        disk.sync_dir(&kept)?;
+                        continue;
+                    }
                 }
             }
             disk.remove(&from)?;
@@ -44,42 +54,49 @@ impl Archive {
 
     /// The newest of the layers that were taken.
     pub fn newest_taken(&self) -> Result<Option<BlockNumber>> {
-        Ok(blocks_in(&self.disk, &self.window())?.into_iter().max())
+        let [own, kept] = self.windows().map(|window| blocks_in(&self.disk, &window));
+        Ok(own?.into_iter().chain(kept?).max())
     }
 
     /// The block's layer, if it was taken and is sound. It blocks.
     pub fn taken_layer(&self, header: &Header) -> Option<Layer> {
-        let bytes = self.disk.read(&self.window().join(header.number.to_string())).ok()?;
-        Layer::parse_checked(bytes.into()).ok().filter(|it| it.check_belongs_to(header).is_ok())
+        self.windows().iter().find_map(|window| {
+            let bytes = self.disk.read(&window.join(header.number.to_string())).ok()?;
+            Layer::parse_checked(bytes.into()).ok().filter(|it| it.check_belongs_to(header).is_ok())
+        })
     }
 
     /// Deletes the taken layers that a span has, or whose blocks a rewind has dropped. Those of
     /// blocks that the chain never had are set aside. It blocks.
     pub fn delete_taken(&self, chain: &RwLock<Chain>) -> Result<()> {
+        self.windows().iter().try_for_each(|window| self.delete_taken_in(window, chain))
+    }
+
+    fn delete_taken_in(&self, window: &Path, chain: &RwLock<Chain>) -> Result<()> {
         let (oldest, mut is_needed) = (chain.read().oldest().number, false);
         let mut has_foreign_blocks = false;
-        for block in blocks_in(&self.disk, &self.window())? {
+        for block in blocks_in(&self.disk, window)? {
             if block > oldest
                 || (self.span_with_layer(block).is_none() && final_header(chain, block)?.is_some())
             {
                 is_needed = true;
-            } else if self.is_foreign(chain, block)? {
+            } else if self.is_foreign(window, chain, block)? {
                 has_foreign_blocks = true;
             } else {
-                self.disk.remove(&self.window().join(block.to_string()))?;
+                self.disk.remove(&window.join(block.to_string()))?;
             }
         }
         match (is_needed, has_foreign_blocks) {
             (true, _) => Ok(()),
-            (false, true) => self.rename_aside(WINDOW),
-            (false, false) => Ok(self.disk.remove_all(&self.window())?),
+            (false, true) => self.rename_aside(window),
+            (false, false) => Ok(self.disk.remove_all(window)?),
         }
     }
 
     /// Whether the taken layer with that number is of another chain. A damaged one is of no use.
-    fn is_foreign(&self, chain: &RwLock<Chain>, block: BlockNumber) -> Result<bool> {
+    fn is_foreign(&self, window: &Path, chain: &RwLock<Chain>, block: BlockNumber) -> Result<bool> {
         let Some(header) = header_if_had(chain, block)? else { return Ok(true) };
-        let bytes = match self.disk.read(&self.window().join(block.to_string())) {
+        let bytes = match self.disk.read(&window.join(block.to_string())) {
             Err(error) if error.kind() == ErrorKind::InvalidData => return Ok(false),
             bytes => bytes?,
         };
@@ -87,18 +104,18 @@ impl Archive {
     }
 
     /// Gives a directory of the archive a name under which it is never read.
-    pub(super) fn rename_aside(&self, name: &str) -> Result<()> {
-        let aside = self.dir.join(format!("{name}.set-aside-{:x}", rand::random::<u32>()));
-        self.disk.rename(&self.dir.join(name), &aside)?;
+    pub(super) fn rename_aside(&self, dir: &Path) -> Result<()> {
+        let aside = dir.with_extension(format!("set-aside-{:x}", rand::random::<u32>()));
+        self.disk.rename(dir, &aside)?;
         tracing::error!(
             "{} has blocks that are not this chain's; it is never read",
             aside.display()
         );
-        Ok(self.disk.sync_dir(&self.dir)?)
+        Ok(self.disk.sync_dir(dir.parent().expect("it was joined to a directory"))?)
     }
 
-    fn window(&self) -> PathBuf {
-        self.dir.join(WINDOW)
+    fn windows(&self) -> [PathBuf; 2] {
+        [ARCHIVE, LAYERS].map(|volume| self.dir.with_file_name(volume).join(WINDOW))
     }
 }
 

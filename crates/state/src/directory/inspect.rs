@@ -282,7 +282,8 @@ impl Inspected {
         // Servers of 0.2.0 and earlier left no marker, but nobody else leaves a log or a copy.
         let has_log = self.dir.join(RAFT).join(RAFT_LOG).is_dir();
         let may_stay = |name: &str| {
-            [ARCHIVE, EXTENTS, RAFT].contains(&name) || (name == HAS_HISTORY && self.has(ARCHIVE))
+            [ARCHIVE, EXTENTS, RAFT].contains(&name)
+                || ([HAS_HISTORY, ORDERS].contains(&name) && self.has(ARCHIVE))
         };
         match &self.contents {
             _ if has_log || self.has_a_cut_copy() => Ok(()),

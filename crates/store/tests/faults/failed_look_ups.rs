@@ -1,9 +1,10 @@
 //! A file that cannot be looked at is not taken to be missing, where that would delete something.
 
+use crate::net::Net;
 use crate::orders::{commit, with_ten_blocks};
 use forkwood_state::archive::Archive;
-use forkwood_store::{Options, Store, finish_copy};
-use forkwood_trees::BlockNumber;
+use forkwood_store::{Options, Store, copy_orders, finish_copy};
+use forkwood_trees::{BlockNumber, ServerId};
 use std::fs;
 use std::path::Path;
 use tempfile::tempdir;
@@ -60,4 +61,14 @@ async fn a_copy_whose_marker_cannot_be_read_is_not_taken_for_unchecked() {
     fs::create_dir_all(dir.path().join("incoming/checked")).unwrap();
     let refusal = finish_copy(dir.path(), &options()).unwrap_err();
     assert!(refusal.message.contains("incoming/checked"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_whose_span_does_not_open_is_not_said_to_have_its_witnesses() {
+    let (dir, net) = (tempdir().unwrap(), Net::default());
+    drop(with_ten_blocks(dir.path(), options()).await);
+    fs::remove_file(dir.path().join("archive/orders/2")).unwrap();
+    fs::write(dir.path().join("archive/0/base/top/manifest"), "misread").unwrap();
+    let left = copy_orders(dir.path(), &options(), net.peers_of(ServerId(9))).await;
+    assert!(!left.is_ok_and(|left| left.lacking.is_empty()), "it lacks a witness, with no word");
 }

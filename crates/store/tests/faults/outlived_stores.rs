@@ -375,3 +375,30 @@ async fn without_room_for_another_span_it_serves_what_it_has_and_goes_on_later()
         net.dissolve().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_of_the_state_needs_no_room_in_the_history_and_still_costs_no_block() {
+    let history = History::new(35, 60, 30, 4, Field::from_noise).await;
+    let ([plain, dir], net) = ([(); 2].map(|()| tempdir().unwrap()), Net::default());
+    let donor = history.create(plain.path(), &quick_options(plain.path())).unwrap();
+    history.run_to(&donor, usize::MAX).await;
+    net.join(ServerId(1), &donor);
+    let store = history.create(dir.path(), &archive(quick_options(dir.path()))).unwrap();
+    history.run_to(&store, 12).await;
+    let mut had = canonical(&store);
+    had.retain(|block| canonical(&donor).contains(block));
+    drop(store);
+
+    let simulator = Simulator::new(dir.path()).unwrap();
+    simulator.set_full_under(Some(&dir.path().join("archive")));
+    let options = archive(options(simulator.disk()));
+    copy_state(dir.path(), &options, net.peers_of(ServerId(9)), ServerId(1), |_| ()).await.unwrap();
+    let store = Store::open(dir.path(), options).unwrap();
+    assert!(has(&store, BlockNumber(0)) && store.tip() == donor.tip());
+    simulator.set_full_under(None);
+    let has_all = async || store.prune().await.is_ok() && had.iter().all(|it| has(&store, *it));
+    eventually("it has its old window again", has_all).await;
+    eventually("that is not kept twice", async || !dir.path().join("layers/window").exists()).await;
+    check(&history, &store, 41).await;
+    net.dissolve().await;
+}

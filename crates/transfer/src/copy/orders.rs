@@ -64,6 +64,7 @@ pub async fn copy_orders(
         let mut blocks = BlockSet::from_iter([window.oldest.number..=window.tip.number]);
         if is_archive {
             let archive = Archive::open(&disk.reader(), &dir, store.state())?;
+            archive.damage().map_or(Ok(()), Err)?;
             blocks.extend(archive.spans().iter().map(|span| span.blocks()));
         }
         orders.scrub(chain, &mut |_| go_on())?;

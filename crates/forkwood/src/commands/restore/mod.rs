@@ -139,6 +139,7 @@ async fn restore(
             Extents::Kept(fits)
         }
         None if has_share => Extents::Restored(target.restore_share(&donors).await?),
+        None if target.holder().is_some() => Extents::Lacking,
         None => Extents::None,
     };
     let chain = target.has_chain().then(|| donors.chain.clone());

@@ -28,6 +28,8 @@ pub enum End {
 
 pub enum Extents {
     None,
+    /// It is to be a holder, and neither it nor a source has any.
+    Lacking,
     Restored(usize),
     Kept(BTreeMap<ExtentId, Fit>),
 }
@@ -36,6 +38,10 @@ impl Report {
     pub fn tell(&self, dir: &str) -> Result<()> {
         match &self.extents {
             Extents::None => {}
+            Extents::Lacking => output::line(format_args!(
+                "{dir} has no extents, since it had none to keep and --from lacks leaves. Unless \
+                 other hosts keep every extent, restore again with the old holders in --from."
+            ))?,
             Extents::Restored(count) => {
                 output::line(format_args!("Restored {count} extent(s) in {dir}, and verified."))?
             }

@@ -62,3 +62,15 @@ fn an_archive_whose_whole_disk_is_late_calls_none_of_its_blocks_pruned() {
     shell.ok("cluster up --dir c");
     assert_eq!(error_at_block_3(&shell, CLUSTER), Value::Null);
 }
+
+#[test]
+fn witnesses_that_wait_for_room_in_the_history_outlive_the_store() {
+    let shell = with_a_dead_archive();
+    let replace_store = "ls | grep -vxe archive -e orders | xargs rm -r";
+    shell.sh(
+        "c/node-2/data",
+        &format!("mkdir -p orders && mv archive/orders/3 orders && {replace_store}"),
+    );
+    shell.ok("cluster up --dir c");
+    shell.ok(&format!("witness get {CLUSTER} --block 3 --to w"));
+}

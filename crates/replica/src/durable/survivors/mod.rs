@@ -43,7 +43,7 @@ pub struct Survivors {
     in_doubt: Vec<Entry>,
     /// If the chain is to end early: what is known of the cluster after the last entry of all.
     newest: Option<Position>,
-    /// What only holders know to be revoked.
+    /// What any source knows to be revoked. A restored state may know more than a further one.
     revoked: Revocations,
 }
 
@@ -93,13 +93,14 @@ impl Survivors {
         }
         let count = committed.iter().position(|entry| Some(entry.log_id) == known);
         let in_doubt = committed.split_off(count.map_or(0, |last| last + 1));
-        let (passed_over, newest, revoked) = Default::default();
+        let (passed_over, newest, mut revoked): (_, _, Revocations) = Default::default();
+        all.iter().for_each(|source| _ = revoked.add(&end(source).registry.revoked));
         Ok(Self { furthest, all, passed_over, committed, in_doubt, newest, revoked })
     }
 
     /// Keeps these revocations too. A holder may have outlived every state and log.
     pub fn revoke(&mut self, revoked: &Revocations) {
-        self.revoked.add(&revoked.without(&self.position().registry.revoked));
+        self.revoked.add(revoked);
     }
 
     /// The followed backup whose log reaches furthest.
@@ -249,7 +250,8 @@ impl Survivors {
 
     /// Whether a copy of the furthest state needs [`Survivors::apply_to`].
     pub fn knows_more(&self) -> bool {
-        self.entries_to_apply() > 0 || self.newest.is_some() || !self.revoked.is_empty()
+        let revoked = self.revoked.without(&self.position().registry.revoked);
+        self.entries_to_apply() > 0 || self.newest.is_some() || !revoked.is_empty()
     }
 
     /// Applies the logs to a copy of the furthest state, and calls `progress` for each entry.

@@ -10,7 +10,7 @@ use crate::{
     upkeep::relay,
 };
 use forkwood_control::{ForkServerReport, Heartbeat, RollCall, Share, Version};
-use forkwood_store::{Floor, FloorNeeds};
+use forkwood_store::FloorNeeds;
 use forkwood_trees::{Result, ServerId};
 use futures::FutureExt;
 use serde::de::DeserializeOwned;
@@ -135,15 +135,11 @@ async fn follow_map(node: &Node, mut silent: watch::Receiver<BTreeSet<ServerId>>
         let position = node.applier.position();
         let map = &position.map;
         if let Ok(store) = node.applier.store() {
-            let floor = Floor { fold_to: map.floor.fold_to, drop_to: map.floor.drop_to };
             let routes = routes::of(node.me.id, &position, &silent.borrow_and_update());
             if map.is_spread() {
                 store.set_routes(map.level, routes);
             }
-            // A server that migrates reads the old parts, which are folded no further.
-            let lacks_leaves = store.is_top_only() || store.share().is_some();
-            let obeys = if lacks_leaves { map.is_spread() } else { map.has_floor() };
-            store.set_floor(obeys.then_some(floor));
+            store.set_floor(position.floor_for(&store));
         }
         tokio::select! {
             _ = async { positions.wait_for(|now| now.map.version != map.version).await.map(drop) } => {}

@@ -5,7 +5,7 @@ use crate::history::{falsify_first_note, flip};
 use crate::net::eventually;
 use forkwood_store::peers::Lane;
 use forkwood_store::{Floor, Options, Store, back_up_state, copy_state};
-use forkwood_trees::{Result, ServerId, TreeId};
+use forkwood_trees::{Code, Result, ServerId, TreeId};
 use std::sync::Arc;
 use tempfile::tempdir;
 use tokio::sync::{Semaphore, mpsc};
@@ -168,5 +168,24 @@ async fn a_damaged_top_is_repaired_from_another_top() {
     let store = &site.stores[&BARE];
     eventually("it is repaired", async || site.history.refusals(store, 211).await.is_empty()).await;
     eventually("that is counted", async || store.stats().repairs > 0).await;
+    site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_base_that_is_folded_past_the_holders_is_kept_until_they_have_caught_up() {
+    let mut site = Site::with_copies(growing(95, 16).await, 12, &[11]).await;
+    site.run_to(8).await;
+    site.commit_to(16).await;
+    // So is an archive's, and a copy of it.
+    let store = site.stores[&WHOLE].clone();
+    store.set_floor(None);
+    store.prune().await.unwrap();
+    store.set_floor(Some(site.fleet.floor));
+    assert_eq!(store.drop_base().await.unwrap_err().code, Code::Unavailable);
+    site.history.check(&store, 211).await;
+    site.run_to(16).await;
+    store.drop_base().await.unwrap();
+    site.history.check(&store, 211).await;
+    drop(store);
     site.end().await;
 }
