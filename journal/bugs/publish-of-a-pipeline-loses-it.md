@@ -10,4 +10,4 @@
 
 **Test.** `a_pipeline_whose_layers_would_pass_the_share_…` in the server's `small_server.rs`.
 
-**Still so.** The named proposal's own layer is not counted beforehand, or a large block could never be published. So one layer can still pass the share.
+**Still so.** The named proposal's own layer is not counted beforehand, or a large block could never be published. So one layer can still pass the share. That was [fixed later](publish-passes-its-share.md).

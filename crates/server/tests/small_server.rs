@@ -121,7 +121,8 @@ async fn a_committer_whose_share_is_full_is_refused_a_publish_and_can_still_comm
         fork.write(notes(first..first + 2000)).await?;
         fork.seal().await
     };
-    let mut proposals = Vec::new();
+    let mut proposals = vec![seal(1).await.unwrap().id];
+    let child = client.fork_proposal(proposals[0]).await.unwrap().seal().await.unwrap().id;
     // About 14 fit. An earlier refusal is for closed forks that are still counted.
     until(async || {
         while let Ok(proposal) = seal(1 + 2000 * proposals.len() as u64).await {
@@ -130,13 +131,15 @@ async fn a_committer_whose_share_is_full_is_refused_a_publish_and_can_still_comm
         proposals.len() >= 10
     })
     .await;
-    // Their layers take as much again as their writes, which have filled the share.
-    let mut in_turn = proposals.iter().cycle();
-    until(async || {
-        let refusal = client.publish_proposal(*in_turn.next().unwrap()).await.err();
-        refusal.inspect(assert_share_is_full).is_some()
-    })
-    .await;
+    // Forks fill what is left, so the layer of the child's parent cannot fit.
+    let mut forks = Vec::new();
+    for _ in 0..10 {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        while let Ok(fork) = client.fork(None).await {
+            forks.push(fork);
+        }
+    }
+    assert_share_is_full(&client.publish_proposal(child).await.unwrap_err());
     patient.commit_proposal(proposals[0], Vec::new()).await.unwrap();
 }
 
@@ -159,5 +162,28 @@ async fn a_pipeline_whose_layers_would_pass_the_share_is_refused_a_publish_and_s
         client.publish_proposal(id).await.unwrap();
         client.commit_proposal(id, Vec::new()).await.unwrap();
     }
+    fork.commit(Vec::new()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_publish_whose_own_layer_would_pass_the_share_costs_no_fork() {
+    let share = Limits { client_share_percent: Some(1), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, Limits { memory_bytes: Some(12 << 30), ..share }).await;
+    let client = cluster.admin().await;
+    let fork = client.fork(None).await.unwrap();
+    let most_bytes = gauge(&cluster, "fork_limit_bytes").await / 100 * 4 / 5;
+    while client.status_of(1).await.unwrap().fork_bytes < most_bytes {
+        fork.write(notes(1..4000)).await.unwrap();
+        fork.roots().await.unwrap();
+    }
+    let id = fork.seal().await.unwrap().id;
+    until(async || gauge(&cluster, "clients_bytes").await >= most_bytes).await;
+    client.publish_proposal(id).await.unwrap();
+    // The server counts ten times a second.
+    for note in 1..20 {
+        fork.write(notes(note..note + 1)).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    client.commit_proposal(id, Vec::new()).await.unwrap();
     fork.commit(Vec::new()).await.unwrap();
 }

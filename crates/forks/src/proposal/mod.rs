@@ -29,6 +29,7 @@ use forkwood_trees::{
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::sync::OnceCell;
 
 /// What a proposal is charged besides its writes, which also bounds their number.
@@ -44,6 +45,8 @@ pub struct Sealed {
     /// The only identity that may use the proposal. `None` from when it is published.
     maker: Mutex<Option<Owner>>,
     layer: Mutex<Option<KeptLayer>>,
+    /// Its publisher has no memory for its layer, so its commit may have to prove it again.
+    pub forgoes_layer: AtomicBool,
     digests: OnceCell<Vec<TreeDigest>>,
     charge: Charge,
 }
@@ -81,6 +84,7 @@ impl Sealed {
             parent: beneath.name(),
             maker: Mutex::new(maker),
             layer: Mutex::default(),
+            forgoes_layer: AtomicBool::new(false),
             digests: OnceCell::new(),
             charge: beneath.forest.charge(PROPOSAL_BYTES),
         })
@@ -210,7 +214,9 @@ impl Sealed {
     pub fn keep_layer(&self, drafting: Arc<Drafting>, ends: Vec<Cursor>) {
         // The lock comes first, so that a commit either is seen here or takes the layer away.
         let mut layer = self.layer.lock();
-        if let Source::Sealed { view, .. } = &**self.content.source.load() {
+        if let Source::Sealed { view, .. } = &**self.content.source.load()
+            && !self.forgoes_layer.load(Relaxed)
+        {
             let charge = self.block.forest.charge(view.change_counts().proof_bytes);
             // A layer on a block was staged as it was made.
             let is_staged = view.block.pending.is_none();

@@ -261,6 +261,14 @@ impl ProposalHandle {
         secret.filter_map(|it| it.writes()).map(|(view, _)| view.change_counts().proof_bytes).sum()
     }
 
+    /// Has its publish keep no layer for longer than a fork's would. That changes no answer.
+    #[doc(hidden)]
+    pub fn forgo_layer(&self) {
+        if let Found::Sealed(sealed) = &self.found {
+            sealed.forgoes_layer.store(true, std::sync::atomic::Ordering::Relaxed);
+        }
+    }
+
     /// Whether its commit, or its `squash`, would make a block of writes whose maker had no right
     /// to commit.
     pub fn has_untrusted_writes(&self, squash: bool) -> bool {

@@ -1,0 +1,15 @@
+# A publish took its client past its share
+
+**Found by** an independent model tester, in what [publish-of-a-pipeline-loses-it](publish-of-a-pipeline-loses-it.md) left.
+
+**How it showed.** A proposal took four fifths of its builder's share. After its publish, the builder's next write ended its fork.
+
+**Cause.** The proposal kept its layer and a copy of its writes, which were not counted beforehand.
+
+**Fix.** If the share has no room for those, the proposal is published without keeping them. They then belong to the publication alone, which only saves time and is the first to go.
+
+**Rejected.** Refusing the publish, since a large block could then never be published.
+
+**Test.** `a_publish_whose_own_layer_would_pass_the_share_costs_no_fork` in the server's `small_server.rs`. `a_committer_whose_share_is_full_…` there used this bug to overfill its share. It now fills it with forks, and is refused for an ancestor's layer.
+
+**Cost.** Such a proposal is proved again at its commit, and its validators may find its publication gone.
