@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! authority/     ca.pem and ca.key, which issue the rest and never go to a server, and
-//!                last-id, the highest id that a server was given
+//!                last-id, the highest id that a server was given, and revoked, the names that
+//!                were revoked from here
 //! node-K/        all that server K needs: server.toml, genesis.toml and its certificate
 //! client.toml    an admin's client config, with its certificate beside it
 //! fork-server.toml, holder.toml
@@ -11,10 +12,10 @@
 
 use crate::{Authority, DEFAULT_DAYS, dealing::USUAL_ZONES};
 use anyhow::{Context, Result, ensure};
-use forkwood_client::ClientConfig;
+use forkwood_client::{ClientConfig, in_file};
 use forkwood_control::FirstHolders;
 use forkwood_disk::{Disk, Scratch};
-use forkwood_server::credentials::{Access, Revoked};
+use forkwood_server::credentials::{Access, Revocations, Revoked};
 use forkwood_server::{HolderSettings, Member, Post, Role, ServerConfig, cluster_uri};
 use forkwood_store::load::StripeRoots;
 use forkwood_trees::{Genesis, ServerId};
@@ -32,6 +33,7 @@ pub const ROOTS_FILE: &str = "seed-roots";
 
 const FORK_SERVERS_FILE: &str = "fork-server.toml";
 const HOLDER_SERVERS_FILE: &str = "holder.toml";
+const REVOKED_FILE: &str = "authority/revoked";
 const LAST_ID_FILE: &str = "authority/last-id";
 /// While this exists, servers' certificates name their cluster, since another has had the authority.
 const KEPT_FILE: &str = "authority/kept";
@@ -49,17 +51,43 @@ pub struct Layout {
     dir: PathBuf,
     /// The directory of the cluster whose authority a new one keeps.
     predecessor: Option<Box<Layout>>,
+    /// What that cluster's servers have said is revoked.
+    heard_revoked: Revocations,
 }
 
 impl Layout {
     pub fn new(dir: &Path) -> Result<Self> {
-        Ok(Self { dir: std::path::absolute(dir)?, predecessor: None })
+        Ok(Self {
+            dir: std::path::absolute(dir)?,
+            predecessor: None,
+            heard_revoked: <_>::default(),
+        })
+    }
+
+    /// The directory in which a client's config was issued, if it is still there.
+    pub fn around(config: &Path) -> Option<Self> {
+        let (cluster, config) =
+            (ClientConfig::load(config).ok()?.cluster, config.canonicalize().ok()?);
+        let dir = config.ancestors().find(|dir| dir.join("authority/ca.pem").exists())?;
+        let layout = Self::new(dir).ok()?;
+        // The servers' directories may have moved to their hosts.
+        let own = ClientConfig::load(dir.join(CLIENT_FILE)).ok().and_then(|it| it.cluster);
+        own.zip(cluster).is_none_or(|(own, cluster)| own == cluster).then_some(layout)
+    }
+
+    /// Keeps a revocation with the authority, which may outlast all data that has it.
+    pub fn note_revoked(&self, name: &str) -> Result<()> {
+        let (path, alone) =
+            (self.dir.join(REVOKED_FILE), fs::File::open(self.dir.join("authority"))?);
+        alone.lock()?;
+        write(&path, &format!("{}{name}\n", read_if_there(&path)?.unwrap_or_default()))
     }
 
     /// For a new cluster that keeps the authority of `old`, so that its clients keep their
-    /// certificates. It revokes the old servers, and all that their configs revoke.
-    pub fn succeeding(self, old: Self) -> Self {
-        Self { predecessor: Some(old.into()), ..self }
+    /// certificates. It revokes the old servers, and every client that `old` or `heard_revoked` shows
+    /// to be revoked, since the data that is restored may be older than that.
+    pub fn succeeding(self, old: Self, heard_revoked: Revocations) -> Self {
+        Self { predecessor: Some(old.into()), heard_revoked, ..self }
     }
 
     /// The id of a new cluster's first server. An authority never gives a server's name twice.
@@ -127,7 +155,10 @@ impl Layout {
         self.check_unused()?;
         let cluster = format!("{}-{:016x}", genesis.name, rand::random::<u64>());
         let (revoked, authority) = match &self.predecessor {
-            Some(old) => (old.retired()?, old.authority()?.copy_to(&self.dir.join("authority"))?),
+            Some(old) => (
+                old.retired(&self.heard_revoked)?,
+                old.authority()?.copy_to(&self.dir.join("authority"))?,
+            ),
             None => (<_>::default(), Authority::create(&self.dir.join("authority"), &cluster)?),
         };
         if self.predecessor.is_some() {
@@ -194,10 +225,17 @@ impl Layout {
         Ok(lists.into_iter().flatten().collect())
     }
 
-    /// Those that are [revoked](Self::revoked), and every server that this cluster has ever had.
-    fn retired(&self) -> Result<BTreeSet<Revoked>> {
+    /// All that are known to be revoked, and every server that this cluster has ever had.
+    fn retired(&self, heard: &Revocations) -> Result<BTreeSet<Revoked>> {
+        let path = self.dir.join(REVOKED_FILE);
+        let noted = read_if_there(&path)?.unwrap_or_default();
+        let names =
+            noted.lines().map(String::from).chain(heard.clone().into_iter().map(String::from));
+        // A new server may get an id that was revoked and never issued here.
+        let clients = names.filter(|it| !it.is_empty() && !is_a_servers(it)).map(Revoked::try_from);
+        let clients: Vec<_> = clients.collect::<Result<_, _>>().map_err(in_file(&path))?;
         let server = |id| Revoked::try_from(format!("node-{id}")).expect("it is one whole name");
-        Ok((1..self.next_id()?.0).map(server).chain(self.revoked()?).collect())
+        Ok((1..self.next_id()?.0).map(server).chain(self.revoked()?).chain(clients).collect())
     }
 
     /// Writes the directory of one more server, with the settings of the newest ordinary one and
@@ -278,9 +316,8 @@ impl Layout {
     pub fn write_client(&self, out: &Path, name: &str, role: Access, days: u32) -> Result<PathBuf> {
         let path = out.join(CLIENT_FILE);
         ensure!(!path.try_exists()?, "{} exists already", path.display());
-        let id = name.to_lowercase().strip_prefix("node-").map(str::parse::<ServerId>);
         ensure!(
-            !matches!(id, Some(Ok(_))),
+            !is_a_servers(name),
             "{name:?} is a server's name, and could not be revoked by itself"
         );
         let (mut cluster, mut servers) = (None, Vec::new());
@@ -314,10 +351,8 @@ impl Layout {
     /// A server's directory may have moved to its host. 0 in a directory from before this file.
     fn last_id(&self) -> Result<u64> {
         let path = self.dir.join(LAST_ID_FILE);
-        match fs::read_to_string(&path) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(0),
-            text => text?.trim().parse().with_context(|| path.display().to_string()),
-        }
+        let id = read_if_there(&path)?.map_or(Ok(0), |text| text.trim().parse());
+        id.with_context(|| path.display().to_string())
     }
 
     /// The directory is made aside, since every `node-K/` counts as a server's.
@@ -339,6 +374,17 @@ impl Layout {
         let disk = Disk::default();
         disk.rename(&dir, &self.dir.join(&name))?;
         Ok(disk.sync_dir(&self.dir)?)
+    }
+}
+
+fn is_a_servers(name: &str) -> bool {
+    name.to_lowercase().strip_prefix("node-").is_some_and(|id| id.parse::<ServerId>().is_ok())
+}
+
+fn read_if_there(path: &Path) -> Result<Option<String>> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        text => Ok(Some(text.map_err(in_file(path))?)),
     }
 }
 

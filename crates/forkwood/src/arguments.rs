@@ -21,6 +21,11 @@ impl ClusterArg {
     pub async fn connect(&self) -> Result<Client> {
         connect(&self.cluster).await
     }
+
+    /// The cluster's directory, if the config is in it.
+    pub fn layout(&self) -> Option<forkwood_cluster::layout::Layout> {
+        forkwood_cluster::layout::Layout::around(&self.cluster)
+    }
 }
 
 /// For a command that has `--cluster`, and otherwise works on a state that it deletes afterwards.

@@ -3,6 +3,7 @@
 mod allocator;
 mod arguments;
 mod commands;
+mod inquiry;
 mod leaves;
 mod left_out;
 mod logging;

@@ -167,6 +167,9 @@ impl Command {
             }
             Self::Revoke { name, cluster } => {
                 send(&cluster.connect().await?, AdminCommand::Revoke(name.clone())).await?;
+                if let Some(Err(why)) = cluster.layout().map(|it| it.note_revoked(&name)) {
+                    eprintln!("The authority's directory has no record of that: {why:#}");
+                }
                 format!("{name:?} is revoked.")
             }
             Self::History { blocks, cluster, confirmation } => {

@@ -1,7 +1,7 @@
 //! `forkwood init`: configs and certificates for real hosts.
 
 use crate::arguments::{GenesisArgs, extent_level};
-use crate::output;
+use crate::{inquiry::Inquiry, output};
 use anyhow::{Context, Result, ensure};
 use forkwood_access::progress;
 use forkwood_cluster::Dealing;
@@ -63,9 +63,11 @@ pub struct Args {
     #[arg(long)]
     open_monitor: bool,
     /// For a restore: keep the authority in the old cluster's directory, so that its clients keep
-    /// their certificates. The old servers are revoked
+    /// their certificates. The old servers are revoked, and any that still run are asked for their revocations
     #[arg(long, value_name = "OLD_DIR")]
     keep_authority: Option<PathBuf>,
+    #[command(flatten)]
+    inquiry: Inquiry,
 }
 
 /// `host:port`, checked.
@@ -73,10 +75,12 @@ pub struct Args {
 pub struct Address(pub String);
 
 impl Args {
-    pub fn run(self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
         let mut layout = Layout::new(&self.dir)?;
         if let Some(old) = &self.keep_authority {
-            layout = layout.succeeding(Layout::new(old)?);
+            let old = Layout::new(old)?;
+            let revoked = self.inquiry.revoked(&old).await?;
+            layout = layout.succeeding(old, revoked);
         }
         let all = [
             (self.voters, Role::Voter),

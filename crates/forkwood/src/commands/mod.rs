@@ -121,7 +121,7 @@ impl Command {
             Self::Forks(args) => args.run().await,
             Self::Rewind(args) => args.run().await,
             Self::Finalize(args) => args.run().await,
-            Self::Init(args) => args.run(),
+            Self::Init(args) => args.run().await,
             Self::Mirror(args) => args.run().await,
             Self::Found(args) => args.run(),
             Self::Issue(command) => command.run().await,

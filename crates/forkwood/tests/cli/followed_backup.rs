@@ -146,6 +146,8 @@ fn a_spread_cluster_is_restored_onto_other_holders_with_its_later_revocations() 
     shell.ok("issue client bob --role committer --dir c --out bob");
     shell.commit_blocks(CLUSTER, 25..=26);
     shell.ok(&format!("admin revoke bob {CLUSTER}"));
+    // Only the data is to tell of it.
+    shell.sh(".", "rm -f c/authority/revoked");
     shell.commit_blocks(CLUSTER, 27..=27);
     until_covered(&shell, "b", 27);
 

@@ -66,6 +66,8 @@ fn lost_with_bob_revoked() -> Shell {
     shell.ok("issue client bob --role committer --dir c --out bob");
     shell.kill("c/node-2/pid");
     shell.ok(&format!("admin revoke bob {CLUSTER}"));
+    // Only the data is to tell of it.
+    shell.sh(".", "rm -f c/authority/revoked");
     eventually("the holder has saved it", || {
         let saved = std::fs::read(shell.path("c/node-3/data/extents/holder")).unwrap();
         saved.windows(4).any(|it| it == b"\x03bob")

@@ -95,6 +95,7 @@ fn a_kept_authority_gives_the_new_admin_a_name_of_its_own() {
     for command in ["admin revoke admin", "backup --to saved"] {
         shell.ok(&format!("{command} --cluster c/clients/second/client.toml"));
     }
+    shell.sh(".", "rm -f c/authority/revoked");
     let _new = refound(&shell, "new", &format!("{} --keep-authority c", voters::<1>()), "saved");
     shell.ok("tip --cluster new/client.toml");
     shell.fails(tip_as(&shell, "new", "c/admin"), &["revoked"]);
@@ -203,4 +204,66 @@ fn a_successors_config_that_is_put_over_a_running_servers_revokes_nobody() {
         || shell.json(&format!("status {CLUSTER} --json"))["servers"][0]["revoked"].take();
     eventually("a name is revoked", || revoked()[0].is_string());
     assert_eq!(revoked(), serde_json::json!(["thief"]));
+}
+
+/// Revokes a client after the backup, as the admin of `config`, and restores that backup.
+fn restore_after_a_late_revocation(config: &str, survives: bool) {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    for client in ["thief --role reader", "bob --role reader", "far --role admin --out far"] {
+        shell.ok(&format!("issue client {client} --dir c"));
+    }
+    shell.ok(&format!("backup {CLUSTER} --to saved"));
+    for name in ["node-3", "thief"] {
+        shell.ok(&format!("admin revoke {name} --cluster {config}"));
+    }
+    kill_after(&shell, 2, 0);
+    if !survives {
+        shell.kill("c/node-1/pid");
+    }
+    let mut init = shell.command(&format!("init --dir new --keep-authority c {}", voters::<1>()));
+    assert!(init.env_remove("FORKWOOD_OFFLINE").output().unwrap().status.success());
+    shell.ok("restore --from saved --config new/node-3/server.toml");
+    shell.ok("found --config new/node-3/server.toml");
+    let _new = [shell.serve("new/node-3")];
+    let admits = |who| shell.output(tip_as(&shell, "new", who), b"").status.success();
+    eventually("it serves", || admits("c/clients/bob/bob") && admits("new/node-3/node-3"));
+    assert!(!admits("c/clients/thief/thief"), "a revoked client was admitted");
+}
+
+#[test]
+fn a_kept_authority_remembers_what_was_revoked_from_its_directory() {
+    restore_after_a_late_revocation("c/client.toml", false);
+}
+
+#[test]
+fn a_kept_authority_learns_the_revocations_of_an_old_server_that_still_runs() {
+    restore_after_a_late_revocation("far/client.toml", true);
+}
+
+#[test]
+#[should_panic(expected = "a revoked client was admitted")]
+fn a_kept_authority_refuses_a_client_whose_revocation_has_left_no_trace() {
+    restore_after_a_late_revocation("far/client.toml", false);
+}
+
+#[test]
+#[should_panic(expected = "the holder admits a revoked server")]
+fn a_holder_that_was_down_admits_no_server_that_was_revoked_meanwhile() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1 --holders 1 --copies 1");
+    shell.kill("c/node-3/pid");
+    shell.ok(&format!("admin remove 2 {CLUSTER}"));
+    shell.kill("c/node-1/pid");
+    let _holder = [shell.serve("c/node-3")];
+    let holder = forkwood_server::ServerConfig::load(shell.path("c/node-3/server.toml")).unwrap();
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let servers = vec![holder.member().unwrap().address.clone()];
+    shell
+        .write("c/client.toml", ClientConfig { servers, retry_ms: 0, ..config }.to_toml().unwrap());
+    // A holder has no service for clients, but says so only to a peer.
+    let admits = |id| {
+        let said = shell.output(tip_as(&shell, "c", &format!("c/node-{id}/node-{id}")), b"").stderr;
+        String::from_utf8_lossy(&said).contains("implemented")
+    };
+    eventually("the holder listens", || admits(1));
+    assert!(!admits(2), "the holder admits a revoked server");
 }

@@ -125,6 +125,8 @@ fn a_kept_authority_admits_the_old_clients_but_no_revoked_one_and_no_old_server(
         shell.ok(&format!("issue client {name} --role committer --dir c --out {name}"));
     }
     shell.ok(&format!("admin revoke leaked {CLUSTER}"));
+    // Only the data is to tell of it.
+    shell.sh(".", "rm -f c/authority/revoked");
     kill_after(&shell, 3, 0);
     let init = format!("{} --keep-authority c", voters::<3>());
     let _servers = refound(&shell, "new", &init, "c/node-3/data");
