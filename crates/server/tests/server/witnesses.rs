@@ -145,3 +145,35 @@ async fn a_reader_that_takes_none_of_its_witnesses_keeps_nobody_from_theirs() {
     drop(frozen);
     until(async || gauge(&cluster, "readers_bytes").await < 50_000_000).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rivals_of_one_identity_each_keep_their_witness() {
+    let cluster = Cluster::of(1).await;
+    let (builder, mut published) = (cluster.client("builder", Access::Proposer).await, Vec::new());
+    for first in 1..=5 {
+        let fork = builder.fork(None).await.unwrap();
+        fork.write(notes(first..first + 1)).await.unwrap();
+        fork.publish().await.unwrap();
+        published.push((fork.roots().await.unwrap(), fork));
+    }
+    for (trees, _fork) in &published {
+        let of = WitnessOf::Published { base: BlockNumber(0).into(), trees: trees.clone() };
+        builder.on(1).witness(&of.into()).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_witness_outlasts_its_proposal() {
+    let cluster = Cluster::of(1).await;
+    let builder = cluster.admin().await;
+    let fork = builder.fork(None).await.unwrap();
+    let id = fork.seal().await.unwrap().id;
+    builder.publish_proposal(id).await.unwrap();
+    let request = WitnessOf::Proposal(id).into();
+    builder.witness(&request).await.unwrap();
+    drop(fork);
+    builder.release_proposal(id).await.unwrap();
+    until(async || counter(&builder, 1, "proposals").await == 0).await;
+    assert_eq!(builder.proposal(id).await.unwrap_err().code, Code::ForkNotFound);
+    assert_eq!(builder.witness(&request).await.unwrap_err().code, Code::ForkNotFound);
+}
