@@ -18,14 +18,13 @@ Independent model testers showed each bug on real processes, at least twice and 
 
 ## Known from 0.4.0, and not begun
 
-- **Rank 2:** mirror-exits-at-one-short-log, commit-ends-mirrors-secret, drain-never-ends.
-- **Rank 3:** verifying-view-refuses-valid-block, status-moves-the-tip, socket-forgets-chain-after-restore, restarted-holder-serves-revoked-server, lost-proposal-keeps-witness, third-publish-ends-the-first, mirror-cannot-deny-an-id, dead-archive-stops-events, proposal-past-window-unavailable, cluster-up-waits-for-revoked-follower, stalled-finality-is-not-reported, started-before-found.
+- **Rank 2:** drain-never-ends.
+- **Rank 3:** verifying-view-refuses-valid-block, status-moves-the-tip, socket-forgets-chain-after-restore, dead-archive-stops-events, cluster-up-waits-for-revoked-follower, stalled-finality-is-not-reported, started-before-found.
 
 ## Defaults that go wrong
 
 Each was run once.
 
-- A restore under a kept authority admits a client that was revoked after its sources were written.
 
 ## Leads
 

@@ -11,4 +11,10 @@
 | To wait for as long as a commit may take, 10 s | Clients give up on a server after 5 s, and a commit would then end in doubt |
 | To plan whenever any copy goes | Each keeper's heartbeat would cost an entry, for a verdict that nobody can get yet |
 
-**Left open.** A log whose entries take over 1.5 s each can still cause this error. Once a server was also offered a proposal whose parent had gone by the time that it asked for it, about as their leases ended.
+## A log that is slower still
+
+Entries that took over 1.5 s each still caused the error. We had guessed wrongly that clients give up after 5 s: they wait for any server that shows signs of life.
+
+**Fix.** The call goes on waiting, for up to 20 s, while it hears from every member. With a silent one it fails after 4 s, as before. A mirror hears from none, and always waits. The cost is that a call about such a proposal can take that long.
+
+**Test.** `server::proposals::a_call_waits_for_the_verdict_of_a_slow_log_while_every_server_answers`. The [parent that had gone](offered-proposal-lacks-parent.md) is fixed too.

@@ -1,14 +1,12 @@
 """Bugs that stand. Each test fails for its own bug's reason, and for no other."""
 
-import socket
-import subprocess
 import tomllib
 from contextlib import contextmanager
 
 import forkwood
 import grpc
 import pytest
-from cluster import FORKWOOD, PATIENT, REPOSITORY, command, running
+from cluster import PATIENT, REPOSITORY, running
 
 
 class KnownIssue(Exception):
@@ -71,29 +69,6 @@ def test_every_server_reads_a_published_proposal_whose_base_has_left_the_window(
             client.on(server).tip()
             with known_to_fail("cannot copy it"):
                 assert client.on(server).at(proposal.id).roots() == proposal.trees
-
-
-def test_a_refused_commit_ends_no_proposal_of_a_mirror(cluster, client, tmp_path):
-    command("issue", "client", "acme", "--role", "mirror", "--dir", cluster.directory)
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
-    identity, home = cluster.directory / "clients/acme/client.toml", tmp_path / "mirror"
-    command("mirror", address, "--of", identity, "--dir", home)
-    config = next(home.glob("node-*/server.toml"))
-    lines = [it for it in config.read_text().splitlines() if not it.startswith("monitor =")]
-    config.write_text("\n".join(['monitor = "127.0.0.1:0"', *lines]))
-    with subprocess.Popen([FORKWOOD, "serve", "--config", config]) as mirror:
-        try:
-            user = forkwood.connect(home / "client.toml", **PATIENT)
-            secret = user.fork().seal()
-            with pytest.raises(forkwood.ForkNotFoundError):
-                client.commit_proposal(secret.id)
-            assert client.fork().commit() == user.tip()
-            # The mirror forgets why at its next sweep.
-            with known_to_fail("given up", f"proposal {secret.id} is lost"):
-                assert user.at(secret.id).roots() == secret.trees
-        finally:
-            mirror.kill()
 
 
 def test_an_empty_proposal_does_not_win_as_its_parent_under_a_used_id(cluster, client, monkeypatch):

@@ -44,6 +44,8 @@ pub struct Sealed {
     parent: Parent,
     /// The only identity that may use the proposal. `None` from when it is published.
     maker: Mutex<Option<Owner>>,
+    /// Only on a mirror, where it then lives on under its forks.
+    is_given_up: AtomicBool,
     layer: Mutex<Option<KeptLayer>>,
     /// Its publisher has no memory for its layer, so its commit may have to prove it again.
     pub forgoes_layer: AtomicBool,
@@ -83,6 +85,7 @@ impl Sealed {
             content,
             parent: beneath.name(),
             maker: Mutex::new(maker),
+            is_given_up: AtomicBool::new(false),
             layer: Mutex::default(),
             forgoes_layer: AtomicBool::new(false),
             digests: OnceCell::new(),
@@ -161,8 +164,9 @@ impl Sealed {
         self.maker.lock().clone()
     }
 
-    pub fn is_open_to(&self, owner: &Owner) -> bool {
-        self.maker.lock().as_ref().is_none_or(|maker| owner.may_see_work_of(maker))
+    pub fn is_open_to(self: &Arc<Self>, owner: &Owner) -> bool {
+        let may_see_secret = self.maker.lock().as_ref().map(|maker| owner.may_see_work_of(maker));
+        may_see_secret.unwrap_or_else(|| !self.uncommitted().any(|it| it.is_given_up.load(Relaxed)))
     }
 
     /// Fails as `fork_not_found` once the proposal is lost, which its forks then are too.
@@ -179,7 +183,13 @@ impl Sealed {
     }
 
     /// Ends a proposal that the log has given up, with its forks and its descendants.
+    ///
+    /// Its use on a mirror cannot prevent that, and nothing there can become a block. So a mirror only
+    /// closes a published one to new calls, and what was sealed there is not the log's to end.
     pub fn give_up(&self) {
+        if self.block.forest.options.mirror {
+            return self.is_given_up.store(self.is_published(), Relaxed);
+        }
         self.block.revoke("it was given up while no server that had it could be reached".into());
     }
 

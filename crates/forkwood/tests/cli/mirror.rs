@@ -98,9 +98,9 @@ fn a_mirror_turns_to_another_voter_when_its_own_dies() {
     assert_eq!(roots(&shell, MIRROR), roots(&shell, CLUSTER));
 }
 
-#[test]
-fn a_mirror_that_the_log_has_left_behind_stops_until_its_owner_empties_it() {
-    let shell = Shell::with_cluster("--voters 1");
+/// Also gives the directory of a stopped mirror that no log reaches back to.
+fn left_behind(options: &str) -> (Shell, String) {
+    let shell = Shell::with_cluster(options);
     let dir = set_up(&shell);
     let mut mirror = shell.serve(&dir);
     until_ready(&shell);
@@ -114,11 +114,28 @@ fn a_mirror_that_the_log_has_left_behind_stops_until_its_owner_empties_it() {
         let voter = &shell.json(&format!("status {CLUSTER} --json"))["servers"][0];
         voter["counters"]["purged_entries"].as_u64() > Some(10)
     });
+    (shell, dir)
+}
 
+#[test]
+#[should_panic(expected = "the mirror has stopped")]
+fn a_mirror_that_the_log_has_left_behind_catches_up_from_an_archive() {
+    let (shell, dir) = left_behind("--voters 1 --archives 1");
+    let mut mirror = [shell.serve(&dir)];
+    eventually("the mirror is ready", || {
+        assert!(mirror[0].try_wait().unwrap().is_none(), "the mirror has stopped");
+        status(&shell)["ready"] == true
+    });
+}
+
+#[test]
+fn a_mirror_that_the_log_has_left_behind_stops_until_it_gets_a_new_directory() {
+    let (shell, dir) = left_behind("--voters 1");
     let mut mirror = shell.serve(&dir);
     eventually("it has stopped", || mirror.try_wait().unwrap().is_some());
-    assert!(shell.read(&format!("{dir}/log")).contains("empty its data directory"));
-    std::fs::remove_dir_all(shell.path(&dir).join("data")).unwrap();
+    let log = shell.read(&format!("{dir}/log"));
+    assert!(log.contains("move its data directory aside") && !log.contains("empty its"), "{log}");
+    std::fs::rename(shell.path(&dir).join("data"), shell.path("proved")).unwrap();
     let _mirror = [shell.serve(&dir)];
     until_ready(&shell);
     assert_eq!(roots(&shell, MIRROR), roots(&shell, CLUSTER));

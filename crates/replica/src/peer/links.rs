@@ -299,7 +299,7 @@ impl Links {
         }
     }
 
-    fn channel(&self, to: ServerId, lane: Lane) -> Result<(Channel, CancellationToken)> {
+    pub fn channel(&self, to: ServerId, lane: Lane) -> Result<(Channel, CancellationToken)> {
         let mut link = self.link(to)?;
         if !link.lanes.contains_key(&lane) {
             // The connection lives on the replica's runtime, whichever task asked for it.

@@ -4,6 +4,7 @@
 //! whatever is not listed is refused, so nothing opens to it by oversight.
 
 use crate::{
+    Member, Role,
     peer::{Answerer, Feed, Lane, Links, PeerService, Request, proto::Envelope},
     raft::{Host, evidence},
     roles::{confirm, feed},
@@ -11,20 +12,27 @@ use crate::{
         codec,
         consensus::{self, Entry},
     },
-    state::{node::blocking, roster::Roster},
-    upkeep::relay,
+    state::{
+        node::{Node, blocking},
+        roster::Roster,
+    },
+    upkeep::{learning::learn_members, relay},
 };
 use bytes::Bytes;
+use forkwood_proto::{proto::forkwood_client::ForkwoodClient, wire};
 use forkwood_store::Store;
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_trees::{Code, ProposalId, Result, ServerId};
+use futures::future::join_all;
 use prost::Message;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use tonic::metadata::BinaryMetadataValue;
 
 const PUBLICATIONS_POLL: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// They must fit in one small request. A server has two publications of each builder at most.
+/// They must fit in one small request. A server has a few publications of each builder.
 const REMEMBERED_PUBLICATIONS: usize = 256;
 
 /// A member, as one mirror sees it.
@@ -126,6 +134,38 @@ async fn hide_unless_it_won(store: &Store, entry: &mut Entry) -> Result<()> {
     Ok(())
 }
 
+/// See [`crate::Replica::have_denied`].
+pub async fn ask_as_reader(node: &Host, id: ProposalId) -> Result<()> {
+    let (channel, _) = node.links.channel(relay::choose(node)?, Lane::Control)?;
+    let mut request = tonic::Request::new(id.into());
+    let cluster = BinaryMetadataValue::from_bytes(node.config.cluster.as_bytes());
+    request.metadata_mut().insert_bin(wire::CLUSTER_HEADER, cluster);
+    let found = ForkwoodClient::new(channel).get_proposal(request).await;
+    found.map(drop).map_err(|status| {
+        wire::from_status(&status).unwrap_or_else(|| Code::Unavailable.because(status.message()))
+    })
+}
+
+/// On a mirror: whether every voter says that its log lacks the next entry. A mirror cannot copy the
+/// state instead, so it gains nothing by giving up on one that is silent.
+pub async fn is_left_behind(node: &Node) -> bool {
+    learn_members(node, relay::upstream(node)).await;
+    let position = node.applier.position();
+    let request = Request::Entries { from: position.applied() };
+    let members = node.roster.members(&position, &node.config);
+    let voters = members.iter().filter(|it| it.role == Role::Voter);
+    let ask = |it: &Member| node.links.call::<Feed>(it.id, Lane::Log, &request, ANSWER_TIMEOUT);
+    let answers = join_all(voters.map(ask)).await;
+    answers.iter().all(|it| matches!(it, Ok(Feed { entries: None, .. })))
+        && node.applier.applied() == position.applied()
+}
+
+/// On a mirror: whether any server answers, without which no repair can succeed.
+pub async fn reaches_a_server(node: &Node) -> bool {
+    let ping = |id| node.links.call_raw(id, Lane::Control, &Request::Ping, ANSWER_TIMEOUT);
+    join_all(relay::upstream(node).into_iter().map(ping)).await.iter().any(Result::is_ok)
+}
+
 /// On a mirror: runs each published block before its validators do.
 pub async fn follow_publications(node: Arc<Host>) {
     let mut known = VecDeque::new();
@@ -160,7 +200,7 @@ async fn ask_for_publications(
 #[tokio::test]
 async fn a_mirror_can_neither_join_nor_write_nor_hold_back_the_floor() {
     use crate::schema::consensus::{Action, Leadership, Submission};
-    use crate::{Member, ReplicaConfig, Role, peer::ToLeader, state::node::Node};
+    use crate::{ReplicaConfig, peer::ToLeader};
     let id = ServerId(1);
     let members = vec![Member { id, address: "a:1".into(), role: Role::Voter }];
     let config = ReplicaConfig::new("test".into(), id, "unused".into(), members);

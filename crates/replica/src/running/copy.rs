@@ -4,6 +4,7 @@
 use crate::{
     durable::directory::mark_as_own,
     peer::{Health, LOG_HOLD, Lane, Request},
+    roles::mirror,
     running::{
         outgrown,
         store_peers::{StorePeers, open_store},
@@ -79,6 +80,10 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
         let store = node.applier.store().ok();
         let need = store.as_ref().and_then(Store::needs_copy);
         needed_since = need.as_ref().and(needed_since.or(Some(Instant::now())));
+        if need.is_some() && !copier.may_replace() && !mirror::reaches_a_server(&node).await {
+            needed_since = None;
+        }
+        let is_overdue = needed_since.is_some_and(|since| since.elapsed() > REPAIR_TIMEOUT);
         let has_store = store.is_some();
         if has_store {
             copier.weigh_store().await;
@@ -87,7 +92,7 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
             (None, _) => *node.applier.wanted.borrow() > 0,
             (Some(store), Some(need)) if is_passed_over(&node, &store, need) => true,
             _ if copier.outgrown_at.is_some() => true,
-            _ if needed_since.is_some_and(|since| since.elapsed() > REPAIR_TIMEOUT) => true,
+            _ if is_overdue => true,
             _ => std::mem::take(&mut node.progress.lock().too_far_behind),
         };
         if !is_needed {
@@ -97,7 +102,12 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
             continue;
         }
         if has_store && !copier.may_replace() {
-            return node.halt(no_second_copy(cause(need.as_ref())));
+            if is_overdue {
+                return node.halt(no_second_copy(cause(need.as_ref())));
+            } else if mirror::is_left_behind(&node).await {
+                return node.halt(no_second_copy(cause(None)));
+            }
+            continue;
         }
         if has_store && last_failure.is_none() {
             let outgrown =
@@ -153,7 +163,7 @@ fn is_passed_over(node: &Node, store: &Store, need: &NeedsCopy) -> bool {
 fn no_second_copy(why: &str) -> Error {
     Code::Corrupt.because(format!(
         "this mirror cannot go on from the blocks that it has proved: {why}; to start from the \
-         cluster's present state, which it then takes on trust, empty its data directory"
+         cluster's present state, which it then takes on trust, move its data directory aside"
     ))
 }
 

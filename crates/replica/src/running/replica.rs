@@ -115,6 +115,17 @@ impl Replica {
         mirror::answer(&self.node, identity, body).await
     }
 
+    /// On a mirror, which can log nothing: asks a member for a proposal, as any reader may. If that
+    /// gives `fork_not_found`, the member has had the log make sure of it.
+    pub async fn have_denied(&self, id: ProposalId) -> Error {
+        let found = || Code::Unavailable.because(format!("proposal {id} has turned up"));
+        self.node
+            .within(READ_TIMEOUT, mirror::ask_as_reader(&self.node, id))
+            .await
+            .err()
+            .unwrap_or_else(found)
+    }
+
     /// Where peers' connections should be served, out of the way of forks.
     pub fn runtime(&self) -> &Handle {
         &self.node.runtime

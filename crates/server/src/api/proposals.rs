@@ -11,15 +11,18 @@ use forkwood_proto::{proto, wire::id_from_bytes};
 use forkwood_store::{Command, Loss, Owner, ProposalHandle, ProposalLease, ProposalUse, Verdict};
 use forkwood_trees::{AttemptId, ChainVersion, Code, ProposalId, Result};
 use std::{
+    pin::pin,
     sync::Arc,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
-use tokio::time::timeout_at;
+use tokio::time::sleep_until;
 
 /// How long a call waits for the log to catch up with the servers: a heartbeat, and a roll call's
-/// two entries. Clients give up on a server after 5 s.
+/// two entries.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(4);
+/// While every server is heard from, the verdict is only slow, so it waits up to this many times.
+const VERDICT_WAITS: u32 = 5;
 
 impl Caller {
     /// The owner of this caller's forks and proposals.
@@ -84,7 +87,7 @@ impl Node {
         caller: &Caller,
         max_lag: MaxLag,
     ) -> Result<ProposalHandle> {
-        let deadline = tokio::time::Instant::now() + VERDICT_TIMEOUT;
+        let mut in_vain = pin!(self.until_no_verdict_is_due());
         loop {
             let (seen, is_undecided) = (self.replica.custody(), AtomicBool::new(false));
             let judge = async |denials| {
@@ -97,6 +100,9 @@ impl Node {
                 if caller.identity.require(Access::Committer).is_err() {
                     self.readers_entries.take(Instant::now())?;
                 }
+                if self.config.mirror.is_some() {
+                    return Err(self.replica.have_denied(id).await);
+                }
                 self.submit_in_turn(command, caller, ()).await
             };
             let (store, owner) = (self.replica.store()?, caller.owner());
@@ -106,9 +112,26 @@ impl Node {
             if let Some(block) = found.as_ref().ok().and_then(|found| found.describe().block) {
                 self.replica.store()?.load(block).await?;
             }
-            let waits = found.is_err() && is_undecided.into_inner() && deadline.elapsed().is_zero();
-            if !waits || timeout_at(deadline, self.replica.custody_after(&seen)).await.is_err() {
+            if found.is_ok() || !is_undecided.into_inner() {
                 return found;
+            }
+            tokio::select! {
+                biased;
+                () = &mut in_vain => return found,
+                () = self.replica.custody_after(&seen) => {}
+            }
+        }
+    }
+
+    /// The time counts from this call.
+    fn until_no_verdict_is_due(&self) -> impl Future<Output = ()> {
+        let began = tokio::time::Instant::now();
+        async move {
+            for waits in 1..=VERDICT_WAITS {
+                sleep_until(began + waits * VERDICT_TIMEOUT).await;
+                if self.replica.load_reports(VERDICT_TIMEOUT).len() < self.replica.members().len() {
+                    return;
+                }
             }
         }
     }

@@ -1,6 +1,6 @@
 //! A mirror is sent only what is committed or published, and takes no block on trust.
 
-use crate::support::*;
+use crate::{proxy::Proxy, support::*};
 use forkwood_client::{Client, ClientConfig};
 use forkwood_replica::Replica;
 use forkwood_server::{Member, Role, ServerConfig, credentials::Access};
@@ -81,11 +81,19 @@ impl Tap {
 
 /// A mirror without TLS of its own, and a client of it, which would have every role on a member.
 async fn mirror_of(cluster: &Cluster) -> (Client, Arc<Tap>, JoinHandle<Result<()>>) {
+    mirror_dialling(cluster, Vec::new()).await
+}
+
+async fn mirror_dialling(
+    cluster: &Cluster,
+    links: Vec<(ServerId, String)>,
+) -> (Client, Arc<Tap>, JoinHandle<Result<()>>) {
     let (server, tap) = (&cluster.configs[0], Arc::<Tap>::default());
     let issued = cluster.client_config("mirror", Access::Mirror);
     let (voter, id) = (server.member().unwrap().clone(), ServerId(MIRROR));
     let host = voter.address.rsplit_once(':').unwrap().0;
-    let dial = [(voter.id, tap.clone().listen(server, &issued).await)].into();
+    let dial =
+        [(voter.id, tap.clone().listen(server, &issued).await)].into_iter().chain(links).collect();
     let address = TcpListener::bind((host, 0)).await.unwrap().local_addr().unwrap().to_string();
     let members = vec![voter, Member { id, address: address.clone(), role: Role::Follower }];
     let plain = ServerConfig::new("test".into(), id, cluster.dir.path().join("mirror"), members);
@@ -208,7 +216,6 @@ async fn an_absorbed_sub_block_that_was_called_lost_is_lost_on_a_mirror_too() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "the fork ended with its proposal"]
 async fn a_fork_in_use_on_a_mirror_outlives_the_members_copies_of_its_proposal() {
     let cluster = Cluster::of(1).await;
     let (builder, (validator, _tap, _serving)) = (cluster.admin().await, mirror_of(&cluster).await);
@@ -221,8 +228,64 @@ async fn a_fork_in_use_on_a_mirror_outlives_the_members_copies_of_its_proposal()
     until(async || counter(&builder, 1, "proposals").await == 0).await;
     until(async || builder.proposal(id).await.is_err_and(|it| it.code == Code::ForkNotFound)).await;
     validator.tip().await.unwrap();
+    assert_eq!(validator.fork_proposal(id).await.err().unwrap().code, Code::ForkNotFound);
+    let own = in_use.seal().await.unwrap();
+    assert_eq!(validator.proposal(own.id).await.unwrap(), own);
     for _ in 0..100 {
         in_use.roots().await.expect("the fork ended with its proposal");
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_commit_ends_no_proposal_of_a_mirror() {
+    let cluster = Cluster::of(1).await;
+    let (builder, (user, _tap, _serving)) = (cluster.admin().await, mirror_of(&cluster).await);
+    let fork = user.fork(None).await.unwrap();
+    let secret = fork.seal().await.unwrap();
+    let refusal = builder.commit_proposal(secret.id, Vec::new()).await.unwrap_err();
+    assert_eq!(refusal.code, Code::ForkNotFound);
+    user.tip().await.unwrap();
+    assert_eq!(user.proposal(secret.id).await.unwrap(), secret);
+    assert_eq!(fork.roots().await.unwrap(), secret.trees);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_waits_for_silent_voters_whose_logs_may_reach_back() {
+    let mut cluster = Cluster::of(3).await;
+    let mut links = Vec::new();
+    for Member { address, .. } in &cluster.configs[0].members {
+        links.push(Proxy::on(address.rsplit_once(':').unwrap().0, address).await);
+    }
+    let dial = (1..).map(ServerId).zip(links.iter().map(Proxy::address)).collect();
+    let (validator, _tap, serving) = mirror_dialling(&cluster, dial).await;
+    cluster.stop(3).await;
+    std::fs::remove_dir_all(&cluster.configs[2].data_dir).unwrap();
+    links[..2].iter().for_each(|link| link.set_paused(true));
+    let admin = cluster.direct_client().await;
+    let block = admin.fork(None).await.unwrap().commit(Vec::new()).await.unwrap();
+    cluster.start(3);
+    until(async || admin.status_of(3).await.is_ok_and(|it| it.ready)).await;
+
+    let ended = tokio::time::timeout(std::time::Duration::from_secs(20), serving).await;
+    ended.expect_err("the mirror has stopped");
+    links[..2].iter().for_each(|link| link.set_paused(false));
+    assert_eq!(validator.tip().await.unwrap(), block);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_denies_an_unknown_id_while_a_server_is_dead() {
+    let mut cluster = Cluster::configured(1, 1, |_| {}).await;
+    let (builder, (validator, _tap, _serving)) = (cluster.admin().await, mirror_of(&cluster).await);
+    let (builder, mirror) = (builder.on(1), validator.on(MIRROR));
+    let fork = builder.fork(None).await.unwrap();
+    let secret = fork.seal().await.unwrap();
+    cluster.stop(2).await;
+    let of_the_dead = ProposalId::new(ServerId(2), 7);
+    until(async || builder.proposal(of_the_dead).await.unwrap_err().code == Code::ForkNotFound)
+        .await;
+    for id in [ProposalId::new(ServerId(1), 7), secret.id] {
+        assert_eq!(mirror.proposal(id).await.unwrap_err().code, Code::ForkNotFound);
+    }
+    assert_eq!(builder.commit_proposal(secret.id, Vec::new()).await.unwrap().trees, secret.trees);
 }

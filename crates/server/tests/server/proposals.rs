@@ -378,3 +378,24 @@ async fn a_server_that_has_pruned_the_base_of_a_published_proposal_does_not_call
     let late = Client::connect(&config).await.unwrap();
     assert_eq!(note_count(&late.fork_proposal(id).await.unwrap()).await, 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_waits_for_the_verdict_of_a_slow_log_while_every_server_answers() {
+    let mut cluster = Cluster::of(1).await;
+    cluster.stop(1).await;
+    let disk = forkwood_disk::Simulator::new(&cluster.configs[0].data_dir).unwrap();
+    (cluster.configs[0].disk, cluster.configs[0].leader_lease_ms) = (disk.disk(), Some(3000));
+    cluster.start(1);
+    let client = cluster.admin().await;
+    let fork = client.fork(None).await.unwrap();
+    let id = fork.seal().await.unwrap().id;
+    client.publish_proposal(id).await.unwrap();
+    // The log has had its first roll call then, and lists the proposal.
+    client.proposal(forkwood_trees::ProposalId(id.0 ^ 1)).await.unwrap_err();
+    drop(fork);
+    disk.slow_down(1 << 30, std::time::Duration::from_millis(2200));
+    client.release_proposal(id).await.unwrap();
+    until(async || crate::support::counter(&client, 1, "proposals").await == 0).await;
+    let refusal = client.on(1).proposal(id).await.unwrap_err();
+    assert_eq!(refusal.code, Code::ForkNotFound, "{refusal}");
+}

@@ -123,6 +123,14 @@ impl Inner {
                     self.owe_word_of(id);
                     // The parent has had its own tries. More would multiply with each generation.
                     let parent = self.published_view(offered.proposal.parent, &owner, &share).await;
+                    // It keeps its parent alive, so the two may just have ended together.
+                    if parent.as_ref().is_err_and(|error| error.code == Code::ForkNotFound) {
+                        match ask_keepers(link, id).await {
+                            Located::Absent(absence) => return self.unless_here(absence).await,
+                            Located::Committed(_) if fetches_left > 0 => continue,
+                            _ => {}
+                        }
+                    }
                     let parent = parent.map_err(|error| out_of_reach(id, holder, error))?;
                     let room = self.room_for_copy(&owner, offered.cost);
                     match self.copy_from(link, holder, offered, parent, room, &share).await {

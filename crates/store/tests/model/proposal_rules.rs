@@ -542,3 +542,24 @@ async fn the_shared_values_of_a_proposal_are_not_those_of_its_block() {
     assert_eq!(pair.fork.run_one(read.clone()).await, Ok(present));
     assert_eq!(world.fork_tip().fork.run_one(read).await, Ok(Answer::Values([None].into())));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_proposal_that_ends_with_its_parent_just_after_it_was_offered_is_lost() {
+    let (worlds, net) = ([0, 1].map(|_| World::new(&Genesis::default(), 4)), Net::default());
+    let (home, mut pair) = (worlds[0].store().clone(), worlds[0].fork_tip());
+    net.join(ServerId(1), &home);
+    seal(&mut pair, 1..9).await;
+    let child = seal(&mut pair, 9..20).await;
+    publish(&home, child).await;
+    net.join(ServerId(2), worlds[1].store());
+    let id = postcard::to_stdvec(&child).unwrap();
+    *net.tap.lock() = Some(Arc::new(move |_, request, reply| {
+        if request.ends_with(&id) {
+            home.end_proposals("their leases have run out");
+        }
+        reply
+    }));
+    let refusal = look(worlds[1].store(), child).await;
+    net.dissolve().await;
+    assert_eq!(refusal, Some(Code::ForkNotFound));
+}
