@@ -143,6 +143,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [overload](overload.md) | What slows the slots during and after a fault or an overrun |
 | Bugs | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.3.0 cost the default slot |
 | | [cost-of-the-fixes-of-0.5.0](cost-of-the-fixes-of-0.5.0.md) | The same for those of 0.5.0 |
+| | [changed-tests-of-0.5.0](changed-tests-of-0.5.0.md) | Whether the tests that those fixes changed are as strict |
 | | [open-bugs](open-bugs.md) | Which finds and leads stand, and how to show each |
 | | [check-of-the-safety-fixes](check-of-the-safety-fixes.md) | Whether the safety fixes of 0.4.0 kept their tests as strict, and which attacks they withstood |
 | | [check-of-the-distant-slot](check-of-the-distant-slot.md) | Whether look-ahead, digests, placement and windows keep their promises, and why chaos counts thousands of repairs |

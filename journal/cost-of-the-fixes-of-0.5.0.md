@@ -30,3 +30,18 @@ No answer was wrong, of 293,000 that each run checked. The cells are the three r
 No slot became slower by more than the runs differ. The default commit took 1 to 3 ms longer in every pair, and the worst commits 3 to 8 ms longer. The spread slots were faster in every pair, and we do not know why.
 
 Not timed: later commits, among them the checks of certificates; the Python and TypeScript clients; and the log entry that each Aztec sync now waits for.
+
+## With the fixes of the outages
+
+Further work on the slot's path: readers of different identities share only published work, each append and its reply take a lock, a read index carries a digest, and each short slice of work reads the clock. We ran fb0c3737 against f412c471 in the same way, with `seed=92`. Every client had its own identity, and no answer was wrong.
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| Default slot, whole | 3,788, 3,562, 3,601; 4,044 | 3,636, 3,526, 3,691; 3,802 |
+| Its commit | 11, 11, 10; 14 | 11, 10, 9; 12 |
+| Skewed transfers on views, whole | 1,859, 1,702, 1,550; 1,875 | 1,522, 1,733, 1,424; 2,596 |
+| Their commit | 11, 17, 12; 17 | 13, 12, 11; 19 |
+| The same, spread | 2,302, 1,852, 2,138; 2,634 | 2,166, 2,185, 2,203; 2,526 |
+| Their commit | 13, 13, 18; 20 | 12, 10, 15; 28 |
+
+The medians differ by less than the runs do, and the CPU of a whole run by 0.6%. The worst slot on whole views was slower in all three pairs, by 80 to 720 ms, and we did not trace that. All these blocks were published: [one that is not](readers-secrets.md#cost) is now hashed once for each validator's identity, which we did not time.

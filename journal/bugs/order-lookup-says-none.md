@@ -11,3 +11,5 @@
 **Cost.** A witness whose every copy is damaged is `corrupt`, where it was `block_pruned`.
 
 **Test.** The store's `orders::a_header_that_cannot_be_read_denies_no_order`, and `calls_about_old_blocks_whose_reads_hang_are_answered`.
+
+Its test failed once in its set-up, since the header that it damages was still in memory. It now commits one more block, and waits until the header is read from the file.

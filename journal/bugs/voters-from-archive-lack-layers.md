@@ -13,3 +13,5 @@
 **Tests.** `cli::restoring_from_several::a_server_that_is_filled_from_an_archive_…`, and `extents::copies::a_base_that_is_folded_past_the_holders_…` in the store. Both fail without the fix.
 
 **Cost.** While holders are being added, a server may copy an archive's whole state before it finds that out.
+
+`a_cut_while_a_base_is_dropped_…` dropped a base without telling the store its floor, and now tells it.

@@ -270,7 +270,20 @@ impl Disk {
         change: Change,
         real: impl Fn() -> io::Result<T>,
     ) -> io::Result<T> {
-        let _under_way = at(path, self.fence.as_deref().map(Fence::begin_change).transpose())?;
+        let _under_way = self.pass_fence(path)?;
+        self.make_change(path, change, real)
+    }
+
+    fn pass_fence(&self, path: &Path) -> io::Result<impl Sized> {
+        at(path, self.fence.as_deref().map(Fence::begin_change).transpose())
+    }
+
+    fn make_change<T>(
+        &self,
+        path: &Path,
+        change: Change,
+        real: impl Fn() -> io::Result<T>,
+    ) -> io::Result<T> {
         if let Change::CreateDir | Change::Create | Change::Rename { .. } | Change::Remove = change
         {
             self.check_way_to(path)?;
@@ -337,7 +350,9 @@ impl Disk {
         }
         // The simulator keeps its own account of what is durable, so a real sync is wasted.
         let real = || if self.simulator.is_some() { Ok(()) } else { real() };
-        self.change(path, change, real).inspect_err(|error| {
+        // A sync that the fence refuses has lost nothing.
+        let _under_way = self.pass_fence(path)?;
+        self.make_change(path, change, real).inspect_err(|error| {
             self.failed_sync.get_or_init(|| error.to_string());
         })
     }

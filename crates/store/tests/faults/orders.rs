@@ -52,7 +52,9 @@ async fn a_header_that_cannot_be_read_denies_no_order() {
     let at = std::fs::read(&path).unwrap().windows(MARK.len()).position(|it| it == MARK).unwrap();
     let chain = std::fs::File::options().write(true).open(path).unwrap();
     chain.write_all_at(b"?", at as u64).unwrap();
-    store.header(BlockNumber(1)).unwrap_err();
+    // A header leaves memory at the first indexing after its layer has gone.
+    commit(&store, 1).await;
+    eventually("it is read from the file", async || store.header(BlockNumber(1)).is_err()).await;
     store.answer(encode(&Request::HasOrder(BlockNumber(1)))).await.unwrap_err();
 }
 

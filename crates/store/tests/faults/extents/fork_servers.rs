@@ -173,6 +173,7 @@ async fn a_cut_while_a_base_is_dropped_leaves_a_whole_base_or_a_top() {
             Store::open(dir.path(), Options { disk: simulator.disk(), ..site.options(BARE) })
                 .unwrap();
         store.set_routes(site.fleet.level, site.fleet.routes());
+        store.set_floor(Some(site.fleet.floor));
         simulator.cut_power_after(calls);
         let is_done = store.drop_base().await.is_ok();
         simulator.crash_image(image.path(), calls).unwrap();

@@ -1,0 +1,11 @@
+# Are the changed tests of 0.5.0 as strict?
+
+Independent model testers, who wrote none of the changes, read each change of a fault test, a checker or a planted bug since 0.4.0. All that are not below were judged as strict or stricter. Among those are the checker's handling of leaps, the audit, the planner's simulation's count of removed holders, and the two planted bugs that were refitted.
+
+| Test | Verdict | What we did |
+|---|---|---|
+| The planted bug `retry-applied-twice` | It planted nothing, already in 0.4.0. `patch` put its line between two match arms | Refitted. The lint now allows no fuzz |
+| `faults::large_blocks`, the largest block | Looser. It allows one hand-over by a leader that reports itself slow, before the block is on the links | Kept, [for this reason](bugs/large-block-deposes-leader.md) |
+| The planner's `random_faults` | A little looser. It adds holders while uneven zones are warned of, so a planner that warns and fails to use its room is rescued | Kept |
+| `chaos`, on errors | Looser. A publish's `outcome_unknown` is excused wherever `fork_not_found` is. Nothing checks that a refused publish published nothing | Kept, since that is now the documented answer |
+| `chaos`, its load | Narrower. No squash goes without roots, no removed server returns as it was, and plain forks bypass the guard on publishes | Kept, since the first two are now refused |
