@@ -8,6 +8,8 @@
 
 **Fix.** It fetches the list every second, also during its first copy. If nobody answers, as after a pause, it reads its config again, and takes those servers if they are of the same cluster. It then usually learns that their logs do not reach back, and exits with that. To exit on silence would have ended it in every long outage, just when its [evidence](../evidence-of-old-voters.md) is needed.
 
+**A wrong guess.** At first it waited for the client to give up on the old servers, which takes as long as `retry_ms` says. It now waits 10 s.
+
 **Cost.** One `Tip` and one `Describe` a second.
 
 **Tests.** `cli::followed_backup::it_follows_a_quick_replacement_of_all_voters` and `it_reads_its_config_again_…`.

@@ -12,6 +12,8 @@ use std::{sync::Arc, time::Duration};
 
 /// How often a writer tells the voters of itself, and how long it waits for each.
 pub const REPORT_PERIOD: Duration = Duration::from_secs(1);
+/// How long the servers get to give their list, however long the config lets a call try.
+pub const LIST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The servers as stores to copy from, reached with an admin's credentials.
 pub struct Donors {
@@ -46,7 +48,7 @@ impl Peers for Donors {
 /// all the voters in seconds, and after that none is left to name the new ones.
 pub async fn refresh_servers(client: &Client) -> bool {
     tokio::time::sleep(REPORT_PERIOD).await;
-    client.refresh_servers().await.is_ok()
+    matches!(tokio::time::timeout(LIST_TIMEOUT, client.refresh_servers()).await, Ok(Ok(_)))
 }
 
 pub fn voters(client: &Client) -> Vec<u64> {

@@ -4,7 +4,8 @@ mod files;
 
 use super::board;
 use super::servers::{
-    REPORT_PERIOD, ask_voter, check_is_of_this_release, refresh_servers, tell_voters, voters,
+    LIST_TIMEOUT, REPORT_PERIOD, ask_voter, check_is_of_this_release, refresh_servers, tell_voters,
+    voters,
 };
 use crate::{arguments::ClusterArg, output, shares::Manifest, signals};
 use anyhow::{Context, Result, bail, ensure};
@@ -117,7 +118,7 @@ impl Follower<'_> {
     async fn keep_in_touch<T>(&self, cluster: &ClusterArg, cluster_name: &str) -> T {
         loop {
             if !refresh_servers(&self.client()).await
-                && let Ok(new) = cluster.connect().await
+                && let Ok(Ok(new)) = tokio::time::timeout(LIST_TIMEOUT, cluster.connect()).await
                 && new.cluster_name().await.is_ok_and(|name| name == cluster_name)
             {
                 *self.client.lock() = new;
