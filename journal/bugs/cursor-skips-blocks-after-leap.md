@@ -13,3 +13,5 @@
 **Cost.** A few bytes for each leap in the index's checkpoint. The mark shares its 20 bits with the cluster's tag, so each leap adds one in a million to the chance that a stranger's cursor passes.
 
 **Tests.** `replica::gone_back::the_cursor_of_a_lost_event_is_refused` and `so_is_that_of_a_lost_block_in_a_shortcut`.
+
+The checker of `forkwood chaos` asked that each cursor be one more than the last, which the manual does not promise. It now asks that of the count, and that the whole cursor is the same on every server, with one mark for each series.

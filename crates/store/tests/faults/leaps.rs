@@ -3,8 +3,8 @@
 use crate::history::{History, flip, quick_options};
 use crate::net::eventually;
 use crate::past_blocks::{archive, archived, canonical, check, open, ranges};
-use forkwood_store::{Command, Options, Store};
-use forkwood_trees::{BlockNumber, Code, Field};
+use forkwood_store::{Command, NoPeers, Options, Store};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Field};
 use tempfile::tempdir;
 
 async fn history_with(leaps: [u64; 2]) -> History {
@@ -60,4 +60,21 @@ async fn an_archive_mends_the_addresses_of_blocks_after_a_leap() {
     let store = Store::open(dir.path(), scrubbing).unwrap();
     eventually("the tape is as it was", async || std::fs::read(&tape).unwrap() == sound).await;
     check(&history, &store, 7).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cursor_keeps_the_mark_of_its_leap_through_a_checkpoint() {
+    let (history, dir) = (History::new(71, 10, 0, 1, Field::from_noise).await, tempdir().unwrap());
+    let store = history.create(dir.path(), &quick_options(dir.path())).unwrap();
+    let apply = async |command| store.apply(Vec::new(), &command, &NoPeers).await.unwrap();
+    apply(Command::SkipSeries { count: 7 }).await.unwrap();
+    store.commit(&mut store.fork(None).unwrap(), Vec::new()).await.unwrap();
+    let cursor = store.event_cursor();
+    assert!(cursor.0 >> Store::CURSOR_BITS > 0);
+    while !dir.path().join("chain-index/checkpoint").exists() {
+        apply(Command::Fence { attempt: AttemptId(rand::random()) }).await.unwrap_err();
+        store.sync().await.unwrap();
+    }
+    drop(store);
+    assert_eq!(Store::open(dir.path(), quick_options(dir.path())).unwrap().event_cursor(), cursor);
 }

@@ -2,21 +2,35 @@
 
 use super::{Promise, Violation, order::Order};
 use crate::history::{Call, Event};
-use forkwood_trees::{BlockNumber, EventKind};
+use forkwood_trees::{BlockNumber, EventCursor, EventKind};
 use std::collections::BTreeMap;
+
+/// A cursor's low bits count the events. The others change only where the block numbers leap.
+const COUNT_BITS: u32 = 33;
+
+fn count(cursor: EventCursor) -> u64 {
+    cursor.0 % (1 << COUNT_BITS)
+}
 
 pub fn check(order: &Order, events: &[Event], violations: &mut Vec<Violation>) {
     let mut broken = |by: &Event, what: String| violations.push(Promise::Events.broken(by, what));
-    let mut by_cursor = BTreeMap::new();
+    let (mut by_cursor, mut marks) = (BTreeMap::new(), BTreeMap::new());
     for event in events {
         let Call::ChainEvent { after, got: Ok((cursor, kind, block)) } = &event.call else {
             continue;
         };
-        if after.is_some_and(|after| after.0 + 1 != cursor.0) {
+        if after.is_some_and(|after| count(after) + 1 != count(*cursor)) {
             broken(event, format!("{cursor:?} came right after {after:?}"));
         }
-        let (first, _) = *by_cursor.entry(cursor.0).or_insert(((*kind, block.number), event));
-        if first != (*kind, block.number) {
+        let mark = cursor.0 >> COUNT_BITS;
+        if *kind == EventKind::Committed
+            && *marks.entry(block.number.series()).or_insert(mark) != mark
+        {
+            broken(event, format!("{cursor:?} has another mark than its block's series"));
+        }
+        let seen = (*cursor, *kind, block.number);
+        let (first, _) = *by_cursor.entry(count(*cursor)).or_insert((seen, event));
+        if first != seen {
             broken(event, format!("{cursor:?} was {first:?}, and is {kind:?} {}", block.number));
         }
     }
@@ -26,7 +40,7 @@ pub fn check(order: &Order, events: &[Event], violations: &mut Vec<Violation>) {
         |block: BlockNumber| order.states.iter().position(|state| state.newest == block);
     // The cursor of the event before, and the state of the chain after it.
     let mut previous: Option<(u64, usize)> = None;
-    for (cursor, ((kind, block), event)) in by_cursor {
+    for (cursor, ((_, kind, block), event)) in by_cursor {
         let state = previous.filter(|&(before, _)| before + 1 == cursor).map(|(_, state)| state);
         let next = state.map(|state| match kind {
             EventKind::Finalized => state,
