@@ -18,7 +18,7 @@
 
 **Fix, in part.** A leader whose lease has run out writes that note to its log. It syncs the note's end before Raft hears an answer to one of those entries. At its next start, or at the fence if it still runs, it drops them. That is the same as a crash before its own write, which Raft allows.
 
-**Cost.** Two syncs around each partition of a leader that has entries under way, and a new kind of log record. A restore from such a voter, once it has restarted, lacks those blocks. They were acknowledged only if a later leader had them too.
+**Cost.** Two syncs around each partition of a leader that has entries under way, and a new kind of log record. It sends no heartbeats during the second, so that a disk which hangs just then deposes it. A restore from such a voter, once it has restarted, lacks those blocks. They were acknowledged only if a later leader had them too.
 
 **What stands.** The entry is still kept if the leader died within its lease of 0.5 s, or if a survivor other than the leader has it. The second takes five voters, or a leader that also lost its own write.
 

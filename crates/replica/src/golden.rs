@@ -108,6 +108,24 @@ async fn a_segment_with_every_kind_of_record() {
     log.close().await;
 }
 
+#[tokio::test]
+async fn a_note_of_unanswered_entries_and_what_ends_it() {
+    let (answered, next_leader, candidate) = ("0500", "01040101", "01040100");
+    for (then, kept) in [(answered, 2), (next_leader, 2), (candidate, 0)] {
+        let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::default());
+        let segment = dir.path().join("000000000001");
+        let (mut journal, _) = Journal::open(&disk, &segment, *b"FWRAFLOG", 1).unwrap();
+        let (vote, unanswered_from_1) = ("01030201", "0501030201");
+        for record in [vote, "0003020000", "0003020100", "0003020200", unanswered_from_1, then] {
+            journal.append(&hex::decode(record).unwrap()).unwrap();
+        }
+        journal.sync().unwrap();
+        let log = Log::open(&disk, dir.path(), 1 << 20).unwrap();
+        assert_eq!(log.index().last(), Some(log_id(kept)));
+        log.close().await;
+    }
+}
+
 #[test]
 fn a_stamp() {
     let last = "01030209";

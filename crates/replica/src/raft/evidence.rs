@@ -100,7 +100,9 @@ pub struct Told {
 }
 
 impl Told {
-    pub(super) fn new(key: Option<[u8; 32]>) -> Self {
+    pub(super) fn new(cluster: &str, key: Option<[u8; 32]>) -> Self {
+        // No receipt outlives its cluster, even if the directory does.
+        let key = key.map(|key| blake3::keyed_hash(&key, cluster.as_bytes()).into());
         Self {
             since: Instant::now(),
             furthest: Mutex::default(),

@@ -123,7 +123,7 @@ impl Incarnation {
             log,
             intact: files.is_intact() && has_record,
             answered: Answered::default(),
-            told: Told::new(files.receipt_key()),
+            told: Told::new(&config.cluster, files.receipt_key()),
             files,
             answers: Mutex::default(),
             answers_wanted: Notify::new(),

@@ -3,7 +3,7 @@
 //! Raft's own timeouts are ignored: they derive from the heartbeat, and a large entry on a slow
 //! link would never arrive within one. A silent peer's calls end when its probe fails.
 
-use super::Incarnation;
+use super::{Incarnation, unanswered};
 use crate::{
     durable::watched,
     peer::{Ballot, Lane, Request},
@@ -106,6 +106,7 @@ impl RaftNetworkV2<Types> for Network {
         if self.is_cut_off() {
             return Err(unreachable("this leader reaches no majority").into());
         }
+        unanswered::until_it_can_hear(&self.run).await;
         let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
         let result: StreamAppendResult<Types> = if request.entries.is_empty() {
             if self.run.deliveries.lock().stands_aside == Some(request.vote.leader_id) {
@@ -120,7 +121,7 @@ impl RaftNetworkV2<Types> for Network {
             self.deliver(request).await?
         };
         if result.is_ok() {
-            super::unanswered::hear(&self.run, last).await.map_err(unreachable)?;
+            unanswered::hear(&self.run, last).await.map_err(unreachable)?;
         }
         Ok(result.map_err(Into::into))
     }

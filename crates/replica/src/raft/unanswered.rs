@@ -63,6 +63,12 @@ pub(super) async fn hear(run: &Incarnation, last: Option<LogId>) -> Result<()> {
     Ok(())
 }
 
+/// Call it before each heartbeat. A leader whose disk does not let it hear answers then falls silent,
+/// and the others elect another.
+pub(super) async fn until_it_can_hear(run: &Incarnation) {
+    drop(run.answered.is_noted.lock().await);
+}
+
 /// Withdraws them from a running Raft. A log that is opened has done so by itself.
 pub(super) async fn withdraw(run: &Incarnation) -> Result<()> {
     let _no_answer_is_heard = run.answered.is_noted.lock().await;

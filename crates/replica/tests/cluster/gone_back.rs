@@ -284,3 +284,18 @@ async fn a_leader_withdraws_no_block_that_it_has_committed_after_all() {
     cluster.declare(&[FIRST, behind], &[named]).await.unwrap();
     cluster.assert_all_at(&header).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_disk_hangs_before_it_can_take_its_note_back_stops_nobody() {
+    let (cluster, others) = (Cluster::founded(3, 0, |_| {}).await, ids(2..=3));
+    let disk = crate::disks::simulate(&cluster, FIRST);
+    cluster.start_all(1..=3).await;
+    cluster.admin(FIRST, AdminCommand::HandOver { to: Some(FIRST) }).await.unwrap();
+    cluster.wire.cut(&others[..1], &others[1..]);
+    let command = fall(&cluster, &[FIRST], &others).await;
+    let hang = disk.hang_under(&cluster.data_dir(FIRST).join("raft"));
+    cluster.wire.heal();
+    let header = cluster.settle(others[0], command).await.unwrap();
+    drop(hang);
+    cluster.assert_all_at(&header).await;
+}

@@ -250,8 +250,8 @@ impl Cluster {
             let last = self.standing(state, Report { log, ..own }).last;
             self.standing(state, own).waives_its_log(ServerId(by as u64), last)
         };
-        let voter = &state.servers[by];
-        voter.may_vote_for(log) || !self.is_voter(state.config(voter.log), by) && waives()
+        let (voter, votes_in) = (&state.servers[by], |log| self.is_voter(state.config(log), by));
+        voter.may_vote_for(log) || !votes_in(voter.log) && votes_in(log) && waives()
     }
 
     fn withdraw(&self, state: &mut State, leader: usize, reached: Set) -> Option<()> {
