@@ -10,4 +10,4 @@
 
 **Test.** `an_operator_is_told_a_live_servers_refusal_and_not_that_a_later_one_is_down` in the client's `turns.rs`.
 
-**Left.** Each live server still waits 10 s for a leader.
+**A sibling.** [Each live server waited](command-waits-on-each-server.md) 10 s for a leader.

@@ -140,6 +140,7 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
                 let Some(link) = untried.next() else { break };
                 let turn = match may_move_on {
                     true => Turn::after_detours(link, if has_waited { 0 } else { detours }),
+                    false if has_waited => Turn::after_detours(link, 0),
                     false => Turn::patient(link),
                 };
                 tries.0.push((turn.clone(), Box::pin(call(Turn { dial_timeout_factor, ..turn }))));
@@ -160,15 +161,16 @@ pub(crate) async fn first_answer<T, F: Future<Output = Result<T, Failure>>>(
             failed.may_have_happened |= rule.may_have_happened;
             // One server's own fault must not hide that the others are worth trying later.
             // Nor must a dead server hide from an operator why the live ones refuse.
-            let is_news = purpose != Purpose::Admin || reached_none || !is_unreached;
+            let says_why = !is_unreached && kind != FailureKind::SentOn;
+            let is_news = purpose != Purpose::Admin || reached_none || says_why;
             if is_news && (rule.retry != Retry::Elsewhere || !worth_repeating) {
                 (failed.error, failed.kind) = (failure.into(), kind);
             }
             if let FailureKind::Refused(code @ (Code::Unavailable | Code::OutcomeUnknown)) = kind
-                && purpose != Purpose::Admin
                 && started.elapsed() >= timeout.max(Duration::from_millis(SERVER_TIMEOUT_MS))
             {
-                if detours > 0 && turn.max_lag_ms.is_none() {
+                // A command waits at its first server, which may be the only one that is cut off.
+                if (detours > 0 || purpose == Purpose::Admin) && turn.max_lag_ms.is_none() {
                     has_waited = true;
                 } else if code == Code::OutcomeUnknown {
                     // This server has waited for a majority for as long as any would.
@@ -239,6 +241,28 @@ mod tests {
             async |_| Err::<(), _>(first.lock().take().unwrap_or(Failure::Down("dead".into())));
         let answer = first_answer(|_| links.to_vec(), Purpose::Admin, Duration::ZERO, call).await;
         assert_eq!(answer.map_err(|failed| failed.error), Err(no_leader));
+    }
+
+    #[tokio::test]
+    async fn a_command_waits_once_for_a_leader_and_twice_for_a_slow_change() {
+        let dialer = Dialer::new(&ClientConfig::default()).unwrap();
+        let link = |id| Link::new(Server { id, ..Server::default() }, dialer.clone());
+        let links = Vec::from_iter((1..=9).map(link));
+        for (code, most_waits) in [(Code::Unavailable, 1), (Code::OutcomeUnknown, 2)] {
+            let (waits, reason) = (Mutex::new(0), code.because("it has waited in vain"));
+            let call = async |turn: Turn| {
+                if turn.may_be_sent_on() && code == Code::Unavailable {
+                    return Err(Failure::Refused(code.because("it is behind")));
+                }
+                *waits.lock() += 1;
+                tokio::time::sleep(Duration::from_millis(SERVER_TIMEOUT_MS)).await;
+                Err::<(), _>(Failure::Refused(reason.clone()))
+            };
+            let answer =
+                first_answer(|_| links.clone(), Purpose::Admin, Duration::ZERO, call).await;
+            assert_eq!(answer.map_err(|failed| failed.error), Err(reason));
+            assert_eq!(waits.into_inner(), most_waits);
+        }
     }
 
     #[tokio::test]

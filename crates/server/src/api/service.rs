@@ -371,6 +371,11 @@ impl Forkwood for Service {
     async fn administer(&self, request: Request<proto::AdminRequest>) -> Reply<Empty> {
         let caller = caller(&request).clone();
         reply(async {
+            use admin_request::Command::{Drain, Lost};
+            let needs_leader = !matches!(request.get_ref().command, Some(Drain(_) | Lost(_)));
+            if needs_leader && max_lag(&request).0.is_some() {
+                drop(self.0.current(max_lag(&request)).await?);
+            }
             Self::administer(self, request.into_inner(), &caller).await.map(|()| Empty {})
         })
         .await
