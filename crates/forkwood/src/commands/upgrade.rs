@@ -6,7 +6,7 @@ use forkwood_access::setup::{check_is_this_users, upgrade};
 use forkwood_control::Capacity;
 use forkwood_disk::Disk;
 use forkwood_server::{PARTS_PER_HOLDER, ServerConfig, upgrade_config};
-use forkwood_store::{Contents, EXTENTS, Inspected, Options, Store};
+use forkwood_store::{BASE, Contents, Inspected, Options, Store};
 use forkwood_trees::{Code, Error};
 use indicatif::DecimalBytes;
 use std::path::{Path, PathBuf};
@@ -31,7 +31,7 @@ impl Args {
             return report(&dir);
         };
         let (share, config) = (Share::of_config(path)?, ServerConfig::read_upgraded(path)?);
-        let upgraded = upgrade_data(&share);
+        let upgraded = upgrade_data(&share, &config.cluster);
         let cause = upgraded.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
         let needs_a_peer =
             cause.is_some_and(|it| it.code == Code::Corrupt) && config.members.len() > 1;
@@ -57,13 +57,15 @@ impl Args {
     }
 }
 
-fn upgrade_data(share: &Share) -> Result<()> {
+fn upgrade_data(share: &Share, cluster: &str) -> Result<()> {
     let found = Inspected::of(&share.data_dir)?;
     found.check_is_finished()?;
     let will_be_copied = found.contents != Contents::Store && found.has_a_cut_copy();
-    let only_holds = found.contents == Contents::Remains(vec![EXTENTS]);
+    // Such as a holder's extents, or the log or the history of a server that is yet to copy the state.
+    let has_no_state = matches!(&found.contents, Contents::Remains(names) if !names.contains(&BASE))
+        && found.check_is_replaceable(cluster).is_ok();
     if will_be_copied
-        || only_holds
+        || has_no_state
         || matches!(found.contents, Contents::Empty | Contents::OtherFiles)
     {
         let dir = share.data_dir.display();

@@ -260,11 +260,13 @@ impl Inspected {
     /// that a copy of the state would replace, unless that is known to be of this cluster.
     pub fn check_is_replaceable(&self, cluster: &str) -> Result<()> {
         self.check_is_a_servers_of(cluster)?;
-        // Such a copy was made in place. A base without a top is of no use to any store.
+        // Such a copy was made in place. Only a link or a mount can be another store's, and a base
+        // without a top is of no use to any.
         let top = self.dir.join(BASE).join(PartId::TOP.to_string()).join(manifest::FILE_NAME);
+        let has_no_volumes = || TIED.iter().all(|name| !is_attached(&self.dir.join(name)));
         if self.has_a_cut_copy_of_format_1()
-            && !top.try_exists()?
-            && entries(&self.dir.join(LAYERS))?.is_empty()
+            && (has_no_volumes()
+                || !top.try_exists()? && entries(&self.dir.join(LAYERS))?.is_empty())
         {
             return Ok(());
         }

@@ -32,6 +32,27 @@ fn a_follower_that_the_first_release_left_in_mid_copy_joins() {
 }
 
 #[test]
+fn a_follower_that_the_first_release_left_while_it_checked_its_copy_joins() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.kill("c/node-2/pid");
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0/data.tar.xz");
+    let steps = format!("rm -r data && tar -xJf {fixture} embedded && mv embedded data");
+    shell.sh("c/node-2", &steps);
+    shell.sh("c/node-2/data", "mv chain chain.new && touch copying");
+    assert!(shell.ok("upgrade --config c/node-2/server.toml").contains("needs no upgrade"));
+    shell.ok("cluster up --dir c");
+}
+
+#[test]
+fn a_voter_that_has_only_its_log_needs_no_upgrade() {
+    let shell = Shell::with_cluster("");
+    shell.kill("c/node-3/pid");
+    shell.sh("c/node-3", "mv data old && mkdir data && mv old/raft data");
+    assert!(shell.ok("upgrade --config c/node-3/server.toml").contains("needs no upgrade"));
+    shell.ok("cluster up --dir c");
+}
+
+#[test]
 fn a_server_takes_a_whole_data_directory_from_another_and_heals_from_any_lost_tie() {
     let shell = Shell::with_cluster("--voters 1 --followers 1");
     shell.ok("cluster add --dir c");
