@@ -87,6 +87,8 @@ fn a_removal_needs_room_outlasts_its_command_and_works_for_a_dead_holder() {
     assert!(progress.any(|line| line.unwrap().contains("extent(s) left")));
     interrupted.kill().unwrap();
     interrupted.wait().unwrap();
+    shell.ok(&admin("remove 2 --cancel"));
+    assert_eq!(row(&shell, 2)["retiring"], false);
     shell.ok(&admin("remove 2"));
     shell.kill("c/node-2/pid");
     assert_eq!((row(&shell, 2), &status(&shell)["extents"]["short"]), (Value::Null, &json!(0)));
@@ -98,8 +100,7 @@ fn a_removal_needs_room_outlasts_its_command_and_works_for_a_dead_holder() {
     shell.kill("c/node-4/pid");
     shell.commit_blocks(CLUSTER, 1..=12);
     shell.ok("cluster up --dir c");
-    shell.ok(&admin("remove 2 --cancel"));
-    assert_eq!(row(&shell, 2)["retiring"], false);
+    shell.fails(&admin("remove 2 --cancel"), &["for good"]);
 }
 
 #[test]

@@ -13,8 +13,18 @@ use forkwood_trees::{AttemptId, BadSetting, Code, Result, ServerId};
 use itertools::Itertools;
 use std::collections::BTreeSet;
 
-/// Fails if the entry sheds copies unasked, names no holder, or starts a retirement that cannot end.
+/// Fails if the entry sheds copies unasked, names no holder, starts a retirement that cannot end, or
+/// takes one back too late.
 pub async fn check_entry(node: &Node, entry: Entry, accepted: Losses) -> Result<()> {
+    if let Entry::Reinstate(id) = entry {
+        let registry = &node.applier.position().registry;
+        if registry.revoked.check(&registry.identities.name_of(id)).is_err() {
+            return Err(Code::InvalidArgument.because(format!(
+                "server {id} has been removed or revoked for good; `forkwood issue server` gives \
+                 its machine another id"
+            )));
+        }
+    }
     consider(node, move |now| match entry {
         Entry::Set(settings) if !accepted.copies => {
             let migration = now.migration();
