@@ -338,7 +338,8 @@ impl Position {
             .cloned()
     }
 
-    /// The voters, then the followers, each by id.
+    /// The voters, then the followers, each by id. An archive that is not a voter yet comes last, as
+    /// a follower, or clients would take its blocks for pruned.
     pub fn members(&self) -> impl Iterator<Item = Member> {
         let member = |id: &ServerId, address: &String, role| Member {
             id: *id,
@@ -346,9 +347,14 @@ impl Position {
             role,
         };
         let voters = self.voters.nodes().filter(|(id, _)| self.is_voter(**id));
+        let archives = self
+            .voters
+            .nodes()
+            .filter(|(id, _)| !self.is_voter(**id) && self.archives.contains(id));
+        let followers = self.followers.iter().chain(archives.map(|(id, node)| (id, &node.addr)));
         voters
             .map(move |(id, node)| member(id, &node.addr, Role::Voter))
-            .chain(self.followers.iter().map(move |(id, at)| member(id, at, Role::Follower)))
+            .chain(followers.map(move |(id, at)| member(id, at, Role::Follower)))
     }
 
     pub fn member_ids(&self) -> BTreeSet<ServerId> {

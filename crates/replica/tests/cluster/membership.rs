@@ -225,6 +225,7 @@ async fn the_only_archive_is_not_forgotten_when_it_is_refused_as_a_voter() {
     assert_eq!(cluster.admin(voter, add(archive)).await.unwrap_err().code, Code::InvalidArgument);
     cluster.current(voter).await;
     assert_eq!(Vec::from_iter(cluster.replica(voter).archives()), [archive]);
+    assert_eq!(cluster.replica(voter).members()[1..], [member(archive, Role::Follower)]);
 }
 
 /// The lone voter cannot record a newcomer, so none can be added.
