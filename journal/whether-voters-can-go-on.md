@@ -18,7 +18,7 @@ Three places decided this, each by a test of its own, and none by the test that 
 2. After a removal or a drain, a majority of those that remain has the log, and can write.
 3. No more voters are missing from a majority with room for blocks than are missing now.
 
-The last is a comparison, so that each step of curing a full cluster passes. With three full voters two are missing, after one replacement one, and after the next none. A leaver that is silent counts as having room now, since it may only be paused.
+The last is a comparison, so that each step of curing a full cluster passes. With three full voters two are missing, after one replacement one, and after the next none. A leaver counts as having room now unless it says otherwise, since it may only be paused. To remove such a one without a replacement cures nothing, so that must leave a whole majority with room. Voters that are draining count as stopped.
 
 ## Options
 

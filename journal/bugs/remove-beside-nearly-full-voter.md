@@ -11,3 +11,5 @@
 **Cost.** Beside a nearly full voter, another can only be replaced.
 
 **Test.** `beside_a_nearly_full_voter_…` in `crates/replica/tests/cluster/quorum.rs`. `the_voters_of_a_full_cluster_…` shows that the cures are still allowed.
+
+**What the first fix missed.** An independent model tester of it wrote three attacks, and a test showed each. A removal counted a voter that was drained and about to stop (`removal-ignores-drained-voter`). A leaver that could not call the leader seemed to add no room, though blocks went on by its room. And of two voters the only one with room could go, since one was missing both before and after. The tests are `a_removal_counts_a_draining_voter_…`, `a_voter_whose_room_is_needed_…` and `of_two_voters_…`.

@@ -63,6 +63,37 @@ async fn beside_a_nearly_full_voter_only_that_one_may_be_drained() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_voter_whose_room_is_needed_is_not_removed_for_failing_to_call_the_leader() {
+    let (cluster, [leader, sound, _]) = with_a_nearly_full_voter().await;
+    cluster.wire.cut_calls(&[sound], &[leader]);
+    cluster.until_says(sound, "cannot call the leader").await;
+    assert_refused(&cluster, leader, AdminCommand::Remove { id: sound }, "3 has no room").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_voters_the_only_one_with_room_is_not_removed() {
+    let (cluster, [sound, short]) = (Cluster::founded(2, 0, |_| {}).await, [1, 2].map(ServerId));
+    simulate(&cluster, short).set_capacity(1 << 20);
+    cluster.start_all([sound, short]).await;
+    cluster.until_says(short, "nearly full").await;
+    let refusal = cluster.admin(short, AdminCommand::Remove { id: sound }).await.unwrap_err();
+    assert!(refusal.message.contains("2 has no room"), "{refusal}");
+    cluster.admin(sound, AdminCommand::Remove { id: short }).await.unwrap();
+    cluster.commit(sound).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_counts_a_draining_voter_as_stopped() {
+    let cluster = Cluster::of(3).await;
+    let (leader, others) = cluster.leader().await;
+    let source = StatusSource(Arc::new(|| ServerStatus { draining: true, ..<_>::default() }));
+    cluster.replica(others[0]).set_status_source(source);
+    let refusal = cluster.admin(leader, AdminCommand::Remove { id: others[1] }).await.unwrap_err();
+    assert!(refusal.message.contains("is draining"), "{refusal}");
+    cluster.admin(leader, AdminCommand::Remove { id: others[0] }).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_voters_of_a_full_cluster_can_be_drained_and_replaced_until_it_takes_blocks() {
     let (cluster, disks) = simulated().await;
     say_all_are_ready(&cluster);

@@ -3,8 +3,7 @@
 use super::{
     departures,
     handover::hand_over_to,
-    hang, last_history,
-    quorum::{self, Change},
+    hang, last_history, quorum,
     reconfigure::{check_witnesses, dismiss, want},
 };
 use crate::{
@@ -318,7 +317,7 @@ async fn check(
         return Ok(());
     }
     let next = voters_after(&position, change)?;
-    quorum::check(node, run, Change::Voters(&next)).await?;
+    departures::check_may_become(node, run, &next).await?;
     check_witnesses(node, run, &next).await
 }
 

@@ -65,6 +65,18 @@ pub async fn check_is_emptied(node: &Node, leaver: ServerId, accepted: Losses) -
     check_holder_may_stop(node, leaver, retiring).await
 }
 
+/// Fails if the chain would halt with these voters. Those that are draining count as stopped.
+pub async fn check_may_become(
+    node: &Node,
+    run: &Incarnation,
+    next: &BTreeSet<ServerId>,
+) -> Result<()> {
+    let mut all = statuses(node, next.iter().copied().collect()).await;
+    all.retain(|_, status| status.as_ref().is_ok_and(|it| it.draining));
+    let absent = &all.into_keys().collect();
+    quorum::check(node, run, Change::Voters { next, absent }).await.map(drop)
+}
+
 /// Fails if the chain would halt without this server. Others that are draining count as stopped.
 pub async fn check_may_stop(node: &Node, run: &Incarnation, id: ServerId) -> Result<()> {
     let position = node.applier.position();

@@ -26,8 +26,8 @@ type Ids = BTreeSet<ServerId>;
 /// What the voters are to survive.
 #[derive(Clone, Copy)]
 pub enum Change<'a> {
-    /// These become the voters.
-    Voters(&'a Ids),
+    /// These become the voters, of whom the `absent` are about to stop.
+    Voters { next: &'a Ids, absent: &'a Ids },
     /// A voter stops. It is one of the `absent`.
     Stop { id: ServerId, absent: &'a Ids },
     /// One of these takes over.
@@ -141,7 +141,7 @@ impl<'a> Roll<'a> {
     fn judge_under(&self, leader: ServerId) -> Result<(), String> {
         let lack_at_most = |most, voters: &[Ids], task, work| {
             let obstacle = |id| match self.is_absent(id) {
-                true => Some(format!("server {id} is not counted")),
+                true => Some(format!("server {id} is draining or not ready")),
                 false => Some(format!("server {id} {}", self.obstacle(id, leader, task)?)),
             };
             voters.iter().try_for_each(|set| {
@@ -164,22 +164,27 @@ impl<'a> Roll<'a> {
                 Err(format!("server {leader} would have to lead, and {why}"))
             })?;
         }
-        lack_at_most(self.present_shortfall(), self.next(), Task::Blocks, "take blocks")
+        lack_at_most(self.allowed_shortfall(), self.next(), Task::Blocks, "take blocks")
     }
 
-    /// How many more voters blocks need as things are. A leaver that is silent may only be paused.
-    fn present_shortfall(&self) -> usize {
+    /// How many voters blocks may lack afterwards: as many as now, unless the change only gives up
+    /// room. A leaver counts unless it says that it has none, since any other fault may pass.
+    fn allowed_shortfall(&self) -> usize {
         let leaves = |id| match self.change {
-            Change::Voters(next) => !next.contains(&id),
+            Change::Voters { next, .. } => !next.contains(&id),
             Change::Stop { id: leaver, .. } => id == leaver,
             Change::HandOver(_) | Change::StandAside => false,
         };
-        let may_count = |id| match self.reports.contains_key(&id) {
-            true => self.obstacle(id, self.me, Task::Blocks).is_none(),
-            false => self.awaited.contains(&id) || leaves(id),
+        let may_count = |id| match self.reports.get(&id) {
+            report if leaves(id) => report.is_none_or(|it| lack_of_room(&it.standing).is_none()),
+            Some(_) => self.obstacle(id, self.me, Task::Blocks).is_none(),
+            None => self.awaited.contains(&id),
         };
+        let present = Ids::from_iter(self.present.iter().flatten().copied());
+        let gives_up_room = present.iter().any(|&id| leaves(id) && may_count(id));
         match self.change {
             Change::StandAside => usize::MAX,
+            Change::Voters { next, .. } if gives_up_room && next.is_subset(&present) => 0,
             _ => self.present.iter().map(|set| shortfall(set, may_count)).max().unwrap_or(0),
         }
     }
@@ -194,7 +199,6 @@ impl<'a> Roll<'a> {
                 && fails_to_call(leader, id) == Some(false);
             return (!is_vouched_for).then(|| "does not answer".into());
         };
-        let has_room = standing.room.is_some_and(|room| !room.is_short());
         Some(match () {
             () if [fails_to_call(id, leader), fails_to_call(leader, id)].contains(&Some(true)) => {
                 format!("is cut off from {leader}")
@@ -204,9 +208,7 @@ impl<'a> Roll<'a> {
                 "is not caught up".into()
             }
             () if task < Task::Blocks => return None,
-            () if !has_room => "has no room".into(),
-            () if standing.pile.is_some() => "has too many layers to fold".into(),
-            () => return None,
+            () => lack_of_room(standing)?.into(),
         })
     }
 
@@ -227,16 +229,16 @@ impl<'a> Roll<'a> {
 
     fn next(&self) -> &'a [Ids] {
         match self.change {
-            Change::Voters(next) => std::slice::from_ref(next),
+            Change::Voters { next, .. } => std::slice::from_ref(next),
             _ => self.present,
         }
     }
 
     fn is_absent(&self, id: ServerId) -> bool {
         match self.change {
-            Change::Stop { absent, .. } => absent.contains(&id),
+            Change::Voters { absent, .. } | Change::Stop { absent, .. } => absent.contains(&id),
             Change::StandAside => id == self.me,
-            Change::Voters(_) | Change::HandOver(_) => false,
+            Change::HandOver(_) => false,
         }
     }
 
@@ -244,10 +246,17 @@ impl<'a> Roll<'a> {
     /// cannot log could not be undone.
     fn least_task(&self) -> Task {
         match self.change {
-            Change::Voters(_) | Change::Stop { .. } => Task::Log,
+            Change::Voters { .. } | Change::Stop { .. } => Task::Log,
             Change::HandOver(_) | Change::StandAside => Task::Vote,
         }
     }
+}
+
+fn lack_of_room(standing: &Standing) -> Option<&'static str> {
+    let is_short = standing.room.is_none_or(|room| room.is_short());
+    is_short
+        .then_some("has no room")
+        .or(standing.pile.as_ref().map(|_| "has too many layers to fold"))
 }
 
 /// How many more must count for a majority.

@@ -50,7 +50,7 @@ async fn step(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let Some(next) = position.goal().next_step(&position.voters) else { return Ok(()) };
     let new = next.get_joint_config().last().expect("a membership has voters");
     if next.get_joint_config().len() > 1 {
-        quorum::check(node, run, Change::Voters(new)).await?;
+        quorum::check(node, run, Change::Voters { next: new, absent: &BTreeSet::new() }).await?;
     } else if !new.contains(&node.me.id) {
         // A survey of the new voters would not hear a leader that is not among them.
         return hand_over_to(node, |id| new.contains(&id)).await.map(drop);
