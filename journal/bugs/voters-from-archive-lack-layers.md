@@ -6,12 +6,12 @@
 
 **Cause.** Only a copy in a cluster that was already spread refused an archive. Nothing compared a store with the floor.
 
-**Fix.** A member that is no archive takes a store that is folded past `drop_to` for damaged when it opens it, however it came by it. It then copies from another donor, and is neither ready nor a donor until then. A store also keeps its base while it is past that floor.
+**Fix.** Once the state is spread, a member that is no archive takes a store that is folded past `drop_to` for damaged when it opens it, however it came by it. It then copies from another donor, and is neither ready nor a donor until then. Before that it [holds the spreading up](read-of-stopped-voter-damages-it.md), and a store always keeps its base while it is past that floor.
 
 **Not chosen.** To fetch the missing layers. The store's top is folded past them too.
 
 **Tests.** `cli::restoring_from_several::a_server_that_is_filled_from_an_archive_…`, and `extents::copies::a_base_that_is_folded_past_the_holders_…` in the store. Both fail without the fix.
 
-**Cost.** While holders are being added, a server may copy an archive's whole state before it finds that out.
+**Cost.** Such a server copies the top of the state once more.
 
 `a_cut_while_a_base_is_dropped_…` dropped a base without telling the store its floor, and now tells it.

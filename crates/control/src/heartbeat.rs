@@ -26,6 +26,8 @@ pub struct ForkServerReport {
     pub routed: Version,
     /// Whether it still has a base of its own, or parts of one, from which holders can fetch.
     pub has_base: bool,
+    /// Whether it has folded layers away that the floor keeps, as an archive does.
+    pub lacks_layers: bool,
     /// Which parts those are, if it lacks others.
     pub share: Option<Share>,
     /// From its config.

@@ -45,6 +45,11 @@ impl Store {
         self.inner.forest.base.cut() == Cut::TopOnly
     }
 
+    /// The newest block whose layer it has folded and given up.
+    pub fn folded(&self) -> BlockNumber {
+        self.inner.forest.base.folded()
+    }
+
     /// How far the floor may rise for this store's sake.
     pub fn floor_needs(&self) -> FloorNeeds {
         let base = &self.inner.forest.base;

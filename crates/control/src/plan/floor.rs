@@ -33,7 +33,9 @@ fn quorum(now: Situation) -> usize {
     let copies = usize::from(now.map.settings.copies);
     let extents = now.extents_at(now.map.floor.fold_to).into_iter();
     let fewest = extents.map(|extent| now.lasting(extent).count()).min().unwrap_or(0);
-    if !now.map.is_spread() && (fewest < copies || needs_old_parts(now) || needs_a_zone(now)) {
+    if !now.map.is_spread()
+        && (fewest < copies || needs_old_parts(now) || needs_a_zone(now) || lacks_layers(now))
+    {
         return 0;
     }
     majority(fewest).max(now.map.floor.quorum.into()).min(majority(copies))
@@ -45,6 +47,12 @@ fn needs_a_zone(now: Situation) -> bool {
     now.map.settings.copies > 1
         && !now.is_in_parts()
         && extents.any(|extent| now.lasting_apart(extent, 1) == 1)
+}
+
+/// Whether some fork server has blocks after the floor only in its base.
+fn lacks_layers(now: Situation) -> bool {
+    let mut living = now.chain.fork_servers().into_iter().filter(|&id| !now.is_dead(id));
+    living.any(|id| fork_server(now, id).is_some_and(|it| it.lacks_layers))
 }
 
 /// Whether a pin from before the first floor still reads other servers' parts, and is not overdue.

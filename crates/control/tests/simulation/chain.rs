@@ -42,6 +42,7 @@ impl SimChain {
         let report = ForkServerReport {
             pinned: genesis,
             synced: genesis,
+            lacks_layers: false,
             routed: Version::default(),
             has_base: true,
             share: None,

@@ -138,3 +138,14 @@ fn whole_bases_are_not_given_up_for_copies_that_all_lie_in_one_zone() {
     assert!(world.chain.servers.iter().all(|it| !it.report.has_base));
     assert_eq!(world.refused_commits, 0);
 }
+
+#[test]
+fn nor_while_a_server_lacks_the_layers_that_would_take_their_place() {
+    let mut world = World::new(Layout { is_dealt: false, ..Layout::roomy(0, 1) }, 0);
+    world.chain.servers[1].report.lacks_layers = true;
+    world.add_holders(3);
+    world.run(2 * HOUR);
+    assert!(!world.map.is_spread() && world.map.floor.drop_to.0 > 0);
+    world.chain.servers[1].report.lacks_layers = false;
+    world.run_until(HOUR, |world| world.map.is_spread());
+}

@@ -185,6 +185,7 @@ fn an_archive_that_is_down_is_remembered_by_restarted_and_new_servers_until_it_e
 
     let config = shell.read("c/node-3/server.toml");
     shell.write("c/node-3/server.toml", config.replace("archive = true", ""));
+    shell.move_history_in("c/node-3");
     std::fs::remove_dir_all(shell.path("c/node-3/data/archive")).unwrap();
     let mut ended = shell.serve("c/node-3");
     eventually("it serves", || status_of(&shell, 3)["ready"] == true);

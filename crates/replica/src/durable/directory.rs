@@ -44,5 +44,6 @@ pub fn history_place(config: &ReplicaConfig) -> Result<HistoryPlace> {
 
 /// Leads an archive's directory to its history, before anything looks for that. It blocks.
 pub fn link_history(config: &ReplicaConfig) -> Result<()> {
-    if config.store.archive { history_place(config)?.link(&config.store.disk) } else { Ok(()) }
+    let place = history_place(config)?;
+    if config.store.archive || place.is_used()? { place.link(&config.store.disk) } else { Ok(()) }
 }

@@ -36,8 +36,13 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     let opened = blocking(move || {
         let store = Store::open_if_sound(&config.data_dir, options)?;
         let position = Position::of(&store, &config).map_err(OpenError::Refused)?;
-        if floor.is_some() && !store.is_archive() {
-            check_has_layers(&store, &position).map_err(OpenError::Damaged)?;
+        // Once the state is spread, the blocks after the floor are saved only as those layers.
+        let needs_layers = floor.is_some() && position.map.is_spread();
+        if let Some(lacked) = position.lacked_layers(&store).filter(|_| needs_layers) {
+            return Err(OpenError::Damaged(Code::Corrupt.because(format!(
+                "this state lacks the layers of {lacked}, which the holders need. It may have come \
+                 from an archive"
+            ))));
         }
         Ok((store, position))
     });
@@ -48,19 +53,6 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     node.applier.install(store, position);
     node.progress.lock().copying = None;
     Ok(())
-}
-
-/// The blocks after the floor are saved only as the fork servers' layers. An archive folds past it.
-fn check_has_layers(store: &Store, position: &Position) -> Result<()> {
-    let folded = store.stats().folded;
-    let Some(floor) = position.floor_for(store).filter(|it| it.drop_to < folded) else {
-        return Ok(());
-    };
-    Err(Code::Corrupt.because(format!(
-        "the holders need the layers after block {}, and this state has none up to {folded}, as one \
-         that comes from an archive may not",
-        floor.drop_to
-    )))
 }
 
 /// An emptied directory has forgotten that it had a history, but the log has not.

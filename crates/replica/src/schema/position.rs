@@ -12,7 +12,7 @@ use crate::{
     },
 };
 use forkwood_control::{Custody, Limit, Map};
-use forkwood_store::{Command, Floor, Setting, Store};
+use forkwood_store::{BlockSet, Command, Floor, Setting, Store};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
@@ -372,6 +372,13 @@ impl Position {
         let lacks_leaves = store.is_top_only() || store.share().is_some();
         let obeys = if lacks_leaves { self.map.is_spread() } else { self.map.has_floor() };
         obeys.then_some(Floor { fold_to: self.map.floor.fold_to, drop_to: self.map.floor.drop_to })
+    }
+
+    /// The layers that the floor keeps, and that this store has folded away. An archive's state has.
+    pub fn lacked_layers(&self, store: &Store) -> Option<BlockSet> {
+        let floor = self.floor_for(store).filter(|_| !store.is_archive())?;
+        let lacked = BlockSet::after(floor.drop_to).without(&BlockSet::after(store.folded()));
+        (!lacked.is_empty()).then_some(lacked)
     }
 
     /// The archives, and the followers that have yet to say that they are none.

@@ -1,7 +1,7 @@
 //! An archive's history lies beside its data directory, so that emptying that does not lose it.
 
 use super::inspect::server_name;
-use super::{DRAFT, HAS_HISTORY};
+use super::{DRAFT, HAS_HISTORY, entries};
 use crate::archive::ARCHIVE;
 use forkwood_disk::{Disk, is_attached};
 use forkwood_trees::{Code, Error, Result, ServerId};
@@ -54,15 +54,31 @@ impl HistoryPlace {
         Ok(disk.sync_dir(&self.data_dir)?)
     }
 
+    /// Whether this server has had a history here, which nobody has deleted.
+    pub fn is_used(&self) -> Result<bool> {
+        Ok(!entries(&self.path)?.is_empty())
+    }
+
+    /// Fails if [`HistoryPlace::take_over`] would.
+    pub fn check_may_take_over(&self) -> Result<()> {
+        match () {
+            () if is_attached(&self.link) => Ok(()),
+            () if self.is_on_another_volume()? => Err(self.refusal("that is on another volume")),
+            () if self.is_used()? => Err(Code::InvalidArgument.because(format!(
+                "{} has an earlier history of this server; move it aside",
+                self.path.display()
+            ))),
+            () => Ok(()),
+        }
+    }
+
     /// Moves a history here that a restore has put into the data directory. After a crash,
     /// [`HistoryPlace::link`] must come before the store is opened.
     pub fn take_over(&self, disk: &Disk) -> Result<()> {
-        if disk.is_simulated() || is_attached(&self.link) {
+        if disk.is_simulated() || is_attached(&self.link) || !self.link.try_exists()? {
             return Ok(());
         }
-        if self.is_on_another_volume()? {
-            return Err(self.refusal("that is on another volume"));
-        }
+        self.check_may_take_over()?;
         disk.rename(&self.link, &self.path).map_err(|error| self.refusal(&error.to_string()))?;
         self.link(disk)
     }

@@ -41,8 +41,8 @@ pub const RAFT: &str = "raft";
 pub const RAFT_LOG: &str = "log";
 /// What an operator does so that a server copies the state. `layers/` has an archive's newest blocks.
 pub const HOW_TO_EMPTY: &str = "empty its data directory; on an archive, first run `mkdir -p \
-    archive/window && mv layers/[0-9]* archive/window/` there as the server's user, and delete all \
-    but any archive/ and orders/";
+    layers/window && cp -R layers/window archive/ && mv layers/[0-9]* archive/window/` there as the \
+    server's user, and delete all but any archive/ and orders/";
 /// An empty file that says that `archive/` has a history, and so is not mounted if it is empty.
 const HAS_HISTORY: &str = "has-history";
 /// Begins the name of an empty file in a server's directory. The rest stands for its cluster and id.

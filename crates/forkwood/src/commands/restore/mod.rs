@@ -81,7 +81,9 @@ impl Args {
         if restored.is_err() && !existed {
             target.options.disk.remove_all(&data)?;
         }
-        restored.with_context(|| format!("cannot restore {from} to {name}"))?.tell(&name)
+        let report = restored.with_context(|| format!("cannot restore {from} to {name}"))?;
+        target.history_place()?.iter().try_for_each(|place| place.take_over(&claim.disk))?;
+        report.tell(&name)
     }
 }
 
@@ -93,6 +95,7 @@ async fn restore(
     (kept, is_a_source): (Option<Holder>, bool),
     witnesses: WitnessesArg,
 ) -> Result<Report> {
+    target.history_place()?.iter().try_for_each(|place| place.check_may_take_over())?;
     let scratch = claim.scratch()?;
     // Every founder must get the same, so a kept holder counts only if all hosts read it.
     let named = kept.as_ref().filter(|_| is_a_source);

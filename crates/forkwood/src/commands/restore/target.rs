@@ -5,7 +5,7 @@ use anyhow::Result;
 use forkwood_access::{progress, setup};
 use forkwood_control::FirstHolders;
 use forkwood_server::{Role, ServerConfig};
-use forkwood_store::{EXTENTS, Holder, Options};
+use forkwood_store::{EXTENTS, HistoryPlace, Holder, Options};
 use forkwood_trees::ServerId;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -45,6 +45,12 @@ impl Target {
     pub fn holder(&self) -> Option<(&str, ServerId)> {
         let config = self.config.as_ref().filter(|config| config.holder.is_some())?;
         Some((&config.cluster, config.id))
+    }
+
+    /// Where its history goes, if it is to be an archive.
+    pub fn history_place(&self) -> Result<Option<HistoryPlace>> {
+        let config = self.config.as_ref().filter(|config| config.archive);
+        Ok(config.map(|it| HistoryPlace::of(&self.dir, &it.cluster, it.id)).transpose()?)
     }
 
     /// The extents that are in the directory, if some server has run on them.

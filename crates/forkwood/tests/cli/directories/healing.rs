@@ -143,6 +143,8 @@ fn an_archive_that_is_emptied_as_its_refusal_says_keeps_its_window_also_the_seco
         assert!(voter.wait().unwrap().success());
 
         assert_does_not_start(&shell, "c/node-2", "delete all but any archive/");
+        // A full history would have left it there.
+        shell.sh("c/node-2/data/layers", &format!("mkdir window && mv {} window/", tip - 2));
         let log = shell.read("c/node-2/log");
         let first = log.split("first run `").nth(1).and_then(|it| it.split('`').next());
         let steps = format!("{} && ls | grep -vx archive | xargs rm -r", first.unwrap_or("true"));

@@ -74,3 +74,26 @@ fn witnesses_that_wait_for_room_in_the_history_outlive_the_store() {
     shell.ok("cluster up --dir c");
     shell.ok(&format!("witness get {CLUSTER} --block 3 --to w"));
 }
+
+#[test]
+fn an_archive_finds_its_history_again_whatever_its_config_says() {
+    let shell = with_a_dead_archive();
+    shell.sh("c/node-2", "sed -i '/^archive = true/d' server.toml && rm -r data");
+    shell.ok("cluster up --dir c");
+    assert_eq!(error_at_block_3(&shell, CLUSTER), Value::Null, "the history is lost");
+}
+
+#[test]
+fn the_history_of_an_archive_that_was_filled_from_a_backup_outlives_its_data_directory() {
+    let shell = with_a_dead_archive();
+    shell.sh("c/node-2", "cp -rL data ../../old && rm -r data");
+    let restore = "restore --from old --config c/node-2/server.toml";
+    shell.sh("c/node-2", "mv history-of-* ..");
+    shell.ok(restore);
+    shell.sh("c/node-2", "rm -r data");
+    shell.ok("cluster up --dir c");
+    assert_eq!(error_at_block_3(&shell, CLUSTER), Value::Null, "the history is lost");
+    shell.kill("c/node-2/pid");
+    shell.sh("c/node-2", "rm -r data");
+    shell.fails(restore, &["an earlier history of this server"]);
+}

@@ -6,6 +6,7 @@ mod healing;
 mod histories;
 mod late_mounts;
 mod owners;
+mod reading;
 mod used_hosts;
 
 use crate::support::{CLUSTER, Shell, eventually};

@@ -122,6 +122,7 @@ fn report(node: &Node, routed: Version) -> Result<ForkServerReport> {
         pinned,
         synced,
         routed,
+        lacks_layers: node.applier.position().lacked_layers(&store).is_some(),
         has_base,
         share,
         migration: node.config.migration,

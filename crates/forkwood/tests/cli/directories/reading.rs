@@ -1,0 +1,30 @@
+//! Reading a stopped server's directory takes nothing from it.
+
+use super::stop;
+use crate::support::{CLUSTER, Shell};
+use forkwood_access::target::{Target, connect};
+use forkwood_store::{Options, Store};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_keeps_its_holders_layers_and_starts_without_them_until_it_is_spread() {
+    let shell = Shell::with_cluster("--voters 1 --history-blocks 2");
+    shell.ok("cluster add --dir c --holder");
+    shell.ok(&format!("admin set lease_ms=300000 {CLUSTER}"));
+    let client = connect(&shell.path("c/client.toml")).await.unwrap();
+    let _holds_the_floor = client.fork(None).await.unwrap();
+    shell.commit_blocks(CLUSTER, 1..=6);
+    shell.kill("c/node-1/pid");
+    stop(&shell);
+    let (data, layer) = (shell.path("c/node-1/data"), shell.path("c/node-1/data/layers/2"));
+    assert!(layer.exists());
+    let Target::Embedded { store, .. } = Target::unchanged(&data).unwrap() else { unreachable!() };
+    store.prune().await.unwrap();
+    assert!(layer.exists(), "reading has folded it");
+    drop(store);
+
+    // As release 0.4.0 did.
+    Store::open(&data, Options::default()).unwrap().prune().await.unwrap();
+    assert!(!layer.exists());
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 7..=7);
+}
