@@ -30,6 +30,8 @@ Each was run once.
 
 These were only read, or seen once.
 
+- A holder that is only paused while its voters go back unseen does not check its extents again, so `status` may count them as readable.
+- `later_voters::founders_that_have_yet_to_give_way_…` failed once with twelve tests on four cores, and in none of 15 later runs. The founders stopped on a tie, as the seventh voter had not answered, and so could start again.
 -
 - A restore applies an unacknowledged rewind without saying so.
 - A stale map may pass to servers that copy from its owner, since nothing compares maps.
