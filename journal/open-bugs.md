@@ -18,8 +18,7 @@ Independent model testers showed each bug on real processes, at least twice and 
 
 ## Known from 0.4.0, and not begun
 
-- **Rank 2:** drain-never-ends.
-- **Rank 3:** verifying-view-refuses-valid-block, status-moves-the-tip, socket-forgets-chain-after-restore, dead-archive-stops-events, cluster-up-waits-for-revoked-follower, stalled-finality-is-not-reported, started-before-found.
+- **Rank 3:** dead-archive-stops-events, cluster-up-waits-for-revoked-follower, stalled-finality-is-not-reported, started-before-found.
 
 ## Defaults that go wrong
 

@@ -234,3 +234,35 @@ def test_a_batch_has_a_subtree_path_only_if_that_proves_it(client, opener):
         for count, subtree_height, siblings in batches:
             made = fork.insert_batch("nullifiers", [0] * count, subtree_height)
             assert len(made.subtree_path) == siblings
+
+
+def read_with_values(view):
+    view.append("notes", view.values(MAP, [70_000])[0])
+
+
+def reverted_write(view):
+    view.checkpoint()
+    view.write({MAP: {50_000: 1}})
+    view.insert_sequential("nullifiers", [30_500])
+    view.put(MAP, 20_000, 1)
+    view.values(MAP, [10_000])
+    view.revert()
+
+
+def refused_spend(view):
+    with pytest.raises(forkwood.DuplicateKeyError):
+        view.write({"nullifiers": [90_000]})
+
+
+@pytest.mark.parametrize("transaction", [read_with_values, reverted_write, refused_spend])
+def test_a_verifying_view_checks_a_block_whose_fork_gave_answers(client, transaction):
+    fork, keys = client.fork(), range(1000, 200_000, 1000)
+    fork.write({MAP: {key: 1 for key in keys}, "nullifiers": list(keys)})
+    parent, built = fork.commit(), client.view()
+    transaction(built)
+    built.put(MAP, 150_000, 2)
+    listed, roots = built.publish_keys(), built.publish()
+    view = client.verifying_view(parent, roots, listed)
+    transaction(view)
+    view.put(MAP, 150_000, 2)
+    assert view.roots() == roots

@@ -151,6 +151,9 @@ class Run:
             case ["until", *call, "->", result]:
                 while await self.call(call) != result:
                     await asyncio.sleep(0.02)
+            case ["busy_until", *call, "->", result]:
+                while await self.call(call) != result:
+                    await self.call(["size"])
             case ["within", ms, *call, "->", result]:
                 assert await asyncio.wait_for(self.call(call), int(ms) / 1000) == result, words
             case ["during", ms, *call, "->", result]:

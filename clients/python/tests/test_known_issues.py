@@ -26,22 +26,6 @@ def known_to_fail(*wordings):
         raise
 
 
-def test_a_verifying_view_checks_a_block_that_read_with_values(client):
-    fork = client.fork()
-    fork.write({"public_data": {1000 * n: n for n in range(1, 200)}})
-    parent, built = fork.commit(), client.view()
-
-    def execute(view):
-        view.append("notes", view.values("public_data", [70_000])[0])
-
-    execute(built)
-    keys, roots = built.publish_keys(), built.publish()
-    view = client.verifying_view(parent, roots, keys)
-    with known_to_fail("the witness lacks"):
-        execute(view)
-    assert view.roots() == roots
-
-
 def test_events_pass_a_dropped_block_while_the_archive_is_down():
     with running("--voters", 1, "--archives", 1, "--history-blocks", 4) as cluster:
         client = forkwood.connect(cluster.config, **PATIENT)

@@ -1,12 +1,14 @@
 """A replayable fork outlives its server. `test_call_rules.py` has its rules under asyncio."""
 
 import asyncio
+import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import forkwood
 import pytest
-from cluster import PATIENT, running
+from cluster import FORKWOOD, PATIENT, running
 
 MAP = "public_data"
 
@@ -75,3 +77,28 @@ def test_no_commit_passes_a_write_that_is_unanswered_or_was_dropped(cluster):
         assert await client.at(block.number).values(MAP, [1000, 1001]) == [1, None]
 
     asyncio.run(run())
+
+
+def test_a_drain_gives_up_on_a_fork_that_cannot_move_and_names_its_owner():
+    with running("--voters", 1) as cluster, ThreadPoolExecutor() as pool:
+        cluster.operate("admin", "set", "lease_ms=10000", "--yes")
+        fork = forkwood.connect(cluster.config, **PATIENT).fork()
+        words = [FORKWOOD, "admin", "drain", "1", "--force", "--cluster", cluster.config]
+        drain = pool.submit(subprocess.run, words, capture_output=True, text=True, timeout=120)
+        while not drain.done():
+            fork.keep_alive()
+            time.sleep(0.2)
+        assert drain.result().returncode != 0
+        assert "still has 1 fork(s) of admin" in drain.result().stderr
+
+
+def test_a_read_loses_no_view_whose_holders_return_after_the_voters():
+    with running("--voters", 1, "--holders", 1, "--copies", 1, "--leaves", 100_000) as cluster:
+        view = forkwood.connect(cluster.config, **PATIENT).view()
+        view.write({"nullifiers": [n << 245 for n in range(1, 99)]})
+        roots = view.roots()
+        cluster.kill(1)
+        cluster.up()
+        with cluster.paused(2), pytest.raises(forkwood.UnavailableError):
+            view.values(MAP, [2**249])
+        assert view.commit().trees == roots

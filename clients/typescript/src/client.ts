@@ -54,6 +54,7 @@ export class Client implements AsyncDisposable {
   readonly #channels = new Set<Channel>();
   readonly #spares: Spares = {
     open: (parent) => this.#open(parent),
+    isSecret: (proposal) => this.#proposals.isSecret(proposal),
     hasOthers: () => this.servers.length > 1,
     outcome: (attempt) => this.#outcome(attempt),
     tip: (routing) => this.#askHeader('Tip', [], routing),

@@ -57,6 +57,8 @@ export class Pipeline implements Channel {
   proposal: proto.Proposal | undefined;
   attempt: Buffer = randomBytes(16);
   inDoubt = false;
+  /** As the server's last response said. */
+  isDrained = false;
 
   /** Whether the caller has read `attempt`. */
   #isAttemptKept = false;
@@ -276,9 +278,11 @@ export class Pipeline implements Channel {
     const {
       seq,
       answers,
+      draining,
       verdict: { verdict } = {},
       sealed: { sealed } = {},
     } = decode(proto.ForkResponse, message);
+    this.isDrained = draining;
     const [job] = this.#unanswered;
     const misfit = () => new ForkwoodError('unavailable', 'a response fits no request');
     if (!job || seq !== this.#acked + 1) throw misfit();

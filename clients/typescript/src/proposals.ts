@@ -22,6 +22,10 @@ export class Proposals {
     private readonly outcome: (attempt: Buffer) => Promise<proto.Header>,
   ) {}
 
+  isSecret(id: Buffer): boolean {
+    return this.#secrets.has(id.toString('hex'));
+  }
+
   noteSealed(id: Buffer): void {
     this.#secrets.add(id.toString('hex'));
     for (const oldest of this.#secrets) {
@@ -32,7 +36,7 @@ export class Proposals {
 
   /** A published proposal is opened or read wherever a block would be, so its readers spread out. */
   onReader<T>(id: Buffer, call: CallOn<T>, routing: Routing = {}): Promise<T> {
-    return onHolder(this.cluster, id, this.#secrets.has(id.toString('hex')), call, routing);
+    return onHolder(this.cluster, id, this.isSecret(id), call, routing);
   }
 
   /** Like `onReader`, but a committed proposal's id names its block while an archive has that. */

@@ -80,3 +80,20 @@ test('nothing runs behind a write that a frozen replayable fork has refused', as
   await until(() => assert.rejects(fork.commit()).then(() => !fork.inDoubt));
   await assert.rejects(fork.write({ notes: [field(2)] }), { code: 'fork_not_found' });
 });
+
+test('a read loses no fork whose holders return after the voters', async () => {
+  const shape = '--voters 1 --holders 1 --copies 1 --leaves 100000';
+  await using spread = await LocalCluster.start(...shape.split(' '));
+  await using client = await spread.connect({ livenessMs: 10_000, retryMs: 30_000 });
+  const fork = await client.fork({ replayable: true });
+  const nullifiers = Array.from({ length: 98 }, (_, at) => field(BigInt(at + 1) << 245n));
+  await fork.write({ nullifiers });
+  const roots = await fork.roots();
+  await spread.signal(1, 'SIGKILL');
+  await spread.up();
+  await spread.signal(2, 'SIGSTOP');
+  const read = await fork.sizes().catch(({ code }) => code);
+  await spread.signal(2, 'SIGCONT');
+  assert.equal(read, 'unavailable');
+  assert.deepEqual((await fork.commit()).trees, roots);
+});

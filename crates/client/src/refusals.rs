@@ -48,7 +48,12 @@ impl Refusals {
     /// it needs one. Ask once all ops before the commit are answered.
     pub fn refuse_commit<T>(&self, first_unheard: u64) -> Option<Report<Result<T>>> {
         let result = Err(self.overtaken(first_unheard, "it was called")?);
-        Some(Report { result, tells_of: Some((self.clone(), 0..self.0.lock().count)) })
+        Some(self.report_all(result))
+    }
+
+    /// For a `result` which says that earlier changes were refused.
+    pub fn report_all<T>(&self, result: T) -> Report<T> {
+        Report { result, tells_of: Some((self.clone(), 0..self.0.lock().count)) }
     }
 
     /// Says that `what` came before a refusal had been heard, if it did.

@@ -47,6 +47,8 @@ pub(crate) struct Link {
     /// The cluster gathers its validators on some servers, and this is one.
     pub is_for_validators: AtomicBool,
     pub is_archive: AtomicBool,
+    /// As its last response to any fork said.
+    pub is_draining: AtomicBool,
     /// Whether it is on this client's machine, and whether it takes only such clients.
     pub is_local: OnceLock<bool>,
     pub is_local_only: AtomicBool,
@@ -66,6 +68,7 @@ impl Link {
             draw: draw().into(),
             favoured: 0.into(),
             is_for_validators: false.into(),
+            is_draining: false.into(),
             is_archive: false.into(),
             is_local: OnceLock::new(),
             is_local_only: false.into(),

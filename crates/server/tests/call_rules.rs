@@ -266,7 +266,9 @@ impl Run {
             let keep = |branch| self.other_views.insert(name.to_string(), Subject::View(branch));
             return shown(ready(view.branch().map(keep).map(drop)), ok);
         }
-        let is_on_fork = ["put", "get", "size", "commit", "seal", "rebuild"].contains(&words[0]);
+        let is_on_fork =
+            ["put", "get", "size", "checkpoint", "revert", "commit", "seal", "rebuild"]
+                .contains(&words[0]);
         if !(is_on_fork && matches!(self.subject, Subject::Replayable(_))) {
             return self.call(words);
         }
@@ -306,6 +308,13 @@ impl Run {
             }
             ["until", call @ .., "->", result] => {
                 until(async || self.call_alone(call).await == *result).await;
+            }
+            ["busy_until", call @ .., "->", result] => {
+                until(async || {
+                    self.call_alone(&["size"]).await;
+                    self.call_alone(call).await == *result
+                })
+                .await;
             }
             ["during", ms, call @ .., "->", result] => {
                 for _ in 0..number(ms) / 100 {

@@ -149,7 +149,7 @@ impl PartialState {
     }
 
     fn run_one(&mut self, op: &Op) -> Result<Answer> {
-        if !matches!(op, Op::Checkpoint | Op::Revert | Op::Keep) {
+        if !matches!(op, Op::Checkpoint | Op::Revert | Op::Keep | Op::Read(Read::Values { .. })) {
             self.check_none_is_held()?;
         }
         match op {
@@ -208,8 +208,8 @@ impl PartialState {
                 ))
             }
             Read::Values { tree, keys } => {
-                let value = |entry: Entry| entry.present.then_some(entry.leaf.value);
-                Answer::Values(self.entries(*tree, keys)?.into_iter().map(value).collect())
+                self.indexed(*tree)?;
+                Answer::Values(keys.iter().map(|key| self.get(*tree, *key)).collect::<Result<_>>()?)
             }
             Read::Find { .. }
             | Read::Get { .. }

@@ -63,7 +63,9 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     super(client.genesis, overlay);
     const renewalPeriodMs = (client.leaseMs || Number.POSITIVE_INFINITY) / 4;
     this.#writer = new Writer(fork, overlay, renewalPeriodMs, branch);
-    this.trees = new ViewTrees(client.genesis, overlay, this.#writer);
+    this.trees = new ViewTrees(client.genesis, overlay, this.#writer, (key) =>
+      this.#base.cache.noteRead(key),
+    );
     this.#base = base;
   }
 

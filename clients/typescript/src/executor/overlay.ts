@@ -110,6 +110,10 @@ export class Overlay {
     return this.#fresh.length >= items && this.depth === 0;
   }
 
+  get hasClosings(): boolean {
+    return this.#queue.length > 0;
+  }
+
   /** The keeps and reverts of checkpoints that the fork has. They may overtake what is fresh. */
   takeClosings(): Step[] {
     return this.#queue.splice(0);

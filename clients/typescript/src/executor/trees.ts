@@ -11,7 +11,7 @@ import { list, whole } from '../input.js';
 import type * as types from '../types.js';
 import { copyOf, type KnownTree } from './known.js';
 import { type Overlay, UNCERTAIN } from './overlay.js';
-import { keyOf, toPacked } from './packed.js';
+import { type Key, keyOf, toPacked } from './packed.js';
 import type { Writer } from './writer.js';
 
 /** For each tree. Such callers need only the last few. */
@@ -29,6 +29,7 @@ export class ViewTrees {
     private readonly genesis: Genesis,
     private readonly overlay: Overlay,
     private readonly writer: Writer,
+    private readonly noteRead: (key: Key) => void,
   ) {}
 
   /** One tree's root and size. It waits only if the tree has changed since the last round trip. */
@@ -49,6 +50,7 @@ export class ViewTrees {
 
   /** It also fetches that leaf and its path. */
   async lowLeaf(tree: string, key: Field): Promise<types.LowLeaf> {
+    this.#noteNeeded(tree, [key]);
     return this.#remembered(tree, `low ${toPacked(key)}`, async (fork, { answers }) => {
       // The fork refuses it for such a tree, which would answer a `get`.
       if (this.genesis.tree(tree).kind === 'append_only') return fork.lowLeaf(tree, key);
@@ -117,6 +119,13 @@ export class ViewTrees {
     return this.writer.change(() => this.#change(tree, items, insert));
   }
 
+  /** Lists keys on which an answer of the fork depends, since a witness must have them too. */
+  #noteNeeded(tree: string, keys: unknown[]): void {
+    if (this.genesis.tree(tree).kind === 'append_only') return;
+    for (const key of keys.filter(isField))
+      this.noteRead(keyOf(this.genesis.id(tree), toPacked(key)));
+  }
+
   #known(tree: string): KnownTree {
     const id = this.genesis.id(tree);
     this.overlay.known[id] ??= { answers: new Map() };
@@ -140,6 +149,10 @@ export class ViewTrees {
       }
       return change(fork);
     });
+    // A witness has the keys of the writes that stay.
+    const note = () => this.#noteNeeded(tree, keys);
+    if (this.overlay.depth > 0) note();
+    else changed.catch(note);
     this.#askForRoots();
     return changed;
   }

@@ -80,7 +80,10 @@ export class Writer {
 
   /** Brings the fork to the view's state, without waiting. */
   flush(): void {
-    this.#send(this.overlay.takeSteps());
+    this.#send(this.overlay.takeClosings());
+    const steps = this.overlay.takeSteps();
+    if (steps.length > 0) this.#sendStandingReads();
+    this.#send(steps);
   }
 
   #sendStandingReads(): void {
@@ -88,7 +91,6 @@ export class Writer {
   }
 
   #send(steps: Step[]): void {
-    if (steps.length > 0) this.#sendStandingReads();
     for (const step of steps) {
       this.tell(typeof step === 'string' ? this.fork[step]() : this.fork.write(step));
     }
@@ -99,12 +101,12 @@ export class Writer {
    * view must not have written what is read.
    */
   async orElse<T>(answer: Promise<T>, read: (fork: Fork) => Promise<T>): Promise<T> {
-    // The fork may still have a write that the view has reverted.
-    this.#send(this.overlay.takeClosings());
     const written = this.#written;
     let sent: Promise<T> | undefined;
     const send = () => {
       this.#standingBy.delete(send);
+      // The fork may still have a write that the view has reverted.
+      if (!sent) this.#send(this.overlay.takeClosings());
       sent ??= read(this.fork);
       sent.catch(() => {});
       return sent;
@@ -115,6 +117,12 @@ export class Writer {
     } catch (error) {
       // In an outage only this read fails. A fork that did not open would end the branch.
       if (this.isDormant && !isOutOfReach(error)) throw error;
+      // Nor must a closing meet the outage, since a change that fails ends the view.
+      if (!sent && this.overlay.hasClosings) {
+        await this.#behind(written, (fork) => fork.sizes()).catch(
+          (outage) => sent ?? Promise.reject(outage),
+        );
+      }
       return this.#behind(written, send);
     } finally {
       this.#standingBy.delete(send);

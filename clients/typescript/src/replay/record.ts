@@ -47,6 +47,10 @@ export class Record {
     return this.#hasher;
   }
 
+  get isPublished(): boolean {
+    return this.#entries.some(({ publishes }) => publishes);
+  }
+
   get length(): number {
     return this.#entries.length;
   }

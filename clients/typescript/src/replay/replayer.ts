@@ -1,6 +1,7 @@
-// A fork that moves to another server when its own falls silent or loses it.
+// A fork that moves to another server when its own falls silent, loses it or is drained.
 
 import { randomBytes } from 'node:crypto';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { isDeepStrictEqual } from 'node:util';
 import { Deferred } from '../batcher.js';
 import {
@@ -28,14 +29,18 @@ import { Record } from './record.js';
 const MAX_REBUILDS = 3;
 /** A smaller write is sent sooner than a match that misses is answered. */
 const MIN_MATCHED_BYTES = 16 << 10;
+/** Calls wait while a fork leaves a drained server, and there may be no other that takes it. */
+const LEAVING = { openMs: 500, replayMs: 2000, pauseMs: 5000 };
 
 export interface Spares extends Elsewhere {
   open(parent: Parent): Promise<Pipeline>;
   /** Whether there is another server to turn to while one is silent. */
   hasOthers(): boolean;
+  /** Whether only the server that sealed this proposal has it. */
+  isSecret(proposal: Buffer): boolean;
 }
 
-type Job = PendingOp | Match | Seal | Commit | 'close' | (() => void);
+type Job = PendingOp | Match | Seal | Commit | 'close' | 'leave' | (() => void);
 
 interface Spare {
   pipeline: Pipeline;
@@ -67,6 +72,7 @@ export class Replayer implements Channel {
   #kept: Buffer | undefined;
   #rebuilding: Promise<void> | undefined;
   #rebuildsInARow = 0;
+  #staysUntilMs = 0;
   /** Why it runs nothing more. It may still owe the verdict on a commit. */
   #gone: ForkwoodError | undefined;
   #won: proto.Header | undefined;
@@ -112,6 +118,7 @@ export class Replayer implements Channel {
   }
 
   submit(op: PendingOp): void {
+    this.#leaveIfDrained();
     const last = this.#held.at(-1);
     if (last instanceof Match && last.add(op)) return;
     if (op.kind === 'write' && op.bytes.length >= this.#minMatchedBytes) {
@@ -129,6 +136,7 @@ export class Replayer implements Channel {
   }
 
   seal(seal: Seal): void {
+    this.#leaveIfDrained();
     this.#minMatchedBytes = Number.POSITIVE_INFINITY;
     this.#held.push(seal);
     this.#startHeld();
@@ -218,11 +226,50 @@ export class Replayer implements Channel {
 
   #run(job: Job): Promise<unknown> {
     if (job === 'close') return this.#finish(new ForkwoodError('fork_not_found', 'it was closed'));
+    if (job === 'leave') return this.#leave();
     if (typeof job === 'function') return Promise.resolve(job());
     if (job instanceof Match) return this.#match(job);
     if (job instanceof Commit) return this.#commit(job).then(job.resolve, job.reject);
     this.#forward(job);
     return job.promise.catch(() => {});
+  }
+
+  #leaveIfDrained(): void {
+    if (!this.#isDueToLeave || this.#held.includes('leave')) return;
+    this.#held.push('leave');
+    this.#startHeld();
+  }
+
+  get #isDueToLeave(): boolean {
+    if (!this.#current.isDrained || performance.now() < this.#staysUntilMs) return false;
+    const { parent, isPublished } = this.#record;
+    // Validators wait for the server that has published the block.
+    if (isPublished || (parent && this.spares.isSecret(parent.id))) return false;
+    return !this.#gone && !this.#loss && !this.inDoubt && this.spares.hasOthers();
+  }
+
+  /** Whatever fails here leaves the fork where it is. */
+  async #leave(): Promise<void> {
+    if (!this.#isDueToLeave) return;
+    this.#staysUntilMs = performance.now() + LEAVING.pauseMs;
+    const within = (ms: number, work: Promise<unknown>) =>
+      Promise.race([
+        work.then(
+          () => true,
+          () => false,
+        ),
+        sleep(ms, false, { ref: false }),
+      ]);
+    const opened = openAgain(this.spares, this.base, this.#record.parent);
+    const isReady =
+      (await within(LEAVING.openMs, opened)) &&
+      (await within(LEAVING.replayMs, this.#record.replay(await opened)));
+    if (isReady && !this.#gone) this.#moveTo(await opened);
+    else
+      opened.then(
+        (late) => late.close(),
+        () => {},
+      );
   }
 
   async #match(match: Match): Promise<void> {
@@ -323,7 +370,7 @@ export class Replayer implements Channel {
         if (!this.#loss || this.inDoubt) return;
         if (this.#rebuildsInARow < MAX_REBUILDS) return void this.#rebuild();
         const { code, reason } = this.#loss;
-        const told = why === this.#loss ? reason : `${reason}; a rebuild gave ${why.message}`;
+        const told = `${reason}; a rebuild gave ${why.message}`;
         if (!this.#mayReturnAfter(why)) return void this.#finish(new ForkwoodError(code, told));
         this.#rebuildsInARow = 0;
         this.#rejectForwarded(new ForkwoodError(why.code, told));
@@ -342,7 +389,9 @@ export class Replayer implements Channel {
   }
 
   async #makeSpare(): Promise<Spare> {
-    if (this.#loss && this.#rebuildsInARow++ >= MAX_REBUILDS) throw this.#loss;
+    if (this.#loss && this.#rebuildsInARow++ >= MAX_REBUILDS) {
+      throw new ForkwoodError('unavailable', 'each new fork was lost too');
+    }
     const record = this.#record;
     const pipeline = await openAgain(this.spares, this.base, record.parent);
     try {
@@ -351,7 +400,10 @@ export class Replayer implements Channel {
       return { pipeline, record, replayed };
     } catch (error) {
       void pipeline.close();
-      throw error;
+      // Its server may only lack its holders for now.
+      throw hasCode(error, 'fork_not_found')
+        ? new ForkwoodError('unavailable', error.reason)
+        : error;
     }
   }
 
@@ -364,6 +416,10 @@ export class Replayer implements Channel {
       if (isFree && isNeeded) void this.#rebuild();
       return;
     }
+    this.#moveTo(pipeline);
+  }
+
+  #moveTo(pipeline: Pipeline): void {
     this.link.health.onSilence.delete(this.#onSilence);
     void this.#current.close();
     [this.#current, this.#loss] = [pipeline, undefined];

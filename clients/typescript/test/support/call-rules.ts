@@ -175,6 +175,8 @@ class Run {
     if (result === undefined) await this.#act(words);
     else if (first === 'until')
       await until(async () => (await this.#call(words.slice(1))) === result);
+    else if (first === 'busy_until')
+      while ((await this.#call(words.slice(1))) !== result) await this.#call(['size']);
     else if (first === 'during') {
       for (let waited = 0; waited < Number(second); waited += 100) {
         assert.equal(await this.#call(words.slice(2)), result, line);

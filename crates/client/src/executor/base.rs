@@ -263,6 +263,14 @@ impl BaseReader {
         by_tree(all.take(self.cached_keys))
     }
 
+    /// Lists keys on which an answer of the fork depends, since a witness must have them too.
+    pub fn note_needed(&self, tree: TreeId, keys: impl IntoIterator<Item = Field>) {
+        if self.kind(tree).is_ok_and(TreeKind::is_indexed) {
+            let cache = &mut self.state.lock().cache;
+            keys.into_iter().for_each(|key| cache.note_answered(Key::new(tree, key)));
+        }
+    }
+
     /// A cached value. The outer `None` is a miss.
     pub fn peek(&self, key: &Key) -> Option<Option<Field>> {
         self.state.lock().cache.peek(key)

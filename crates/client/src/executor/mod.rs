@@ -222,7 +222,7 @@ impl ExecutorView {
                 None => {
                     // The fork may have to answer, and must then be past these.
                     if let Some(reverts) = local.overlay.take_reverts() {
-                        writer.stream(reverts);
+                        writer.defer(reverts);
                         base.end_batch();
                     }
                     Got::Later(base.miss(key, &writer.runtime, &|| writer.stand_by()).boxed())

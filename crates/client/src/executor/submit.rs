@@ -12,6 +12,8 @@ use std::sync::Arc;
 enum Source {
     View(Result<Answer>),
     Fork,
+    /// The fork, which may refuse these items.
+    Writing(Arc<Write>),
     /// The fork is asked for the low leaf together with its content.
     EntryIn(TreeId),
 }
@@ -85,10 +87,13 @@ impl ExecutorView {
         let mut answer = |source| {
             let tree = match source {
                 Source::View(answer) => return answer,
-                Source::Fork => None,
+                Source::Fork | Source::Writing(_) => None,
                 Source::EntryIn(tree) => Some(tree),
             };
             let (answer, asked_at) = answers.next().expect("each awaited op has a result");
+            if let (Source::Writing(refused), Err(_)) = (&source, &answer) {
+                self.note_keys_of(refused);
+            }
             match (tree, answer?) {
                 (Some(tree), Answer::Get(entries)) if entries.len() == 1 => {
                     known.learn_entry(asked_at, tree, &entries[0]);
@@ -141,6 +146,13 @@ impl ExecutorView {
             self.check_not_frozen(local)?;
         }
         let overlay = &mut local.overlay;
+        // A witness has the keys of the writes that stay.
+        let may_be_reverted = overlay.depth() > 0;
+        match &op {
+            Op::Read(read) => self.note_keys_asked(read),
+            Op::Write(write) if may_be_reverted => self.note_keys_of(write),
+            _ => {}
+        }
         if let Some(answer) = self.run_here(overlay, &op) {
             return Ok(Source::View(answer));
         }
@@ -162,10 +174,30 @@ impl ExecutorView {
             _ => None,
         };
         awaited.push(overlay.queue_behind_all(op));
-        if let Some(written) = written {
-            overlay.note_uncertain(&written);
+        let Some(written) = written else { return Ok(source) };
+        overlay.note_uncertain(&written);
+        if may_be_reverted {
+            self.note_keys_of(&written);
         }
-        Ok(source)
+        Ok(Source::Writing(written))
+    }
+
+    fn note_keys_asked(&self, read: &Read) {
+        match read {
+            Read::LowLeaf { tree, key } => self.0.base.note_needed(*tree, [*key]),
+            Read::Find { tree, values: keys, .. }
+            | Read::Get { tree, keys, .. }
+            | Read::Multiproof { tree, keys }
+            | Read::Values { tree, keys } => self.0.base.note_needed(*tree, keys.iter().copied()),
+            _ => {}
+        }
+    }
+
+    fn note_keys_of(&self, write: &Write) {
+        for (tree, items) in &write.trees {
+            let filled = items.iter().filter(|item| !item.is_empty());
+            self.0.base.note_needed(*tree, filled.map(|item| item.key));
+        }
     }
 
     fn run_here(&self, overlay: &mut Overlay, op: &Op) -> Option<Result<Answer>> {

@@ -424,6 +424,7 @@ impl Pipeline {
     async fn take(&mut self, message: bytes::Bytes) -> Result<Option<End>, Failure> {
         let bytes = message.len();
         self.note_time(&message);
+        self.seat.0.is_draining.store(Response::decode_draining(&message) == Ok(true), Relaxed);
         let response = wire::off_thread_if_large(bytes, move || Response::decode(&message)).await;
         let Response { seq, body } = response.map_err(Failure::Refused)?;
         if seq != self.acked + 1 {

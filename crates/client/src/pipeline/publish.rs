@@ -8,7 +8,7 @@ use smallvec::smallvec;
 impl Pipeline {
     pub(super) async fn start_publish(&mut self, first_unheard: u64, reply: Reply) {
         if let Some(refusal) = self.refusals.overtaken(first_unheard, "the publish was called") {
-            return drop(reply.send(vec![Err(refusal)].into()));
+            return drop(reply.send(self.refusals.report_all(vec![Err(refusal)])));
         }
         let request = Unanswered::new(vec![Op::Publish], 0, smallvec![(1, reply)]);
         self.unanswered.push_back(Unanswered { publish_acked: Some(self.acked), ..request });

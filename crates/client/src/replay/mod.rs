@@ -1,5 +1,6 @@
 //! A fork that keeps a record of its changes, and so can move to another server.
 
+mod draining;
 mod matching;
 mod moving;
 mod recipe;
@@ -24,14 +25,15 @@ use record::{Record, Undo};
 use std::{
     future::{pending, ready},
     pin::{Pin, pin},
+    time::Instant,
 };
 
 /// New forks that one call makes before it reports a loss.
 const MAX_REBUILDS: usize = 3;
 
 /// When its server falls silent during a call, it is rebuilt on another, and goes on with whichever
-/// answers first. It also leaves a server that has become sluggish. Calls do not overlap, so batch
-/// the ops that may share a round trip.
+/// answers first. It also leaves a server that is draining or has become sluggish. Calls do not
+/// overlap, so batch the ops that may share a round trip.
 ///
 /// A fork that is known to be lost gives `fork_not_found` until its caller asks for a
 /// [`rebuild`](Self::rebuild), unless it is [`rebuilding_when_lost`](Self::rebuilding_when_lost).
@@ -43,6 +45,7 @@ pub struct ReplayableFork {
     record: Record,
     matching: Option<Matching>,
     moving: Moving,
+    tried_to_leave: Option<Instant>,
     standing: Standing,
     /// Why it runs nothing more until its caller asks for a rebuild.
     loss: Option<Error>,
@@ -97,6 +100,7 @@ impl ReplayableFork {
             record: Record::on(fork.proposal()),
             matching: None,
             moving: Moving::default(),
+            tried_to_leave: None,
             fork,
             standing: Standing::InStep,
             loss: None,
@@ -142,6 +146,7 @@ impl ReplayableFork {
     /// does, since the base may be gone by the next.
     pub async fn keep_alive(&mut self) -> Result<()> {
         self.start_call(false);
+        self.leave_if_drained().await;
         let prepared = self.prepare().await;
         self.note_if_lost(&prepared);
         prepared?;
@@ -184,7 +189,7 @@ impl ReplayableFork {
     /// Sends the ops of a later call now. Make those calls in the same order, with no other between
     /// them, and drop what was sent ahead of a rebuild.
     pub(crate) fn send_ahead(&self, ops: Vec<Op>) -> Option<SentAhead> {
-        let takes_ops = self.is_in_step() && !self.will_try_match(&ops);
+        let takes_ops = self.is_in_step() && !self.will_try_match(&ops) && !self.is_due_to_leave();
         takes_ops.then(|| SentAhead(maybe_done(self.fork.submit(ops).boxed())))
     }
 
@@ -204,6 +209,9 @@ impl ReplayableFork {
     ) -> impl Future<Output = Vec<Result<Answer>>> + Send {
         self.start_call(ops.iter().any(Op::is_change));
         async move {
+            if sent.is_none() {
+                self.leave_if_drained().await;
+            }
             self.leave_if_sluggish(&ops, sent.is_some()).await;
             let answers = match sent {
                 None if self.will_try_match(&ops) => Box::pin(self.run_matching(ops)).await,
@@ -467,7 +475,15 @@ impl ReplayableFork {
         let mut why = Code::Unavailable.because("each new fork was lost too");
         let mut doubt = None;
         for _ in 0..MAX_REBUILDS {
-            match self.record.replay(&self.client, self.base()).await {
+            let replayed = async {
+                let fork = self.record.open(&self.client, self.base()).await?;
+                // Its server may only lack its holders for now.
+                self.record.fill(&fork).await.map(|()| fork).map_err(|error| match error.code {
+                    Code::ForkNotFound => Code::Unavailable.because(error.message),
+                    _ => error,
+                })
+            };
+            match replayed.await {
                 Ok(fork) => {
                     let answers = fork.submit(ops.to_vec()).await;
                     if !is_loss(&answers) {

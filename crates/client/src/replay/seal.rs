@@ -31,7 +31,7 @@ impl ReplayableFork {
 
     /// Like [`Self::send_ahead`]. It is refused behind any refusal that has yet to be taken.
     pub(crate) fn seal_ahead(&self) -> Option<SealAhead> {
-        self.is_in_step().then(|| self.fork.seal().boxed())
+        (self.is_in_step() && !self.is_due_to_leave()).then(|| self.fork.seal().boxed())
     }
 
     pub(crate) fn seal_unless_sent(
@@ -52,6 +52,9 @@ impl ReplayableFork {
             return Err(Code::Unavailable.because("commit again first: it may have won"));
         }
         self.prepare().await?;
+        if sent.is_none() {
+            self.leave_if_drained().await;
+        }
         let elsewhere = async {
             self.server_falls_silent().await;
             match self.seal_new_fork().await {

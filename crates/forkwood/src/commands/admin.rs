@@ -3,12 +3,16 @@
 use super::{init::Address, settings};
 use crate::arguments::{ClusterArg, Confirmation, history_blocks};
 use crate::{output, window};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use forkwood_access::progress;
 use forkwood_client::proto::{Losses, Replacement};
 use forkwood_client::{AdminCommand, Client, Server};
 use forkwood_trees::{Code, Error};
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+/// How long a drain waits beyond a lease, by when every abandoned fork has ended.
+const DRAIN_GRACE: Duration = Duration::from_secs(20);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -271,12 +275,20 @@ async fn send_accepting(client: &Client, command: AdminCommand, losses: Losses) 
 }
 
 async fn drained(server: &Client, id: u64) -> Result<u64> {
-    let waiting = progress::spinner("");
+    let (waiting, started) = (progress::spinner(""), Instant::now());
     loop {
-        match server.status_of(id).await?.forks {
-            0 => return Ok(0),
-            forks => waiting.set_message(format!("Waiting for {forks} fork(s) to end")),
+        let forks = server.forks_on(id).await?;
+        if forks.is_empty() {
+            return Ok(0);
         }
+        let owners = BTreeSet::from_iter(forks.iter().map(|fork| fork.owner.as_str()));
+        let left = format!("{} fork(s) of {}", forks.len(), Vec::from_iter(owners).join(", "));
+        ensure!(
+            started.elapsed() < server.lease() + DRAIN_GRACE,
+            "server {id} takes no new forks, but still has {left}. Have them closed and repeat \
+             this, or stop the server all the same, which ends them"
+        );
+        waiting.set_message(format!("Waiting for {left}"));
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
 }

@@ -254,11 +254,12 @@ impl Response {
 
     /// The message behind its gRPC prefix.
     pub fn encode(&self) -> Vec<u8> {
-        self.encode_with(None)
+        self.encode_with(None, false)
     }
 
-    /// [`Response::encode`], with the time that the request took if that is given.
-    pub fn encode_with(&self, timing: Option<&proto::Timing>) -> Vec<u8> {
+    /// [`Response::encode`], with the time that the request took if that is given, and with
+    /// whether the server is draining.
+    pub fn encode_with(&self, timing: Option<&proto::Timing>, is_draining: bool) -> Vec<u8> {
         let mut encoder = Encoder::new(self.bytes() + timing.map_or(0, |_| TIMING_BYTES));
         let w = &mut encoder.0;
         if self.seq > 0 {
@@ -304,7 +305,16 @@ impl Response {
         if let Some(timing) = timing {
             w.message(8, timing);
         }
+        if is_draining {
+            w.uint(10, 1);
+        }
         encoder.finish()
+    }
+
+    /// Whether the server that sent this message is draining.
+    pub fn decode_draining(message: &[u8]) -> Result<bool> {
+        let [.., draining] = parse::<10>(message)?;
+        Ok(draining.uint()? != 0)
     }
 
     /// All zero if the response has none, and `None` for a `resend`, which ends no request.

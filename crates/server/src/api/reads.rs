@@ -111,7 +111,7 @@ async fn answer(
             .await?;
         drop(request_memory);
         let body = ResponseBody::Answers { answers: Vec::new(), write_was_known: false };
-        let empty = stream::encode(Response { seq: 0, body }, None, memory, place).await;
+        let empty = stream::encode(Response { seq: 0, body }, None, false, memory, place).await;
         return stream.send(empty.bytes, place.holder()).await.map_err(refusal);
     }
     let answers = tokio::select! {
@@ -135,7 +135,7 @@ async fn answer(
     let answers = batch.with_refusals(answers);
     node.counters.refusals.count_among(&answers);
     let body = ResponseBody::Answers { answers, write_was_known: false };
-    let response = stream::encode(Response { seq: 0, body }, None, memory, place).await;
+    let response = stream::encode(Response { seq: 0, body }, None, false, memory, place).await;
     drop(request_memory);
     stream.send(response.bytes, place.holder()).await.map_err(refusal)
 }

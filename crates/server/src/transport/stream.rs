@@ -193,12 +193,14 @@ pub(crate) struct Encoded {
 pub(crate) async fn encode(
     response: Response,
     timing: Option<Timing>,
+    is_draining: bool,
     memory: Reserved,
     place: &Arc<Reservation>,
 ) -> Encoded {
-    let bytes =
-        wire::off_thread_if_large(response.bytes(), move || response.encode_with(timing.as_ref()))
-            .await;
+    let bytes = wire::off_thread_if_large(response.bytes(), move || {
+        response.encode_with(timing.as_ref(), is_draining)
+    })
+    .await;
     let memory = place.keep(memory, bytes.capacity() as u64 + KEPT_RESPONSE_BYTES);
     Encoded { is_large: memory.is_large(), bytes: holding(bytes, memory) }
 }

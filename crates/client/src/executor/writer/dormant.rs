@@ -37,6 +37,7 @@ impl Dormant<'_> {
     async fn serve(&mut self, job: Job, empty: &Recipe) -> Option<Job> {
         match job {
             Job::Ops(Ops { reply: None, .. }) | Job::ExpectPublished => self.held.push(job),
+            Job::Defer(changes) => self.held.push(Job::Ops(changes)),
             Job::Renew | Job::Finish(_) => {}
             Job::Fate(reply) => _ = reply.send(Ok(Fate::Uncommitted)),
             Job::Refused(refusal, reply) => {

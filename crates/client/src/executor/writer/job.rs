@@ -36,6 +36,8 @@ pub(super) enum Job {
     Ops(Ops),
     /// Ops with a publish among them, and [`Refusals::first_unheard`] as of their call.
     Publish(Ops, u64),
+    /// Changes that nobody waits for, and that stay here until the fork is needed.
+    Defer(Ops),
     ExpectPublished,
     Renew,
     /// Holds the later jobs back until some misses are answered, by the base or else by the fork.

@@ -182,6 +182,11 @@ impl Writer {
         self.send_beside_execution(Job::Ops(Ops::unawaited(ops)));
     }
 
+    /// Gives changes that go before whatever next needs the fork.
+    pub fn defer(&self, ops: Vec<Op>) {
+        self.send(Job::Defer(Ops::unawaited(ops)));
+    }
+
     fn send_beside_execution(&self, job: Job) {
         self.send(job);
         // Tokio keeps the task that was woken last for this thread, where no idle one can take it.

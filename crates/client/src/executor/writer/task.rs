@@ -7,7 +7,7 @@ use crate::replay::{SealAhead, SentAhead, is_unknown};
 use crate::withheld::{Withheld, has_failed_change};
 use crate::{Fate, ReplayableFork};
 use forkwood_proto::wire::CommitTerms;
-use forkwood_trees::{Answer, Code, Error, Header, Op, Proposal, Result};
+use forkwood_trees::{Answer, Code, Error, Header, Op, Proposal, Read, Result};
 use futures::future::OptionFuture;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -23,11 +23,19 @@ pub(super) struct Task {
     progress: Arc<Progress>,
     /// Changes that nobody waits for, which have been sent and whose answers have not been taken.
     in_flight: Option<(Vec<Ops>, SentAhead)>,
+    /// From [`Job::Defer`].
+    deferred: Vec<Ops>,
 }
 
 impl Task {
     pub fn new(fork: ReplayableFork, retry_timeout: Duration, progress: Arc<Progress>) -> Self {
-        Self { fork: fork.rebuilding_when_lost(), retry_timeout, progress, in_flight: None }
+        Self {
+            fork: fork.rebuilding_when_lost(),
+            retry_timeout,
+            progress,
+            in_flight: None,
+            deferred: Vec::new(),
+        }
     }
 
     /// Runs `jobs`, and then those of the queue.
@@ -39,7 +47,18 @@ impl Task {
             let goes_alone = limit == 1;
             let (mut together, mut must_renew) = (Vec::new(), false);
             for job in jobs.drain(..) {
+                if !matches!(
+                    job,
+                    Job::Defer(_)
+                        | Job::StandBy(_)
+                        | Job::Renew
+                        | Job::Fate(_)
+                        | Job::ExpectPublished
+                ) {
+                    together.append(&mut self.deferred);
+                }
                 match job {
+                    Job::Defer(changes) => self.deferred.push(changes),
                     Job::Ops(job) => {
                         if job.ops.iter().any(Op::is_change) {
                             limit = MAX_JOBS_PER_REQUEST;
@@ -187,6 +206,16 @@ impl Task {
     }
 
     async fn answer(&mut self, misses: Unanswered) {
+        if !self.deferred.is_empty() && self.progress.failure.get().is_none() {
+            // A change that no server takes would end the view, so a read finds that out.
+            if let [Err(outage)] =
+                &self.submit_with_retries(vec![Read::Sizes.into()], None).await[..]
+            {
+                return misses.refuse(outage);
+            }
+            let changes = std::mem::take(&mut self.deferred);
+            self.submit(changes).await;
+        }
         if let Some(failure) = self.progress.failure.get() {
             return misses.refuse(failure);
         }
@@ -253,6 +282,7 @@ impl Task {
         let mut answers = answers.into_iter();
         for Ops { ops, awaited, reply, withheld } in jobs {
             let mut own = Vec::from_iter(answers.by_ref().take(ops.len()));
+            let tells_of_all = withheld.as_ref().is_some_and(|it| !it.is_empty());
             if let Some(withheld) = withheld {
                 own = withheld.refuse_in(own);
             }
@@ -284,6 +314,7 @@ impl Task {
             }
             if let Some(reply) = reply {
                 _ = reply.send(match refusal {
+                    _ if tells_of_all => self.progress.refusals.report_all(given),
                     Some(refusal) => self.progress.refusals.report(refusal, given),
                     None => given.into(),
                 });

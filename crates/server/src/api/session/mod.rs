@@ -265,7 +265,9 @@ impl Session {
         };
         drop(request_memory);
         let has_won = matches!(body, ResponseBody::Verdict(Ok(_)));
-        let response = stream::encode(Response { seq, body }, timing, memory, &self.place).await;
+        let is_draining = self.node.draining.load(Relaxed);
+        let response =
+            stream::encode(Response { seq, body }, timing, is_draining, memory, &self.place).await;
         self.last_run = seq;
         self.sent.push(seq, &response);
         let sent = self.send(stream, response.bytes).await;
@@ -315,7 +317,8 @@ impl Session {
         body: ResponseBody,
     ) -> Result<(), Stop> {
         let memory = self.reserve_for_header().await?;
-        let response = stream::encode(Response { seq, body }, None, memory, &self.place).await;
+        let response =
+            stream::encode(Response { seq, body }, None, false, memory, &self.place).await;
         self.send(stream, response.bytes).await
     }
 
