@@ -6,10 +6,9 @@
 
 **Cause.** Only that builder's memory knew that no source had given the block.
 
-**Fix.** A fork's commit ends its metadata with the id of its builder's hold. Any admin whose source gives a rival may drop such commits, if each builder is itself or still has a hold. That hold then decides. Copies of a block are compared by the first 32 bytes of their metadata.
+**Fix,** only of the lost reply. A fork's commit ends its metadata with a random id of its builder's run, by which the builder knows it. Copies of a block are compared by the first 32 bytes of their metadata.
 
-**Considered.** Dropping any fork's commit that nobody holds. A block that won is marked too, so a node that lags on an orphan would drop it while the others restart.
+**Tried, and taken back.** The id was that of the builder's hold, and any admin could drop such commits while their builders ran and did not hold them. That cured all four cases, and dropped true blocks in [one](restarted-builder-frees-won-blocks.md) [way](stale-status-drops-builders-blocks.md) and another.
+A block that won has the same mark as one that lost. A sound fix needs the builder's word in the log that its source gave a rival. Nobody has that word after a restart.
 
-**Test.** `a committer's block that loses halts no node`, `a builder whose block loses drops it, though it…`, and for the limit `an adapter that only commits holds its block, which stays once it has gone`.
-
-**Cost.** Nodes still wait if the builder has been closed for good, or is only a committer and has gone back to a final block, where it has no hold.
+**Test.** `a builder whose block loses drops it, though it…`, of which two are expected to fail, as is `a committer's block that loses halts no node`.

@@ -370,12 +370,6 @@ export class Client implements AsyncDisposable {
     return await this.#cluster.onFirst(send);
   }
 
-  /** @internal */
-  async heldHeads(): Promise<proto.HeldHead[]> {
-    const ask = (link: Link) => link.unary('Status', [], proto.ServerStatus);
-    return (await this.#cluster.onFirst(ask)).heldHeads;
-  }
-
   /** @internal Bars every commit and rewind that names a version from before this call. */
   raiseVersion(): Promise<void> {
     return this.#change('RaiseVersion', encode(proto.Attempt, { id: randomBytes(16) }));

@@ -98,7 +98,7 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
       if (blocks(roots) === blocks(this.view.base.trees)) {
         this.#block = {
           header: header.clone(),
-          metadata: Buffer.concat([metadata, this.follower.hold.id]),
+          metadata: Buffer.concat([metadata, this.follower.hold.run]),
           roots: archived,
         };
       }

@@ -34,6 +34,8 @@ interface Request {
 }
 
 export class Hold {
+  /** Marks the commits of this run's forks. Those of an earlier run may have won since. */
+  readonly run = randomBytes(ID_BYTES);
   /** Replaced whenever it changes. */
   #wanted: Request;
   /** The last that the cluster has acknowledged. */
@@ -58,10 +60,6 @@ export class Hold {
     const hold = new Hold(client, id.subarray(0, ID_BYTES), shown);
     await hold.settle();
     return hold;
-  }
-
-  get id(): Buffer {
-    return this.#wanted.id;
   }
 
   /** The number that the cluster's next commit gets. */

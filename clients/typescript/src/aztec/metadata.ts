@@ -1,5 +1,5 @@
 // What the adapter keeps in a block's header: Aztec's hash of the block, and then its slot.
-// A fork's commit adds the id of its builder's hold. Blocks that 0.2.0 committed have the hash alone.
+// A fork's commit adds the id of its builder's run. Blocks that 0.2.0 committed have the hash alone.
 
 import type { BlockHeader } from '@aztec/stdlib/tx';
 import { FIELD_BYTES } from '../field.js';

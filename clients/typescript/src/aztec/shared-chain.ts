@@ -6,8 +6,7 @@
 //
 // - A witness, whose source gave it the cluster's newest commit and has withdrawn that since.
 // - A node with a block that the cluster never held, of a later slot than the tip.
-// - A node whose source gives a rival of blocks that only forks have committed, while their builders
-//   are there to hold them.
+// - A builder whose fork made the newest commit, once its source gives a rival of that.
 //
 // Any other node reads a dropped block without committing it, or waits.
 //
@@ -81,19 +80,13 @@ export class SharedChain {
     const seen = this.#seen ?? this.#seenBeforeBuilding;
     const passed = Math.max(shared.number, seen);
     if (newest <= passed || copies.some(({ number }) => number > seen)) return false;
-    const builders = new Set<string>();
     for (let number = newest; number > passed; ) {
       const commit = await this.chain.client.header(number);
-      // Some source has given this block, and the node's may still lag behind that.
-      if (!builderOf(commit)) return false;
-      builders.add(builderOf(commit));
+      // The source may still lag behind the commits of other nodes.
+      if (builderOf(commit) !== this.hold.run.toString('hex')) return false;
       number = commit.parent;
     }
-    builders.delete(this.hold.id.toString('hex'));
-    if (builders.size === 0) return true;
-    // A builder that has gone may have seen its block win. Any other holds it, if it still has it.
-    for (const { id } of await this.chain.client.heldHeads()) builders.delete(id);
-    return builders.size === 0;
+    return true;
   }
 
   async #checkNotReplaced(block: Header): Promise<void> {

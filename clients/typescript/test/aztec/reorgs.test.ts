@@ -268,7 +268,8 @@ describe('reorgs', { concurrency: 4 }, () => {
   });
 
   for (const how of ['has restarted', 'never heard of its commit', 'was built upon']) {
-    test(`a builder whose block loses drops it, though it ${how}`, async (context) => {
+    const isKnownIssue = how !== 'never heard of its commit';
+    test(`${isKnownIssue ? 'expected to fail: ' : ''}a builder whose block loses drops it, though it ${how}`, async (context) => {
       const { client, start, extend } = await rigFor(context);
       const common = await extend([], 1);
       const [b, a] = [await extend(common, 3), await extend(common, 2)];
@@ -292,10 +293,24 @@ describe('reorgs', { concurrency: 4 }, () => {
         await built(second, a);
         await second.unwind(1);
       }
+      if (isKnownIssue)
+        return assert.rejects(poll(builder, b), /follows the reorg, run `forkwood rewind/);
       await poll(builder, b);
       assert.equal((await client.tip()).height, 4);
     });
   }
+
+  test("a builder's block that has won stays, though it restarts behind that", async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const common = await extend([], 1);
+    const [orphan, won] = [await extend(common, 1), await extend(common, 1)];
+    const builder = await start('builder');
+    await built(builder, won);
+    await builder.stop();
+    await poll(await start('builder'), common);
+    await assert.rejects(poll(await start(), orphan), /source may lag/);
+    assert.equal((await client.tip()).number, 2);
+  });
 
   test('an adapter that only commits holds its block, which stays once it has gone', async (context) => {
     const { client, start, extend } = await rigFor(context);

@@ -1,7 +1,7 @@
 //! All that an entry does, for a server and for a restore alike.
 
 use crate::{
-    durable::held_blocks::{in_the_way, will_rewind},
+    durable::held_blocks::{height_after_rewind, in_the_way},
     schema::{
         consensus::{self, Action, Entry},
         position::Position,
@@ -12,7 +12,7 @@ use forkwood_trees::Result;
 use std::{borrow::Cow, sync::Arc};
 
 /// [`Position::after`], with what needs the chain of `store`: the change to the map or to a hold, and
-/// whether a hold bars a guarded rewind. Any other rewind ends the holds that it overrules. Fails only
+/// whether a hold bars a guarded rewind. Any other rewind lowers the holds that it overrules. Fails only
 /// if the chain cannot be read.
 pub async fn effect<'a>(
     position: &Position,
@@ -31,11 +31,11 @@ pub async fn effect<'a>(
             let held = in_the_way(heads, store, to).await?.first().map(|(_, head)| *head);
             command = Cow::Owned(Command::RewindIf { attempt, from, to, version, held });
         }
-        Some(&Action::Chain(Command::Rewind { attempt, from, to }))
-            if !heads.is_empty() && will_rewind(store, attempt, from, to).await? =>
-        {
-            for (held, _) in in_the_way(heads, store, to).await? {
-                heads.apply(&held.released(), store.chain().finalized.height);
+        Some(&Action::Chain(Command::Rewind { attempt, from, to })) if !heads.is_empty() => {
+            if let Some(height) = height_after_rewind(store, attempt, from, to).await? {
+                for (held, _) in in_the_way(heads, store, to).await? {
+                    heads.apply(&held.lowered_to(to, height), store.chain().finalized.height);
+                }
             }
         }
         _ => {}

@@ -49,21 +49,21 @@ fn name(header: &Header) -> &[u8] {
     header.metadata.get(..NAME_BYTES).unwrap_or(&header.metadata)
 }
 
-/// Whether the store will make this rewind, if that is its next command.
-pub async fn will_rewind(
+/// The height that this rewind leads to as the store's next command, unless it is refused.
+pub async fn height_after_rewind(
     store: &Store,
     attempt: AttemptId,
     from: BlockNumber,
     to: BlockNumber,
-) -> Result<bool> {
+) -> Result<Option<Height>> {
     if store.chain().tip.number != from || store.verdict(attempt).await?.is_some() {
-        return Ok(false);
+        return Ok(None);
     }
     let store = store.clone();
     off_the_runtime(move || {
-        let Some(kept) = header_if_any(&store, to)? else { return Ok(false) };
+        let Some(kept) = header_if_any(&store, to)? else { return Ok(None) };
         let is_canonical = store.canonical_at(kept.height)?.is_some_and(|it| it.number == to);
-        Ok(is_canonical && kept.height >= store.chain().finalized.height)
+        Ok((is_canonical && kept.height >= store.chain().finalized.height).then_some(kept.height))
     })
     .await
 }

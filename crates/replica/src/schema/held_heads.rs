@@ -1,7 +1,7 @@
 //! The heads that clients hold, so that no guarded rewind drops them.
 //!
-//! A hold lasts until its client moves or releases it, its height is final, or an operator's rewind
-//! overrules it. No timer ends one, since a client that is cut off looks like one that is dead.
+//! A hold lasts until its client moves or releases it, or its height is final. No timer ends one,
+//! since a client that is cut off looks like one that is dead.
 
 use forkwood_trees::{BlockNumber, Code, HeadHold, Height, Result};
 use serde::{Deserialize, Serialize};
@@ -31,8 +31,8 @@ impl HeldHead {
     }
 
     /// It keeps its `seq`, so a client that lives has its hold back at its next repeat.
-    pub fn released(self) -> Self {
-        Self { hold: HeadHold { head: None, ..self.hold }, height: Height(0), ..self }
+    pub fn lowered_to(self, head: BlockNumber, height: Height) -> Self {
+        Self { hold: HeadHold { head: Some(head), ..self.hold }, height, ..self }
     }
 
     fn is_same_hold(&self, other: &Self) -> bool {

@@ -51,10 +51,10 @@ async fn a_hold_through_any_server_covers_its_ancestors_and_their_twins() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_operators_rewind_ends_the_holds_in_its_way_unless_it_is_refused() {
+async fn an_operators_rewind_lowers_the_holds_in_its_way_unless_it_is_refused() {
     let cluster = Cluster::of(1).await;
-    let (client, below) = (cluster.admin().await, cluster.client("ann", Access::Committer).await);
-    hold(&below, commit(&client, 1).await).await.unwrap();
+    let client = cluster.admin().await;
+    commit(&client, 1).await;
     rewind(&client, commit(&client, 9).await, 1).await.unwrap();
     commit(&client, 2).await;
     hold(&client, commit(&client, 3).await).await.unwrap();
