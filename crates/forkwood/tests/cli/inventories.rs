@@ -223,3 +223,32 @@ fn a_backup_that_has_lost_a_span_or_a_witness_is_not_verified() {
     }
     assert!(!shell.ok("restore --from short b --data d").contains("no witness"));
 }
+
+#[test]
+#[should_panic = "the backup lacks a sound block"]
+fn a_backup_leaves_out_only_the_damaged_part_of_a_history() {
+    let shell = with_archives(1);
+    shell.kill("c/node-2/pid");
+    shell.sh("c/node-2/data/archive/0", "dd if=/dev/zero of=layers.0 bs=64 count=1 conv=notrunc");
+    shell.ok("cluster up --dir c");
+    until_status_says(&shell, "no peer has it");
+    let said = shell.ok(&format!("backup {CLUSTER} --to b --allow-missing-history"));
+    assert!(!said.contains("blocks 0 to 6"), "the backup lacks a sound block");
+}
+
+#[test]
+#[should_panic = "exit status: 0"]
+fn an_archives_oldest_witnesses_are_missed() {
+    let shell = with_archives(1);
+    shell.kill("c/node-2/pid");
+    shell.sh("c/node-2/data/archive/orders", "rm 1 2");
+    shell.fails("verify --data c/node-2/data", &["witnesses"]);
+}
+
+#[test]
+#[should_panic = "holds no store"]
+fn a_backup_in_shares_is_exported() {
+    let shell = with_archives(0);
+    shell.ok(&format!("backup {CLUSTER} --to b --share 1/1"));
+    shell.ok("export --data b --to leaves");
+}
