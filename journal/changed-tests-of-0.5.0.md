@@ -9,3 +9,5 @@ Independent model testers, who wrote none of the changes, read each change of a 
 | The planner's `random_faults` | A little looser. It adds holders while uneven zones are warned of, so a planner that warns and fails to use its room is rescued | Kept |
 | `chaos`, on errors | Looser. A publish's `outcome_unknown` is excused wherever `fork_not_found` is. Nothing checks that a refused publish published nothing | Kept, since that is now the documented answer |
 | `chaos`, its load | Narrower. No squash goes without roots, no removed server returns as it was, and plain forks bypass the guard on publishes | Kept, since the first two are now refused |
+| The clients' conformance runs, and `chaos`'s model | Narrower. The first use unchecked batch inserts, and the second has no misaligned batch's path left to compare | Kept. The store's model compares the default's paths |
+| `lobby::stalled_handshakes_of_one_address_do_not_fill_the_lobby` | Looser in time. A stalled handshake may be turned out at any time within its 10 s, where it was after 1 s | Kept, since that timer is gone |

@@ -1,10 +1,12 @@
 //! Finding damaged records in the `chain` file, and replacing them in place with a peer's.
 //!
-//! Each log entry makes one record, so all replicas have the same records at the same offsets.
+//! Each log entry makes one record, so all replicas have the same records at the same offsets. Only
+//! an entry that they applied under different releases may differ in its length.
 
 use crate::Store;
 use forkwood_disk::Journal;
 use forkwood_trees::{Code, Result};
+use std::ops::Range;
 
 /// The most that one call reads or returns.
 const STEP_BYTES: u64 = 1 << 20;
@@ -58,6 +60,9 @@ impl Store {
                 Ok(own) if own != record => return refuse("its chain file has other records"),
                 Ok(_) if start.is_some() => break,
                 Ok(_) => {}
+                Err(_) if has_a_sound_record(&file, &place) => {
+                    return refuse("its chain file has records of other lengths");
+                }
                 Err(_) => {
                     start.get_or_insert(place.start);
                     run.push(record);
@@ -69,6 +74,12 @@ impl Store {
             None => refuse("it has no sound copy of the record"),
         }
     }
+}
+
+/// Whether one begins anywhere in `place`.
+fn has_a_sound_record(file: &[u8], place: &Range<u64>) -> bool {
+    let near = &file[..file.len().min((place.end + STEP_BYTES) as usize)];
+    place.clone().any(|offset| Journal::record(near, offset).is_ok())
 }
 
 impl Store {

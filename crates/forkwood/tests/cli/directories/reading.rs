@@ -13,7 +13,6 @@ async fn a_voter_keeps_its_holders_layers_and_starts_without_them_until_it_is_sp
     let client = connect(&shell.path("c/client.toml")).await.unwrap();
     let _holds_the_floor = client.fork(None).await.unwrap();
     shell.commit_blocks(CLUSTER, 1..=6);
-    shell.kill("c/node-1/pid");
     stop(&shell);
     let (data, layer) = (shell.path("c/node-1/data"), shell.path("c/node-1/data/layers/2"));
     assert!(layer.exists());
