@@ -23,6 +23,8 @@ use tokio_rustls::rustls::{
     sign::CertifiedKey,
 };
 
+type CheckFiles = Arc<dyn Fn(&TlsFiles) -> Result<()> + Send + Sync>;
+
 /// PEM files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -53,13 +55,22 @@ impl TlsFiles {
         &self,
         load: impl Fn(&Self) -> Result<T> + Send + Sync + 'static,
     ) -> Result<Reloading<T>> {
+        self.follow_if(Arc::new(|_| Ok(())), load)
+    }
+
+    /// [`Self::follow`], but changed files must also pass `check`.
+    pub fn follow_if<T>(
+        &self,
+        check: CheckFiles,
+        load: impl Fn(&Self) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<Reloading<T>> {
         // The process may change its directory before they are read again.
         let fixed = |path: &PathBuf| std::path::absolute(path).map_err(in_file(path));
         let loaded =
             Self { ca: fixed(&self.ca)?, cert: fixed(&self.cert)?, key: fixed(&self.key)? };
         let checked = loaded.clone();
         let followed = Reloading::new(loaded.paths(), move || load(&loaded))?;
-        Ok(followed.checking(move || checked.check_dates()))
+        Ok(followed.checking(move || checked.check_dates().and_then(|()| check(&checked))))
     }
 
     /// Any other fault is for the other end to judge, which may trust other authorities.
@@ -88,7 +99,12 @@ impl TlsFiles {
 
     /// Each handshake uses the files as they then are, so they can be renewed while it is in use.
     pub fn for_client(&self) -> Result<rustls::ClientConfig> {
-        let caller = Arc::new(Caller(self.follow(Self::load_caller)?));
+        self.for_client_if(Arc::new(|_| Ok(())))
+    }
+
+    /// [`Self::for_client`], but changed files must also pass `check`.
+    pub fn for_client_if(&self, check: CheckFiles) -> Result<rustls::ClientConfig> {
+        let caller = Arc::new(Caller(self.follow_if(check, Self::load_caller)?));
         let mut config = rustls::ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(in_file(&self.cert))?

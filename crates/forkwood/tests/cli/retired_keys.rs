@@ -267,3 +267,23 @@ fn a_holder_that_was_down_admits_no_server_that_was_revoked_meanwhile() {
     eventually("the holder listens", || admits(1));
     assert!(!admits(2), "the holder admits a revoked server");
 }
+
+#[test]
+fn a_server_keeps_its_certificate_in_place_of_one_that_its_peers_would_refuse() {
+    let shell = Shell::with_cluster("--voters 1");
+    kill_after(&shell, 1, 0);
+    let hosts = format!("{} --followers {}", voters::<1>(), free_addresses::<1>()[0]);
+    let (mut servers, _) = refound(&shell, "new", &hosts, "c/node-1/data");
+    shell.sh(".", "for id in 1 2; do cat c/ca.pem >> new/node-$id/ca.pem; done");
+    shell.sh(".", "for end in pem key; do cp c/node-1/node-1.$end new/node-2/node-2.$end; done");
+    eventually("it warns", || shell.read("new/node-2/log").contains("URI:forkwood-cluster:///"));
+    servers[0].kill().unwrap();
+    servers[0].wait().unwrap();
+    servers[0] = shell.serve("new/node-1");
+    let cluster = "--cluster new/client.toml";
+    eventually("it serves", || shell.output(&format!("tip {cluster}"), b"").status.success());
+    shell.commit_blocks(cluster, 1..=1);
+    eventually("the follower has the block", || {
+        shell.json(&format!("status --json {cluster}"))["servers"][1]["tip"].as_u64() > Some(0)
+    });
+}

@@ -12,7 +12,7 @@ use crate::{
         node::Node,
         tasks::{Tasks, control_threads},
     },
-    transport::gate::Gate,
+    transport::gate::{Gate, own_certificate_check},
 };
 use forkwood_control::FirstHolders;
 use forkwood_replica::{Replica, ReplicaConfig, Role};
@@ -81,11 +81,14 @@ async fn run(
     let revocations = replica_config.revocations.clone();
     let gate_for = |protocol| Gate::new(&config, protocol, revocations.subscribe());
     let gate = gate_for("h2")?;
+    let check_own = own_certificate_check(&config, revocations.subscribe());
     let limiter = Limiter::of(&config, &mut replica_config)?;
     if config.mirror.is_some() {
         // The cluster's revocations and limits are not for the clients of this server's owner.
         (replica_config.revocations, replica_config.take_limits) = Default::default();
     } else {
+        let for_peers = config.tls.as_ref().map(|files| files.for_client_if(check_own.clone()));
+        replica_config.tls = for_peers.transpose()?.map(Into::into);
         replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
         replica_config.authorities = gate.clone().map(|it| Arc::new(move || it.authorities()) as _);
         replica_config.name_in = gate.is_some().then_some(|it| Identity::from_certificate(it).name);
@@ -110,6 +113,9 @@ async fn run(
         () = &mut shutdown => return Ok(()),
         never = monitor.run_while_starting(&tasks) => match never {},
     };
+    if let Some(Err(error)) = config.tls.as_ref().map(&*check_own) {
+        tracing::warn!("peers will refuse this server: {error}");
+    }
     let control = control_threads()?;
     let probe = crate::gauges::probe::Probe::start(&config.data_dir)?;
     let node = Node::new(

@@ -1,9 +1,9 @@
 //! The server's end of TLS: who gets in, and until when.
 
 use crate::ServerConfig;
-use crate::settings::authority::{authorities_in, provenance};
+use crate::settings::authority::{authorities_in, cluster_uri, provenance};
 use crate::settings::credentials::{Access, Identity};
-use forkwood_proto::{Reloading, wire::Socket};
+use forkwood_proto::{Reloading, TlsFiles, in_file, wire::Socket};
 use forkwood_replica::{AdmitPeer, Authorities, Credential, KnownRevocations, Revocations};
 use forkwood_trees::Result;
 use std::{
@@ -49,7 +49,8 @@ impl Gate {
         revocations: watch::Receiver<KnownRevocations>,
     ) -> Result<Option<Arc<Self>>> {
         let Some(files) = &config.tls else { return Ok(None) };
-        let tls = files.follow(move |files| {
+        let check = own_certificate_check(config, revocations.clone());
+        let tls = files.follow_if(check, move |files| {
             let mut tls = files.for_server()?;
             tls.alpn_protocols = vec![protocol.into()];
             let (verifier, chain) = (files.verifier()?, files.chain()?);
@@ -57,10 +58,7 @@ impl Gate {
             let is_trusted =
                 verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).is_ok();
             let own = Identity::from_chain(&chain, &*verifier).filter(|_| is_trusted);
-            let own = own.unwrap_or_else(|| Identity {
-                provenance: provenance(&chain),
-                ..Identity::from_certificate(&chain[0])
-            });
+            let own = own.unwrap_or_else(|| unverified(&chain));
             Ok(Tls {
                 acceptor: Arc::new(tls).into(),
                 verifier,
@@ -143,6 +141,29 @@ impl Gate {
     fn refuses(&self, tls: &Tls, other: &Identity) -> bool {
         self.revocations.borrow().refuses(&other.credential(), &self.cluster, &tls.own.credential())
     }
+}
+
+/// Refuses a certificate that this server's peers would. Its open links would hide that until they break.
+pub(crate) fn own_certificate_check(
+    config: &ServerConfig,
+    revocations: watch::Receiver<KnownRevocations>,
+) -> Arc<impl Fn(&TlsFiles) -> Result<()> + use<>> {
+    let cluster = config.cluster.clone();
+    Arc::new(move |files: &TlsFiles| {
+        let (own, known) = (unverified(&files.chain()?).credential(), revocations.borrow());
+        known.check(&own).map_err(|why| in_file(&files.cert)(why.message))?;
+        if !known.refuses(&own, &cluster, &own) {
+            return Ok(());
+        }
+        Err(in_file(&files.cert)(format!(
+            "this cluster takes it for another's, unless it has the alternative name URI:{}",
+            cluster_uri(&cluster)
+        )))
+    })
+}
+
+fn unverified(chain: &[CertificateDer]) -> Identity {
+    Identity { provenance: provenance(chain), ..Identity::from_certificate(&chain[0]) }
 }
 
 /// What keeps a connection open.

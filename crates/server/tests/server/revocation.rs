@@ -195,7 +195,8 @@ async fn a_follower_that_was_out_of_reach_at_its_removal_serves_nobody_who_is_re
 async fn a_member_that_had_a_revoked_certificate_for_a_while_serves_again() {
     let mut cluster = Cluster::configured(1, 1, |_| {}).await;
     let admin = impatient(&cluster, "admin", Access::Admin).await;
-    revoke(&admin.on(1), "mistake").await.unwrap();
+    // Server 2 must not hear of that before it has taken the certificate.
+    cluster.configs[0].revoked.insert("mistake".to_owned().try_into().unwrap());
     let (own, dir) = (cluster.configs[1].tls.clone().unwrap(), cluster.dir.path().to_owned());
     let authority = forkwood_cluster::Authority::open(&dir.join("authority")).unwrap();
     let host = cluster.configs[1].member().unwrap().address.rsplit_once(':').unwrap().0.to_owned();
