@@ -221,7 +221,8 @@ def test_a_wallet_finds_a_block_and_checks_many_proofs_as_one(client):
     assert [proved.proves_non_membership(key) for key in (LARGE, 1000)] == [False, True]
     with pytest.raises(forkwood.CorruptError):
         genesis.verify_multiproof(MAP, notes, proof)
-    with pytest.raises(forkwood.CorruptError, match="no leaves"):
+    assert genesis.verify_multiproof(MAP, slots, state.multiproof(MAP, [])).witness(1) is None
+    with pytest.raises(forkwood.CorruptError):
         genesis.verify_multiproof(MAP, notes, state.multiproof(MAP, []))
 
 

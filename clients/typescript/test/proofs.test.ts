@@ -68,6 +68,9 @@ for (const [name, cluster, checks] of [
         assert.deepEqual(proved.proof(key)?.path ?? [], entry.path.map(toBigInt));
       }
       assert.ok(!held.some(proved.provesNonMembership));
+      const ofNothing = await fork.multiproof(name, []);
+      assert.ok(checks.verifyMultiproof(tree, root, ofNothing));
+      assert.equal(checks.verifyMultiproof(tree, 5n, ofNothing), undefined);
       const [first = assert.fail(), ...rest] = proof.leaves;
       for (const change of [
         { size: 0 },

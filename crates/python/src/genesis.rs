@@ -93,11 +93,7 @@ impl Genesis {
         proof: Arg<Multiproof>,
     ) -> PyResult<ProvedLeaves> {
         let hasher = self.hasher(tree)?;
-        let why = match proof.0.leaves.is_empty() {
-            true => "the multiproof has no leaves, so it leads to no root",
-            false => "the multiproof does not lead to that root",
-        };
-        let is_false = || raise(Code::Corrupt.because(why));
+        let is_false = || raise(Code::Corrupt.because("the multiproof does not lead to that root"));
         let leaves = py.detach(|| proof.0.verify(hasher, root.0)).ok_or_else(is_false)?;
         Ok(ProvedLeaves { context: self.context(Mode::Blocking)?, leaves })
     }

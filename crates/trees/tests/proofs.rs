@@ -91,11 +91,12 @@ fn an_inner_node_cannot_pass_for_a_leaf() {
 }
 
 #[test]
-fn a_multiproof_without_leaves_leads_to_no_root() {
+fn a_multiproof_without_leaves_holds_only_for_the_root_that_it_gives() {
     for kind in KINDS {
         let Tree { hasher, root, .. } = tree(kind);
-        for (size, root) in [(0, root), (4, root), (4, Field::from(5))] {
-            assert!(forkwood_trees::Multiproof::of(size, vec![]).verify(&hasher, root).is_none());
+        for siblings in [vec![root], vec![], vec![Field::from(5)], vec![root, root]] {
+            let proof = forkwood_trees::Multiproof { size: 4, leaves: vec![], siblings };
+            assert_eq!(proof.verify(&hasher, root).is_some(), proof.siblings == [root]);
         }
     }
 }

@@ -202,10 +202,11 @@ impl PartialState {
                 }?)
             }
             Read::Multiproof { tree, keys } if self.tree(*tree)?.spec.kind.is_indexed() => {
-                Answer::Multiproof(Multiproof::of(
-                    self.tree(*tree)?.size,
-                    self.proofs(*tree, keys)?,
-                ))
+                let mut proof = Multiproof::of(self.tree(*tree)?.size, self.proofs(*tree, keys)?);
+                if proof.leaves.is_empty() {
+                    proof.siblings.push(self.roots()?[tree.at()].root);
+                }
+                Answer::Multiproof(proof)
             }
             Read::Values { tree, keys } => {
                 self.indexed(*tree)?;

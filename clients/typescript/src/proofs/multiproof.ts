@@ -53,6 +53,11 @@ export function verifyMultiproof(
     if (!hashed || !isBelow(given.index, proof.size) || given.index <= last) return undefined;
     leaves.push({ index: given.index, leaf: { ...given.leaf }, ...hashed });
   }
+  if (leaves.length === 0) {
+    const [top, ...more] = proof.siblings.map((sibling) => toInteger(sibling ?? ''));
+    const isRoot = top !== undefined && top === toInteger(root) && more.length === 0;
+    return isRoot ? provedLeaves(tree, [], []) : undefined;
+  }
   const rows = placeSiblings(tree, proof);
   if (!rows) return undefined;
 

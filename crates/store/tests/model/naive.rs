@@ -351,7 +351,11 @@ impl State {
                 let get = Read::Get { tree, keys: keys.clone(), paths: true };
                 let Answer::Get(entries) = self.read(&get)? else { unreachable!() };
                 let size = self.tree(tree, &[])?.leaves.len() as u64;
-                Answer::Multiproof(forkwood_trees::Multiproof::of(size, entries))
+                let mut proof = forkwood_trees::Multiproof::of(size, entries);
+                proof
+                    .siblings
+                    .extend(proof.leaves.is_empty().then(|| self.roots()[tree.at()].root));
+                Answer::Multiproof(proof)
             }
             Read::Values { tree, keys } => {
                 let tree = self.tree(*tree, &[]).filter(|tree| tree.indexed())?;

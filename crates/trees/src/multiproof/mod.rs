@@ -16,6 +16,7 @@ pub struct Multiproof {
     pub leaves: Vec<(LeafIndex, Leaf)>,
     /// For each leaf in turn, from the leaf level up, its siblings that start below the size, have
     /// none of `leaves` under them, and are nearer to this leaf than to any other that they serve.
+    /// Without leaves, the root alone.
     pub siblings: Vec<Field>,
 }
 
@@ -28,7 +29,8 @@ pub struct ProvedLeaves {
 }
 
 impl Multiproof {
-    /// Merges the answers of a `get` with paths, from a tree of this size.
+    /// Merges the answers of a `get` with paths, from a tree of this size. If they have no leaf, the
+    /// caller must add the root to the siblings.
     pub fn of(size: u64, mut entries: Vec<Entry>) -> Self {
         entries.retain(|entry| !entry.path.is_empty());
         entries.sort_unstable_by_key(|entry| entry.index);
@@ -44,8 +46,7 @@ impl Multiproof {
         Self { size, leaves, siblings }
     }
 
-    /// `None` unless the tree with this root holds all the leaves at their indices. A multiproof
-    /// without leaves leads to no root.
+    /// `None` unless the tree with this root holds all the leaves at their indices.
     pub fn verify(&self, tree: &TreeHasher, root: Field) -> Option<ProvedLeaves> {
         let (kind, top) = (tree.kind(), tree.height());
         let mut positions = Vec::from_iter(self.leaves.iter().map(|(index, _)| index.0));
@@ -54,6 +55,10 @@ impl Multiproof {
             && positions.iter().chain([&self.size]).is_sorted_by(|a, b| a < b)
             && leaves.iter().all(|leaf| leaf.is_all_hashed(kind));
         is_well_formed.then_some(())?;
+        if leaves.is_empty() {
+            let none = ProvedLeaves { kind, leaves: Vec::new(), rows: Vec::new() };
+            return (self.siblings == [root]).then_some(none);
+        }
         let shape = Shape { lowest: 0, top, size: self.size };
         let (mut hashes, mut rows) = (tree.leaves(&leaves), Vec::new());
         for (level, siblings) in (0..top).zip(shape.by_level(&positions, &self.siblings)?) {

@@ -132,6 +132,7 @@ fn multiproof(tree: &Tree, keys: &[Field]) -> Result<Multiproof, Code> {
     let found = entries(tree, keys, true)?.into_iter().filter(|entry| *entry != Entry::NONE);
     let all = BTreeMap::from_iter(found.map(|entry| (entry.index.0, entry)));
     let mut proof = Multiproof { size: tree.size(), ..Multiproof::default() };
+    proof.siblings.extend(all.is_empty().then(|| tree.state().root));
     for (&index, entry) in &all {
         proof.leaves.push((entry.index, entry.leaf));
         for (level, &hash) in entry.path.iter().enumerate() {

@@ -62,7 +62,13 @@ impl View {
 
     pub(super) async fn multiproof(&mut self, tree: TreeId, keys: &[Field]) -> Result<Multiproof> {
         let (entries, size) = (self.get(tree, keys, true).await?, self.cursors[tree.at()].size);
-        Ok(sched::run_by_cost(16 * keys.len(), move || Multiproof::of(size, entries)).await)
+        let mut proof =
+            sched::run_by_cost(16 * keys.len(), move || Multiproof::of(size, entries)).await;
+        if proof.leaves.is_empty() {
+            let own = std::slice::from_mut(&mut self.cursors[tree.at()]);
+            proof.siblings.push(crate::trail::Cursor::states(own, &self.block).await?[0].root);
+        }
+        Ok(proof)
     }
 
     pub(super) async fn values(
