@@ -11,3 +11,7 @@ Independent model testers, who wrote none of the changes, read each change of a 
 | `chaos`, its load | Narrower. No squash goes without roots, no removed server returns as it was, and plain forks bypass the guard on publishes | Kept, since the first two are now refused |
 | The clients' conformance runs, and `chaos`'s model | Narrower. The first use unchecked batch inserts, and the second has no misaligned batch's path left to compare | Kept. The store's model compares the default's paths |
 | `lobby::stalled_handshakes_of_one_address_do_not_fill_the_lobby` | Looser in time. A stalled handshake may be turned out at any time within its 10 s, where it was after 1 s | Kept, since that timer is gone |
+| `inventories::a_history_that_comes_back_…` | It no longer tested its case, since the history now outlives the directory that it moved | It moves both |
+| `old_data::an_archive_that_the_log_has_never_listed_…` | It lost an assertion, with the behaviour | That is now a test which is expected to fail |
+| `late_mounts::a_server_that_started_on_an_empty_mount_point_…` | As strict, but only for a history inside the data directory. The tester ran the other layout, which held | Kept |
+| The scripts of full-archive-loses-witnesses and restore-overwrites-kept-history | They move `archive` without the history, and stop in their set-up | The tester's copies, which move both, pass |

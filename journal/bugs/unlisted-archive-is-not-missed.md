@@ -23,3 +23,5 @@ A restored archive that has never started is no member. Nothing is lost, but unt
 | The founders expect every history that their sources had | A cluster that is restored without an archive, as it may be, would fail every backup |
 | `issue server` writes the archive into the founders' files | Founders whose directories were sent out before would refuse the others |
 | `init` takes the archives with the voters | This would do. It is a new option |
+
+`cli::old_data::clients_miss_an_archive_that_the_log_has_never_listed` is expected to fail for the case of 0.2.0.

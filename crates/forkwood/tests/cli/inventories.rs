@@ -66,12 +66,12 @@ fn an_archive_with_a_damaged_block_is_not_counted_on() {
 fn a_history_that_comes_back_goes_only_once_its_witnesses_are_copied() {
     let shell = with_archives(1);
     shell.kill("c/node-2/pid");
-    shell.sh("c/node-2", "mkdir volume; mv data* volume");
+    shell.sh("c/node-2", "mkdir volume; mv data history-of-* volume");
     shell.ok("cluster up --dir c");
     shell.ok("cluster add --dir c --archive");
     eventually("it has asked", || shell.read("c/node-3/log").contains("has the order"));
     shell.kill("c/node-2/pid");
-    shell.sh("c/node-2", "rm -r data*; mv volume/* .");
+    shell.sh("c/node-2", "rm -r data history-of-*; mv volume/* .");
     shell.ok("cluster up --dir c");
     until_archived(&shell, 3, 8);
     remove_once_it_may_go(&shell, 2);

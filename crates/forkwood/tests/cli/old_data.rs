@@ -33,16 +33,31 @@ fn a_voter_whose_log_is_ahead_of_its_store() {
     RELEASES.into_iter().for_each(|release| serves_the_released_answers(release, "log-ahead"));
 }
 
-#[test]
-fn an_archive_that_the_log_has_never_listed_is_missed_while_it_is_down() {
+/// A cluster of 0.2.0 whose archive is down, and its voter.
+fn without_its_archive() -> (Shell, Vec<std::process::Child>) {
     let shell = unpack(FORMAT_2, "archive");
     let (dirs, addresses) = ([1, 2].map(|id| format!("archive/node-{id}")), free_addresses::<2>());
     move_to_addresses(&shell, &dirs, &addresses);
-    let (_voter, cluster) = (shell.serve(&dirs[0]), "--cluster client.toml");
+    let voter = vec![shell.serve(&dirs[0])];
     shell.write("client.toml", format!("servers = {addresses:?}"));
     eventually("it serves", || ready_servers(&shell, "client.toml") == 1);
-    shell.fails(&format!("admin remove 2 {cluster}"), &["--drop-history"]);
-    shell.fails(&format!("backup --to b {cluster}"), &["--allow-missing-history"]);
+    (shell, voter)
+}
+
+#[test]
+fn an_archive_that_the_log_has_never_listed_is_missed_while_it_is_down() {
+    let (shell, _voter) = without_its_archive();
+    shell.fails("admin remove 2 --cluster client.toml", &["--drop-history"]);
+    shell.fails("backup --to b --cluster client.toml", &["--allow-missing-history"]);
+}
+
+#[test]
+#[should_panic = "its blocks are called pruned"]
+fn clients_miss_an_archive_that_the_log_has_never_listed() {
+    let (shell, _voter) = without_its_archive();
+    let question = &lines_of(FORMAT_2, "questions.jsonl")[1..2];
+    let answers = shell.script("--cluster client.toml", question);
+    assert!(answers[0]["error"] != "block_pruned", "its blocks are called pruned");
 }
 
 /// `fixtures/make-leapt` says how far each server has got.

@@ -1,0 +1,9 @@
+# One damaged block makes a backup leave out the whole history
+
+**Found by** an independent model tester.
+
+**How it showed.** With a flipped bit in the only archive, `--allow-missing-history` left out every old block, and said so.
+
+**Cause.** `Choice::donors` drops an archive that has any fault.
+
+**It stands.** `cli::inventories::a_backup_leaves_out_only_the_damaged_part_of_a_history` is expected to fail.

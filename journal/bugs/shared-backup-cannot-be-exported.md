@@ -1,0 +1,9 @@
+# A backup in shares cannot be exported
+
+**Found by** an independent model tester.
+
+**How it showed.** `export` says that it holds no store. `restore --data` makes one that can be.
+
+**Cause.** Only `restore` and `verify` know shares.
+
+**It stands.** `cli::inventories::a_backup_in_shares_is_exported` is expected to fail.
