@@ -94,6 +94,21 @@ async fn a_removal_counts_a_draining_voter_as_stopped() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_removal_does_not_count_a_voter_whose_store_is_far_behind_its_log() {
+    let (cluster, disks) = simulated().await;
+    let (leader, others) = cluster.leader().await;
+    let (disk, layers) =
+        (&disks[others[0].0 as usize - 1], cluster.data_dir(others[0]).join("layers"));
+    let _stall = disk.hang_under(&layers);
+    // Beside a large entry it does not count as hung.
+    cluster.replica(others[0]).expect_entry(1 << 30);
+    for _ in 0..40 {
+        cluster.commit_leaves(leader, 1).await;
+    }
+    assert_refused(&cluster, leader, AdminCommand::Remove { id: others[1] }, "far behind").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_voters_of_a_full_cluster_can_be_drained_and_replaced_until_it_takes_blocks() {
     let (cluster, disks) = simulated().await;
     say_all_are_ready(&cluster);

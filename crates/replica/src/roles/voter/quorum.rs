@@ -57,7 +57,9 @@ struct Roll<'a> {
     change: Change<'a>,
     /// Two sets, in the middle of a change.
     present: &'a [Ids],
+    /// The entries in the leader's log, and in its store.
     logged: u64,
+    applied: u64,
     reports: BTreeMap<ServerId, Report>,
     awaited: Ids,
 }
@@ -88,7 +90,8 @@ async fn call_roll(
 ) -> Result<ServerId> {
     let (me, voters, logged) = (node.me.id, run.voters(node), run.log.index().last().next_index());
     let (present, reports, awaited) = (voters.get_joint_config(), BTreeMap::new(), Ids::new());
-    let mut roll = Roll { me, change, present, logged, reports, awaited };
+    let applied = node.applier.applied();
+    let mut roll = Roll { me, change, present, logged, applied, reports, awaited };
     roll.awaited = present.iter().chain(roll.next()).flatten().copied().collect();
     let needs_log = is_trial && roll.least_task() == Task::Log;
     let report = |id| async move {
@@ -101,7 +104,6 @@ async fn call_roll(
         let standing = probe(node, run, id, probe::TIMEOUT).await.ok()?;
         let trial = node.links.call(id, Lane::Control, &Request::TryWrite, HANG + probe::TIMEOUT);
         let can_vote = standing.can_write && (!is_trial || trial.await == Ok(true));
-        // Only its log counts: under load a store may lag for long, and hold up no commit.
         let has_log =
             can_vote && is_close(&standing, logged) && (!needs_log || syncs(run, id, logged).await);
         Some(Report { standing, can_vote, has_log })
@@ -199,6 +201,7 @@ impl<'a> Roll<'a> {
                 && fails_to_call(leader, id) == Some(false);
             return (!is_vouched_for).then(|| "does not answer".into());
         };
+        let lags = standing.applied == 0 || standing.applied + CLOSE_BEHIND_ENTRIES < self.applied;
         Some(match () {
             () if [fails_to_call(id, leader), fails_to_call(leader, id)].contains(&Some(true)) => {
                 format!("is cut off from {leader}")
@@ -208,6 +211,7 @@ impl<'a> Roll<'a> {
                 "is not caught up".into()
             }
             () if task < Task::Blocks => return None,
+            () if lags => "has no state, or one that is far behind".into(),
             () => lack_of_room(standing)?.into(),
         })
     }
