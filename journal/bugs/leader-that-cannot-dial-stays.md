@@ -17,3 +17,5 @@
 **Cost.** Such a voter can be elected again, and each time costs a few seconds. A path that drops only large packets is noticed when the connection's keep-alive fails, after 25 s; that was not run.
 
 **Test.** `a_leader_that_cannot_send_its_entries_is_replaced` and `nobody_is_ready_under_such_a_leader_…` in `crates/replica/tests/cluster/quorum.rs`.
+
+**What the first fix missed, `hand-over-loops-with-stand-aside`.** An independent model tester left `admin hand-over` to such a voter running. Each new leader approved it again, and no block was made for up to 53 s. A voter that has stood aside is now unfit for a hand-over for 20 s, so the command is refused. The first test checks that too.

@@ -14,4 +14,4 @@
 
 **What the first fix missed.** An independent model tester of it wrote three attacks, and a test showed each. A removal counted a voter that was drained and about to stop (`removal-ignores-drained-voter`). A leaver that could not call the leader seemed to add no room, though blocks went on by its room. And of two voters the only one with room could go, since one was missing both before and after. The tests are `a_removal_counts_a_draining_voter_…`, `a_voter_whose_room_is_needed_…` and `of_two_voters_…`.
 
-**A sibling, `removal-counts-voter-without-a-store`.** The same tester left a voter that had the log, but whose store was being copied or far behind. Blocks wait for a majority of the stores, so such a voter no longer counts if it is over 32 entries behind the leader's. One that is less far behind, or whose store has had no write since it began to hang, still does. The test is `a_removal_does_not_count_a_voter_whose_store_…`.
+**A sibling, `removal-counts-lagging-store`.** The same tester left a voter that had the log, but whose store was being copied or far behind. Blocks wait for a majority of the stores, so such a voter no longer counts if it is over 32 entries behind the leader's. One that is less far behind, or whose store has had no write since it began to hang, still does, though blocks wait from 8 behind. That limit was not taken over, since under full load the slower of two sound voters is past it. The tests are `a_removal_does_not_count_a_voter_whose_store_…`, of which the second is expected to fail.

@@ -10,6 +10,8 @@ use std::{
 
 /// Many tries fail within this, and a peer that has restarted is dialled again.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Long enough for the command that made it the leader to be refused, and not make it that again.
+const UNFIT_FOR: Duration = Duration::from_secs(20);
 
 /// Of this voter's latest leadership.
 #[derive(Default)]
@@ -19,6 +21,7 @@ pub struct Deliveries {
     failing: HashMap<ServerId, Instant>,
     /// It sends no heartbeats, so that the others elect a leader.
     pub stands_aside: Option<Leadership>,
+    pub stood_aside_at: Option<Instant>,
 }
 
 impl Deliveries {
@@ -31,6 +34,10 @@ impl Deliveries {
         } else if self.leader == Some(leader) {
             self.failing.entry(to).or_insert_with(Instant::now);
         }
+    }
+
+    pub fn has_just_stood_aside(&self) -> bool {
+        self.stood_aside_at.is_some_and(|at| at.elapsed() < UNFIT_FOR)
     }
 
     /// Whether this voter, which has that `vote`, leads and gets its entries to no majority.

@@ -95,6 +95,16 @@ async fn a_removal_counts_a_draining_voter_as_stopped() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_removal_does_not_count_a_voter_whose_store_is_far_behind_its_log() {
+    assert_no_removal_beside_a_lag_of(40).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "it was approved"]
+async fn a_removal_does_not_count_a_voter_whose_store_is_just_too_far_behind_for_blocks() {
+    assert_no_removal_beside_a_lag_of(12).await;
+}
+
+async fn assert_no_removal_beside_a_lag_of(blocks: u64) {
     let (cluster, disks) = simulated().await;
     let (leader, others) = cluster.leader().await;
     let (disk, layers) =
@@ -102,7 +112,7 @@ async fn a_removal_does_not_count_a_voter_whose_store_is_far_behind_its_log() {
     let _stall = disk.hang_under(&layers);
     // Beside a large entry it does not count as hung.
     cluster.replica(others[0]).expect_entry(1 << 30);
-    for _ in 0..40 {
+    for _ in 0..blocks {
         cluster.commit_leaves(leader, 1).await;
     }
     assert_refused(&cluster, leader, AdminCommand::Remove { id: others[1] }, "far behind").await;
@@ -173,7 +183,9 @@ async fn elect_one_that_cannot_dial(cluster: &Cluster) -> [ServerId; 3] {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_that_cannot_send_its_entries_is_replaced() {
     let cluster = Cluster::of(3).await;
-    let [_, sound, _] = elect_one_that_cannot_dial(&cluster).await;
+    let [odd, sound, _] = elect_one_that_cannot_dial(&cluster).await;
+    cluster.commit(sound).await;
+    assert_refused(&cluster, sound, AdminCommand::HandOver { to: Some(odd) }, "healthy").await;
     let header = cluster.commit(sound).await;
     cluster.wire.heal();
     cluster.assert_all_at(&header).await;

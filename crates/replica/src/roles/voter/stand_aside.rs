@@ -5,7 +5,7 @@
 use super::quorum::{self, Change};
 use crate::raft::{Host, Incarnation, Raft};
 use forkwood_trees::Result;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 
@@ -20,6 +20,7 @@ pub async fn run(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
             && cannot_send();
         let aside = own.filter(|_| is_in_the_way);
         if std::mem::replace(&mut run.deliveries.lock().stands_aside, aside) < aside {
+            run.deliveries.lock().stood_aside_at = Some(Instant::now());
             tracing::warn!("this leader cannot send its entries; letting the others elect another");
         }
     }
