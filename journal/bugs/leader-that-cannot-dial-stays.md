@@ -19,3 +19,5 @@
 **Test.** `a_leader_that_cannot_send_its_entries_is_replaced` and `nobody_is_ready_under_such_a_leader_…` in `crates/replica/tests/cluster/quorum.rs`.
 
 **What the first fix missed, `hand-over-loops-with-stand-aside`.** An independent model tester left `admin hand-over` to such a voter running. Each new leader approved it again, and no block was made for up to 53 s. A voter that has stood aside is now unfit for a hand-over for 20 s, so the command is refused. The first test checks that too.
+
+**What stands, `removal-hands-over-to-mute-voter`.** Where the others need this leader's vote, it stays, and the chain halts until it can dial. That is so with one of three voters dead, and in the middle of removing the leader of three, as the same tester showed. To stand aside would not help, since it votes for no shorter log. The others would have to copy its tail though they are caught up, which was not written. `…_though_that_takes_its_own_vote` is expected to fail.

@@ -204,3 +204,13 @@ async fn nobody_is_ready_under_such_a_leader_until_a_voter_returns_to_replace_it
     cluster.wire.heal();
     cluster.assert_all_at(&header).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "it stays the leader"]
+async fn a_leader_that_cannot_send_its_entries_is_replaced_though_that_takes_its_own_vote() {
+    let cluster = Cluster::of(3).await;
+    let [_, sound, dead] = elect_one_that_cannot_dial(&cluster).await;
+    cluster.kill(dead).await;
+    let tip = timeout(Duration::from_secs(15), cluster.current(sound)).await;
+    tip.map(drop).expect("it stays the leader");
+}
