@@ -22,4 +22,4 @@
 
 **What stands.** The entry is still kept if the leader died within its lease of 0.5 s, or if a survivor other than the leader has it. The second takes five voters, or a leader that also lost its own write.
 
-**Tests.** In `replica::gone_back`: `a_fallen_leaders_block_does_not_take_a_lost_ones_number`, `nor_does_it_if_that_leader_never_stopped` and `a_leader_withdraws_no_block_that_it_has_committed_after_all`. `a_leader_whose_disk_hangs_before_…` holds that such a leader stops nobody, but it passes without the silence too, since a short tail lets it hand over. The model has `a_leader_may_withdraw_what_no_peer_has_answered`. `nor_does_it_if_another_of_five_voters_has_logged_it` is expected to fail.
+**Tests.** In `replica::gone_back`: `a_fallen_leaders_block_does_not_take_a_lost_ones_number`, `nor_does_it_if_that_leader_never_stopped` and `a_leader_withdraws_no_block_that_it_has_committed_after_all`. `a_leader_whose_disk_hangs_before_…` holds that such a leader stops nobody, but it passes without the silence too, since a short tail lets it hand over. The model has `a_leader_may_withdraw_what_no_peer_has_answered`. `nor_does_it_if_another_of_five_voters_has_logged_it` and `nor_does_it_if_that_leader_died_within_its_lease` are expected to fail.

@@ -257,6 +257,30 @@ async fn nor_does_it_if_that_leader_never_stopped() {
     no_number_is_given_twice(&[1], &[2], &[3], &[2]).await;
 }
 
+/// On a busy machine one kill may come too late, so it takes several.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a number was given twice")]
+async fn nor_does_it_if_that_leader_died_within_its_lease() {
+    for _ in 0..10 {
+        let (cluster, [old, named]) = (Cluster::of(3).await, [2, 3].map(ServerId));
+        take_snapshots(&cluster, &[old]).await;
+        cluster.admin(FIRST, AdminCommand::HandOver { to: Some(FIRST) }).await.unwrap();
+        let proposal = cluster.propose(FIRST, 5).await;
+        cluster.wire.cut(&[FIRST], &[old, named]);
+        crate::catch_up::log_in_vain(&cluster, FIRST, proposal).await;
+        cluster.kill(FIRST).await;
+        let lost = cluster.commit(named).await;
+        cluster.kill(named).await;
+        put_snapshots_back(&cluster, &[old]).await;
+        put_voters_files_back(&cluster, &[old]);
+        cluster.wire.heal();
+        cluster.restart_together(&[FIRST, old]).await;
+        cluster.declare(&[FIRST, old], &[named]).await.unwrap();
+        let same_number = cluster.current(old).await.header(lost.number);
+        assert!(same_number.is_err(), "a number was given twice");
+    }
+}
+
 /// The rest are just as a power cut leaves them once voters 1, 2 and 5 have saved that block.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a number was given twice")]
