@@ -6,10 +6,8 @@
 
 **Cause.** A server kept two publications of each identity.
 
-**Fix.** It keeps up to 16 that are on the same base as the identity's newest, and that no other extends, and one more besides. A lone builder thus has two, as before.
+**It stands.** We kept up to 16 rivals on one base, and undid that. An independent model tester showed that on servers of 1 to 2 GiB one builder's rivals then filled the room for publications. Later ones, other identities' too, silently published nothing, which is worse.
 
-**Not chosen.** To keep all for 12 s would hold 60 dead blocks for each builder of a chain with 200 ms blocks.
+**A rule to try.** Keep rivals, but have those beyond two give way before `has_room` refuses anybody.
 
-**Cost, and what stays.** Rivals take memory, within their identity's share. Publications on other bases than the newest still give way early, and the manual now gives that limit.
-
-**Test.** `server::witnesses::rivals_of_one_identity_each_keep_their_witness`.
+**Test.** `server::witnesses::rivals_of_one_identity_each_keep_their_witness`, which is expected to fail.

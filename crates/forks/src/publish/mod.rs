@@ -45,10 +45,9 @@ use transfer::{Offered, Transfer};
 
 /// A publication is kept for two slots. A segment that forks are on lives for as long as they do.
 const LIFETIME: Duration = Duration::from_secs(12);
-/// These bound what one identity makes every server hold. Its *rivals* are on the same base as its
-/// newest publication, and no other extends them, so each may yet win.
-const RIVALS_PER_PUBLISHER: usize = 16;
-const OTHERS_PER_PUBLISHER: usize = 1;
+/// A publisher's next publication replaces its oldest, which bounds what one identity makes every
+/// server hold.
+const PUBLICATIONS_PER_PUBLISHER: usize = 2;
 
 #[derive(Default)]
 pub struct Publications {
@@ -226,18 +225,13 @@ fn has_room(live: &[Arc<Publication>], forest: &Forest, bytes: u64) -> bool {
     held + bytes <= forks_spare_bytes / 4 && fork_bytes + bytes <= forks_budget_bytes
 }
 
-/// Adds a publication to the `live` ones, and returns the drafts of those that had to make room.
+/// Adds a publication to the `live` ones, and returns the drafts of one that had to make room.
 fn admit(live: &mut Vec<Arc<Publication>>, publication: Arc<Publication>) -> Vec<Arc<Drafting>> {
-    live.push(publication.clone());
-    let Announcement { publisher, base, .. } = &publication.announcement;
-    let own =
-        || live.iter().rev().map(|it| &it.announcement).filter(|it| it.publisher == *publisher);
-    let (rivals, others): (Vec<_>, Vec<_>) =
-        own().partition(|it| it.base == *base && own().all(|later| later.extends != Some(it.id)));
-    let surplus =
-        rivals.iter().skip(RIVALS_PER_PUBLISHER).chain(others.iter().skip(OTHERS_PER_PUBLISHER));
-    let surplus = Vec::from_iter(surplus.map(|it| it.id));
-    live.extract_if(.., |it| surplus.contains(&it.announcement.id)).flat_map(discard).collect()
+    let publisher = &publication.announcement.publisher;
+    let own = (0..live.len()).rev().filter(|&at| live[at].announcement.publisher == *publisher);
+    let replaced = own.into_iter().nth(PUBLICATIONS_PER_PUBLISHER - 1).map(|at| live.remove(at));
+    live.push(publication);
+    replaced.map(discard).unwrap_or_default()
 }
 
 /// Lets go of a publication, and returns its drafts.
