@@ -128,6 +128,13 @@ impl Layout {
         Ok(None)
     }
 
+    /// Those of all servers that take clients' calls.
+    pub fn fork_server_addresses(&self) -> Result<Vec<String>> {
+        let member = |id| Ok(self.server_config(id)?.member()?.clone());
+        let members: Vec<_> = self.server_ids()?.into_iter().map(member).collect::<Result<_>>()?;
+        Ok(members.into_iter().filter(|it| it.role != Role::Holder).map(|it| it.address).collect())
+    }
+
     fn server_config(&self, id: ServerId) -> Result<ServerConfig> {
         Ok(ServerConfig::read_upgraded(&self.server_dir(id).join(SERVER_FILE))?)
     }

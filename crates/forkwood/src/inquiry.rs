@@ -38,7 +38,8 @@ impl Inquiry {
 async fn revoked_by_cluster(layout: &Layout) -> Result<Revocations> {
     let (home, name) = (tempfile::tempdir()?, format!("issue-{}", std::process::id()));
     let config = ClientConfig::load(layout.write_client(home.path(), &name, Access::Reader, 1)?)?;
-    let client = Client::connect(&ClientConfig { retry_ms: 0, ..config }).await?;
+    let servers = layout.fork_server_addresses()?;
+    let client = Client::connect(&ClientConfig { servers, retry_ms: 0, ..config }).await?;
     let statuses = client.status().await.into_iter().flat_map(|(_, status)| status);
     Ok(statuses.flat_map(|status| status.revoked).flat_map(Revoked::try_from).collect())
 }

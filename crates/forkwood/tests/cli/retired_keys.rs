@@ -216,9 +216,12 @@ fn restore_after_a_late_revocation(config: &str, survives: bool) {
     for name in ["node-3", "thief"] {
         shell.ok(&format!("admin revoke {name} --cluster {config}"));
     }
-    kill_after(&shell, 2, 0);
+    eventually("the follower has it", || {
+        shell.json(&format!("status {CLUSTER} --json"))["servers"][1]["revoked"][1] == "thief"
+    });
+    shell.kill("c/node-1/pid");
     if !survives {
-        shell.kill("c/node-1/pid");
+        shell.kill("c/node-2/pid");
     }
     let mut init = shell.command(&format!("init --dir new --keep-authority c {}", voters::<1>()));
     assert!(init.env_remove("FORKWOOD_OFFLINE").output().unwrap().status.success());
