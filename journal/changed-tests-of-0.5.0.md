@@ -15,3 +15,10 @@ Independent model testers, who wrote none of the changes, read each change of a 
 | `old_data::an_archive_that_the_log_has_never_listed_…` | It lost an assertion, with the behaviour | That is now a test which is expected to fail |
 | `late_mounts::a_server_that_started_on_an_empty_mount_point_…` | As strict, but only for a history inside the data directory. The tester ran the other layout, which held | Kept |
 | The scripts of full-archive-loses-witnesses and restore-overwrites-kept-history | They move `archive` without the history, and stop in their set-up | The tester's copies, which move both, pass |
+| `operating_holders::a_removal_needs_room_outlasts_its_command_…` | It no longer repeated an interrupted removal | It interrupts once more |
+| `gone_back::a_fallen_leaders_block_…` | Narrower. It waits for the leader's lease to end | [The rest stands](bugs/fallen-leaders-block-precedes-the-leap.md) |
+| Three tests of Aztec builders that lose | Expected to fail again | [Their fix was undone](bugs/losing-builder-still-halts-all.md) |
+| `held_heads::an_operators_rewind_lowers_…` | Narrower. It no longer shows that another's hold at the target stays | Kept |
+| `small_server::a_committer_whose_share_is_full_…` | A little narrower. The refused publish has a secret ancestor | Kept, since one without is no longer refused |
+| The Raft model's `grants` | Narrower than the code. It waives a newcomer's log only for a candidate that counts it as a voter | Kept. Candidates ask and count no others |
+| `chaos`, on events | A little looser. It compares cursors by their count, and checks the mark only of a commit's | Kept |

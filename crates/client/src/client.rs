@@ -119,12 +119,7 @@ impl Client {
     /// How often to use a fork that must stay alive: a quarter of the servers' lease, and at least
     /// every 15 s.
     pub fn renewal_period(&self) -> Duration {
-        self.lease() / 4
-    }
-
-    /// How long a fork lives without a call, as last heard.
-    pub fn lease(&self) -> Duration {
-        Duration::from_millis(self.cluster.lease_ms.load(Relaxed))
+        Duration::from_millis(self.cluster.lease_ms.load(Relaxed)) / 4
     }
 
     /// The servers as last heard of, in the order of their ids.

@@ -276,6 +276,8 @@ async fn send_accepting(client: &Client, command: AdminCommand, losses: Losses) 
 
 async fn drained(server: &Client, id: u64) -> Result<u64> {
     let (waiting, started) = (progress::spinner(""), Instant::now());
+    let limits = server.status_of(id).await?.limits.unwrap_or_default().in_effect;
+    let lease = Duration::from_millis(limits.get("lease_ms").map_or(Ok(0), |ms| ms.parse())?);
     loop {
         let forks = server.forks_on(id).await?;
         if forks.is_empty() {
@@ -284,7 +286,7 @@ async fn drained(server: &Client, id: u64) -> Result<u64> {
         let owners = BTreeSet::from_iter(forks.iter().map(|fork| fork.owner.as_str()));
         let left = format!("{} fork(s) of {}", forks.len(), Vec::from_iter(owners).join(", "));
         ensure!(
-            started.elapsed() < server.lease() + DRAIN_GRACE,
+            started.elapsed() < lease + DRAIN_GRACE,
             "server {id} takes no new forks, but still has {left}. Have them closed and repeat \
              this, or stop the server all the same, which ends them"
         );

@@ -34,3 +34,12 @@ fn with_no_leader_the_commands_say_so_and_status_names_the_cure() {
         shell.fails(&format!("admin {command} {CLUSTER}"), &["no server reaches a leader"]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_outwaits_an_abandoned_fork_with_a_long_lease() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    shell.ok(&format!("admin set lease_ms=88000 {CLUSTER}"));
+    let client = forkwood_access::target::connect(&shell.path("c/client.toml")).await.unwrap();
+    let _abandoned = client.on(2).fork(None).await.unwrap();
+    shell.ok(&format!("admin drain 2 {CLUSTER}"));
+}

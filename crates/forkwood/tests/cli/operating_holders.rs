@@ -82,13 +82,17 @@ fn a_removal_needs_room_outlasts_its_command_and_works_for_a_dead_holder() {
     assert_eq!(row(&shell, 2)["retiring"], false);
 
     shell.ok("cluster add --dir c --holder");
-    let mut interrupted = shell.command(&admin("remove 2")).spawn().unwrap();
-    let mut progress = BufReader::new(interrupted.stderr.take().unwrap()).lines();
-    assert!(progress.any(|line| line.unwrap().contains("extent(s) left")));
-    interrupted.kill().unwrap();
-    interrupted.wait().unwrap();
+    let interrupt_removal = || {
+        let mut interrupted = shell.command(&admin("remove 2")).spawn().unwrap();
+        let mut progress = BufReader::new(interrupted.stderr.take().unwrap()).lines();
+        assert!(progress.any(|line| line.unwrap().contains("extent(s) left")));
+        interrupted.kill().unwrap();
+        interrupted.wait().unwrap();
+    };
+    interrupt_removal();
     shell.ok(&admin("remove 2 --cancel"));
     assert_eq!(row(&shell, 2)["retiring"], false);
+    interrupt_removal();
     shell.ok(&admin("remove 2"));
     shell.kill("c/node-2/pid");
     assert_eq!((row(&shell, 2), &status(&shell)["extents"]["short"]), (Value::Null, &json!(0)));
