@@ -10,6 +10,9 @@
 
 **Tried.** Claiming the work with the upload, and giving it back at once. The test then failed on a busy machine, probably since the waiting requests' bytes in their windows left no room for the first claim.
 
+At first the guess was capped at three quarters of the limit. An independent model tester showed that idle forks then made a request wait 12 s for another client's slow upload of 3 MB (witness-waits-for-anothers-upload).
+It is now three quarters of what they leave free. The test is `forks_that_take_half_of_the_memory_…` in `ledger/tests.rs`.
+
 **Rejected.** A cap on all uploads together, which would let a few slow uploaders hold up every large write.
 
 **Test.** `cli::greedy_clients::requests_for_witnesses_leave_room_for_making_them`.

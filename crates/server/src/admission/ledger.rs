@@ -234,7 +234,9 @@ impl Ledger {
     /// Whether an upload's request could run without waiting for other uploads to go.
     fn could_run(&self, upload: &Claim, level: Level) -> bool {
         let (held, limit_bytes) = (self.held(level), self.limit_bytes(level));
-        let bytes = (upload.bytes + upload.later_bytes).min(limit_bytes / 4 * 3);
+        // To wait for a few small uploads would make no room to speak of.
+        let free_bytes = limit_bytes.saturating_sub(held.lasting_bytes());
+        let bytes = (upload.bytes + upload.later_bytes).min(free_bytes / 4 * 3);
         held.bytes_for(Use::Upload) == 0
             || held.total_bytes() - held.bytes_for(Use::Work) + bytes <= limit_bytes
     }

@@ -231,18 +231,17 @@ async fn guests_have_their_time_while_others_of_their_line_get_in() {
 #[tokio::test]
 async fn stalled_handshakes_of_one_address_do_not_fill_the_lobby() {
     let lobby = Lobby::new(2, 100);
-    for _ in 0..2 {
-        let guest = lobby.enter("192.0.2.1".parse().unwrap()).await;
-        tokio::spawn(async move {
-            let nothing = AtomicU64::new(0);
-            tokio::select! {
-                _ = guest.in_turns(std::future::pending::<()>(), &nothing) => std::mem::forget(guest),
-                () = guest.until_turned_out() => {}
-            }
-        });
+    let enter = async || lobby.enter("192.0.2.1".parse().unwrap()).await;
+    let (guests, nothing) = ([enter().await, enter().await], AtomicU64::new(0));
+    let stall = |at: usize| Box::pin(guests[at].in_turns(std::future::pending::<()>(), &nothing));
+    let mut handshakes = [stall(0), stall(1)];
+    // Each yields once in its turn.
+    for at in [0, 0, 1, 1] {
+        assert!(futures::poll!(&mut handshakes[at]).is_pending());
     }
-    let another = lobby.enter("192.0.2.2".parse().unwrap());
-    tokio::time::timeout(2 * HANDSHAKE_TIMEOUT, another).await.expect("none was turned out");
+    lobby.lines.lock().values_mut().for_each(|line| line.moved_at -= CROWDED_TIMEOUT);
+    lobby.make_room();
+    assert!(futures::FutureExt::now_or_never(guests[0].until_turned_out()).is_some());
 }
 
 #[tokio::test]

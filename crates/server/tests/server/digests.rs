@@ -110,6 +110,9 @@ async fn a_readers_write_is_known_to_others_only_if_a_published_block_shows_it()
     let (checkpoint, revert) = (RawOp::Checkpoint(<_>::default()), RawOp::Revert(<_>::default()));
     let ops = vec![checkpoint, tried.clone(), revert, block.clone(), later.clone()];
     let _validator = run("validator", Access::Reader, ops).await;
+    let (mut racer, _) = RawFork::open(&cluster.channel("racer", Access::Committer).await).await;
+    racer.send(1, [block.clone()]);
+    assert!(racer.next().await.unwrap().write_was_known);
     for (write, is_known) in [(block, true), (tried, false), (later, false)] {
         assert_eq!(guess(&cluster, "another-validator", &write).await, [is_known; 2]);
     }

@@ -368,3 +368,12 @@ fn an_upload_waits_for_room_to_run_only_behind_other_uploads_and_at_nobodys_cost
     ledger.grant();
     assert_eq!(answer(&mut ledger, second), Some(Ok(())));
 }
+
+#[test]
+fn forks_that_take_half_of_the_memory_make_no_upload_wait_for_a_small_one() {
+    let mut ledger = ledger();
+    let upload = |client| Claim { usage: Use::Upload, ..response(client, Class::Upload, MIB) };
+    ledger.add(THIRD, Use::Fork, ledger.limit_bytes(Level::Readers) / 2);
+    assert!(is_granted_at_once(&mut ledger, upload(FIRST)));
+    assert!(is_granted_at_once(&mut ledger, Claim { later_bytes: 8000 * MIB, ..upload(SECOND) }));
+}
