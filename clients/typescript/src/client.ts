@@ -2,6 +2,7 @@
 
 import { randomBytes } from 'node:crypto';
 import { isDeepStrictEqual } from 'node:util';
+import { untilAborted } from './abort.js';
 import { MadeThisTurn } from './batcher.js';
 import type { Channel, Recipe } from './channel.js';
 import { type ClientConfig, LONGEST_TIMER_MS, loadConfig, withDefaults } from './config.js';
@@ -314,7 +315,8 @@ export class Client implements AsyncDisposable {
     if (signal !== undefined && !(signal instanceof AbortSignal)) {
       throw invalid('`watchTip` takes an `AbortSignal`');
     }
-    for await (const tip of watchTip(this.#cluster, signal)) yield this.genesis.header(tip);
+    const tips = untilAborted(watchTip(this.#cluster, signal), signal);
+    for await (const tip of tips) yield this.genesis.header(tip);
   }
 
   /** Every commit, rewind and finalization in order, or `block_pruned` if they are not kept. */

@@ -1,5 +1,6 @@
 // Follows the chain's events, and asks what a block changed.
 
+import { untilAborted } from './abort.js';
 import { ForkwoodError, hasCode } from './errors.js';
 import { FIELD_BYTES, type Field } from './field.js';
 import * as proto from './generated/forkwood.js';
@@ -34,7 +35,7 @@ export interface EventsOptions {
   afterBlock?: number;
   /** A dropped block whose changes are pruned is then passed over. */
   changes?: boolean;
-  /** Ends the iteration, within two seconds. */
+  /** Ends the iteration at once. */
   signal?: AbortSignal;
 }
 
@@ -51,6 +52,17 @@ export async function* events(
   let from: proto.EventsRequest['from'];
   if (cursor !== undefined) from = { $case: 'cursor', value: whole('cursor', cursor) };
   if (afterBlock !== undefined) from = { $case: 'afterBlock', value: whole('block', afterBlock) };
+  yield* untilAborted(follow(cluster, genesis, from, withChanges, signal), signal);
+}
+
+async function* follow(
+  cluster: Cluster,
+  genesis: Genesis,
+  start: proto.EventsRequest['from'],
+  withChanges: boolean | undefined,
+  signal: AbortSignal | undefined,
+): AsyncGenerator<ChainEvent, void> {
+  let from = start;
   // A server with no shortcut would give the same block for ever.
   let passedOver: number | undefined;
   while (!signal?.aborted) {

@@ -49,6 +49,8 @@ export class Fork extends View implements AsyncDisposable {
   /** @internal */
   lastChange: Change | undefined;
   #isRenewing = false;
+  /** A publish has ended `outcome_unknown`, and none has succeeded since. */
+  #mayBePublished = false;
 
   /** @internal */
   constructor(
@@ -211,7 +213,14 @@ export class Fork extends View implements AsyncDisposable {
   async publish(): Promise<void> {
     const publish = new Publish(this.#trusted());
     this.submit(publish);
-    await publish.promise;
+    try {
+      await publish.promise;
+      this.#mayBePublished = false;
+    } catch (error) {
+      if (hasCode(error, 'outcome_unknown')) this.#mayBePublished = true;
+      if (!this.#mayBePublished || !hasCode(error, 'fork_not_found')) throw error;
+      throw new ForkwoodError('outcome_unknown', error.reason);
+    }
   }
 
   /**

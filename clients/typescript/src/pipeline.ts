@@ -59,6 +59,8 @@ export class Pipeline implements Channel {
   inDoubt = false;
   /** As the server's last response said. */
   isDrained = false;
+  /** What it has last told the reads that fail alone. */
+  outage: ForkwoodError | undefined;
 
   /** Whether the caller has read `attempt`. */
   #isAttemptKept = false;
@@ -370,6 +372,7 @@ export class Pipeline implements Channel {
       this.#stall.resumes += 1;
     }
     let failure = first;
+    const leaseEndMs = performance.now() + (this.link.cluster.leaseMs ?? 0);
     const { resumeMs, livenessMs } = this.link.settings;
     const isIdle = () => this.#unanswered.every(isRenewal) && this.#queue.every(isRenewal);
     for (let waitedMs = 0; waitedMs <= resumeMs && ruleFor(kindOf(failure)).resumes; ) {
@@ -399,9 +402,28 @@ export class Pipeline implements Channel {
       }
       // A try that took longer than any dial does was itself paused.
       waitedMs += Math.min(performance.now() - startedMs, 2 * livenessMs + 1000);
+      const mayBeThere = mayPass(failure) && performance.now() < leaseEndMs;
+      if (waitedMs > resumeMs && mayBeThere && this.#failReadsAlone(failure)) waitedMs = 0;
     }
     if (failure instanceof Unreachable) this.link.health.shun(ruleFor(failure.kind).shun);
     return failure.reason ?? String(failure);
+  }
+
+  /** False unless only such reads wait. They keep their places, since they may have arrived. */
+  #failReadsAlone(failure: ForkwoodError): boolean {
+    const jobs = [...this.#unanswered, ...this.#queue];
+    if (!jobs.every((job) => job instanceof Request)) return false;
+    if (!jobs.every(({ ops }) => ops.every((op) => op.isRenewal || op.failsAlone))) return false;
+    if (failure instanceof Unreachable) this.link.health.shun(ruleFor(failure.kind).shun);
+    this.outage = new ForkwoodError('fork_not_found', failure.reason);
+    for (const { ops } of jobs) {
+      for (const [at, op] of ops.entries()) {
+        if (op.isRenewal) continue;
+        ops[at] = { bytes: op.bytes, isRenewal: true, settle() {}, reject() {} };
+        op.reject(this.outage);
+      }
+    }
+    return true;
   }
 
   #untilJob(timeoutMs?: number): Promise<void> {

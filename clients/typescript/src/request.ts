@@ -25,6 +25,8 @@ export interface Submission {
   readonly bytes: Uint8Array;
   /** The client makes it by itself, so it is no reason to give a fork up. */
   readonly isRenewal?: boolean;
+  /** A read whose caller may come back to the fork, so an outage fails it and keeps that. */
+  readonly failsAlone?: boolean;
   /** Set if it is one. */
   readonly publish?: Publish;
   /** Whether nobody takes its fork's answers any more, though a refusal may be among them. */

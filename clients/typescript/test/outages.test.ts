@@ -58,6 +58,19 @@ test('renewals wait out an outage, and go on after it', async () => {
   await until(() => network.connections > before);
 });
 
+test('a signal ends a stream that waits for a server', async () => {
+  await using network = await Network.before(cluster, { livenessMs: 10_000, retryMs: 20_000 });
+  const stop = new AbortController();
+  const tips = network.client.watchTip(stop.signal);
+  await tips.next();
+  network.down = true;
+  network.cut();
+  const waits = [tips.next(), network.client.events({ signal: stop.signal }).next()];
+  await sleep(500);
+  stop.abort();
+  for (const { done } of await Promise.all(waits)) assert.ok(done);
+});
+
 test('a commit and a close end behind a renewal that no server answers', async () => {
   const impatient = { livenessMs: 10_000, retryMs: 100, resumeMs: 100 };
   await using network = await Network.before(cluster, impatient);

@@ -267,7 +267,7 @@ impl Run {
             return shown(ready(view.branch().map(keep).map(drop)), ok);
         }
         let is_on_fork =
-            ["put", "get", "size", "checkpoint", "revert", "commit", "seal", "rebuild"]
+            ["put", "get", "size", "checkpoint", "revert", "commit", "seal", "rebuild", "publish"]
                 .contains(&words[0]);
         if !(is_on_fork && matches!(self.subject, Subject::Replayable(_))) {
             return self.call(words);

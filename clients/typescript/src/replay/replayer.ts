@@ -191,7 +191,8 @@ export class Replayer implements Channel {
       this.#startHeld();
     };
     const { bytes, isRenewal, publish } = op;
-    pipeline.submit({ bytes, isRenewal, publish, isIgnored: () => !counts(), settle, reject });
+    const [failsAlone, isIgnored] = [isRead(op.kind) && !this.inDoubt, () => !counts()];
+    pipeline.submit({ bytes, isRenewal, failsAlone, publish, isIgnored, settle, reject });
   }
 
   /** Nothing runs behind a change that has failed for anything but its content. */
@@ -371,9 +372,13 @@ export class Replayer implements Channel {
         if (this.#rebuildsInARow < MAX_REBUILDS) return void this.#rebuild();
         const { code, reason } = this.#loss;
         const told = `${reason}; a rebuild gave ${why.message}`;
-        if (!this.#mayReturnAfter(why)) return void this.#finish(new ForkwoodError(code, told));
+        // The old fork has not been given up, so the next call tries it again.
+        const isKept = this.#loss === this.#current.outage && why.code !== 'corrupt';
+        const hope = isKept ? new ForkwoodError('unavailable', told) : why;
+        if (!this.#mayReturnAfter(hope)) return void this.#finish(new ForkwoodError(code, told));
+        if (isKept) this.#loss = undefined;
         this.#rebuildsInARow = 0;
-        this.#rejectForwarded(new ForkwoodError(why.code, told));
+        this.#rejectForwarded(new ForkwoodError(hope.code, told));
       },
     );
     return this.#rebuilding;

@@ -25,6 +25,7 @@ use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{Answer, BlockNumber, Code, Error, ForkId, Header, Op, Proposal, Result};
 use parking_lot::Mutex;
 use recovery::{Stall, until_cut_off};
+use renewal::Patience;
 use seal::SentSeal;
 use smallvec::{SmallVec, smallvec};
 use std::{
@@ -115,6 +116,7 @@ pub(crate) struct Pipeline {
     base: BlockNumber,
     resume_token: u128,
     refusals: Refusals,
+    patience: Arc<Patience>,
     call: Call,
     jobs: mpsc::UnboundedReceiver<Job>,
     /// Taken from `jobs`, but not able to share the last request.
@@ -148,6 +150,7 @@ pub(crate) struct Handle {
     pub link: Arc<Link>,
     pub attempts: Attempts,
     pub refusals: Refusals,
+    pub patience: Arc<Patience>,
     pub jobs: mpsc::UnboundedSender<Job>,
     pub interest: Interest,
 }
@@ -202,7 +205,7 @@ impl Pipeline {
         let link = seat.0.clone();
         let (sender, jobs) = mpsc::unbounded_channel();
         let attempts = Attempts::default();
-        let refusals = Refusals::default();
+        let (refusals, patience) = (Refusals::default(), Arc::<Patience>::default());
         let proposal = Arc::new(Mutex::new(proposal));
         let pipeline = Self {
             client,
@@ -211,6 +214,7 @@ impl Pipeline {
             base: base.number,
             resume_token,
             refusals: refusals.clone(),
+            patience: patience.clone(),
             call,
             jobs,
             next_job: None,
@@ -229,7 +233,7 @@ impl Pipeline {
         };
         let (interest, unwanted) = Interest::new();
         tokio::spawn(Running(Some(pipeline)).run(unwanted));
-        Handle { id, base, proposal, link, attempts, refusals, jobs: sender, interest }
+        Handle { id, base, proposal, link, attempts, refusals, patience, jobs: sender, interest }
     }
 
     async fn serve(&mut self) -> End {

@@ -16,10 +16,11 @@ impl Pipeline {
     }
 }
 
-/// The answer to an op that was sent to a fork which is now `lost`. A publish outlasts its fork.
-pub(crate) fn unanswered(op: &Op, lost: &Error) -> Error {
+/// The answer to an op of a fork which is now `lost`. A publish outlasts its fork, so if one
+/// `was_sent` and not answered, neither that nor its repeat is called failed.
+pub(crate) fn after_loss(op: &Op, lost: &Error, was_sent: bool) -> Error {
     match op {
-        Op::Publish => Code::OutcomeUnknown.because(lost.message.clone()),
+        Op::Publish if was_sent => Code::OutcomeUnknown.because(lost.message.clone()),
         _ => lost.clone(),
     }
 }

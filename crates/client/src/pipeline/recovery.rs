@@ -11,7 +11,7 @@ use crate::{
     turns::{Failed, Turn, first_answer},
     wire::{Response, ResponseBody},
 };
-use forkwood_trees::{Code, Error, Header, Result};
+use forkwood_trees::{Code, Error, Header, Op, Result};
 use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 
@@ -30,9 +30,10 @@ pub(super) struct Stall {
 impl Pipeline {
     /// Takes the fork up on a new stream, or says why it is lost.
     pub(super) async fn resume(&mut self, failure: Failure) -> Result<()> {
+        let (broken, mut is_counted) = (Instant::now(), false);
         let last_run = loop {
             let only_renews = self.only_renews();
-            if !only_renews {
+            if !only_renews && !std::mem::replace(&mut is_counted, true) {
                 self.count_resume(&failure)?;
             }
             let last = match self.reattach(failure.clone(), false).await {
@@ -42,7 +43,8 @@ impl Pipeline {
             // A certificate that has expired may be renewed in time.
             let may_pass = last.kind().rule().resumes || last.kind() == FailureKind::Distrusted;
             let outage = Error::from(last);
-            if !(only_renews && may_pass && self.rest(&outage).await) {
+            let may_rest = only_renews || self.may_outlast_reads(broken);
+            if !(may_rest && may_pass && self.rest(&outage).await) {
                 return Err(Code::ForkNotFound.because(outage.message));
             }
         };
@@ -137,9 +139,14 @@ impl Pipeline {
     pub(super) async fn answer_for_good(self, end: End) {
         let Self { client, mut jobs, mut next_job, unanswered, commit, seal, attempts, .. } = self;
         drop((self.seat, self.call));
+        self.patience.note_loss();
         let End::Lost(lost) = end else { return };
+        let mut sent_ops = unanswered.iter().flat_map(|request| request.ops.iter());
+        let may_be_published = sent_ops.any(|op| matches!(op, Op::Publish));
+        let later = |op: &Op| Err(publish::after_loss(op, &lost, may_be_published));
         for request in unanswered {
-            let mut answers = request.ops.iter().map(|op| Err(publish::unanswered(op, &lost)));
+            let mut answers =
+                request.ops.iter().map(|op| Err(publish::after_loss(op, &lost, true)));
             for (count, reply) in request.replies {
                 drop(reply.send(Vec::from_iter(answers.by_ref().take(count)).into()));
             }
@@ -154,11 +161,12 @@ impl Pipeline {
             };
             match job {
                 Some(Job::Ops { ops, reply, .. }) => {
-                    drop(reply.send(vec![Err(lost.clone()); ops.len()].into()))
+                    drop(reply.send(Vec::from_iter(ops.iter().map(later)).into()))
                 }
-                Some(Job::Publish { reply, .. } | Job::Renew(reply)) => {
-                    drop(reply.send(vec![Err(lost.clone())].into()))
+                Some(Job::Publish { reply, .. }) => {
+                    drop(reply.send(vec![later(&Op::Publish)].into()))
                 }
+                Some(Job::Renew(reply)) => drop(reply.send(vec![Err(lost.clone())].into())),
                 Some(Job::Seal(seal)) => drop(seal.reply.send(Err(lost.clone()).into())),
                 Some(Job::Commit(Commit { reply, .. })) => {
                     let verdict = fate.verdict(&client, &lost).await;

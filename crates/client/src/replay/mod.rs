@@ -56,6 +56,8 @@ pub struct ReplayableFork {
     last_change: Option<Undo>,
     /// Its caller was last told `outcome_unknown`, and is owed that attempt's verdict.
     is_owed: bool,
+    /// A publish has ended `outcome_unknown`, and none has succeeded since.
+    may_be_published: bool,
     rebuilds_when_lost: bool,
     rebuilds: u64,
 }
@@ -107,6 +109,7 @@ impl ReplayableFork {
             is_changing: false,
             last_change: None,
             is_owed: false,
+            may_be_published: false,
             rebuilds_when_lost: false,
             rebuilds: 0,
         }
@@ -244,10 +247,16 @@ impl ReplayableFork {
             // A commit may have won, so no second fork may exist.
             (Ok(()), _) => self.fork.submit(ops.to_vec()).await,
         };
-        for (op, answer) in ops.iter().zip(&answers) {
-            match answer {
+        for (op, answer) in ops.iter().zip(&mut answers) {
+            match &*answer {
                 Err(error) if op.is_change() && !error.code.is_about_content() => self.lose(error),
                 answer => self.note_if_lost(answer),
+            }
+            if let Err(lost @ Error { code: Code::ForkNotFound, .. }) = answer {
+                *lost = publish::after_loss(op, lost, self.may_be_published);
+            }
+            if matches!(op, Op::Publish) && (answer.is_ok() || is_unknown(answer)) {
+                self.may_be_published = answer.is_err();
             }
         }
         // A fork of a proposal may have been rebuilt on a later block.
@@ -409,6 +418,9 @@ impl ReplayableFork {
         ops: &[Op],
         sent: Option<SentAhead>,
     ) -> (Vec<Result<Answer>>, Option<Fork>) {
+        if self.rebuilds_when_lost {
+            self.fork.0.patience.outlast_reads();
+        }
         let mut own = pin!(match sent {
             Some(sent) => output_of(sent.0).left_future(),
             None => self.fork.submit(ops.to_vec()).right_future(),
@@ -456,15 +468,21 @@ impl ReplayableFork {
         ops: &[Op],
         not_rebuilt: &Error,
     ) -> Vec<Result<Answer>> {
+        let hope = match self.fork.0.patience.has_outlasted() {
+            true if !matches!(not_rebuilt.code, Code::Overloaded | Code::Corrupt) => {
+                Code::Unavailable
+            }
+            _ => not_rebuilt.code,
+        };
         let may_return = self.rebuilds_when_lost
-            && matches!(not_rebuilt.code, Code::Unavailable | Code::Overloaded)
+            && matches!(hope, Code::Unavailable | Code::Overloaded)
             && !ops.iter().zip(&answers).any(|(op, answer)| op.is_change() && is_lost(answer));
-        let code = if may_return { not_rebuilt.code } else { Code::ForkNotFound };
+        let code = if may_return { hope } else { Code::ForkNotFound };
         for (op, answer) in ops.iter().zip(&mut answers) {
             if let Err(Error { code: Code::ForkNotFound, message }) = answer {
                 let lost = code.because(format!("{message}; a rebuild gave {not_rebuilt}"));
                 let was_sent = not_rebuilt.code == Code::OutcomeUnknown;
-                *answer = Err(if was_sent { publish::unanswered(op, &lost) } else { lost });
+                *answer = Err(publish::after_loss(op, &lost, was_sent));
             }
         }
         answers
