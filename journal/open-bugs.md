@@ -1,41 +1,55 @@
 # Bugs that stand, and leads
 
-Independent model testers showed each bug on real processes, at least twice and with a control, unless it says otherwise. The causes and rules are from reading. Rank 1 is a loss, a wrong answer or a leak, rank 2 a halt or a hang, and rank 3 the rest. A bug that has a file of its own is only in the README.
+The README's known issues have the bugs that testers showed, and each has a file in `bugs/`. This page has the rest.
 
-## Restores
+## Recorded earlier, and not yet taken up
 
-| Rank | Bug | To show it | Cause, and a rule |
-|---|---|---|---|
-| 3 | shared-backup-cannot-be-exported | `export` a backup in shares | Only `restore` and `verify` know shares |
+None of these loses data or gives a wrong answer in plain use, and none has a test.
 
-## Archives and backups
+| Bug | What is known |
+|---|---|
+| neighbours-miss-every-slot | Beside bulk writers, [the large run](large-run.md) missed 20 of 20 slots. Whether forks stalled each other, or the machines lacked CPU, is not known |
+| soak-memory-grows | A server [still grew](chaos.md) at the soak's end, and nobody has traced it |
+| validators-stalled | It [did not recur](bugs/known-2-validators-stalled.md) on 48 servers |
+| lost-proposal-is-read-again | [What is left](bugs/lost-proposal-is-read-again.md) takes three restarts during one offer |
+| log-length-shows-a-secret | One who counts entries [may tell](bugs/give-up-id-shows-a-secret.md) that an id was a secret proposal |
+| uncallable-holder-counts | Such a holder [counts as a copy](bugs/holders-that-nobody-can-call.md) for up to a minute |
+| A half-written order stays | If an archive's write of an order and its removal both fail, `verify` fails. `failing_disk` excuses that |
+| slot-is-missed-at-scale, lost-holder-costs-slots, slots-wait-for-slow-servers, read-between-reverts-hashes, other-speed-targets | Missed targets of speed, which the manual's page on performance has |
+| socket-lacks-init | No program that sends that request could be had |
 
-| Rank | Bug | To show it | Cause, and a rule |
-|---|---|---|---|
-| 3 | allow-missing-drops-whole-history | Flip a bit in the only archive, and give `--allow-missing-history` | `Choice::donors` drops an archive with any fault. Leave out only what cannot be given |
-| 3 | lost-first-orders-go-unnoticed | Delete an archive's oldest orders | They pass for blocks from before 0.4.0. Record the first block that had one |
-| 3 | A half-written order stays (seen in `failing_disk`, which excuses it) | Fail both an archive's write of an order and its removal. `verify` then fails | |
+These are limits by design:
 
-## Known from 0.4.0, and not begun
-
-- **Rank 3:** dead-archive-stops-events, cluster-up-waits-for-revoked-follower, stalled-finality-is-not-reported, started-before-found.
+- cut-off-server-serves-revoked: a server that is cut off [goes on serving what it has](revocation-in-the-log.md), since a limit would stop reads without a leader.
+- secret-proposal-lands-for-another: only its maker gets [a final verdict](bugs/secret-proposal-lands-after-lost.md) on a secret proposal.
+- stuck-node-blocks-reorgs: a stuck Aztec node [looks like one that is cut off](holds-in-the-log.md), whose blocks must stay. A new leader no longer waits.
 
 ## Defaults that go wrong
 
-Each was run once.
+Both were only read.
 
+- A client's config from before 0.4.0 names no cluster. After a restore under a kept authority, it takes whichever of the two answers first.
+- `init` writes the authority's key into the directory that has the servers' own.
 
 ## Leads
 
 These were only read, or seen once.
 
-- A holder that is only paused while its voters go back unseen does not check its extents again, so `status` may count them as readable.
+- `import` under a kept authority loses revocations, and so does a restore of 0.3.0's data if they were only in configs.
+- A restore takes its limits from the furthest source, though a gathered one may have later ones. Two sources that tie are decided by their order. An unacknowledged rewind is applied with no word.
+- A voter that has a history folds past the floor, and still counts as having the layers.
+- An empty mount point called `history-of-*` passes for a new history.
+- A removal does not ask whether the staying voters' states are sound, nor a hand-over whether the successor's layers have piled up.
+- A copy that advances keeps layers by the voters' room alone, so followers' disks may fill. The budgets for keys and files still pass it over.
+- A voter that has given up its full store still reports that it cannot write while it copies.
+- A holder that is only paused while its voters go back unseen does not check its extents again.
 - `later_voters::founders_that_have_yet_to_give_way_…` failed once with twelve tests on four cores, and in none of 15 later runs. The founders stopped on a tie, as the seventh voter had not answered, and so could start again.
--
-- A restore applies an unacknowledged rewind without saying so.
+- Validating a block that is not published took six times the memory of before, and lost ten forks, in one run.
+- Clients of 0.4.0 get an empty path for a misaligned batch, and cannot ask for the unchecked one.
+- A verifying view lacks reads by index. An adapter whose head is lost takes the cluster's tip. A drain ends a branch of an unpublished seal.
 - A stale map may pass to servers that copy from its owner, since nothing compares maps.
-- `verify` passed 12 of 284 flipped bits, possibly in unused bytes.
+- `verify` passed 12 of 284 flipped bits, possibly in unused bytes. One failed read leaves a kept holder failing `verify`.
 - Damage in a dropped layer that one fork pins forced a whole copy of the state.
-- `unread_stride` skips parts that are folded further than their top, and a whole base that 0.4.0 left unread is not used again.
+- `unread_stride` skips parts that are folded further than their top, a whole base that 0.4.0 left unread is not used again, and `part-N.incoming` outlives a migration.
 - Placement may choose a drained successor. A failure to put back `chain`, a layer or a tape is only logged.
 - Python swallowed a signal twice in about 6,700.
