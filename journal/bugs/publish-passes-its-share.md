@@ -13,3 +13,5 @@
 **Test.** `a_publish_whose_own_layer_would_pass_the_share_costs_no_fork` in the server's `small_server.rs`. `a_committer_whose_share_is_full_…` there used this bug to overfill its share. It now fills it with forks, and is refused for an ancestor's layer.
 
 **Cost.** Such a proposal is proved again at its commit, and its validators may find its publication gone.
+
+**Still so.** The estimate of twice the proof is too low for nullifiers. An independent model tester lost the fork in 4 runs of 4, with 60,000 on a tree of 20,000 and a share of 97 MB. That has no test.
