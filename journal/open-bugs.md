@@ -46,7 +46,7 @@ These were only read, or seen once.
 - `later_voters::founders_that_have_yet_to_give_way_…` failed once with twelve tests on four cores, and in none of 15 later runs. The founders stopped on a tie, as the seventh voter had not answered, and so could start again.
 - Validating a block that is not published took six times the memory of before, and lost ten forks, in one run.
 - Clients of 0.4.0 get an empty path for a misaligned batch, and cannot ask for the unchecked one.
-- A verifying view lacks reads by index. An adapter whose head is lost takes the cluster's tip. A drain ends a branch of an unpublished seal.
+- A verifying view lacks reads by index, and refused 15 of 696 valid blocks. An adapter whose head is lost takes the cluster's tip. A drain ends a branch of an unpublished seal.
 - A stale map may pass to servers that copy from its owner, since nothing compares maps.
 - `verify` passed 12 of 284 flipped bits, possibly in unused bytes. One failed read leaves a kept holder failing `verify`.
 - Damage in a dropped layer that one fork pins forced a whole copy of the state.

@@ -119,7 +119,12 @@ impl Client {
     /// How often to use a fork that must stay alive: a quarter of the servers' lease, and at least
     /// every 15 s.
     pub fn renewal_period(&self) -> Duration {
-        Duration::from_millis(self.cluster.lease_ms.load(Relaxed)) / 4
+        self.lease() / 4
+    }
+
+    /// The shortest lease that it has heard of, or the default if that is shorter.
+    pub(crate) fn lease(&self) -> Duration {
+        Duration::from_millis(self.cluster.lease_ms.load(Relaxed))
     }
 
     /// The servers as last heard of, in the order of their ids.
