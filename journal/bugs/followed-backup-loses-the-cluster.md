@@ -13,3 +13,5 @@
 **Cost.** One `Tip` and one `Describe` a second.
 
 **Tests.** `cli::followed_backup::it_follows_a_quick_replacement_of_all_voters` and `it_reads_its_config_again_…`.
+
+The second failed in CI twice, and the wait for `retry_ms` was not why. In 4 of 11 runs by hand, the reply to the paused backup's last request had the one entry that the new voter's log lacked. The backup then caught up, where the test expects it to exit. The test now commits blocks during the pause, and its assertions are unchanged.

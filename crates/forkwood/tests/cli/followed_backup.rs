@@ -355,6 +355,10 @@ fn with_its_only_voter_replaced(is_paused: bool) -> (Running, Shell) {
     shell.commit_blocks(CLUSTER, 1..=1);
     until_covered(&shell, "b", 1);
     signal("STOP");
+    if is_paused {
+        // The reply to its last request still brings it the first, and must not bring it all.
+        (11..=14).for_each(|block| shell.commit_blocks(CLUSTER, block..=block));
+    }
     shell.ok("cluster add --dir c --voter");
     // Far less than the usual life of a client's list.
     std::thread::sleep(Duration::from_secs(8));
