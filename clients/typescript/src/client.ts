@@ -295,13 +295,22 @@ export class Client implements AsyncDisposable {
     return this.genesis.header(await this.#askHeader('FindHeader', [request]));
   }
 
-  /** The ends of the chain, linearizably. */
-  async chain(): Promise<ChainSummary> {
-    const status = await this.#cluster.onFirst(async (link, maxLagMs) => {
+  #currentStatus(): Promise<proto.ServerStatus> {
+    return this.#cluster.onFirst(async (link, maxLagMs) => {
       // A status is the server's own, and this makes the server catch up first.
       await link.unary('Tip', [], proto.Header, maxLagMs);
       return link.unary('Status', [], proto.ServerStatus);
     });
+  }
+
+  /** @internal The holds that have not ended. */
+  async heldHeads(): Promise<proto.HeldHead[]> {
+    return (await this.#currentStatus()).heldHeads;
+  }
+
+  /** The ends of the chain, linearizably. */
+  async chain(): Promise<ChainSummary> {
+    const status = await this.#currentStatus();
     const [tip, finalized, oldestReadable] = await Promise.all([
       this.header(status.tip),
       this.header(status.finalized),

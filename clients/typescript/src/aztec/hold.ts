@@ -18,6 +18,8 @@ const RELEASE_TIMEOUT_MS = 10_000;
 /** More requests than an earlier run can have had on their way. */
 const SEQ_LEAP = 2 ** 20;
 const ID_BYTES = 16;
+/** A server keeps no more. */
+const NAME_LENGTH = 128;
 
 /** What a change was decided on. */
 export interface Marks {
@@ -48,7 +50,7 @@ export class Hold {
   private constructor(
     private readonly client: Client,
     id: Buffer,
-    name: string,
+    private readonly name: string,
   ) {
     this.#wanted = { id, seq: 0, name };
   }
@@ -81,13 +83,21 @@ export class Hold {
     }
   }
 
+  /** Shows the other nodes a remark in the hold's name, until the hold moves. */
+  async show(remark: string): Promise<void> {
+    const name = `${this.name.slice(0, NAME_LENGTH - remark.length - 2)}, ${remark}`;
+    if (this.#wanted.head === undefined || this.#wanted.name === name) return;
+    this.#wanted = { ...this.#wanted, seq: this.#wanted.seq + 1, name };
+    await this.#send();
+  }
+
   async #set(head: number | undefined): Promise<void> {
     if (this.#wanted.seq === 0) {
       // Such a request only asks.
       const { seq } = await this.client.holdHead(this.#wanted);
       this.#wanted = { ...this.#wanted, seq: seq + SEQ_LEAP, head };
     } else if (this.#wanted.head !== head) {
-      this.#wanted = { ...this.#wanted, seq: this.#wanted.seq + 1, head };
+      this.#wanted = { ...this.#wanted, seq: this.#wanted.seq + 1, head, name: this.name };
     }
     if (this.#logged !== this.#wanted) await this.#send();
   }

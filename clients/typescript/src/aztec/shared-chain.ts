@@ -6,7 +6,7 @@
 //
 // - A witness, whose source gave it the cluster's newest commit and has withdrawn that since.
 // - A node with a block that the cluster never held, of a later slot than the tip.
-// - A builder whose fork made the newest commit, once its source gives a rival of that.
+// - A node whose source gives a rival of commits that forks made, once their builders concede.
 //
 // Any other node reads a dropped block without committing it, or waits.
 //
@@ -19,9 +19,10 @@ import { ForkwoodError, hasCode } from '../errors.js';
 import type { Header } from '../types.js';
 import { blockLeaves, checkParent } from './block.js';
 import type { Chain } from './chain.js';
+import { areConceded, builtUpTo, concede, type Rival } from './concessions.js';
 import { checkState } from './convert.js';
 import type { Hold } from './hold.js';
-import { builderOf, hashOf, metadataOf, slotOf } from './metadata.js';
+import { hashOf, metadataOf, slotOf } from './metadata.js';
 
 /** How to get from the tip to a new block's parent. */
 interface Route {
@@ -75,18 +76,17 @@ export class SharedChain {
   }
 
   /** Whether a block with these earlier commits shows that the source is past the newest commit. */
-  async #isWitness({ newest, shared }: Route, copies: Header[]): Promise<boolean> {
-    if (this.#seen === newest) return true;
+  async #isWitness({ newest, shared }: Route, copies: Header[], rival: Rival): Promise<boolean> {
     const seen = this.#seen ?? this.#seenBeforeBuilding;
+    if (copies.some(({ number }) => number > seen)) return this.#seen === newest;
+    const built = await builtUpTo(this.chain.client, newest, shared.number);
+    await concede(this.hold, built, rival);
+    if (this.#seen === newest) return true;
     const passed = Math.max(shared.number, seen);
-    if (newest <= passed || copies.some(({ number }) => number > seen)) return false;
-    for (let number = newest; number > passed; ) {
-      const commit = await this.chain.client.header(number);
-      // The source may still lag behind the commits of other nodes.
-      if (builderOf(commit) !== this.hold.run.toString('hex')) return false;
-      number = commit.parent;
-    }
-    return true;
+    const unseen = built.filter(({ number }) => number > passed);
+    // The source may still lag behind what other nodes have synced.
+    if ((unseen.at(-1)?.parent ?? Infinity) > passed) return false;
+    return areConceded(this.chain.client, this.hold, unseen, rival);
   }
 
   async #checkNotReplaced(block: Header): Promise<void> {
@@ -138,7 +138,7 @@ export class SharedChain {
     const newest = commits.at(-1)?.number ?? after;
     const { shared, dropped } = await chain.branchOf(base);
     const route = { tip, newest, shared, dropped, rivals: rivalsOf(dropped, commits) };
-    if (dropped.length > 0 || !(await this.#isWitness(route, copies))) {
+    if (dropped.length > 0 || !(await this.#isWitness(route, copies, { hash, version }))) {
       const copy = copies.at(-1);
       if (copy) {
         checkState(copy.trees, block.header.state, 'synch block');

@@ -12,13 +12,16 @@ import { LocalCluster } from '../support/cluster.js';
 const maker = new BlockMaker('known issues');
 after(stopHasher);
 
+const WAITS = /run `forkwood rewind --from 2 --to 1`/;
+
 const sync = (on: ForkwoodWorldState, { block, messages }: Built) =>
   on.handleL2BlockAndMessages(block, messages);
 
 /** An admin's node and one of `role`, which have both synced block 1. */
 async function twoNodes(context: TestContext, role: string, ...args: string[]) {
   const cluster = await LocalCluster.start('--voters', '1', '--profile', 'aztec', ...args);
-  const admin = await ForkwoodWorldState.open(await cluster.connect());
+  const client = await cluster.connect();
+  const admin = await ForkwoodWorldState.open(client);
   const other = await ForkwoodWorldState.open(
     await Client.connect(await cluster.issue('other', role)),
   );
@@ -28,7 +31,7 @@ async function twoNodes(context: TestContext, role: string, ...args: string[]) {
   });
   const { built } = await build(admin, 1);
   for (const node of [admin, other]) await sync(node, built);
-  return { admin, other };
+  return { admin, other, client };
 }
 
 async function build(on: ForkwoodWorldState, height: number) {
@@ -37,15 +40,40 @@ async function build(on: ForkwoodWorldState, height: number) {
   return { built, fork };
 }
 
-// A known issue. Its fix makes the last sync succeed.
-test("expected to fail: a committer's block that loses halts no node", async (context) => {
-  const { admin, other: builder } = await twoNodes(context, 'committer');
-  // The rival is of the slot before.
-  const [rival, own] = [await build(admin, 2), await build(builder, 2)];
+/** A committer has built block 2, and its source has then given it a rival of an earlier slot. */
+async function losingCommitter(context: TestContext) {
+  const { admin, other: builder, client } = await twoNodes(context, 'committer');
+  const [orphan, rival] = [(await build(admin, 2)).built, (await build(admin, 2)).built];
+  const own = await build(builder, 2);
   await own.fork.commit();
   await builder.unwindBlocks(BlockNumber(1));
-  await Promise.allSettled([sync(builder, rival.built)]);
-  await assert.rejects(sync(admin, rival.built), /run `forkwood rewind --from 2 --to 1`/);
+  await assert.rejects(sync(admin, rival), WAITS);
+  await assert.rejects(sync(builder, rival), { code: 'permission_denied' });
+  return { admin, builder, client, orphan, rival, own: own.built };
+}
+
+test("a committer's block that loses halts no node", async (context) => {
+  const { admin, builder, client, orphan, rival } = await losingCommitter(context);
+  await assert.rejects(sync(admin, orphan), WAITS);
+  for (const node of [admin, builder]) await sync(node, rival);
+  assert.equal((await client.tip()).number, 3);
+});
+
+// A known issue. Its fix makes the sync succeed.
+test('expected to fail: nor does it if its parent is final', async (context) => {
+  const { admin, client, rival } = await losingCommitter(context);
+  await client.finalize(1);
+  await assert.rejects(sync(admin, rival), WAITS);
+});
+
+test("a committer's block that wins after all stays, whatever a stale server lists", async (context) => {
+  const { admin, builder, client, rival, own } = await losingCommitter(context);
+  const stale = await client.heldHeads();
+  client.heldHeads = async () => stale;
+  await sync(builder, own);
+  await assert.rejects(sync(admin, rival), /holds block 2/);
+  await builder.close();
+  await assert.rejects(sync(admin, rival), WAITS);
 });
 
 test('a fork does not commit after a later block has come and gone', async (context) => {

@@ -268,7 +268,7 @@ describe('reorgs', { concurrency: 4 }, () => {
   });
 
   for (const how of ['has restarted', 'never heard of its commit', 'was built upon']) {
-    const isKnownIssue = how !== 'never heard of its commit';
+    const isKnownIssue = how === 'has restarted';
     test(`${isKnownIssue ? 'expected to fail: ' : ''}a builder whose block loses drops it, though it ${how}`, async (context) => {
       const { client, start, extend } = await rigFor(context);
       const common = await extend([], 1);
@@ -292,6 +292,8 @@ describe('reorgs', { concurrency: 4 }, () => {
         const second = await start();
         await built(second, a);
         await second.unwind(1);
+        await assert.rejects(poll(builder, b), /source may lag/);
+        await poll(second, b.slice(0, 2));
       }
       if (isKnownIssue)
         return assert.rejects(poll(builder, b), /follows the reorg, run `forkwood rewind/);

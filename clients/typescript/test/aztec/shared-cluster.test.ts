@@ -199,11 +199,25 @@ test("a fork that is asked for the C++ simulator's handle says why it has none, 
   await assert.rejects(fork.revertCheckpoint(), why);
 });
 
-test('a cluster of another profile is refused', async () => {
-  await using other = await LocalCluster.start('--voters', '1');
-  await using stranger = await other.connect();
-  await assert.rejects(ForkwoodWorldState.open(stranger), {
-    code: 'invalid_argument',
-    message: /aztec profile/,
+for (const profile of ['ledgerline', 'aztec-5']) {
+  test(`a cluster of the profile ${profile} is refused`, async () => {
+    await using other = await LocalCluster.start('--voters', '1', '--profile', profile);
+    await using stranger = await other.connect();
+    await assert.rejects(ForkwoodWorldState.open(stranger), {
+      code: 'invalid_argument',
+      message: /aztec profile/,
+    });
   });
+}
+
+test('a fork outlives the crash of its server', async () => {
+  await using lone = await LocalCluster.start('--voters', '1', '--profile', 'aztec');
+  const node = await ForkwoodWorldState.open(await lone.connect());
+  const [fork, built] = [await node.fork(), await maker.draft(1, { txs: 3 })];
+  await execute(fork, built);
+  await lone.signal(1, 'SIGKILL');
+  await lone.up();
+  assert.equal((await fork.commit()).height, built.block.number);
+  assert.ok((await node.getCommitted().getStateReference()).equals(built.block.header.state));
+  await node.close();
 });
