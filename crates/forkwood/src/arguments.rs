@@ -8,6 +8,7 @@ use forkwood_cluster::layout::Holding;
 use forkwood_server::Role;
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 use forkwood_trees::{ExtentLevel, Genesis, Seed};
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -132,6 +133,12 @@ impl Confirmation {
             bail!("not confirmed, so nothing has changed (--yes confirms in a script)");
         }
         Ok(())
+    }
+
+    /// [`Self::ask`], but only of a person. Scripts have always run these commands without `--yes`.
+    pub fn ask_at_a_terminal(&self, consequence: &str, word: &str) -> Result<()> {
+        let is_attended = std::io::stdin().is_terminal() && std::io::stderr().is_terminal();
+        if is_attended { self.ask(consequence, word) } else { Ok(()) }
     }
 }
 

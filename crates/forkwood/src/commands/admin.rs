@@ -38,6 +38,8 @@ pub enum Command {
         drop_history: bool,
         #[command(flatten)]
         cluster: ClusterArg,
+        #[command(flatten)]
+        confirmation: Confirmation,
     },
     /// Take a server out of the cluster, once its extents have moved to others
     Remove {
@@ -53,6 +55,8 @@ pub enum Command {
         cancel: bool,
         #[command(flatten)]
         cluster: ClusterArg,
+        #[command(flatten)]
+        confirmation: Confirmation,
     },
     /// Make another voter the leader
     HandOver {
@@ -102,6 +106,8 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         cluster: ClusterArg,
+        #[command(flatten)]
+        confirmation: Confirmation,
     },
     /// Set how many blocks stay readable. Blocks that fall outside become final and are pruned
     History {
@@ -131,9 +137,18 @@ impl Command {
                 send(&cluster.connect().await?, AdminCommand::AddVoter(voter(id, address))).await?;
                 format!("Server {id} is a voter.")
             }
-            Self::ReplaceVoter { old_id, new_id, address, drop_copies, drop_history, cluster } => {
+            Self::ReplaceVoter {
+                old_id,
+                new_id,
+                address,
+                drop_copies,
+                drop_history,
+                cluster,
+                confirmation,
+            } => {
                 let change = Replacement { old: old_id, new: Some(voter(new_id, address)) };
                 let losses = Losses { copies: drop_copies, history: drop_history };
+                confirmation.ask_at_a_terminal(&cost_of_removal(old_id, losses), "replace")?;
                 let command = AdminCommand::ReplaceVoter(change);
                 take_out(&cluster.connect().await?, old_id, command, losses).await?;
                 format!("Server {new_id} has replaced server {old_id}.")
@@ -142,8 +157,9 @@ impl Command {
                 send(&cluster.connect().await?, AdminCommand::Reinstate(id)).await?;
                 format!("Server {id} stays a holder.")
             }
-            Self::Remove { id, drop_copies, drop_history, cluster, .. } => {
+            Self::Remove { id, drop_copies, drop_history, cluster, confirmation, .. } => {
                 let losses = Losses { copies: drop_copies, history: drop_history };
+                confirmation.ask_at_a_terminal(&cost_of_removal(id, losses), "remove")?;
                 take_out(&cluster.connect().await?, id, AdminCommand::RemoveServer(id), losses)
                     .await?;
                 format!("Server {id} is out of the cluster, and can be stopped.")
@@ -169,10 +185,16 @@ impl Command {
             Self::Settings { json, cluster } => {
                 return settings::show(&cluster.connect().await?, json).await;
             }
-            Self::Revoke { name, cluster } => {
+            Self::Revoke { name, cluster, confirmation } => {
+                let consequence = format!("Every server will refuse {name:?}, for good.");
+                confirmation.ask_at_a_terminal(&consequence, "revoke")?;
                 send(&cluster.connect().await?, AdminCommand::Revoke(name.clone())).await?;
-                if let Some(Err(why)) = cluster.layout().map(|it| it.note_revoked(&name)) {
-                    eprintln!("The authority's directory has no record of that: {why:#}");
+                let layout = cluster.layout().context("this config is not in it");
+                if let Err(why) = layout.and_then(|it| it.note_revoked(&name)) {
+                    eprintln!(
+                        "Take a backup that has this revocation. The authority's directory has no \
+                         record of it: {why:#}"
+                    );
                 }
                 format!("{name:?} is revoked.")
             }
@@ -201,6 +223,12 @@ impl Command {
         };
         output::line(done)
     }
+}
+
+fn cost_of_removal(id: u64, losses: Losses) -> String {
+    let copies = if losses.copies { " Its copies of the state are given up." } else { "" };
+    let history = if losses.history { " Old blocks that only it has are lost." } else { "" };
+    format!("Server {id} leaves for good, and its name is revoked.{copies}{history}")
 }
 
 /// Sends a command by which `leaver` goes, once its extents have moved to others.

@@ -1,6 +1,6 @@
 //! `forkwood upgrade`: brings a stopped server's config and data up from an earlier release.
 
-use crate::{output, share::Share};
+use crate::{arguments::Confirmation, output, share::Share};
 use anyhow::{Context, Result};
 use forkwood_access::setup::{check_is_this_users, upgrade};
 use forkwood_control::Capacity;
@@ -12,18 +12,22 @@ use indicatif::DecimalBytes;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
+#[command(group = clap::ArgGroup::new("what").required(true))]
 pub struct Args {
     /// The config of a stopped server
-    #[arg(long, value_name = "SERVER.TOML")]
+    #[arg(long, value_name = "SERVER.TOML", group = "what")]
     config: Option<PathBuf>,
     /// An embedded store or a backup
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", group = "what")]
     data: Option<PathBuf>,
+    #[command(flatten)]
+    confirmation: Confirmation,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
+        let consequence = "The earlier release cannot open what is upgraded.";
+        self.confirmation.ask_at_a_terminal(consequence, "upgrade")?;
         let Some(path) = &self.config else {
             let dir = self.data.context("one of the options is required")?;
             Store::check_old_share(&dir, Share::in_dir(&dir).holds())
