@@ -19,4 +19,8 @@
 
 **Costs.** A cluster logs one more entry at its first start, or one for each server if they race, and more when `ca` grows. A holder's stamp gains a last field.
 
-**What cannot be known.** Release 0.4.0 logged no authority. After a restore from its data, only the authority that `init` made for the old cluster is known as its own, and inherited names bind all but the new cluster's first. The same goes for names that only a holder had. A server's certificate that names its cluster is always admitted. Authorities are told apart by their common names, so two with one name count as the older.
+**Data that names no authority.** Release 0.4.0 logged none. We first took only the one that `init` made for the old cluster as its own. That admitted its servers if it had run on a kept authority or a user's, once the new cluster trusted that for its clients. Now any authority may have been the old one. A server's certificate must name the new cluster, or come from the authority that its founders had. So such a cluster, and those restored from it, can change their authority only to certificates that name them. A server says so, and takes no other.
+
+Inherited names bind all authorities but the new cluster's first, as do names that only a holder had. Authorities are told apart by their common names, so two with one name count as the older.
+
+**What stands.** If the founders' own certificates are of a user's authority and name no cluster, the first rule stays. Nothing then tells a further authority that the old cluster had from a second one of the founders', and to refuse both could keep the founders apart. `cli::kept_authorities::nor_does_it_if_the_new_servers_have_a_users_authority_and_name_no_cluster` is expected to fail, and the test before it shows the fix.

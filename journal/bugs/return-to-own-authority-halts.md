@@ -10,6 +10,10 @@
 
 **Not chosen.** To admit the old authority's servers once a member uses it would let the old keys in, under names that cannot be revoked.
 
-**What stays.** A server that starts with such a certificate has no other. It warns, and its peers refuse it. A holder warns only of a change.
+**At a start** a server has no earlier certificate. It used to warn and run on, refused by all, so a restart looked like a fault of the network. Now a voter, follower or holder exits with that message, as for any other file that it cannot use. Only one that its own cluster has revoked runs on, to tell its clients so. An emptied server knows nothing of the old cluster, and learns only that its peers refuse it.
 
-**Test.** `cli::retired_keys::a_server_keeps_its_certificate_in_place_of_one_that_its_peers_would_refuse`.
+**Also not chosen.** To keep the last good key in the data directory would put it in every copy of that. To log the old servers' keys would miss those that were issued and never used.
+
+**Cost.** A return to the old authority needs certificates that name the cluster. A lone voter, which had no peer to refuse it, needs one too.
+
+**Tests.** `cli::retired_keys::a_server_keeps_its_certificate_in_place_of_one_that_its_peers_would_refuse` and `cli::kept_authorities::no_server_starts_with_a_certificate_that_its_peers_would_refuse`.

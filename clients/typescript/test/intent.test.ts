@@ -1,7 +1,8 @@
 // A call does what its caller meant, or is refused.
 
 import assert from 'node:assert/strict';
-import { readFile, writeFile } from 'node:fs/promises';
+import { copyFile, readFile, writeFile } from 'node:fs/promises';
+import { join } from 'node:path';
 import { after, test } from 'node:test';
 import { Client, type Field, type Fork, field, loadConfig } from '../src/index.js';
 import { LocalCluster } from './support/cluster.js';
@@ -80,4 +81,21 @@ test('a client does not move to another cluster at the same address', async () =
     await using after = await changing.connect({ cluster });
     assert.equal((await after.tip()).number, 0);
   }
+});
+
+test('a config that names no cluster is refused if its servers are of two', async () => {
+  await using other = await LocalCluster.start('--voters', '1');
+  const authorities = [cluster, other].map(({ dir }) => readFile(join(dir, 'ca.pem'), 'utf8'));
+  const both = (await Promise.all(authorities)).join('');
+  for (const file of ['ca.pem', 'node-1/ca.pem']) await writeFile(join(other.dir, file), both);
+  await other.down();
+  await other.up();
+  for (const file of ['admin.pem', 'admin.key']) {
+    await copyFile(join(cluster.dir, file), join(other.dir, file));
+  }
+  const configs = await Promise.all([cluster, other].map((it) => loadConfig(it.configPath)));
+  const listed = { servers: configs.flatMap((it) => it.servers), livenessMs: 30_000 };
+  await using _named = await other.connect(listed);
+  const nameless = other.connect({ ...listed, cluster: undefined }).then((it) => it.close());
+  await assert.rejects(nameless, { ...INVALID, message: /two clusters/ });
 });

@@ -16,7 +16,7 @@ use crate::{
 use forkwood_trees::{Answer, BlockNumber, Code, Genesis, Op, Parent, Read, Result};
 use futures::{
     StreamExt,
-    future::{join_all, select_ok},
+    future::{select_ok, try_join_all},
     stream,
 };
 use parking_lot::{Mutex, RwLock};
@@ -87,7 +87,7 @@ impl Client {
         let seeds = seeds(&dialer);
         let described = describe(seeds.clone(), timeout, Freshness::Any).await?;
         dialer.cluster.get_or_init(|| wire::cluster_header(&described.cluster_id));
-        let described = describe_at_later_voters(&dialer, &seeds).await.unwrap_or(described);
+        let described = compare_seeds(&dialer, &seeds, described).await?;
         let is_partial = described.offered_cores.len() < described.servers.len();
         let list_life = if is_partial { SHORT_LIST_LIFE } else { SERVER_LIST_LIFE };
         let cluster = Cluster {
@@ -329,19 +329,49 @@ fn seeds(dialer: &Arc<Dialer>) -> Vec<Arc<Link>> {
 
 /// Voters that have gone back in time do not know those that came later, which may even have an
 /// address that they list. So every configured address is asked, and the latest membership then bars
-/// the earlier voters. `None` if the first answer had it.
-async fn describe_at_later_voters(
+/// the earlier voters. Gives the description to go by.
+async fn compare_seeds(
     dialer: &Dialer,
     seeds: &[Arc<Link>],
-) -> Option<proto::Description> {
+    first: proto::Description,
+) -> Result<proto::Description> {
     if seeds.len() == 1 {
-        return None;
+        return Ok(first);
     }
-    let ask =
-        |link: &Arc<Link>| Box::pin(describe(vec![link.clone()], Duration::ZERO, Freshness::Any));
-    let (before, ask_all) = (dialer.membership(), || Vec::from_iter(seeds.iter().map(ask)));
-    let _some_may_be_silent = tokio::time::timeout(dialer.liveness(), join_all(ask_all())).await;
-    if dialer.membership() == before { None } else { Some(select_ok(ask_all()).await.ok()?.0) }
+    let before = dialer.membership();
+    let heard = try_join_all(seeds.iter().map(|seed| hear_seed(seed, &first.cluster_id)));
+    // Some may be silent.
+    if let Ok(Err(refusal)) = tokio::time::timeout(dialer.liveness(), heard).await {
+        return Err(refusal);
+    }
+    if dialer.membership() == before {
+        return Ok(first);
+    }
+    let later = select_ok(seeds.iter().map(|seed| Box::pin(describe_once(seed.clone()))));
+    Ok(later.await.map_or(first, |(described, _)| described))
+}
+
+/// Fails if the seed is not of `cluster`, and the config does not say which of the two is meant.
+async fn hear_seed(seed: &Arc<Link>, cluster: &str) -> Result<()> {
+    let (mut answer, config) = (describe_once(seed.clone()).await, &seed.dialer.config);
+    if config.cluster.is_some() {
+        return Ok(());
+    }
+    if answer.is_err() {
+        // Another cluster answers only a call that does not name this one.
+        answer = describe_once(Link::new(seed.server.clone(), Dialer::new(config)?)).await;
+    }
+    match answer {
+        Ok(other) if other.cluster_id != cluster => Err(Code::InvalidArgument.because(format!(
+            "`servers` lead to two clusters, {cluster} and {}; set `cluster` to the one you mean",
+            other.cluster_id
+        ))),
+        _ => Ok(()),
+    }
+}
+
+async fn describe_once(link: Arc<Link>) -> Result<proto::Description> {
+    describe(vec![link], Duration::ZERO, Freshness::Any).await
 }
 
 /// What a server must know for its list to be taken. If none does, any list is.

@@ -154,11 +154,30 @@ export class Cluster {
   ): Promise<proto.Description | undefined> {
     if (seeds.length === 1) return undefined;
     const before = this.#facts.membership;
-    const askAll = () => seeds.map((link) => askAny([link]));
     const patience = sleep(this.settings.livenessMs, 0, { ref: false });
-    await Promise.race([Promise.allSettled(askAll()), patience]);
+    await Promise.race([Promise.all(seeds.map((seed) => this.#hearSeed(seed, askAny))), patience]);
     if (this.#facts.membership === before) return undefined;
-    return Promise.any(askAll()).catch(() => undefined);
+    return Promise.any(seeds.map((seed) => askAny([seed]))).catch(() => undefined);
+  }
+
+  /** A start fails if the seeds are of two clusters, and the config does not say which is meant. */
+  async #hearSeed(
+    seed: Link,
+    askAny: (links: Link[]) => Promise<proto.Description>,
+  ): Promise<void> {
+    const mustAgree = this.settings.cluster === undefined && this.#links.length === 0;
+    let answer = await askAny([seed]).catch(() => undefined);
+    if (!mustAgree || !this.#seeds.has(seed)) return;
+    if (!answer) {
+      // Another cluster answers only a call that does not name this one.
+      const nameless = new Link(seed.server, this.settings, {});
+      this.#seeds.add(nameless);
+      answer = await askAny([nameless]).catch(() => undefined);
+      if (this.#seeds.delete(nameless)) nameless.close();
+    }
+    if (!answer || answer.clusterId === this.#facts.id) return;
+    const why = `\`servers\` lead to two clusters, ${this.#facts.id} and ${answer.clusterId}; set \`cluster\` to the one you mean`;
+    throw new ForkwoodError('invalid_argument', why);
   }
 
   /** Fetches a list that is older than this again, without waiting. */

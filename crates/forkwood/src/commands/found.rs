@@ -59,6 +59,13 @@ impl Args {
                 format!("{dir} has other trees, those of {:?}", held.name)
             } else if self.history_blocks.is_some_and(|asked| asked != kept) {
                 format!("{dir} has --history-blocks {kept}")
+            } else if first.is_restored && store.stamp().is_empty() {
+                format!(
+                    "{dir} has no cluster's data, as after an import, and so lacks the revocations \
+                     of the lost cluster whose clients this one takes. Use `forkwood restore`. Or \
+                     take `is_restored` out of {}, and list the revoked names in the config",
+                    layout::HOLDERS_FILE
+                )
             } else {
                 return Ok(());
             };

@@ -5,7 +5,7 @@ use crate::survivors::{kill_after, refound, voters};
 use forkwood_client::{ClientConfig, TlsFiles};
 
 /// A command that asks the cluster in `dir` for its tip, with the certificate `identity`.
-fn tip_as(shell: &Shell, dir: &str, identity: &str) -> &'static str {
+pub fn tip_as(shell: &Shell, dir: &str, identity: &str) -> &'static str {
     let config = ClientConfig::load(shell.path(dir).join("client.toml")).unwrap();
     let [cert, key] = ["pem", "key"].map(|ending| format!("{identity}.{ending}").into());
     let tls = Some(TlsFiles { ca: format!("{dir}/ca.pem").into(), cert, key });
@@ -249,6 +249,18 @@ fn a_kept_authority_refuses_a_client_whose_revocation_has_left_no_trace() {
     restore_after_a_late_revocation("far/client.toml", false);
 }
 
+/// Whether the holder admits that server's key. It has no service for clients, but says so only to a peer.
+fn holder_admits(shell: &Shell, holder: u64, id: u64) -> bool {
+    let path = shell.path(format!("c/node-{holder}/server.toml"));
+    let holder = forkwood_server::ServerConfig::load(path).unwrap();
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let servers = vec![holder.member().unwrap().address.clone()];
+    shell
+        .write("c/client.toml", ClientConfig { servers, retry_ms: 0, ..config }.to_toml().unwrap());
+    let said = shell.output(tip_as(shell, "c", &format!("c/node-{id}/node-{id}")), b"").stderr;
+    String::from_utf8_lossy(&said).contains("implemented")
+}
+
 #[test]
 #[should_panic(expected = "the holder admits a revoked server")]
 fn a_holder_that_was_down_admits_no_server_that_was_revoked_meanwhile() {
@@ -257,18 +269,22 @@ fn a_holder_that_was_down_admits_no_server_that_was_revoked_meanwhile() {
     shell.ok(&format!("admin remove 2 {CLUSTER}"));
     shell.kill("c/node-1/pid");
     let _holder = [shell.serve("c/node-3")];
-    let holder = forkwood_server::ServerConfig::load(shell.path("c/node-3/server.toml")).unwrap();
-    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
-    let servers = vec![holder.member().unwrap().address.clone()];
-    shell
-        .write("c/client.toml", ClientConfig { servers, retry_ms: 0, ..config }.to_toml().unwrap());
-    // A holder has no service for clients, but says so only to a peer.
-    let admits = |id| {
-        let said = shell.output(tip_as(&shell, "c", &format!("c/node-{id}/node-{id}")), b"").stderr;
-        String::from_utf8_lossy(&said).contains("implemented")
-    };
-    eventually("the holder listens", || admits(1));
-    assert!(!admits(2), "the holder admits a revoked server");
+    eventually("the holder listens", || holder_admits(&shell, 3, 1));
+    // A call may fail on a busy machine.
+    assert!(!(0..10).any(|_| holder_admits(&shell, 3, 2)), "the holder admits a revoked server");
+}
+
+#[test]
+fn a_holder_that_was_down_learns_a_revocation_from_a_voter_that_has_no_leader() {
+    let shell = Shell::with_cluster("--voters 3 --followers 1 --holders 1 --copies 1");
+    shell.kill("c/node-5/pid");
+    shell.ok(&format!("admin remove 4 {CLUSTER}"));
+    kill_after(&shell, 1, 0);
+    [2, 3].into_iter().for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
+    let _servers = [shell.serve("c/node-1"), shell.serve("c/node-5")];
+    eventually("it refuses only the revoked server", || {
+        [1, 4, 1].map(|id| holder_admits(&shell, 5, id)) == [true, false, true]
+    });
 }
 
 #[test]

@@ -86,6 +86,17 @@ impl Bequest {
             && !trusted.is_empty()
             && trusted.is_disjoint(&it.issuers)
     }
+
+    /// A cluster that logged no authority may have had any. Then only the heir's own is good, unless
+    /// that is a user's, whose intermediate ones need not all be known.
+    fn had_server(&self, it: &Credential, own: &BTreeSet<String>) -> bool {
+        let (Authorities { trusted, of_servers }, issuers) =
+            (&self.authorities, it.server_issuers());
+        if trusted.is_empty() && own.iter().all(|name| name.starts_with(AUTHORITY_PREFIX)) {
+            return !issuers.is_empty() && !own.contains(&it.issuer);
+        }
+        !of_servers.is_disjoint(&issuers) && of_servers.is_disjoint(own)
+    }
 }
 
 /// What the clusters that this one was restored from have left, oldest first.
@@ -122,8 +133,6 @@ impl Inherited {
     /// Whether it is a server's of an earlier cluster. None can be told from this one's, which have
     /// the issuers `own`, if the two clusters share one.
     pub fn had_server(&self, it: &Credential, own: &BTreeSet<String>) -> bool {
-        let (issuers, mut earlier) =
-            (it.server_issuers(), self.0.iter().map(|left| &left.authorities.of_servers));
-        earlier.any(|earlier| !earlier.is_disjoint(&issuers) && earlier.is_disjoint(own))
+        self.0.iter().any(|left| left.had_server(it, own))
     }
 }

@@ -63,6 +63,7 @@ pub(crate) async fn serve(
         started = once_there_is_room(HolderServer::start, replica_config) => Arc::new(started?),
         never = monitor.run_while_starting(&tasks) => match never {},
     };
+    gate.iter().try_for_each(|gate| gate.check_may_start(config))?;
     // Until now it refused connections, so that readers turned to another copy at once.
     let listener = Listener::bind(config, gate).await?;
     let pages = HolderMonitor { config: config.clone(), holder: holder.clone() };

@@ -87,7 +87,7 @@ async fn run(
         // The cluster's revocations and limits are not for the clients of this server's owner.
         (replica_config.revocations, replica_config.take_limits) = Default::default();
     } else {
-        let for_peers = config.tls.as_ref().map(|files| files.for_client_if(check_own.clone()));
+        let for_peers = config.tls.as_ref().map(|files| files.for_client_if(check_own));
         replica_config.tls = for_peers.transpose()?.map(Into::into);
         replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
         replica_config.authorities = gate.clone().map(|it| Arc::new(move || it.authorities()) as _);
@@ -113,8 +113,9 @@ async fn run(
         () = &mut shutdown => return Ok(()),
         never = monitor.run_while_starting(&tasks) => match never {},
     };
-    if let Some(Err(error)) = config.tls.as_ref().map(&*check_own) {
-        tracing::warn!("peers will refuse this server: {error}");
+    if let Some(Err(refusal)) = gate.as_ref().map(|gate| gate.check_may_start(&config)) {
+        replica.shutdown().await;
+        return Err(refusal);
     }
     let control = control_threads()?;
     let probe = crate::gauges::probe::Probe::start(&config.data_dir)?;

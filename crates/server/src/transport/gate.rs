@@ -137,6 +137,19 @@ impl Gate {
         Authorities { trusted: &tls.trusted | &own.issuers, of_servers }
     }
 
+    /// Fails if no peer would admit this server, going by the data that it has opened. One that its
+    /// own cluster has revoked may run, to tell its clients so.
+    pub fn check_may_start(&self, config: &ServerConfig) -> Result<()> {
+        let check = own_certificate_check(config, self.revocations.clone());
+        let Some(Err(error)) = config.tls.as_ref().map(&*check) else { return Ok(()) };
+        let tls = self.tls.current();
+        if self.revocations.borrow().revoked.check(&tls.own.name).is_ok() {
+            return Err(error);
+        }
+        tracing::warn!("peers will refuse this server: {error}");
+        Ok(())
+    }
+
     /// Another cluster's server counts as revoked.
     fn refuses(&self, tls: &Tls, other: &Identity) -> bool {
         self.revocations.borrow().refuses(&other.credential(), &self.cluster, &tls.own.credential())
@@ -151,7 +164,7 @@ pub(crate) fn own_certificate_check(
     let cluster = config.cluster.clone();
     Arc::new(move |files: &TlsFiles| {
         let (own, known) = (unverified(&files.chain()?).credential(), revocations.borrow());
-        known.check(&own).map_err(|why| in_file(&files.cert)(why.message))?;
+        known.revoked.check(&own.name).map_err(|why| in_file(&files.cert)(why.message))?;
         if !known.refuses(&own, &cluster, &own) {
             return Ok(());
         }

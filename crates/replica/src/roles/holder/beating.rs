@@ -24,6 +24,9 @@ use tokio::time::{sleep, timeout};
 /// For a server that only holds.
 pub async fn run(node: Arc<HolderNode>) {
     node.spawn(show_what_it_has_seen(node.clone()));
+    for voter in node.voters() {
+        node.spawn(learn_revocations(node.clone(), voter));
+    }
     let mut last_failure = None;
     for turn in 0_usize.. {
         let servers = node.fork_servers();
@@ -37,6 +40,16 @@ pub async fn run(node: Arc<HolderNode>) {
         }
         last_failure = failure.map(|it| it.code);
         sleep(if last_failure.is_some() { HEARTBEAT_PERIOD / 4 } else { HEARTBEAT_PERIOD }).await;
+    }
+}
+
+/// A server may have been revoked while this holder was down. Any voter can tell, also with no leader.
+async fn learn_revocations(node: Arc<HolderNode>, voter: ServerId) {
+    while node.briefed.lock().is_none() && !node.stamp.lock().founding.is_empty() {
+        match ask::<Roster>(&node, voter, Request::Roster).await {
+            Ok(roster) => return roster.enforce(&node.config),
+            Err(_) => sleep(HEARTBEAT_PERIOD).await,
+        }
     }
 }
 
