@@ -150,6 +150,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [last-check-of-0.3.0](last-check-of-0.3.0.md) | What the last check of 0.3.0 covered, and the leads that it left |
 | | [last-check](last-check.md) | Every promise of 0.4.0 and how it was checked, what that found, and what it did not cover |
 | | [tests-and-pages-of-0.2.0](tests-and-pages-of-0.2.0.md) | Five fixes that had no test, and where the documents disagreed |
+| | [documents-against-the-product](documents-against-the-product.md) | What became of the manual's contradictions, warnings and dropped promises |
 | | [bugs/](bugs/) | One file for each bug that testers found since 0.2.0: how it showed, its cause, its fix and what that cost |
 | | [what-a-directory-is](what-a-directory-is.md) | How every command decides what it may create, resume or replace |
 | | [steps-and-roots](steps-and-roots.md) | Why forks with equal roots share hashes, but never steps |

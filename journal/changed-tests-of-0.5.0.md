@@ -22,3 +22,12 @@ Independent model testers, who wrote none of the changes, read each change of a 
 | `small_server::a_committer_whose_share_is_full_…` | A little narrower. The refused publish has a secret ancestor | Kept, since one without is no longer refused |
 | The Raft model's `grants` | Narrower than the code. It waives a newcomer's log only for a candidate that counts it as a voter | Kept. Candidates ask and count no others |
 | `chaos`, on events | A little looser. It compares cursors by their count, and checks the mark only of a commit's | Kept |
+
+## Builders that concede, and a restarted holder
+
+| Test | Change |
+|---|---|
+| `a committer's block that loses halts no node` | It was expected to fail, and is now plain |
+| `a builder whose block loses drops it, though it was built upon` | The same. The second builder's source now gives the rival too, as in the bug's report. Until then the first must still be refused |
+| `a cluster of another profile is refused` | It runs for `aztec-5` too |
+| `a_holder_that_was_down_admits_no_server_that_was_revoked_meanwhile` | It tries the revoked key ten times, so that one lost call does not pass for a refusal |

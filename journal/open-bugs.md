@@ -24,18 +24,10 @@ These are limits by design:
 - secret-proposal-lands-for-another: only its maker gets [a final verdict](bugs/secret-proposal-lands-after-lost.md) on a secret proposal.
 - stuck-node-blocks-reorgs: a stuck Aztec node [looks like one that is cut off](holds-in-the-log.md), whose blocks must stay. A new leader no longer waits.
 
-## Defaults that go wrong
-
-Both were only read.
-
-- A client's config from before 0.4.0 names no cluster. After a restore under a kept authority, it takes whichever of the two answers first.
-- `init` writes the authority's key into the directory that has the servers' own.
-
 ## Leads
 
 These were only read, or seen once.
 
-- `import` under a kept authority loses revocations, and so does a restore of 0.3.0's data if they were only in configs.
 - A restore takes its limits from the furthest source, though a gathered one may have later ones. Two sources that tie are decided by their order. An unacknowledged rewind is applied with no word.
 - A voter that has a history folds past the floor, and still counts as having the layers.
 - An empty mount point called `history-of-*` passes for a new history.
@@ -46,7 +38,7 @@ These were only read, or seen once.
 - `later_voters::founders_that_have_yet_to_give_way_…` failed once with twelve tests on four cores, and in none of 15 later runs. The founders stopped on a tie, as the seventh voter had not answered, and so could start again.
 - Validating a block that is not published took six times the memory of before, and lost ten forks, in one run.
 - Clients of 0.4.0 get an empty path for a misaligned batch, and cannot ask for the unchecked one.
-- A verifying view lacks reads by index, and refused 15 of 696 valid blocks. An adapter whose head is lost takes the cluster's tip. A drain ends a branch of an unpublished seal.
+- A verifying view lacks reads by index, and refused 15 of 696 valid blocks. A drain ends a branch of an unpublished seal.
 - A stale map may pass to servers that copy from its owner, since nothing compares maps.
 - `verify` passed 12 of 284 flipped bits, possibly in unused bytes. One failed read leaves a kept holder failing `verify`.
 - Damage in a dropped layer that one fork pins forced a whole copy of the state.

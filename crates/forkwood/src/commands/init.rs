@@ -134,8 +134,10 @@ impl Args {
              forkwood found --config server.toml    # once\n  \
              forkwood serve --config server.toml\n\
              Then, here:\n  forkwood status --cluster {}\n\
-             In place of their own server.toml, servers can share {shared}.",
-            client.display()
+             In place of their own server.toml, servers can share {shared}.\n\
+             Copy nothing else to a server. The key in {} can issue any role.",
+            client.display(),
+            layout.dir().join("authority").display()
         ))?;
         if self.keep_authority.is_some() {
             output::line(

@@ -119,3 +119,56 @@ fn a_zone_that_no_holder_is_in_is_refused_unless_it_is_called_new() {
     shell.ok(&issue("e", "--zone b --new-zone"));
     shell.ok(&issue("f", "--zone b"));
 }
+
+#[test]
+fn nothing_that_init_says_to_copy_has_the_authoritys_key_or_the_admins() {
+    let shell = Shell::new();
+    let said = shell.ok("init --dir c --voters a --followers b --holders h --copies 1");
+    assert!(said.contains("Copy nothing else to a server"), "{said}");
+    for key in ["authority/ca.key", "admin.key"] {
+        shell.sh("c", &format!("test \"$(grep -rlF \"$(sed -n 3p {key})\" .)\" = ./{key}"));
+    }
+}
+
+/// As in a container that forbids both.
+const NO_LOCKS_OR_ASYNCHRONOUS_READS: &str = r#"
+    #include <errno.h>
+    #include <linux/filter.h>
+    #include <linux/seccomp.h>
+    #include <stdlib.h>
+    #include <sys/prctl.h>
+    #include <sys/syscall.h>
+    #define FORBID(call) BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1), \
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM)
+    __attribute__((constructor)) static void forbid(void) {
+        struct sock_filter steps[] = {
+            BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+            FORBID(SYS_io_setup), FORBID(SYS_mlock), FORBID(SYS_mlock2),
+            BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+        struct sock_fprog filter = {sizeof steps / sizeof *steps, steps};
+        if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) ||
+            prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter)) abort();
+    }"#;
+
+#[test]
+fn a_server_goes_on_where_it_may_neither_lock_memory_nor_read_past_the_page_cache() {
+    let shell = Shell::with_cluster("--voters 1 --leaves 20000");
+    let proof = format!("proof get {CLUSTER} notes 777");
+    let expected = shell.ok(&proof);
+    shell.ok("cluster down --dir c");
+    shell.write("forbid.c", NO_LOCKS_OR_ASYNCHRONOUS_READS);
+    shell.sh(".", "cc -shared -fPIC -o forbid.so forbid.c");
+    let path = "c/node-1/server.toml";
+    let mut config = forkwood_server::ServerConfig::load(shell.path(path)).unwrap();
+    (config.limits.resident_bytes, config.limits.page_cache_bytes) = (Some(64 << 20), Some(1));
+    shell.write(path, config.to_toml().unwrap());
+    shell.sh(
+        "c/node-1/data",
+        "find base -type f -exec dd if={} iflag=nocache count=0 status=none ';'",
+    );
+    let mut serve = shell.command(&format!("serve --config {path} --stop-with-stdin"));
+    let _server = [serve.env("LD_PRELOAD", shell.path("forbid.so")).spawn().unwrap()];
+    eventually("it serves", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
+    assert_eq!(shell.ok(&proof), expected);
+    shell.commit_blocks(CLUSTER, 1..=2);
+}

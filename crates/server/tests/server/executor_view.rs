@@ -253,6 +253,21 @@ async fn a_call_on_the_wrong_kind_of_tree_or_after_the_commit_changes_nothing() 
     assert_eq!(view.commit(Vec::new()).await, Ok(block));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reverted_write_is_never_sent_and_a_bare_revert_fails_alone() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let view = ExecutorView::open(&client, None).await.unwrap();
+    view.checkpoint().unwrap();
+    // More than gather before writes leave, and a read that needs the server.
+    (1000..6000).for_each(|key| view.insert(SET, key.into()).unwrap());
+    assert_eq!(view.get(MAP, 500.into()).await, Ok(None));
+    view.revert().unwrap();
+    assert_eq!(view.revert().unwrap_err().code, Code::NoCheckpoint);
+    assert_eq!(view.roots().await.unwrap(), view.base().trees);
+    assert_eq!(counter(&client, 1, "writes").await, 0);
+}
+
 /// Slot `n` of 200 points to slot `1000 + n`.
 async fn commit_pointers(client: &Client) -> Vec<Field> {
     let slots: Vec<_> = (200..400).map(Field::from).collect();

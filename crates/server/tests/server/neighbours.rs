@@ -72,3 +72,17 @@ async fn a_read_may_take_longer_than_a_fork_s_lease() {
     let response = response.unwrap().into_body().collect().await.unwrap();
     assert_eq!(response.trailers().unwrap()["grpc-status"], "0");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_whose_request_never_comes_is_ended_by_the_server() {
+    let cluster = Cluster::of(1).await;
+    let mut channel = cluster.channel("a", Access::Reader).await;
+    let never = futures::stream::pending::<Result<Frame<bytes::Bytes>, tonic::Status>>();
+    let body = tonic::body::Body::new(StreamBody::new(never));
+    std::future::poll_fn(|cx| channel.poll_ready(cx)).await.unwrap();
+    let response = channel.call(http::Request::post(wire::READ_PATH).body(body).unwrap()).await;
+    let (head, body) = response.unwrap().into_parts();
+    let body = body.collect().await.unwrap();
+    let status = tonic::Status::from_header_map(body.trailers().unwrap_or(&head.headers)).unwrap();
+    assert!(status.message().contains("took too long"), "{status}");
+}
