@@ -128,8 +128,12 @@ impl LocalCluster {
         let serving = |id: ServerId| Box::pin(async move { self.serving(id).await.map(|()| id) });
         let fork_servers = needed.iter().copied().filter(|&id| !self.only_holds(id));
         let first = select_all(fork_servers.map(serving)).await.0?;
-        let client = Client::connect(&self.direct_config(first)?).await?;
-        let (listed, revoked) = (client.servers(), client.status_of(first.0).await?.revoked);
+        let config = self.direct_config(first)?;
+        let ask = || async {
+            let client = Client::connect(&config).await?;
+            Ok((client.servers(), client.status_of(first.0).await?.revoked))
+        };
+        let (listed, revoked) = self.until_it_answers(first, ask).await?;
         for id in std::mem::take(&mut ids) {
             // All but a voter join by themselves.
             let joins = self.config(id)?.member()?.role != Role::Voter
@@ -208,10 +212,20 @@ impl LocalCluster {
     /// Waits until this server is caught up and can tell the tip, for as long as it makes progress.
     pub async fn serving(&self, id: ServerId) -> Result<()> {
         let config = self.direct_config(id)?;
+        self.until_it_answers(id, || self.probe(&config, id)).await
+    }
+
+    async fn until_it_answers<T, F>(&self, id: ServerId, ask: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
         let (mut last_reason, mut since) = (String::new(), Instant::now());
         let (mut pause, mut copied_bytes) = (Duration::from_millis(10), None);
-        while let Err(reason) = self.probe(&config, id).await {
-            let (reason, process) = (reason.to_string(), self.process(id));
+        loop {
+            let (reason, process) = match ask().await {
+                Ok(answer) => return Ok(answer),
+                Err(reason) => (reason.to_string(), self.process(id)),
+            };
             ensure!(process.pid()?.is_some(), "server {id} has stopped; {}", process.log_tail());
             if reason != last_reason {
                 (last_reason, since) = (reason, Instant::now());
@@ -226,7 +240,6 @@ impl LocalCluster {
             tokio::time::sleep(pause).await;
             pause = (pause * 3 / 2).min(LONGEST_PAUSE);
         }
-        Ok(())
     }
 
     /// Sends SIGTERM, and waits for the end.

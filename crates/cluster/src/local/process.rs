@@ -74,9 +74,7 @@ impl Process {
     }
 
     pub async fn stop(&self) -> Result<()> {
-        self.signal(Signal::TERM)?;
-        self.signal(Signal::CONT)?;
-        if self.ends_within(STOP_GRACE).await? {
+        if self.ends_by(&[Signal::TERM, Signal::CONT], STOP_GRACE).await? {
             return Ok(());
         }
         tracing::warn!(config = %self.config.display(), "killing a server that did not stop");
@@ -84,8 +82,7 @@ impl Process {
     }
 
     pub async fn kill(&self) -> Result<()> {
-        self.signal(Signal::KILL)?;
-        if !self.ends_within(KILL_LIMIT).await? {
+        if !self.ends_by(&[Signal::KILL], KILL_LIMIT).await? {
             bail!("the server of {} survived SIGKILL", self.config.display());
         }
         Ok(())
@@ -106,9 +103,12 @@ impl Process {
         format!("{} ends:\n  {}", self.log.display(), tail.join("\n  "))
     }
 
-    async fn ends_within(&self, limit: Duration) -> Result<bool> {
+    /// Sends `signals`, and tells whether the server has let go of all that it held within `limit`.
+    async fn ends_by(&self, signals: &[Signal], limit: Duration) -> Result<bool> {
+        let Some(pid) = self.pid()? else { return Ok(true) };
+        signals.iter().try_for_each(|&signal| self.signal(signal))?;
         let deadline = Instant::now() + limit;
-        while self.pid()?.is_some() {
+        while self.pid()?.is_some() || has_threads(pid) {
             if Instant::now() > deadline {
                 return Ok(false);
             }
@@ -116,4 +116,10 @@ impl Process {
         }
         Ok(true)
     }
+}
+
+/// A process that ends frees its pid file first, and its directories and ports with its last thread.
+fn has_threads(pid: Pid) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"));
+    status.is_ok_and(|it| !(it.contains("State:\tZ") && it.contains("Threads:\t1\n")))
 }

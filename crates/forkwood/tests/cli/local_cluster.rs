@@ -1,8 +1,12 @@
 //! `cluster up`, `cluster down` and `serve` manage real processes and keep their data.
 
-use crate::support::{CLUSTER, Shell, eventually};
+use crate::support::{CLUSTER, FORKWOOD, Shell, eventually, free_addresses, http_get};
+use forkwood_cluster::local::LocalCluster;
+use forkwood_trees::ServerId;
 use serde_json::json;
 use std::io::{BufRead, BufReader, Write};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 #[test]
 fn a_reopened_cluster_has_its_blocks_and_its_settings() {
@@ -40,6 +44,46 @@ fn down_stops_a_server_that_was_restarted_by_hand() {
     shell.ok("cluster down --dir c");
     eventually("server 2 has ended", || by_hand.try_wait().unwrap().is_some());
     assert!(by_hand.wait().unwrap().success());
+}
+
+#[test]
+fn down_returns_only_once_a_server_has_ended() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("cluster down --dir c");
+    // A log that nobody reads makes it linger.
+    let (_unread, mut log) = std::io::pipe().unwrap();
+    let mut serve = shell.command("serve --config c/node-1/server.toml --stop-with-stdin");
+    let mut server = serve.stderr(log.try_clone().unwrap()).spawn().unwrap();
+    std::thread::spawn(move || log.write_all(&vec![0; 4 << 20]));
+    eventually("it runs", || shell.read("c/node-1/pid").trim() == server.id().to_string());
+    shell.ok("cluster up --dir c");
+    shell.ok("cluster down --dir c");
+    assert!(server.try_wait().unwrap().is_some(), "the server still runs");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn up_outlasts_a_call_that_fails_after_the_server_has_served() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("cluster down --dir c");
+    let cluster = LocalCluster::open(&shell.path("c"), FORKWOOD.as_ref()).unwrap();
+    let ([behind], id) = (free_addresses(), ServerId(1));
+    cluster.edit_config(id, |config| config.listen = Some(behind.clone())).unwrap();
+    let front = TcpListener::bind(&cluster.config(id).unwrap().member().unwrap().address).await;
+    let front = front.unwrap();
+    let _server = shell.serve("c/node-1");
+    let monitor = cluster.config(id).unwrap().monitor.unwrap().to_string();
+    eventually("it listens", || shell.read("c/node-1/log").contains("listening"));
+    eventually("it is ready", || http_get(&monitor, "/ready").contains(" 200 "));
+    tokio::spawn(async move {
+        // So the connection fails that follows the first call to succeed.
+        for passes in (1..).flat_map(|run| (0..=run).map(move |it| it < run)) {
+            let (mut client, _) = front.accept().await.unwrap();
+            if let (true, Ok(mut server)) = (passes, TcpStream::connect(&behind).await) {
+                tokio::spawn(async move { copy_bidirectional(&mut client, &mut server).await });
+            }
+        }
+    });
+    shell.ok("cluster up --dir c");
 }
 
 #[test]
