@@ -6,6 +6,9 @@
 //!
 //! The header also has a tag that follows from the file's name, and each record's checksum covers
 //! the tag and the record's offset. So no piece of another journal can pass as this one's.
+//!
+//! A later version only adds kinds of record. So an earlier one opens, and takes the later version
+//! before its next record. Earlier programs then refuse it, and do not take that record for damage.
 
 use crate::{Disk, File, Map, at, parent};
 use std::{io, ops::Range, path::Path};
@@ -32,6 +35,8 @@ pub struct Journal {
     file: File,
     /// As last written.
     header: Header,
+    /// That of the records to come.
+    version: u16,
     len: u64,
     /// A failed append may have left bytes past `len`.
     ragged: bool,
@@ -39,13 +44,13 @@ pub struct Journal {
 
 impl Journal {
     /// Opens or creates a journal, and returns its records, which are all durable by then.
-    /// Drops a torn tail. Other damage is [`io::ErrorKind::InvalidData`], and another version is
+    /// Drops a torn tail. Other damage is [`io::ErrorKind::InvalidData`], and a later version is
     /// [`io::ErrorKind::Unsupported`]. The file may be renamed only in its extension.
     pub fn open(
         disk: &Disk,
         path: &Path,
         magic: [u8; 8],
-        version: u32,
+        version: u16,
     ) -> io::Result<(Self, Vec<Vec<u8>>)> {
         let mut records = Vec::new();
         let keep = |record: &[u8]| records.push(record.to_vec());
@@ -58,7 +63,7 @@ impl Journal {
         disk: &Disk,
         path: &Path,
         magic: [u8; 8],
-        version: u32,
+        version: u16,
         offset: u64,
     ) -> io::Result<Self> {
         Self::open_at(disk, path, magic, version, offset, |_| {})
@@ -68,12 +73,11 @@ impl Journal {
         disk: &Disk,
         path: &Path,
         magic: [u8; 8],
-        version: u32,
+        version: u16,
         offset: u64,
         visit: impl FnMut(&[u8]),
     ) -> io::Result<Self> {
         if !disk.exists(path)? {
-            let version = u16::try_from(version).expect("versions are small");
             let header = Header { magic, version, tag: tag(path), synced_len: HEADER_BYTES as u64 };
             disk.write_atomic(path, &header.encode())?;
         }
@@ -89,13 +93,13 @@ impl Journal {
         let len = at(path, parse(&header, unread, offset, visit))?;
         if disk.is_read_only() {
             let header = Header { synced_len: len, ..header };
-            return Ok(Self { file, header, len, ragged: false });
+            return Ok(Self { file, header, version, len, ragged: false });
         }
         // The process that wrote the records, or the name, may have died before syncing them. If
         // its sync failed, no other saves them until they are written again.
         let doubtful = between(header.synced_len, len).ok_or_else(|| damaged_record(len));
         let ragged = start + tail.len() as u64 > len;
-        let mut journal = Self { file, header, len, ragged };
+        let mut journal = Self { file, header, version, len, ragged };
         journal.trim()?;
         match at(path, doubtful)? {
             // Where writes are copied, even one in place needs room.
@@ -138,7 +142,7 @@ impl Journal {
         disk: &Disk,
         path: &Path,
         magic: [u8; 8],
-        version: u32,
+        version: u16,
     ) -> io::Result<Vec<Vec<u8>>> {
         let mut records = Vec::new();
         let keep = |record: &[u8]| records.push(record.to_vec());
@@ -157,12 +161,11 @@ impl Journal {
 
     /// Makes a durable journal of a file that holds a copied [`Journal::snapshot`]. The header
     /// in a snapshot moves on with the original, so it is written afresh.
-    pub fn adopt(disk: &Disk, path: &Path, magic: [u8; 8], version: u32) -> io::Result<()> {
+    pub fn adopt(disk: &Disk, path: &Path, magic: [u8; 8], version: u16) -> io::Result<()> {
         let file = disk.open(path)?;
         let mut copied = [0; 12];
         file.read_at(&mut copied, 0)?;
         let tag = u16::from_le_bytes([copied[10], copied[11]]);
-        let version = u16::try_from(version).expect("versions are small");
         file.write_at(&Header { magic, version, tag, synced_len: file.len()? }.encode(), 0)?;
         file.sync()
     }
@@ -172,6 +175,12 @@ impl Journal {
     pub fn append(&mut self, record: &[u8]) -> io::Result<()> {
         let framed = self.frame(record, self.len)?;
         self.trim()?;
+        if self.header.version < self.version {
+            let header = Header { version: self.version, ..self.header };
+            self.file.write_at(&header.encode(), 0)?;
+            self.file.sync()?;
+            self.header = header;
+        }
         self.file.write_at(&framed, self.len).inspect_err(|_| self.ragged = true)?;
         self.len += framed.len() as u64;
         Ok(())
@@ -244,13 +253,13 @@ impl Header {
         header
     }
 
-    fn read(file: &File, magic: [u8; 8], version: u32) -> io::Result<Self> {
+    fn read(file: &File, magic: [u8; 8], version: u16) -> io::Result<Self> {
         let mut bytes = vec![0; HEADER_BYTES.min(file.len()? as usize)];
         file.read_at(&mut bytes, 0)?;
         at(file.path(), Self::decode(&bytes, file.path(), magic, version))
     }
 
-    fn decode(bytes: &[u8], path: &Path, magic: [u8; 8], version: u32) -> io::Result<Self> {
+    fn decode(bytes: &[u8], path: &Path, magic: [u8; 8], version: u16) -> io::Result<Self> {
         let parse = || {
             let found = bytes.get(..HEADER_BYTES)?;
             let header = Self {
@@ -262,7 +271,7 @@ impl Header {
             (found == header.encode()).then_some(header)
         };
         let header = parse().ok_or_else(|| damaged("the header is damaged".into()))?;
-        if u32::from(header.version) != version {
+        if header.version > version {
             let message =
                 format!("format version {}, but this build reads {version}", header.version);
             return Err(io::Error::new(io::ErrorKind::Unsupported, message));

@@ -162,3 +162,21 @@ fn a_synced_journal_opens_on_a_disk_that_has_no_room_even_to_overwrite() {
     journal.append(&record(3)).and_then(|()| journal.sync()).unwrap();
     assert_eq!(open(&simulator.disk(), dir.path()).unwrap().1, [record(1), record(3)]);
 }
+
+#[test]
+fn an_earlier_program_never_meets_a_later_versions_record() {
+    let dir = tempdir().unwrap();
+    let simulator = Simulator::new(dir.path()).unwrap();
+    let later =
+        |disk: &Disk, dir: &Path| Journal::open(disk, &dir.join("journal"), *b"test-log", 2);
+    let (mut journal, _) = open(&simulator.disk(), dir.path()).unwrap();
+    journal.append(&record(2)).and_then(|()| journal.sync()).unwrap();
+    later(&simulator.disk(), dir.path()).unwrap().0.append(&record(1)).unwrap();
+    for seed in 0..20 {
+        let image = tempdir().unwrap();
+        simulator.crash_image(image.path(), seed).unwrap();
+        let refusal = open(&Disk::default(), image.path()).unwrap_err();
+        assert_eq!(refusal.kind(), io::ErrorKind::Unsupported);
+        assert_eq!(later(&Disk::default(), image.path()).unwrap().1[0], record(2));
+    }
+}

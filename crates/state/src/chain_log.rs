@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::path::Path;
 
 const MAGIC: [u8; 8] = *b"FKWDCHAN";
-const VERSION: u32 = 1;
+const VERSION: u16 = 2;
 /// A start that finds more events than this after the checkpoint indexes them first.
 const MOST_REPLAYED: u64 = 4096;
 

@@ -10,6 +10,7 @@ mod cut_short;
 mod demo;
 mod directories;
 mod draining;
+mod earlier_programs;
 mod export;
 mod extents;
 mod failing_holders;

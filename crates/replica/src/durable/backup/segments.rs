@@ -7,7 +7,7 @@ use forkwood_trees::{Code, Result};
 use std::path::{Path, PathBuf};
 
 pub const MAGIC: [u8; 8] = *b"FWBAKLOG";
-pub const VERSION: u32 = 1;
+pub const VERSION: u16 = 2;
 pub const LOG: &str = "backup-log";
 /// Has the newest segment's name, so that a log which has lost its end is not taken for a shorter one.
 pub const FOLLOWED: &str = "followed";
