@@ -1,8 +1,8 @@
-# One start of an earlier program deleted the voters' logs
+# One start of an earlier program set the voters' logs aside
 
 **Found by** an independent model tester, before 0.5.0 was released.
 
-**How it showed.** After an upgrade, the old program was started once more, as when a package is rolled back. 0.2.0 and 0.3.0 did not refuse the data, nor did 0.4.0 after an `admin lost`. Each cut its log to nothing. If the servers had been killed, the last acknowledged block was then on no disk.
+**How it showed.** After an upgrade, the old program was started once more, as when a package is rolled back. 0.2.0 and 0.3.0 did not refuse the data, nor did 0.4.0 after an `admin lost`. Each moved its log to `damaged-log`, and the cluster never served again. If the servers had been killed, a restore lacked the last acknowledged block.
 
 **Cause.** The rule for formats let a stored type gain a variant with no new version. That keeps old data readable, but an old program calls an unknown variant damage, and repairs it.
 
