@@ -58,7 +58,9 @@ fn down_returns_only_once_a_server_has_ended() {
     eventually("it runs", || shell.read("c/node-1/pid").trim() == server.id().to_string());
     shell.ok("cluster up --dir c");
     shell.ok("cluster down --dir c");
-    assert!(server.try_wait().unwrap().is_some(), "the server still runs");
+    let ended = server.try_wait().unwrap();
+    let status = server.wait().unwrap();
+    assert_eq!(ended, Some(status), "it still ran");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -70,7 +72,7 @@ async fn up_outlasts_a_call_that_fails_after_the_server_has_served() {
     cluster.edit_config(id, |config| config.listen = Some(behind.clone())).unwrap();
     let front = TcpListener::bind(&cluster.config(id).unwrap().member().unwrap().address).await;
     let front = front.unwrap();
-    let _server = shell.serve("c/node-1");
+    let _servers = [shell.serve("c/node-1")];
     let monitor = cluster.config(id).unwrap().monitor.unwrap().to_string();
     eventually("it listens", || shell.read("c/node-1/log").contains("listening"));
     eventually("it is ready", || http_get(&monitor, "/ready").contains(" 200 "));
