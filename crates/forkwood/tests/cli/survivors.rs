@@ -207,3 +207,46 @@ fn a_restore_from_a_gathered_state_names_the_same_missing_block_as_the_first() {
         assert!(said.contains("Blocks 3 to 3 were only") && said.contains("from 4 on"), "{said}");
     }
 }
+
+/// Its lone voter has set its log aside, which has block 2. The fault lasts until the closure runs.
+fn with_a_log_that_did_not_read() -> (Shell, [Child; 1], impl Fn()) {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.commit_blocks(CLUSTER, 1..=1);
+    shell.ok(&format!("backup {CLUSTER} --to old"));
+    shell.commit_blocks(CLUSTER, 2..=2);
+    shell.ok("cluster down --dir c");
+    let raft = shell.path("c/node-1/data/raft");
+    let flip = move |log: &str| {
+        let segment = raft.join(log).read_dir().unwrap().flatten().map(|it| it.path()).max();
+        let mut bytes = std::fs::read(segment.as_ref().unwrap()).unwrap();
+        bytes[40] ^= 1;
+        std::fs::write(segment.unwrap(), bytes).unwrap();
+    };
+    flip("log");
+    let server = [shell.serve("c/node-1")];
+    eventually("it has a new log", || {
+        let has = |name: &str| shell.path("c/node-1/data/raft").join(name).exists();
+        has("damaged-log") && has("log/000000000000")
+    });
+    (shell, server, move || flip("damaged-log"))
+}
+
+#[test]
+fn a_voter_takes_its_log_back_once_that_reads_again() {
+    let (shell, _server, end_the_fault) = with_a_log_that_did_not_read();
+    end_the_fault();
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 3..=3);
+    assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["height"], 3);
+}
+
+#[test]
+fn a_restore_reads_or_refuses_a_log_that_was_set_aside() {
+    let (shell, _server, end_the_fault) = with_a_log_that_did_not_read();
+    shell.ok("cluster down --dir c");
+    shell.sh(".", "ln -s ../c/node-1/data/raft old/");
+    shell.fails("restore --from old --data new", &["damaged-log", "acknowledged blocks"]);
+    end_the_fault();
+    shell.ok("restore --from old --data new");
+    assert_eq!(shell.script("--data new", &[json!({"op": "tip"})])[0]["height"], 2);
+}

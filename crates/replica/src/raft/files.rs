@@ -2,7 +2,7 @@
 
 use crate::{
     ReplicaConfig,
-    durable::log::{self, Log, RECORDED},
+    durable::log::{self, DAMAGED_LOG, Log, RECORDED},
 };
 use forkwood_disk::Disk;
 use forkwood_store::{RAFT, RAFT_LOG as LOG};
@@ -13,10 +13,10 @@ use std::{
     sync::Arc,
 };
 
-/// The last log that failed a checksum, for an operator to look at.
-const DAMAGED_LOG: &str = "damaged-log";
 /// An empty file. Without it, the voter knows that it has lost a log since it was last caught up.
 const INTACT: &str = "intact";
+/// What [`INTACT`] becomes when its log is set aside.
+const WAS_INTACT: &str = "damaged-log-was-intact";
 /// Random bytes, which never leave this voter.
 const RECEIPT_KEY: &str = "receipt-key";
 
@@ -45,22 +45,54 @@ impl Files {
         self.mark_intact()
     }
 
-    /// Sets a damaged log aside and starts an empty one, which the peers will fill.
+    /// Sets a damaged log aside and starts an empty one, which the peers will fill. Until they
+    /// begin to, it takes the old one back if that reads again.
     pub fn open_log(&self) -> io::Result<Log> {
         let path = self.dir.join(LOG);
         if !path.try_exists()? {
             self.mark_lost()?;
+        } else if self.may_take_log_back() {
+            tracing::warn!("the log that was set aside reads again; taking it back");
+            self.disk.remove_all(&path)?;
+            self.rename(DAMAGED_LOG, LOG)?;
+            self.rename(WAS_INTACT, INTACT)?;
         }
         match Log::open(&self.disk, &path, self.segment_bytes) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::error!(%error, "the log is damaged; getting it again from the peers");
-                self.mark_lost()?;
-                self.disk.remove_all(&self.dir.join(DAMAGED_LOG))?;
-                self.disk.rename(&path, &self.dir.join(DAMAGED_LOG))?;
+                self.set_log_aside()?;
                 Log::open(&self.disk, &path, self.segment_bytes)
             }
             opened => opened,
         }
+    }
+
+    /// Whether the log that was set aside is sound after all, and has all that this voter has logged.
+    pub fn may_take_log_back(&self) -> bool {
+        self.dir.join(WAS_INTACT).exists()
+            && !self.is_intact()
+            && log::is_unreplaced(&self.dir)
+            && log::verify(&self.disk, &self.dir.join(DAMAGED_LOG)).is_ok()
+    }
+
+    fn set_log_aside(&self) -> io::Result<()> {
+        if self.is_intact() {
+            self.disk.remove_all(&self.dir.join(DAMAGED_LOG))?;
+            self.disk.sync_dir(&self.dir)?;
+            self.rename(INTACT, WAS_INTACT)?;
+            return self.rename(LOG, DAMAGED_LOG);
+        }
+        self.mark_lost()?;
+        match self.dir.join(DAMAGED_LOG).try_exists()? {
+            // This log has not caught up with that one.
+            true => self.disk.remove_all(&self.dir.join(LOG)),
+            false => self.rename(LOG, DAMAGED_LOG),
+        }
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename(&self.dir.join(from), &self.dir.join(to))?;
+        self.disk.sync_dir(&self.dir)
     }
 
     pub fn is_intact(&self) -> bool {
@@ -100,6 +132,7 @@ impl Files {
             return Ok(());
         }
         self.disk.remove_all(&self.dir.join(INTACT))?;
+        self.disk.remove_all(&self.dir.join(WAS_INTACT))?;
         self.disk.sync_dir(&self.dir)
     }
 }

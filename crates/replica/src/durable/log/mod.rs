@@ -24,7 +24,7 @@ use openraft::{
     type_config::TypeConfigExt,
 };
 use parking_lot::{Mutex, MutexGuard};
-pub use place::{RECORDED, place_in};
+pub use place::{DAMAGED_LOG, RECORDED, is_unreplaced, place_in};
 use segments::Segments;
 pub use segments::verify;
 use std::{

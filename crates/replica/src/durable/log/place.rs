@@ -10,9 +10,12 @@ use std::{
 /// In [`RAFT`]. With it, the voter has run and written a voters file, so one that is missing was
 /// lost. It says where, unless a release before 0.4.0 wrote it.
 pub const RECORDED: &str = "recorded";
+/// In [`RAFT`]. The last log that could not be read.
+pub const DAMAGED_LOG: &str = "damaged-log";
 
 /// `None` unless the directory is a voter's, or if an operator has moved the log out to give it up.
-/// A volume that is not mounted passes for neither. It blocks.
+/// A volume that is not mounted passes for neither. A log that was set aside counts until its
+/// successor has a record. It blocks.
 pub fn place_in(data_dir: &Path) -> io::Result<Option<PathBuf>> {
     let raft = data_dir.join(RAFT);
     let log = raft.join(RAFT_LOG);
@@ -20,6 +23,7 @@ pub fn place_in(data_dir: &Path) -> io::Result<Option<PathBuf>> {
     let bare = match names_in(&log)? {
         _ if own.is_empty() => raft,
         Some(segments) if segments.is_empty() && own.iter().any(|name| name == RECORDED) => log,
+        Some(_) if is_unreplaced(&raft) => return Ok(Some(raft.join(DAMAGED_LOG))),
         segments => return Ok(segments.map(|_| log)),
     };
     Err(io::Error::other(format!(
@@ -27,6 +31,12 @@ pub fn place_in(data_dir: &Path) -> io::Result<Option<PathBuf>> {
          that is lost, move it out of its directory",
         bare.display()
     )))
+}
+
+/// Whether a log was set aside in `raft`, and nothing has been logged since. It blocks.
+pub fn is_unreplaced(raft: &Path) -> bool {
+    let next = || super::segments::index_of(&Disk::read_only(), &raft.join(RAFT_LOG));
+    raft.join(DAMAGED_LOG).exists() && next().is_ok_and(|it| (it.vote, it.last()) == (None, None))
 }
 
 /// `None` if nothing has that name.

@@ -20,10 +20,11 @@ use crate::{
     raft::{self, Host, Incarnation, probe},
     state::node::blocking,
 };
-use forkwood_trees::Result;
+use forkwood_trees::{Code, Error, Result};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
+const REREAD_EVERY: Duration = Duration::from_secs(5);
 
 /// Runs Raft until the replica stops. After a failure it starts again, as if from a crash.
 pub async fn supervise(node: Arc<Host>) {
@@ -56,5 +57,18 @@ async fn one_run(node: &Arc<Host>) -> Result<Infallible> {
     tokio::select! {
         failure = work => failure,
         never = probe::run(node, &run) => never,
+        Some(reason) = until_its_log_reads_again(&run) => Err(reason),
     }
+}
+
+/// `None` once the voter has no more use for a log that it has set aside.
+async fn until_its_log_reads_again(run: &Incarnation) -> Option<Error> {
+    while !run.is_caught_up() {
+        tokio::time::sleep(REREAD_EVERY).await;
+        let files = run.files.clone();
+        if blocking(move || files.may_take_log_back()).await.ok()? {
+            return Some(Code::Unavailable.because("it is taking its own log back"));
+        }
+    }
+    None
 }
