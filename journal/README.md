@@ -68,6 +68,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [whether-voters-can-go-on](whether-voters-can-go-on.md) | What a removal, a drain and a hand-over must leave, and why a trial write is no entry |
 | | [evidence-of-old-voters](evidence-of-old-voters.md) | How holders, backups and untrusted mirrors show that the voters have gone back |
 | | [leaping-numbers](leaping-numbers.md) | Why block numbers leap after `admin lost`, and how the term carries that |
+| | [chosen-entries](chosen-entries.md) | Why a commit has two rounds again, and what `admin lost` drops |
 | | [earlier-voters](earlier-voters.md) | How no minority can lead a second chain |
 | | [restoring-from-survivors](restoring-from-survivors.md) | How a lost cluster's servers found a new one |
 | | [continuous-backups](continuous-backups.md) | How a backup stays current, and how several machines write one |

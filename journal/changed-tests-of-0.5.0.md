@@ -31,3 +31,13 @@ Independent model testers, who wrote none of the changes, read each change of a 
 | `a builder whose block loses drops it, though it was built upon` | The same. The second builder's source now gives the rival too, as in the bug's report. Until then the first must still be refused |
 | `a cluster of another profile is refused` | It runs for `aztec-5` too |
 | `a_holder_that_was_down_admits_no_server_that_was_revoked_meanwhile` | It tries the revoked key ten times, so that one lost call does not pass for a refusal |
+
+## With the second round of a commit
+
+| Was | Is | Why |
+|---|---|---|
+| `raft::model::a_leader_may_withdraw_what_no_peer_has_answered` | `the_cut_drops_nothing_that_was_committed`, `a_leader_vouches_for_a_forgotten_note_…` | The withdrawal is deleted, and the cut of `admin lost` takes its place |
+| `golden::a_note_of_unanswered_entries_and_what_ends_it` | `golden::a_note_of_a_chosen_entry_…` | No release wrote that record |
+| `gone_back::no_number_is_given_twice`, behind three tests | The same | It allows the lost block itself under its own number, since a delayed append may bring it to a survivor. Any other block still fails it |
+| `gone_back::a_leader_withdraws_no_block_…`, `a_leader_whose_disk_hangs_before_…` | `a_block_that_a_fallen_leader_has_committed_…`, `a_fallen_leader_whose_disk_hangs_…` | Only renamed |
+| `quorum::nobody_is_ready_under_such_a_leader_…` | The same | It relied on the bug that two voters could not replace that leader. The second now cannot dial either, until the third returns |

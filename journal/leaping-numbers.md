@@ -34,7 +34,7 @@ across the leap found that. So this leap is a command of its own, `SkipSeries`, 
 - Two commands that know nothing of each other draw the same leap once in 8,192 times.
 - Cursors did not leap at first, so a lost event's later named another. They now [carry a mark](bugs/cursor-skips-blocks-after-leap.md).
 - An entry at the end of a survivor's log, which the lost history had replaced, is committed before the leap, under a number that the lost history gave to another block. It cannot be renumbered, since after a
-  power cut the same entry may have been acknowledged. We thought that this takes a well-timed snapshot. It takes only [a former leader among the survivors](bugs/fallen-leaders-block-precedes-the-leap.md), which now withdraws what it can.
+  power cut the same entry may have been acknowledged. We thought that this takes a well-timed snapshot. It takes only [a former leader among the survivors](bugs/fallen-leaders-block-precedes-the-leap.md). The command now [drops such entries](chosen-entries.md).
 
 ## Tests that changed
 

@@ -62,6 +62,8 @@ server that was ahead of the voters, so it also takes an earlier entry of a late
 It served only the override, which had to know that an entry was committed. An election needs only the entry. So each commit, rewind and finalization
 is spared one round trip to a majority and one sync there.
 
+Since 0.5.0 [it is back](chosen-entries.md).
+
 ## Tests that were replaced
 
 `replica::overrides` went with the override. Unless another module is named, the new tests are in `replica::lost`.

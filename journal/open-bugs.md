@@ -35,7 +35,6 @@ These were only read, or seen once.
 - A copy that advances keeps layers by the voters' room alone, so followers' disks may fill. The budgets for keys and files still pass it over.
 - A voter that has given up its full store still reports that it cannot write while it copies.
 - A holder that is only paused while its voters go back unseen does not check its extents again.
-- `later_voters::founders_that_have_yet_to_give_way_…` failed once with twelve tests on four cores, and in none of 15 later runs. The founders stopped on a tie, as the seventh voter had not answered, and so could start again.
 - Validating a block that is not published took six times the memory of before, and lost ten forks, in one run.
 - Clients of 0.4.0 get an empty path for a misaligned batch, and cannot ask for the unchecked one.
 - A verifying view lacks reads by index, and refused 15 of 696 valid blocks. A drain ends a branch of an unpublished seal.

@@ -12,14 +12,14 @@
 |---|---|
 | Renumber or drop entries in doubt | Breaks the first history, which is within the assumptions |
 | Refuse the command while there are any | Most power cuts under load leave some, and the operator knows no more than the servers |
-| Have a majority sync that an entry is committed, before anyone sees its block | It would tell all cases apart. But it is the [second sync](../lost-voters.md#the-second-sync) in every commit, with a cut of every log, which was the source of the override's bugs. A flaw in it would lose blocks after a sound command. Not built |
-| Have only the leader sync that | One more sync in every commit, and blocks would wait for a leader's slow disk |
-| **Have a leader that is cut off note which entries nobody has answered** | Taken. With no note, all is kept as before |
+| Have only the leader sync that an entry is committed | The leader may be the voter that is named |
+| Have a leader that is cut off note which entries nobody has answered | The first fix. See below |
+| **Have a majority sync that an entry is chosen, before anyone sees its block** | Taken. We had first declined it, for its second sync and its cut of the logs |
 
-**Fix, in part.** A leader whose lease has run out writes that note to its log. It syncs the note's end before Raft hears an answer to one of those entries. At its next start, or at the fence if it still runs, it drops them. That is the same as a crash before its own write, which Raft allows.
+**The first fix failed.** A leader whose lease had run out noted its unanswered entries, and dropped them at its next start or at the fence. That missed a leader that died within its lease, and any other survivor with the entry. Then its own test failed in CI. With twelve runs at once on three cores it failed in 3 of 96, each time in the same way: as the partition ended, a delayed heartbeat of the later leader reached the fallen one. Saving that leader's vote ended the note, since it might count those entries, but nothing had replaced them.
 
-**Cost.** Two syncs around each partition of a leader that has entries under way, and a new kind of log record. It sends no heartbeats during the second, so that a disk which hangs just then deposes it. A restore from such a voter, once it has restarted, lacks those blocks. They were acknowledged only if a later leader had them too.
+**Fix.** [A commit has two rounds](../chosen-entries.md), and the command drops every entry that no survivor knows to be chosen.
 
-**What stands.** The entry is still kept if the leader died within its lease of 0.5 s, or if a survivor other than the leader has it. The second takes five voters, or a leader that also lost its own write.
+**Cost.** One more round trip and one more sync in every commit. That page has the rest.
 
-**Tests.** In `replica::gone_back`: `a_fallen_leaders_block_does_not_take_a_lost_ones_number`, `nor_does_it_if_that_leader_never_stopped` and `a_leader_withdraws_no_block_that_it_has_committed_after_all`. `a_leader_whose_disk_hangs_before_…` holds that such a leader stops nobody, but it passes without the silence too, since a short tail lets it hand over. The model has `a_leader_may_withdraw_what_no_peer_has_answered`. `nor_does_it_if_another_of_five_voters_has_logged_it` and `nor_does_it_if_that_leader_died_within_its_lease` are expected to fail.
+**Tests.** In `replica::gone_back`: `a_fallen_leaders_block_does_not_take_a_lost_ones_number`, `nor_does_it_if_that_leader_never_stopped`, and two that had been expected to fail, `…_died_within_its_lease` and `…_another_of_five_voters_has_logged_it`. `a_block_that_a_fallen_leader_has_committed_after_all_is_kept`, all of `replica::lost` and the model hold that a sound command loses nothing.

@@ -20,4 +20,4 @@
 
 **What the first fix missed, `hand-over-loops-with-stand-aside`.** An independent model tester left `admin hand-over` to such a voter running. Each new leader approved it again, and no block was made for up to 53 s. A voter that has stood aside is now unfit for a hand-over for 20 s, so the command is refused. The first test checks that too.
 
-**What stands, `removal-hands-over-to-mute-voter`.** Where the others need this leader's vote, it stays, and the chain halts until it can dial. That is so with one of three voters dead, and in the middle of removing the leader of three, as the same tester showed. To stand aside would not help, since it votes for no shorter log. The others would have to copy its tail though they are caught up, which was not written. `…_though_that_takes_its_own_vote` is expected to fail.
+**Where its vote is needed, `removal-hands-over-to-mute-voter`.** With one of three voters dead, or in the middle of removing the leader of three, such a leader stayed, as the same tester showed. To stand aside did not help, since it votes for no shorter log. Voters that are caught up now fetch its entries, and give Raft the very requests that it fails to send. It logs nothing new meanwhile, and counts its own vote when it asks whether the others can go on. That also covers a leader whose open connections have failed too. The cost is a few seconds without blocks. A voter that is behind all of that leader's log still cannot replace it. The tests are `…_though_that_takes_its_own_vote`, which had been expected to fail, and `so_is_one_that_has_the_longer_log_and_no_connection_left`.

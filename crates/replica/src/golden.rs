@@ -109,20 +109,25 @@ async fn a_segment_with_every_kind_of_record() {
 }
 
 #[tokio::test]
-async fn a_note_of_unanswered_entries_and_what_ends_it() {
-    let (answered, next_leader, candidate) = ("0500", "01040101", "01040100");
-    for (then, kept) in [(answered, 2), (next_leader, 2), (candidate, 0)] {
+async fn a_note_of_a_chosen_entry_and_an_earlier_releases_log_without_one() {
+    use openraft::{EntryPayload, storage::RaftLogStorageExt};
+    let (committed_to_0, chosen_to_1) = ("04030200", "05030201");
+    for (then, chosen) in [(committed_to_0, 2), (chosen_to_1, 1)] {
         let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::default());
         let segment = dir.path().join("000000000001");
         let (mut journal, _) = Journal::open(&disk, &segment, *b"FWRAFLOG", 1).unwrap();
-        let (vote, unanswered_from_1) = ("01030201", "0501030201");
-        for record in [vote, "0003020000", "0003020100", "0003020200", unanswered_from_1, then] {
+        for record in ["01030201", "0003020000", "0003020100", "0003020200", then] {
             journal.append(&hex::decode(record).unwrap()).unwrap();
         }
         journal.sync().unwrap();
-        let log = Log::open(&disk, dir.path(), 1 << 20).unwrap();
-        assert_eq!(log.index().last(), Some(log_id(kept)));
-        log.close().await;
+        // No later entry passes for chosen.
+        for index in 3..6 {
+            let mut log = Log::open(&disk, dir.path(), 1 << 20).unwrap();
+            assert_eq!(log.index().chosen(), Some(log_id(chosen)));
+            let entry = Entry { log_id: log_id(index), payload: EntryPayload::Blank };
+            log.blocking_append([entry]).await.unwrap();
+            log.close().await;
+        }
     }
 }
 

@@ -24,6 +24,8 @@ pub const LOG_HOLD: std::time::Duration = std::time::Duration::from_secs(10);
 pub enum Request {
     /// Raft's append or heartbeat: `StreamAppendResult`.
     Append(AppendEntriesRequest<Types>),
+    /// From this entry's leader, which knows that a majority has it: `()` once a note is synced.
+    Chosen(LogId),
     /// [`Ballot`].
     PreVote(VoteRequest<Types>),
     /// [`Ballot`]. `ticket` is the receiver's, as known before the election began.
@@ -93,8 +95,10 @@ pub enum Request {
     Hail { address: String },
     /// For `admin lost`, to that run of the receiver: its `Standing`, once it has synced the vote.
     Fence { run: u64, vote: Vote },
+    /// Drops what that run has logged after `kept`: its `Standing`, once that is synced.
+    Cut { run: u64, fence: Vote, kept: LogId },
     /// Ends the survey of that run, with this floor: `()`.
-    Resume { run: u64, vote: Option<Vote>, last: Option<LogId> },
+    Resume { run: u64, vote: Option<Vote>, last: Option<LogId>, chosen: Option<LogId> },
     /// [`Request::Verdict`], once the receiver has applied `count` entries.
     VerdictAfter { attempt: AttemptId, count: u64 },
     /// The first entries from `from` on, committed or not, of a log that has `last`: `Vec<Entry>`.

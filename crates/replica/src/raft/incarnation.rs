@@ -8,7 +8,7 @@ use super::{
     intake::Intake,
     probe, stopped,
     survey::{Floor, Standing},
-    unanswered::Answered,
+    tally::Tally,
     voters_file::{self, Recorded},
 };
 use crate::{
@@ -58,7 +58,7 @@ pub struct Incarnation {
     /// Who has probed this voter before it caught up. They may be all that is left of the voters.
     pub callers: Mutex<BTreeSet<ServerId>>,
     pub told: Told,
-    pub(super) answered: Answered,
+    pub(super) tally: watch::Sender<Tally>,
     /// What the voters file holds.
     pub recorded: Mutex<Recorded>,
     /// Held by the leader from its check of a change of members to the verdict.
@@ -82,7 +82,6 @@ pub struct Incarnation {
     pub(super) vote_turn: tokio::sync::Mutex<()>,
     /// Of this voter's latest leadership. It is locked before the log's index.
     pub(super) intake: Mutex<Option<Intake>>,
-    /// Of this voter's latest leadership.
     /// The room that the next probe asks each voter to reserve.
     pub(super) to_reserve: Mutex<HashMap<ServerId, u64>>,
     pub(super) unapplied_commands: Arc<Semaphore>,
@@ -122,7 +121,7 @@ impl Incarnation {
             id: rand::random_range(0..1 << 53),
             log,
             intact: files.is_intact() && has_record,
-            answered: Answered::default(),
+            tally: watch::Sender::default(),
             told: Told::new(&config.cluster, files.receipt_key()),
             files,
             answers: Mutex::default(),
@@ -168,6 +167,7 @@ impl Incarnation {
         let mut floor = self.floor.lock();
         let floor = floor.get_or_insert(found);
         floor.last = floor.last.min(found.last);
+        floor.chosen = floor.chosen.min(found.chosen);
     }
 
     pub(super) fn started(&self, raft: Raft) -> &Raft {
@@ -269,6 +269,7 @@ impl Incarnation {
                 Some(applied) if !index.continues(applied) => Some(applied),
                 _ => index.last(),
             },
+            chosen: index.chosen().max(position.last),
             purged: index.purged,
             voters: known.pop().expect("it has the applied ones"),
             previous_voters: known.pop(),
@@ -401,7 +402,7 @@ impl Incarnation {
         })
     }
 
-    async fn until_log_is_stuck(&self) -> String {
+    pub(super) async fn until_log_is_stuck(&self) -> String {
         loop {
             if let Some(trouble) = self.log.trouble() {
                 return trouble;

@@ -1,22 +1,32 @@
 //! `admin lost`: ends the wait for members that are silent, by the rule of [`survey::fence`].
 //!
-//! The voter that takes the command hears the other members, has each sync the fence, and hands
-//! them the floor of the answers that they give once all have. Nothing of the command is kept.
+//! The voter that takes the command hears the other members, and has each sync the fence. By the
+//! answers that they give once all have, it ends their logs after the last chosen entry, and hands
+//! them a floor. Whom the command named is not kept.
 
 use super::{
     Incarnation,
     evidence::Furthest,
     probe::{self, probe},
-    survey::{self, Floor, Heard, Standing},
-    unanswered,
+    stopped,
+    survey::{self, Floor, Heard, NOBODY, Standing},
 };
 use crate::{
     peer::{Lane, Request},
-    schema::{consensus::Vote, inherited::Credential, leaps},
+    schema::{
+        consensus::{Entry, LogId, Vote},
+        inherited::Credential,
+        leaps,
+    },
     state::node::Node,
 };
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::{join_all, try_join_all};
+use openraft::{
+    EntryPayload,
+    raft::AppendEntriesRequest,
+    storage::{IOFlushed, RaftLogStorage},
+};
 use serde::de::DeserializeOwned;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -60,7 +70,7 @@ pub async fn declare(
     if first.values().any(|standing| !runs.contains(&standing.run)) {
         return Err(restarted());
     }
-    furthest.check_is_in(longest).map_err(refused)?;
+    furthest.check_is_in(survey::last_kept(&first).or(longest)).map_err(refused)?;
 
     tracing::warn!(?lost, "an operator says that these voters are lost; fencing them off");
     let fence_one = async |(id, standing): (&ServerId, &Standing)| {
@@ -70,10 +80,21 @@ pub async fn declare(
     try_join_all(first.iter().map(fence_one)).await?;
     // One may have lost the fence, and surveyed the others before they had it. So all answer again.
     let fenced: Result<Vec<_>> = try_join_all(first.iter().map(fence_one)).await;
-    let floor = survey::decide_without(&Heard::from_iter(fenced?), lost, vote).map_err(refused)?;
+    let fenced = Heard::from_iter(fenced?);
+    let mut floor = survey::decide_without(&fenced, lost, vote).map_err(refused)?;
+    if let Some(kept) = survey::last_kept(&fenced) {
+        let cut_one = async |(id, standing): (&ServerId, &Standing)| {
+            let request = Request::Cut { run: standing.run, fence: vote, kept };
+            let own = cut(node, run, standing.run, vote, kept);
+            Result::Ok((*id, ask(node, *id, request, own).await?))
+        };
+        let answers: Result<Vec<_>> = try_join_all(first.iter().map(cut_one)).await;
+        floor = survey::floor(&Heard::from_iter(answers?));
+    }
 
     let resume_one = async |(id, standing): (&ServerId, &Standing)| {
-        let request = Request::Resume { run: standing.run, vote: floor.vote, last: floor.last };
+        let Floor { vote, last, chosen } = floor;
+        let request = Request::Resume { run: standing.run, vote, last, chosen };
         ask(node, *id, request, async { resume(run, standing.run, floor) }).await
     };
     join_all(first.iter().map(resume_one)).await.into_iter().collect()
@@ -121,13 +142,66 @@ pub async fn fence(node: &Node, run: &Incarnation, bound: u64, vote: Vote) -> Re
     let fenced = async {
         // A named candidate may count a forgotten vote, in a term that is above the fence.
         run.change_ticket().await;
-        unanswered::withdraw(run).await?;
-        run.raise_vote(vote).await?;
+        run.raise_vote(vote).await
+    };
+    standing_after(node, run, fenced).await
+}
+
+/// Answers [`Request::Cut`]. The fence acts as a leader whose log ends with `kept`, and who adds one
+/// empty entry. A log with that one outranks all that have a dropped entry, even a named voter's.
+pub async fn cut(
+    node: &Node,
+    run: &Incarnation,
+    bound: u64,
+    fence: Vote,
+    kept: LogId,
+) -> Result<Standing> {
+    check_is(run, bound)?;
+    let log_id = LogId::new(fence.leader_id, kept.index + 1);
+    let entries = vec![Entry { log_id, payload: EntryPayload::Blank }];
+    // Nobody is to take the fence for a leader that can be asked.
+    let deposing = Vote::new(fence.leader_id.term + 1, NOBODY);
+    let appended = async {
+        let turn = run.vote_turn.lock().await;
+        let own = run.standing(node, 0);
+        let series = |vote: Vote| leaps::series_of(vote.leader_id.term);
+        if own.vote.map(series) != Some(series(fence)) {
+            return Err(
+                Code::InvalidArgument.because("another such command has overtaken this one")
+            );
+        }
+        // With a later vote, it follows voters that have gone on by themselves.
+        let has_gone_on = own.vote != Some(fence) || kept.leader_id >= fence.leader_id;
+        let is_further = own.chosen.is_some_and(|own| own.index > kept.index);
+        if has_gone_on || is_further || !run.log.index().continues(kept) {
+            return Ok(());
+        }
+        let Ok(raft) = run.raft() else {
+            run.log.clone().save_vote(&deposing).await?;
+            return Ok(run.log.clone().append(entries, IOFlushed::noop()).await?);
+        };
+        let (vote, prev_log_id) = (Vote { committed: true, ..fence }, Some(kept));
+        let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit: None };
+        let _refused_only_for_a_later_vote = raft.append_entries(request).await.map_err(stopped)?;
+        drop(turn);
+        run.raise_vote(deposing).await
+    };
+    standing_after(node, run, appended).await
+}
+
+/// Returns once all that the answer tells of is durable.
+async fn standing_after(
+    node: &Node,
+    run: &Incarnation,
+    change: impl Future<Output = Result<()>>,
+) -> Result<Standing> {
+    let synced = async {
+        change.await?;
         let standing = run.standing(node, 0);
         run.log.flush().await?;
         Ok(standing)
     };
-    tokio::time::timeout(SYNC_TIMEOUT, fenced).await.map_err(|_| {
+    tokio::time::timeout(SYNC_TIMEOUT, synced).await.map_err(|_| {
         let why = node.trouble().unwrap_or_else(|| "its disk may hang".into());
         Code::Storage.because(format!("server {} cannot save its vote: {why}", node.me.id))
     })?

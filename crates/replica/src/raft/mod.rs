@@ -1,6 +1,7 @@
 //! One run of Raft on a voter: the survey before it, the gate in front of it, and its adapters.
 
 mod backlog;
+pub mod chosen;
 mod deliveries;
 pub mod evidence;
 mod files;
@@ -15,14 +16,15 @@ mod propose;
 mod state_machine;
 mod survey;
 pub mod tail;
+mod tally;
 pub mod tenure;
 pub mod to_leader;
-pub mod unanswered;
 pub mod voters_file;
 mod witnesses;
 
 pub use files::{Files, verify_log};
 pub use incarnation::{CLOSE_BEHIND_ENTRIES, Incarnation};
+pub use intake::MOST_BLOCKS_BEHIND;
 pub use propose::FULL_DISK_PATIENCE;
 pub use survey::{Floor, Standing};
 pub use witnesses::Witnesses;

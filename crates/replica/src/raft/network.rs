@@ -3,7 +3,7 @@
 //! Raft's own timeouts are ignored: they derive from the heartbeat, and a large entry on a slow
 //! link would never arrive within one. A silent peer's calls end when its probe fails.
 
-use super::{Incarnation, unanswered};
+use super::{Incarnation, chosen};
 use crate::{
     durable::watched,
     peer::{Ballot, Lane, Request},
@@ -103,10 +103,13 @@ impl RaftNetworkV2<Types> for Network {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Sent<AppendResult<Types>> {
+        let leader = request.vote.leader_id;
         if self.is_cut_off() {
+            if self.node.links.is_suspect(self.target) {
+                self.run.deliveries.lock().note(leader, self.target, false);
+            }
             return Err(unreachable("this leader reaches no majority").into());
         }
-        unanswered::until_it_can_hear(&self.run).await;
         let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
         let result: StreamAppendResult<Types> = if request.entries.is_empty() {
             if self.run.deliveries.lock().stands_aside == Some(request.vote.leader_id) {
@@ -120,8 +123,10 @@ impl RaftNetworkV2<Types> for Network {
         } else {
             self.deliver(request).await?
         };
-        if result.is_ok() {
-            unanswered::hear(&self.run, last).await.map_err(unreachable)?;
+        // Raft commits an earlier leader's entries only with one of its own.
+        if let Some(last) = last.filter(|last| result.is_ok() && last.leader_id == leader) {
+            let settled = chosen::settle(&self.node, &self.run, self.target, last, APPEND_TIMEOUT);
+            settled.await.map_err(unreachable)?;
         }
         Ok(result.map_err(Into::into))
     }

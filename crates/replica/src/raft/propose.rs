@@ -52,7 +52,9 @@ impl Incarnation {
     ) -> Result<bool> {
         let is_proposal = tenure::proposal_of(&submission).is_some();
         let is_vouched = || !is_proposal || self.log.index().members_settled_at <= sent_at;
-        let Some(raft) = self.raft().ok().filter(|_| can_log(node, leader) && is_vouched()) else {
+        // The log of a leader that cannot send stands still, so that a successor can fetch it all.
+        let is_open = can_log(node, leader) && !self.cannot_send(node);
+        let Some(raft) = self.raft().ok().filter(|_| is_open && is_vouched()) else {
             return Ok(false);
         };
         let Some(charge) = self.charge(node, leader, &submission.action).await else {

@@ -44,6 +44,8 @@ pub struct Standing {
     pub applied: u64,
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
+    /// The newest entry that it knows to be [chosen](super::chosen).
+    pub chosen: Option<LogId>,
     /// The log holds only the entries after this one.
     pub purged: Option<LogId>,
     /// The newest in its log, committed or not. Empty if they are in a state that it has lost.
@@ -104,6 +106,8 @@ pub const RESTORE: &str = "`forkwood restore` founds a new cluster from the data
 pub struct Floor {
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
+    /// It notes this entry as chosen, once its log is that long.
+    pub chosen: Option<LogId>,
 }
 
 /// By server, the surveyor included. All the runs in it were alive at one moment, and gave these
@@ -116,8 +120,12 @@ pub fn floor(heard: &Heard) -> Floor {
     let may_lead = |(id, standing): &(&ServerId, &Standing)| {
         !standing.knows_voters() || standing.voters.voter_ids().any(|voter| voter == **id)
     };
-    let last = heard.iter().filter(may_lead).filter_map(|(_, standing)| standing.last).max();
-    Floor { vote: highest_vote(heard.values()), last }
+    let voters = || heard.iter().filter(may_lead).map(|(_, standing)| standing);
+    Floor {
+        vote: highest_vote(heard.values()),
+        last: voters().filter_map(|standing| standing.last).max(),
+        chosen: voters().filter_map(|standing| standing.chosen).max(),
+    }
 }
 
 /// The answer that says who the voters are.
@@ -149,9 +157,9 @@ fn meets_every_majority(heard: &Heard, longest: &Standing, counts: fn(&Standing)
 /// Whether voters that are caught up vouch for all that was committed, so that no disk has to.
 pub fn is_vouched_for(heard: &Heard) -> bool {
     // A leader that is not heard may still be counting on something that this voter told it.
-    // So may the one before it, and only a log with an entry of the newer one makes up for that.
+    // So may the one before it, and only a chosen entry of the newer one makes up for that.
     let has_written =
-        |leader| heard.values().any(|s| s.last.is_some_and(|id| id.leader_id >= leader));
+        |leader| heard.values().any(|s| s.chosen.is_some_and(|id| id.leader_id >= leader));
     let leader_is_heard = highest_vote(heard.values().filter(|standing| standing.caught_up))
         .is_some_and(|vote| {
             heard.contains_key(&vote.leader_id.node_id) && has_written(vote.leader_id)
@@ -231,6 +239,15 @@ pub fn decide_without(heard: &Heard, lost: &VoterSet, fence: Vote) -> Result<Flo
         return Err(format!("server {id} has not saved the vote that fences the others off"));
     }
     check_are_spared(heard, lost).map(|()| floor(heard))
+}
+
+/// The last entry that stays after a fence, if those behind it may be dropped. No sound majority
+/// lacks the note of an entry that was committed, unless a lone voter committed it.
+pub fn last_kept(heard: &Heard) -> Option<LogId> {
+    let memberships = in_force(longest(heard).ok()?, heard);
+    let mut sets = memberships.iter().flat_map(|voters| voters.get_joint_config());
+    let recorded = heard.values().map(|it| it.reached).filter(|it| *it <= newest_entry(heard));
+    recorded.fold(floor(heard).chosen, Ord::max).filter(|_| sets.all(|set| set.len() > 1))
 }
 
 fn check_are_spared(heard: &Heard, lost: &VoterSet) -> Result<(), String> {

@@ -3,6 +3,9 @@
 //!
 //! That is safe, as the longer log has every committed entry that the shorter one has, and the copy
 //! is acknowledged to nobody.
+//!
+//! Voters that are caught up fetch the entries of a leader that cannot send them, too. They may need
+//! its vote, which it gives to no shorter log.
 
 use super::{
     Incarnation, stopped,
@@ -10,12 +13,13 @@ use super::{
 };
 use crate::{
     peer::{Lane, Request},
-    schema::consensus::{Entry, LogId},
+    schema::consensus::{Entry, LogId, Vote},
     state::node::Node,
 };
 use forkwood_trees::{Result, ServerId};
 use openraft::{
     LogIdOptionExt,
+    raft::AppendEntriesRequest,
     storage::{IOFlushed, RaftLogStorage},
 };
 use std::time::Duration;
@@ -62,10 +66,7 @@ pub async fn copy(
 ) -> Result<()> {
     let mut log = run.log.clone();
     while log.index().last() < Some(last) {
-        let request = Request::LogTail { from: next, last };
-        let mut entries: Vec<Entry> = node.links.call(holder, Lane::Log, &request, TIMEOUT).await?;
-        let purged = || stopped(format!("server {holder} has purged entry {next}"));
-        entries.first().filter(|first| first.log_id.index == next).ok_or_else(purged)?;
+        let mut entries = fetch(node, holder, next, last).await?;
         next += entries.len() as u64;
         entries.retain(|entry| !log.index().continues(entry.log_id));
         // An entry takes the place of any other at its index, and of all that follow.
@@ -73,6 +74,57 @@ pub async fn copy(
         log.flush().await?;
     }
     Ok(())
+}
+
+/// Never returns.
+pub async fn fetch_from_mute_leaders(node: &Node, run: &Incarnation) -> Result<()> {
+    loop {
+        tokio::time::sleep(CHECK_EVERY).await;
+        let mute = {
+            let answers = run.answers.lock();
+            let mute = answers.values().map(|it| &it.standing).filter(|it| it.cannot_send);
+            mute.max_by_key(|it| it.last).cloned()
+        };
+        if let Some(leader) = mute.filter(|it| run.is_caught_up() && !it.leaves_out(node.me.id))
+            && let Err(error) = append_for(node, run, &leader).await
+        {
+            tracing::debug!(%error, "the entries of a leader that cannot send were not fetched");
+        }
+    }
+}
+
+/// Gives Raft the very requests that the `leader` fails to send.
+async fn append_for(node: &Node, run: &Incarnation, leader: &Standing) -> Result<()> {
+    let Some(last) = leader.last else { return Ok(()) };
+    let (id, vote) = (last.leader_id.node_id, Vote { leader_id: last.leader_id, committed: true });
+    let (is_news, committed) = {
+        let own = run.log.index();
+        (own.last() < leader.last && own.vote <= Some(vote), own.committed.max(own.purged))
+    };
+    if !is_news || leader.vote != Some(vote) {
+        return Ok(());
+    }
+    let mut prev_log_id = match committed.filter(|own| Some(own.index) > leader.purged.index()) {
+        Some(own) => Some(fetch(node, id, own.index, last).await?[0].log_id),
+        None => leader.purged,
+    };
+    while prev_log_id < leader.last {
+        let entries = fetch(node, id, prev_log_id.next_index(), last).await?;
+        let end = entries.last().map(|entry| entry.log_id);
+        let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit: None };
+        run.append(node, request).await?.map_err(stopped)?;
+        prev_log_id = end;
+    }
+    Ok(())
+}
+
+/// At least one entry, beginning with the one at `from`.
+async fn fetch(node: &Node, holder: ServerId, from: u64, last: LogId) -> Result<Vec<Entry>> {
+    let request = Request::LogTail { from, last };
+    let entries: Vec<Entry> = node.links.call(holder, Lane::Log, &request, TIMEOUT).await?;
+    let purged = || stopped(format!("server {holder} has purged entry {from}"));
+    entries.first().filter(|first| first.log_id.index == from).ok_or_else(purged)?;
+    Ok(entries)
 }
 
 /// The first entries from `from` on, of a log that has `last`.

@@ -3,7 +3,7 @@
 use crate::{
     Role,
     peer::{Answerer, Links, Request},
-    raft::{Floor, Host, evidence::Furthest, lost, tail, tenure, to_leader},
+    raft::{Floor, Host, chosen, evidence::Furthest, lost, tail, tenure, to_leader},
     roles::{confirm, control, feed, holder::HolderNode, identities, submit, voter},
     running::outgrown,
     schema::codec,
@@ -86,6 +86,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
     use codec::encode;
     let reply = match request {
         Request::Append(append) => encode(&node.run()?.append(node, append).await?),
+        Request::Chosen(entry) => encode(&chosen::note(&*node.run()?, entry).await?),
         Request::PreVote(request) => encode(&node.run()?.pre_vote(node, request).await?),
         Request::Vote { request, ticket } => {
             encode(&node.run()?.vote(node, request, ticket).await?)
@@ -108,8 +109,11 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         }
         Request::Verdict(attempt) => encode(&node.applier.store()?.verdict(attempt).await?),
         Request::Fence { run, vote } => encode(&lost::fence(node, &*node.run()?, run, vote).await?),
-        Request::Resume { run, vote, last } => {
-            encode(&lost::resume(&*node.run()?, run, Floor { vote, last })?)
+        Request::Cut { run, fence, kept } => {
+            encode(&lost::cut(node, &*node.run()?, run, fence, kept).await?)
+        }
+        Request::Resume { run, vote, last, chosen } => {
+            encode(&lost::resume(&*node.run()?, run, Floor { vote, last, chosen })?)
         }
         Request::VerdictAfter { attempt, count } => {
             encode(&node.applier.verdict_after(attempt, count).await?)

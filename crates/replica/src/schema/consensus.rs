@@ -138,6 +138,11 @@ impl fmt::Debug for Submission {
     }
 }
 
+/// The entry that names the first voters. It is in every founder's store, and in no log.
+pub fn founding_entry() -> LogId {
+    LogId::new(Leadership { term: 0, node_id: ServerId(0) }, 0)
+}
+
 /// `None` for the entries that Raft writes for itself.
 pub fn submission(entry: &Entry) -> Option<&Submission> {
     match &entry.payload {

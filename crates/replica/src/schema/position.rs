@@ -4,7 +4,7 @@ use crate::{
     Member, ReplicaConfig, Role,
     schema::{
         codec,
-        consensus::{self, Action, Entry, Leadership, LogId, Voters},
+        consensus::{self, Action, Entry, LogId, Voters},
         goal::Goal,
         leaps,
         registry::Registry,
@@ -83,7 +83,7 @@ impl Position {
         if map != Map::default() {
             agreed.extend(codec::encode(&map));
         }
-        let last = Some(LogId::new(Leadership { term: 0, node_id: ServerId(0) }, 0));
+        let last = Some(consensus::founding_entry());
         Ok(Self {
             last,
             cluster: config.cluster.clone(),

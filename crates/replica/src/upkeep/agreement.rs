@@ -146,7 +146,14 @@ pub async fn compare_with_later(node: &Node, later: &Voters) -> Finding {
             false => (id, node.links.call(id, Lane::Control, request, PEER_TIMEOUT).await.ok()),
         }
     };
-    judge(&join_all(later.voter_ids().map(ask)).await)
+    let round = async || judge(&join_all(later.voter_ids().map(ask)).await);
+    match round().await {
+        // A round that spans the end of a partition hears only some of them.
+        tie @ Finding::Tied(_) => {
+            Some(round().await).filter(|it| *it != Finding::Agrees).unwrap_or(tie)
+        }
+        finding => finding,
+    }
 }
 
 pub fn outvoted_by(node: &Node, voters: &Voters) -> Finding {

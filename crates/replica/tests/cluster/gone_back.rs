@@ -242,8 +242,9 @@ async fn no_number_is_given_twice(its_side: &[u64], old: &[u64], named: &[u64], 
     cluster.wire.heal();
     cluster.restart_together(&restarted).await;
     cluster.declare(&cluster.ids(), &named).await.unwrap();
-    let same_number = cluster.current(old[0]).await.header(lost.number);
-    assert!(same_number.is_err(), "a number was given twice");
+    // The lost block itself may have been on its way to a survivor.
+    let same_number = cluster.current(old[0]).await.header(lost.number).ok();
+    assert!(same_number.is_none_or(|it| it == lost), "a number was given twice");
     cluster.assert_all_at(&*cluster.commit(old[0]).await).await;
 }
 
@@ -259,7 +260,6 @@ async fn nor_does_it_if_that_leader_never_stopped() {
 
 /// On a busy machine one kill may come too late, so it takes several.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a number was given twice")]
 async fn nor_does_it_if_that_leader_died_within_its_lease() {
     for _ in 0..10 {
         let (cluster, [old, named]) = (Cluster::of(3).await, [2, 3].map(ServerId));
@@ -281,15 +281,13 @@ async fn nor_does_it_if_that_leader_died_within_its_lease() {
     }
 }
 
-/// The rest are just as a power cut leaves them once voters 1, 2 and 5 have saved that block.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a number was given twice")]
 async fn nor_does_it_if_another_of_five_voters_has_logged_it() {
     no_number_is_given_twice(&[1, 2], &[3, 4], &[1, 5], &[2, 3, 4]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_leader_withdraws_no_block_that_it_has_committed_after_all() {
+async fn a_block_that_a_fallen_leader_has_committed_after_all_is_kept() {
     let (cluster, [behind, named]) = (Cluster::of(3).await, [2, 3].map(ServerId));
     cluster.admin(FIRST, AdminCommand::HandOver { to: Some(FIRST) }).await.unwrap();
     cluster.wire.cut(&[behind], &[named]);
@@ -310,7 +308,7 @@ async fn a_leader_withdraws_no_block_that_it_has_committed_after_all() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_leader_whose_disk_hangs_before_it_can_take_its_note_back_stops_nobody() {
+async fn a_fallen_leader_whose_disk_hangs_as_it_returns_stops_nobody() {
     let (cluster, others) = (Cluster::founded(3, 0, |_| {}).await, ids(2..=3));
     let disk = crate::disks::simulate(&cluster, FIRST);
     cluster.start_all(1..=3).await;

@@ -99,7 +99,6 @@ async fn a_removal_does_not_count_a_voter_whose_store_is_far_behind_its_log() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "it was approved"]
 async fn a_removal_does_not_count_a_voter_whose_store_is_just_too_far_behind_for_blocks() {
     assert_no_removal_beside_a_lag_of(12).await;
 }
@@ -194,23 +193,35 @@ async fn a_leader_that_cannot_send_its_entries_is_replaced() {
 #[tokio::test(flavor = "multi_thread")]
 async fn nobody_is_ready_under_such_a_leader_until_a_voter_returns_to_replace_it() {
     let cluster = Cluster::of(3).await;
-    let [odd, sound, restarted] = elect_one_that_cannot_dial(&cluster).await;
-    cluster.kill(restarted).await;
-    for id in [odd, sound] {
+    let [odd, sound, other] = elect_one_that_cannot_dial(&cluster).await;
+    // Or it would fetch that leader's entries, and replace it.
+    cluster.wire.fail_dials_of(other);
+    cluster.kill(sound).await;
+    for id in [odd, other] {
         cluster.until("it is not ready", || cluster.status(id).phase != Phase::Serving).await;
     }
-    cluster.start(restarted).await;
+    cluster.start(sound).await;
+    cluster.wire.allow_dials_of(other);
     let header = cluster.commit(sound).await;
     cluster.wire.heal();
     cluster.assert_all_at(&header).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "it stays the leader"]
 async fn a_leader_that_cannot_send_its_entries_is_replaced_though_that_takes_its_own_vote() {
     let cluster = Cluster::of(3).await;
     let [_, sound, dead] = elect_one_that_cannot_dial(&cluster).await;
     cluster.kill(dead).await;
-    let tip = timeout(Duration::from_secs(15), cluster.current(sound)).await;
-    tip.map(drop).expect("it stays the leader");
+    cluster.commit(sound).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_is_one_that_has_the_longer_log_and_no_connection_left() {
+    let cluster = Cluster::of(2).await;
+    let (leader, others) = cluster.leader().await;
+    cluster.commit(leader).await;
+    let proposal = cluster.propose(leader, 5).await;
+    cluster.wire.cut_calls(&[leader], &others);
+    let command = crate::catch_up::log_in_vain(&cluster, leader, proposal).await;
+    cluster.settle(others[0], command).await.unwrap();
 }

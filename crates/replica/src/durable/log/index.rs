@@ -19,8 +19,8 @@ pub enum Record {
     PurgeThrough(LogId),
     /// Only a hint, which is synced with whatever comes next.
     Committed(LogId),
-    /// The first entry that no peer has answered to this leader, or `None` once one has.
-    Unanswered(Option<LogId>),
+    /// No entry up to this one may be dropped by `admin lost`.
+    Chosen(LogId),
 }
 
 #[derive(Clone)]
@@ -42,9 +42,8 @@ pub struct Index {
     pub purged: Option<LogId>,
     /// An entry that is in the log, or was purged from it, and is known to be committed.
     pub committed: Option<LogId>,
-    /// This voter has appended the entries from this one on as the leader, and nobody counts on its
-    /// copies of them.
-    pub unanswered: Option<LogId>,
+    /// The newest [`Record::Chosen`]. A log from before release 0.5.0 has none.
+    pub(super) note: Option<LogId>,
     /// No [`Action::ChangeMembers`] lies beyond this many entries.
     pub members_settled_at: u64,
     /// The names of each [`Action::Revoke`], by its index.
@@ -58,13 +57,8 @@ pub struct Index {
 impl Index {
     pub fn record(&mut self, record: Record) {
         match record {
-            Record::Vote(vote) => {
-                // The next leader may count them.
-                self.unanswered
-                    .take_if(|first| vote.committed && vote.leader_id != first.leader_id);
-                self.vote = Some(vote);
-            }
-            Record::Unanswered(first) => self.unanswered = first,
+            Record::Vote(vote) => self.vote = Some(vote),
+            Record::Chosen(id) => self.note = self.note.max(Some(id)),
             Record::Committed(id) => self.committed = self.committed.max(Some(id)),
             Record::Entry(entry) => {
                 self.truncate(entry.log_id.index);
@@ -93,7 +87,6 @@ impl Index {
 
     fn truncate(&mut self, from: u64) {
         self.committed.take_if(|id| id.index >= from);
-        self.unanswered.take_if(|id| id.index >= from);
         self.members_settled_at = self.members_settled_at.min(from);
         self.revocations.split_off(&from);
         self.bytes -= self.slots.drain(self.place_of(from)..).map(|slot| slot.bytes).sum::<u64>();
@@ -106,6 +99,18 @@ impl Index {
 
     pub fn last(&self) -> Option<LogId> {
         self.slots.back().map(|slot| slot.id).or(self.purged)
+    }
+
+    /// How far entries are noted as chosen. Earlier releases may have acknowledged any entry.
+    pub fn noted(&self) -> Option<LogId> {
+        self.note.or(self.last())
+    }
+
+    /// The newest of its entries that is known to be chosen.
+    pub fn chosen(&self) -> Option<LogId> {
+        let count = self.slots.partition_point(|slot| Some(slot.id) <= self.noted());
+        let newest = self.slots.range(..count).next_back().map(|slot| slot.id);
+        newest.max(self.committed).max(self.purged)
     }
 
     /// The entries that change the voters, oldest first.

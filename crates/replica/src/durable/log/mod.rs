@@ -13,11 +13,12 @@ use crate::{
         pace::{HANG, Pace},
         watched,
     },
-    schema::consensus::{self, Entry, Leadership, LogId, Types, Vote},
+    schema::consensus::{self, Entry, LogId, Types, Vote},
 };
 use forkwood_disk::Disk;
 use futures::{Stream, stream};
 use index::{Index, Location, Record, Slot};
+use itertools::Itertools;
 use openraft::{
     EntryPayload, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
@@ -25,8 +26,8 @@ use openraft::{
 };
 use parking_lot::{Mutex, MutexGuard};
 pub use place::{DAMAGED_LOG, RECORDED, is_unreplaced, place_in};
-use segments::Segments;
 pub use segments::verify;
+use segments::{Progress, Segments};
 use std::{
     fmt::Debug,
     io,
@@ -59,6 +60,7 @@ struct Shared {
     pace: Pace,
     /// The weight of the entries that wait for the writer.
     unwritten_bytes: watch::Sender<u64>,
+    synced: watch::Sender<Progress>,
     /// When the last vote became durable, and how long that took.
     vote_saved: Mutex<Option<(Instant, Duration)>>,
     closing: AtomicBool,
@@ -80,6 +82,7 @@ impl Log {
             trouble: Mutex::default(),
             pace: Pace::default(),
             unwritten_bytes: watch::Sender::default(),
+            synced: watch::Sender::default(),
             vote_saved: Mutex::default(),
             closing: AtomicBool::new(false),
             damaged: AtomicBool::new(false),
@@ -90,46 +93,26 @@ impl Log {
         std::thread::Builder::new()
             .name("log-writer".into())
             .spawn(move || writer::run(segments, for_writer, queue))?;
-        let log = Self { shared, jobs };
-        log.withdraw_unanswered()?;
-        Ok(log)
+        Ok(Self { shared, jobs })
     }
 
-    fn withdraw_unanswered(&self) -> io::Result<()> {
-        let (permit, mut index) = (self.jobs.try_reserve().map_err(|_| closed())?, self.index());
-        if let Some(kept) = index.unanswered.and_then(|first| index.before(first.index)) {
-            self.enqueue(
-                permit,
-                &mut index,
-                vec![Record::TruncateAfter(Some(kept))],
-                IOFlushed::noop(),
-            );
-        }
-        Ok(())
+    /// Notes that `entry` is chosen. [`Self::synced`] tells when that is durable.
+    pub async fn note_chosen(&self, entry: LogId) -> io::Result<()> {
+        self.write(vec![self.note_of(entry)], IOFlushed::noop()).await
     }
 
-    /// Notes that no peer has answered this voter's entries after `answered`, if it is still the
-    /// `leader` and has any. They are dropped when the log is next opened.
-    pub async fn note_unanswered(
-        &self,
-        leader: Leadership,
-        answered: Option<LogId>,
-    ) -> io::Result<bool> {
-        let permit = self.jobs.reserve().await.map_err(|_| closed())?;
-        let mut index = self.index();
-        let settled = answered.max(index.committed);
-        let leads = index.vote == Some(Vote { leader_id: leader, committed: true });
-        let is_open = |id: &LogId| leads && id.leader_id == leader && Some(*id) > settled;
-        let first = index.slots(..).map(|slot| slot.id).find(is_open);
-        if first.is_some() {
-            self.enqueue(permit, &mut index, vec![Record::Unanswered(first)], IOFlushed::noop());
-        }
-        Ok(first.is_some())
+    pub async fn note_chosen_durably(&self, entry: LogId) -> io::Result<()> {
+        self.write_durably(vec![self.note_of(entry)]).await
     }
 
-    /// Takes that note back, durably.
-    pub async fn note_answered(&self) -> io::Result<()> {
-        self.write_durably(vec![Record::Unanswered(None)]).await
+    /// The first note also covers all that an earlier release has logged.
+    fn note_of(&self, entry: LogId) -> Record {
+        Record::Chosen(self.index().noted().map_or(entry, |noted| noted.max(entry)))
+    }
+
+    /// It changes with each sync.
+    pub fn synced(&self) -> watch::Receiver<Progress> {
+        self.shared.synced.subscribe()
     }
 
     /// Includes changes that are not durable yet.
@@ -377,7 +360,19 @@ impl RaftLogStorage<Types> for Log {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        self.write(entries.into_iter().map(Record::Entry).collect(), callback).await
+        let entries = Vec::from_iter(entries);
+        let (last, has_notes) = {
+            let index = self.index();
+            (index.last(), index.note.is_some())
+        };
+        let ids = last.into_iter().chain(entries.iter().map(|entry| entry.log_id));
+        if let Some((last, next)) = ids.tuple_windows().find(|(a, b)| b.index > a.index + 1) {
+            return Err(io::Error::other(format!("entry {next} would leave a hole after {last}")));
+        }
+        // Or these entries would pass for those of an earlier release.
+        let first_note = (!has_notes).then(|| self.note_of(consensus::founding_entry()));
+        let records = first_note.into_iter().chain(entries.into_iter().map(Record::Entry));
+        self.write(records.collect(), callback).await
     }
 
     // Neither of these waits for the disk: whatever is acknowledged next is synced behind them.

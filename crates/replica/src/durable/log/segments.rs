@@ -24,6 +24,14 @@ struct LogSegment {
     entries: Vec<LogId>,
 }
 
+/// The newest records of two kinds.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    /// The last entry that was written since the log was opened.
+    pub last: Option<LogId>,
+    pub chosen: Option<LogId>,
+}
+
 pub struct Segments {
     disk: Disk,
     dir: PathBuf,
@@ -35,6 +43,7 @@ pub struct Segments {
     /// As written so far. They are written again before a segment is deleted.
     vote: Option<Vote>,
     purged: Option<LogId>,
+    pub written: Progress,
     /// The active segment is damaged, and takes no more records.
     must_seal: bool,
 }
@@ -60,9 +69,21 @@ impl Segments {
         let dir = dir.to_owned();
         let vote = index.vote;
         let purged = index.purged;
+        let written = Progress { last: None, chosen: index.note };
         let must_seal = false;
         Ok((
-            Self { disk, dir, segment_bytes, sealed, active, journal, vote, purged, must_seal },
+            Self {
+                disk,
+                dir,
+                segment_bytes,
+                sealed,
+                active,
+                journal,
+                vote,
+                purged,
+                written,
+                must_seal,
+            },
             index,
         ))
     }
@@ -71,10 +92,14 @@ impl Segments {
     pub fn append(&mut self, record: &Record) -> io::Result<()> {
         self.journal()?.append(&codec::encode(record))?;
         match record {
-            Record::Entry(entry) => self.active.entries.push(entry.log_id),
+            Record::Entry(entry) => {
+                self.active.entries.push(entry.log_id);
+                self.written.last = Some(entry.log_id);
+            }
+            Record::Chosen(id) => self.written.chosen = self.written.chosen.max(Some(*id)),
             Record::Vote(vote) => self.vote = Some(*vote),
             Record::PurgeThrough(last) => self.purged = self.purged.max(Some(*last)),
-            Record::TruncateAfter(_) | Record::Committed(_) | Record::Unanswered(_) => {}
+            Record::TruncateAfter(_) | Record::Committed(_) => {}
         }
         Ok(())
     }
@@ -126,7 +151,11 @@ impl Segments {
             |segment: &&LogSegment| segment.entries.iter().all(|id| Some(id.index) <= purged);
         let count = self.sealed.iter().take_while(spent).count();
         if count > 0 {
-            let state = [self.vote.map(Record::Vote), self.purged.map(Record::PurgeThrough)];
+            let state = [
+                self.vote.map(Record::Vote),
+                self.purged.map(Record::PurgeThrough),
+                self.written.chosen.map(Record::Chosen),
+            ];
             state.iter().flatten().try_for_each(|record| self.append(record))?;
             self.sync()?;
         }
@@ -238,8 +267,9 @@ fn decode(bytes: &[u8]) -> io::Result<Record> {
     let id = match &record {
         Record::Entry(Entry { log_id: id, .. })
         | Record::PurgeThrough(id)
+        | Record::Chosen(id)
         | Record::Committed(id) => Some(*id),
-        Record::TruncateAfter(id) | Record::Unanswered(id) => *id,
+        Record::TruncateAfter(id) => *id,
         Record::Vote(_) => None,
     };
     // Everything that follows adds to indices without checking.

@@ -165,6 +165,19 @@ async fn after_power_loss_it_holds_what_was_acknowledged_and_at_most_one_change_
 }
 
 #[tokio::test]
+async fn an_entry_that_would_leave_a_hole_is_refused() {
+    let dir = TempDir::new().unwrap();
+    let open = || Log::open(&Disk::default(), dir.path(), SEGMENT_BYTES).unwrap();
+    let mut log = open();
+    log.blocking_append([entry(1, 0)]).await.unwrap();
+    for entries in [vec![entry(1, 2)], vec![entry(1, 1), entry(1, 3)]] {
+        assert!(log.blocking_append(entries).await.is_err());
+    }
+    log.close().await;
+    assert_eq!(open().index().last(), Some(entry(1, 0).log_id));
+}
+
+#[tokio::test]
 async fn purged_segments_are_deleted() {
     let dir = TempDir::new().unwrap();
     let mut log = Log::open(&Disk::default(), dir.path(), SEGMENT_BYTES).unwrap();

@@ -39,6 +39,9 @@ pub fn run(mut segments: Segments, shared: Arc<Shared>, mut jobs: mpsc::Receiver
             continue;
         }
         failure = failure.or_else(|| patiently(&shared, || segments.sync()).err());
+        if failure.is_none() {
+            shared.synced.send_replace(segments.written);
+        }
         let outcome = || failure.as_ref().map_or(Ok(()), |e| Err(io::Error::other(e.to_string())));
         for job in batch.drain(..) {
             match job {

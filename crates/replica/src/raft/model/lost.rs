@@ -4,7 +4,7 @@
 use super::{
     Cluster, REMEMBERS, Rule, SAFE, append, crashes,
     state::{Declaration, MOST_SERVERS, Phase, Report, Role, Stage, State},
-    steps::{Step, fence_above, members, modelled},
+    steps::{Step, fence_above, members, modelled, modelled_entry},
 };
 use crate::raft::survey;
 
@@ -25,6 +25,7 @@ impl Cluster {
         };
         for server in self.ids().filter(|id| declaration.bound >> id & 1 == 1) {
             steps.extend([Step::Fence { server }, Step::Answer { server }]);
+            steps.extend(self.notes.then_some(Step::Cut { server }));
             steps.extend(waits(server).then_some(Step::Resume { server }));
         }
     }
@@ -38,7 +39,14 @@ impl Cluster {
         let fence = survey::fence(&self.heard(state, &first), &members(self.lost), 0).ok()?;
         let answers = if self.rule == Rule::WithoutLaterAnswers { first } else { <_>::default() };
         let bound = self.survivors().map(|id| 1 << id).sum();
-        state.declaration = Some(Declaration { fence: modelled(fence), bound, fenced: 0, answers });
+        let mut fence = modelled(fence);
+        if self.notes {
+            // Its entry needs a term of its own.
+            fence = (fence.0 + 1, Stage::Asked);
+            let term = state.terms.get_mut(fence.0 as usize)?;
+            term.candidate.replace(u8::MAX).is_none().then_some(())?;
+        }
+        state.declaration = Some(Declaration { fence, bound, fenced: 0, answers });
         if self.fences_at_once {
             self.survivors().try_for_each(|id| self.fence(state, id))?;
             self.survivors().try_for_each(|id| self.answer(state, id))?;
@@ -79,15 +87,36 @@ impl Cluster {
         is_asked.then(|| declaration.answers[id] = Some(report))
     }
 
+    pub(super) fn cut(&self, state: &mut State, id: usize) -> Option<()> {
+        let Declaration { fence, answers, .. } = state.declaration?;
+        self.survivors().all(|id| answers[id].is_some()).then_some(())?;
+        let kept = modelled_entry(Some(survey::last_kept(&self.heard(state, &answers))?));
+        let own = state.servers[id];
+        (own.vote == fence && state.contains(own.log, kept)).then_some(())?;
+        state.terms[fence.0 as usize].base = Some(kept);
+        state.write(id, (fence.0, 1), state.config(kept));
+        state.servers[id].vote = (fence.0, Stage::Fenced);
+        Some(())
+    }
+
     pub(super) fn resume(&self, state: &mut State, id: usize) -> Option<()> {
         let Declaration { fence, answers, .. } =
             state.declaration.filter(|it| self.are_all_fenced(it))?;
         self.survivors().all(|id| answers[id].is_some()).then_some(())?;
         // A flawed rule's answers must get past the real one.
-        let fence = if self.rule == Rule::Whole { fence_above(fence.0) } else { fence_above(0) };
+        let fence = fence_above(if self.rule == Rule::Whole && !self.notes { fence.0 } else { 0 });
         let voted = |report: Report| Report { vote: report.vote.max((1, Stage::Asked)), ..report };
         let heard = self.heard(state, &answers.map(|answer| answer.map(voted)));
-        let floor = survey::decide_without(&heard, &members(self.lost), fence).ok()?;
+        let mut floor = survey::decide_without(&heard, &members(self.lost), fence).ok()?;
+        if self.notes {
+            let mut after = [None; MOST_SERVERS];
+            for id in self.survivors() {
+                (state.declaration?.bound >> id & 1 == 1).then_some(())?;
+                self.cut(state, id);
+                after[id] = Some(state.report(id));
+            }
+            floor = survey::floor(&self.heard(state, &after));
+        }
         self.take_floor(&mut state.servers[id], floor);
         state.has_resumed = true;
         Some(())
@@ -143,6 +172,35 @@ fn three_voters_lose_nothing_whichever_is_named() {
     for named in [0, 1] {
         Cluster::of(3, 2, crashes(2)).naming(&[named]).holds();
     }
+}
+
+#[test]
+fn the_cut_drops_nothing_that_was_committed() {
+    let three = Cluster { notes: true, ..Cluster::of(3, 3, crashes(1)) };
+    for named in [0, 1] {
+        three.naming(&[named]).holds();
+        Cluster { terms: 1, crashes: crashes(2), ..three }.naming(&[named]).holds();
+    }
+    let once = Cluster { terms: 1, fences_at_once: true, ..three };
+    once.changing_to(&[0, 1]).naming(&[2]).holds();
+    once.changing_to(&[0, 1, 3]).naming(&[0]).holds();
+    Cluster { crashes: 2, ..once }.naming(&[0]).with(Rule::WithoutRestoringTheNote).breaks(SAFE);
+}
+
+/// Of five voters. The first leader counts a note that the second voter has lost, and the last leads.
+const NOTE_FORGOTTEN: &[&[Step]] = &[
+    &[append(0, 1, 1), append(0, 2, 1), append(0, 4, 1), Step::Note { leader: 0, to: 1 }],
+    &super::elect(4, [1, 3]),
+    &[emptied(1)],
+];
+
+#[test]
+fn a_leader_vouches_for_a_forgotten_note_only_with_a_chosen_entry_of_its_own() {
+    let five =
+        Cluster { notes: true, fences_at_once: true, crashing: 0b10, ..Cluster::of(5, 2, 2) };
+    let five = five.naming(&[0, 2]).after(NOTE_FORGOTTEN);
+    five.holds();
+    five.with(Rule::WithoutAChosenEntryOfTheLeader).breaks(SAFE);
 }
 
 #[test]

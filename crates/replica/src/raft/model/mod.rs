@@ -51,6 +51,8 @@ enum Rule {
     WithoutWaitingForAllFences,
     WithoutTicketsAtTheFence,
     WithoutBindingTheRuns,
+    WithoutRestoringTheNote,
+    WithoutAChosenEntryOfTheLeader,
     /// The whole rule, and an operator who names a voter though others have old disks.
     WithoutASoundMajority,
 }
@@ -86,8 +88,9 @@ struct Cluster {
     /// Whether a server can get the entry that removes it. Servers withhold it, but a log from an
     /// earlier version may have it.
     tells_leavers: bool,
-    /// Whether a leader may step down, and drop the entries that no peer has answered.
-    withdraws: bool,
+    /// Whether a commit has its second round, and a fence its cut. Otherwise every entry counts as
+    /// chosen, as those of earlier releases do, and the search is far smaller.
+    notes: bool,
     /// An operator may say once, at any time, that these are lost.
     lost: Set,
     /// Whether all its fences and answers are one step, where the search would be too large.
@@ -111,7 +114,7 @@ impl Cluster {
             crashing,
             stepwise,
             tells_leavers: false,
-            withdraws: false,
+            notes: false,
             lost: 0,
             fences_at_once: false,
             opening,
@@ -300,14 +303,6 @@ fn the_recorded_entry_never_stops_a_sound_majority() {
     let three = Cluster { stops: Stops::Clean, ..Cluster::of(3, 2, crashes(2)) };
     three.holds();
     Cluster { lost: 1, ..three }.holds();
-}
-
-#[test]
-fn a_leader_may_withdraw_what_no_peer_has_answered() {
-    let three = Cluster { withdraws: true, ..Cluster::of(3, 2, crashes(1)) };
-    Cluster { terms: 3, ..three }.holds();
-    Cluster { lost: 0b10, ..three }.holds();
-    three.changing_to(&[0, 1]).holds();
 }
 
 #[test]

@@ -45,6 +45,7 @@ pub enum Phase {
 pub struct Report {
     pub vote: Vote,
     pub log: Entry,
+    pub note: Entry,
     pub caught_up: bool,
     pub empty: bool,
     /// Whether the newest change of voters in its log is committed, so that it may have applied it.
@@ -57,6 +58,9 @@ pub struct Report {
 pub struct Server {
     pub vote: Vote,
     pub log: Entry,
+    /// The newest entry that it has noted as chosen, and what it will note as it catches up.
+    pub note: Entry,
+    pub note_due: Entry,
     pub phase: Phase,
     /// Has lost something, and not caught up since. No majority may be like this.
     pub forgetful: bool,
@@ -79,8 +83,8 @@ pub enum Role {
     Follower,
     /// `stale_tickets` are the voters whose ticket has changed since the election began.
     Candidate { votes: Set, stale_tickets: Set },
-    /// How many of this term's entries each server has acknowledged.
-    Leader { matched: [u8; MOST_SERVERS] },
+    /// How many of this term's entries each server has acknowledged, and noted as chosen.
+    Leader { matched: [u8; MOST_SERVERS], noted: [u8; MOST_SERVERS] },
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -139,7 +143,8 @@ impl State {
         let Server { vote: (term, _), log, .. } = self.servers[id];
         self.won_twice |= self.terms[term as usize].base.replace(log).is_some();
         self.servers[id].vote = (term, Stage::Won);
-        self.servers[id].role = Role::Leader { matched: [0; MOST_SERVERS] };
+        self.servers[id].role =
+            Role::Leader { matched: [0; MOST_SERVERS], noted: [0; MOST_SERVERS] };
         self.write(id, (term, 1), self.config(log));
     }
 
@@ -148,7 +153,7 @@ impl State {
         let server = &mut self.servers[leader];
         server.log = entry;
         server.promised = entry;
-        if let Role::Leader { matched } = &mut server.role {
+        if let Role::Leader { matched, .. } = &mut server.role {
             matched[leader] = entry.1;
         }
     }
@@ -186,17 +191,27 @@ impl State {
     }
 
     pub fn report(&self, id: usize) -> Report {
-        let Server { vote, log, phase, empty, recorded, reached, .. } = self.servers[id];
+        let Server { vote, log, note, phase, empty, recorded, reached, .. } = self.servers[id];
         let applied = self.contains(self.committed(), self.last_change(log).0);
         // An empty disk may be a new machine's, which is taken to write the file as it catches up.
         let recorded = if empty { (0, 0) } else { recorded };
-        Report { vote, log, caught_up: phase == Phase::CaughtUp, empty, applied, recorded, reached }
+        Report {
+            vote,
+            log,
+            note,
+            caught_up: phase == Phase::CaughtUp,
+            empty,
+            applied,
+            recorded,
+            reached,
+        }
     }
 
     pub fn note_catching_up(&mut self) {
         for server in &mut self.servers {
             if matches!(server.phase, Phase::Below(floor) if server.log >= floor) {
                 self.has_recovered |= server.forgetful;
+                server.note = server.note.max(std::mem::take(&mut server.note_due));
                 *server =
                     Server { phase: Phase::CaughtUp, forgetful: false, empty: false, ..*server };
             }

@@ -39,10 +39,10 @@ pub enum Step {
     ChangeVoters {
         leader: usize,
     },
-    /// The peers that are `reached` have got the leader's log, and their answers were lost.
-    Withdraw {
+    /// The leader has a server note its newest chosen entry, which may be the leader itself.
+    Note {
         leader: usize,
-        reached: Set,
+        to: usize,
     },
     Restart {
         server: usize,
@@ -70,6 +70,9 @@ pub enum Step {
         server: usize,
     },
     Answer {
+        server: usize,
+    },
+    Cut {
         server: usize,
     },
     Resume {
@@ -118,9 +121,8 @@ impl Cluster {
                 }
                 Role::Leader { .. } => {
                     steps.push(Step::ChangeVoters { leader: id });
-                    let sets =
-                        (0..1 << self.ids().end).filter(|set| self.withdraws && set >> id & 1 == 0);
-                    steps.extend(sets.map(|reached| Step::Withdraw { leader: id, reached }));
+                    let noting = self.ids().filter(|_| self.notes);
+                    steps.extend(noting.map(|to| Step::Note { leader: id, to }));
                     for to in others.filter(|to| self.may_send(state, server.log, *to)) {
                         let append = |entries| Step::Append { leader: id, to, entries };
                         steps.extend((0..=server.log.1).map(append));
@@ -191,17 +193,19 @@ impl Cluster {
             Step::Vote { by, candidate } => self.vote(state, by, candidate)?,
             Step::Append { leader, to, entries } => self.append(state, leader, to, entries)?,
             Step::ChangeVoters { leader } => self.change_voters(state, leader)?,
-            Step::Withdraw { leader, reached } => self.withdraw(state, leader, reached)?,
+            Step::Note { leader, to } => self.note(state, leader, to)?,
             Step::Restart { server, vote, log, empty } => {
                 let Server { forgetful, promised, recorded, .. } = state.servers[server];
                 let reached = self.reached_at_a_stop(state, server);
                 let kept = (vote, log) == (state.servers[server].vote, state.servers[server].log);
                 let forgetful = forgetful || empty || !kept;
+                let note = if empty || !kept { (0, 0) } else { state.servers[server].note };
                 let phase =
                     if self.rule == Rule::Absent { Phase::CaughtUp } else { Phase::Surveying };
                 state.servers[server] = Server {
                     vote,
                     log,
+                    note,
                     phase,
                     forgetful,
                     empty,
@@ -222,6 +226,7 @@ impl Cluster {
             Step::Declare => self.declare(state)?,
             Step::Fence { server } => self.fence(state, server)?,
             Step::Answer { server } => self.answer(state, server)?,
+            Step::Cut { server } => self.cut(state, server)?,
             Step::Resume { server } => self.resume(state, server)?,
             Step::CopyTail { by, entry } => state.servers[by].log = entry,
             Step::Ask { by, peer } => self.ask(state, by, peer),
@@ -254,29 +259,34 @@ impl Cluster {
         voter.may_vote_for(log) || !votes_in(voter.log) && votes_in(log) && waives()
     }
 
-    fn withdraw(&self, state: &mut State, leader: usize, reached: Set) -> Option<()> {
-        let Server { log, vote, role: Role::Leader { matched }, .. } = state.servers[leader] else {
+    fn note(&self, state: &mut State, leader: usize, to: usize) -> Option<()> {
+        let Server { log, vote, role: Role::Leader { matched, mut noted }, .. } =
+            state.servers[leader]
+        else {
             return None;
         };
-        let config = state.config(log);
-        (config != Config::Joint && !self.is_quorum(config, 1 << leader)).then_some(())?;
-        for id in self.ids().filter(|id| reached >> id & 1 == 1) {
-            let may_send = self.may_send(state, log, id);
-            let peer = &mut state.servers[id];
-            (may_send && peer.phase != Phase::Surveying && vote >= peer.vote).then_some(())?;
-            *peer = Server {
-                vote,
-                log,
-                promised: peer.promised.max(log),
-                role: Role::Follower,
-                ..*peer
-            };
+        let place = self.on_a_quorum(state.config(log), matched).min(matched[to]);
+        let (entry, peer) = ((vote.0, place), state.servers[to]);
+        let follows = peer.phase != Phase::Surveying && peer.vote == vote;
+        (place > noted[to] && follows && state.contains(peer.log, entry)).then_some(())?;
+        for id in [leader, to] {
+            state.servers[id].note = state.servers[id].note.max(entry);
+            noted[id] = noted[id].max(place);
         }
-        let answered = self.ids().filter(|id| *id != leader).map(|id| matched[id]).max()?;
-        let kept = state.entries(log).find(|entry| *entry <= (log.0, answered))?;
-        let server = &mut state.servers[leader];
-        (server.log, server.promised, server.role) = (kept, kept, Role::Follower);
+        state.servers[leader].role = Role::Leader { matched, noted };
+        self.commit(state, log, noted);
         Some(())
+    }
+
+    fn on_a_quorum(&self, config: Config, places: [u8; MOST_SERVERS]) -> u8 {
+        let holders = |place| self.ids().filter(|id| places[*id] >= place).map(|id| 1 << id).sum();
+        places.into_iter().filter(|place| self.is_quorum(config, holders(*place))).fold(0, Ord::max)
+    }
+
+    fn commit(&self, state: &mut State, log: Entry, acknowledged: [u8; MOST_SERVERS]) {
+        let place = self.on_a_quorum(state.config(log), acknowledged);
+        let term = &mut state.terms[log.0 as usize];
+        term.committed = term.committed.max(place);
     }
 
     fn vote(&self, state: &mut State, by: usize, candidate: usize) -> Option<()> {
@@ -298,7 +308,7 @@ impl Cluster {
 
     fn append(&self, state: &mut State, leader: usize, to: usize, entries: u8) -> Option<()> {
         let sender = state.servers[leader];
-        let Role::Leader { mut matched } = sender.role else { return None };
+        let Role::Leader { mut matched, noted } = sender.role else { return None };
         let voter = &mut state.servers[to];
         (voter.phase != Phase::Surveying && sender.vote >= voter.vote).then_some(())?;
         voter.vote = sender.vote;
@@ -309,12 +319,10 @@ impl Cluster {
         voter.log = voter.log.max((sender.vote.0, entries));
         voter.promised = voter.promised.max(voter.log);
         matched[to] = matched[to].max(entries);
-        state.servers[leader].role = Role::Leader { matched };
-        let holders = |place| self.ids().filter(|id| matched[*id] >= place).map(|id| 1 << id).sum();
-        let config = state.config(sender.log);
-        let committed = (1..=sender.log.1).rfind(|place| self.is_quorum(config, holders(*place)));
-        let term = &mut state.terms[sender.vote.0 as usize];
-        term.committed = term.committed.max(committed.unwrap_or(0));
+        state.servers[leader].role = Role::Leader { matched, noted };
+        if !self.notes {
+            self.commit(state, sender.log, matched);
+        }
         Some(())
     }
 
@@ -344,7 +352,7 @@ impl Cluster {
     /// Voters record the newcomers only now, which is the least that the leader waits for.
     fn find_witnesses(&self, state: &mut State, leader: usize) -> Option<()> {
         let Server { log, role, .. } = state.servers[leader];
-        let Role::Leader { matched } = role else { return None };
+        let Role::Leader { matched, .. } = role else { return None };
         let (naming, _) = state.last_change(log);
         let mut witnesses = Witnesses::default();
         for id in self.ids().filter(|id| self.is_voter(Config::Old, *id)) {
@@ -398,7 +406,11 @@ impl Cluster {
             let caught_up = heard.values().filter(|standing| standing.caught_up);
             let elected = caught_up.filter_map(|s| s.vote).filter(|vote| vote.committed);
             let last = elected.map(|vote| LogId::new(vote.leader_id, 0)).max();
-            heard.insert(ServerId(u64::MAX), Standing { last, ..Standing::default() });
+            heard
+                .insert(ServerId(u64::MAX), Standing { last, chosen: last, ..Standing::default() });
+        }
+        if self.rule == Rule::WithoutAChosenEntryOfTheLeader {
+            heard.values_mut().for_each(|standing| standing.chosen = standing.last);
         }
         survey::decide(&heard).ok()?;
         self.take_floor(&mut state.servers[by], floor);
@@ -406,13 +418,16 @@ impl Cluster {
     }
 
     pub(super) fn take_floor(&self, server: &mut Server, floor: Floor) {
-        let last =
-            floor.last.map_or((0, 0), |id| ((id.leader_id.term / SPACING) as u8, id.index as u8));
+        let last = modelled_entry(floor.last);
+        let restores = self.notes && self.rule != Rule::WithoutRestoringTheNote;
+        let note = modelled_entry(floor.chosen.filter(|_| restores));
         if let Phase::Below(first) = server.phase {
             server.phase = Phase::Below(first.min(last));
+            server.note_due = server.note_due.min(note);
             return;
         }
         *server = Server { phase: Phase::Below(last), met: 0, answers: <_>::default(), ..*server };
+        server.note_due = note;
         if let Some(vote) = floor.vote.filter(|_| self.rule != Rule::WithoutRestoringTheVote) {
             server.vote = server.vote.max(modelled(vote));
         }
@@ -426,7 +441,7 @@ impl Cluster {
     }
 
     fn standing(&self, state: &State, report: Report) -> Standing {
-        let Report { vote: (term, stage), log, caught_up, empty, applied, recorded, reached } =
+        let Report { vote: (term, stage), log, note, caught_up, empty, applied, recorded, reached } =
             report;
         let leadership = |term: u8| Leadership {
             term: SPACING * u64::from(term),
@@ -449,6 +464,7 @@ impl Cluster {
         let told = !applied && !matches!(self.rule, Rule::Old | Rule::WithoutThePreviousVoters);
         Standing {
             last: id(log),
+            chosen: state.entries(log).find(|entry| !self.notes || *entry <= note).and_then(id),
             voters: self.voters(id(change), state.config(log)),
             previous_voters: previous.filter(|_| told).map(|config| self.voters(None, config)),
             ..standing
@@ -473,6 +489,10 @@ impl Cluster {
             }
         }
     }
+}
+
+pub fn modelled_entry(entry: Option<LogId>) -> Entry {
+    entry.map_or((0, 0), |id| ((id.leader_id.term / SPACING) as u8, id.index as u8))
 }
 
 pub fn modelled(vote: consensus::Vote) -> Vote {

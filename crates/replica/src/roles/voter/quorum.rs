@@ -9,7 +9,7 @@ use crate::{
     durable::pace::HANG,
     peer::{Lane, Request},
     raft::{
-        CLOSE_BEHIND_ENTRIES, Incarnation, Standing,
+        CLOSE_BEHIND_ENTRIES, Incarnation, MOST_BLOCKS_BEHIND, Standing,
         probe::{self, probe},
     },
     schema::consensus::LogId,
@@ -19,7 +19,13 @@ use forkwood_trees::{Code, Result, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use itertools::Itertools;
 use openraft::LogIdOptionExt;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+use tokio::time::{sleep, timeout};
+
+const CHECK_EVERY: Duration = Duration::from_millis(50);
 
 type Ids = BTreeSet<ServerId>;
 
@@ -32,7 +38,7 @@ pub enum Change<'a> {
     Stop { id: ServerId, absent: &'a Ids },
     /// One of these takes over.
     HandOver(&'a Ids),
-    /// The leader falls silent, and the others elect one of themselves.
+    /// The leader falls silent, and another is elected, perhaps with its vote.
     StandAside,
 }
 
@@ -49,6 +55,8 @@ struct Report {
     can_vote: bool,
     /// It has synced all that the leader had logged when it was asked.
     has_log: bool,
+    /// Its store is too far behind the leader's for blocks to go on by it.
+    lags: bool,
 }
 
 /// What the voters have said so far.
@@ -57,9 +65,8 @@ struct Roll<'a> {
     change: Change<'a>,
     /// Two sets, in the middle of a change.
     present: &'a [Ids],
-    /// The entries in the leader's log, and in its store.
+    /// The entries in the leader's log.
     logged: u64,
-    applied: u64,
     reports: BTreeMap<ServerId, Report>,
     awaited: Ids,
 }
@@ -91,7 +98,7 @@ async fn call_roll(
     let (me, voters, logged) = (node.me.id, run.voters(node), run.log.index().last().next_index());
     let (present, reports, awaited) = (voters.get_joint_config(), BTreeMap::new(), Ids::new());
     let applied = node.applier.applied();
-    let mut roll = Roll { me, change, present, logged, applied, reports, awaited };
+    let mut roll = Roll { me, change, present, logged, reports, awaited };
     roll.awaited = present.iter().chain(roll.next()).flatten().copied().collect();
     let needs_log = is_trial && roll.least_task() == Task::Log;
     let report = |id| async move {
@@ -99,14 +106,17 @@ async fn call_roll(
             let can_vote = if is_trial { run.log.try_write().await } else { !run.log.is_stuck() };
             // Whom it can call shows in who answers.
             let standing = Standing { unreachable: Ids::new(), ..run.standing(node, 0) };
-            return Some(Report { standing, can_vote, has_log: true });
+            return Some(Report { standing, can_vote, has_log: true, lags: applied == 0 });
         }
         let standing = probe(node, run, id, probe::TIMEOUT).await.ok()?;
         let trial = node.links.call(id, Lane::Control, &Request::TryWrite, HANG + probe::TIMEOUT);
         let can_vote = standing.can_write && (!is_trial || trial.await == Ok(true));
         let has_log =
             can_vote && is_close(&standing, logged) && (!needs_log || syncs(run, id, logged).await);
-        Some(Report { standing, can_vote, has_log })
+        let lags = standing.applied == 0
+            || standing.applied + CLOSE_BEHIND_ENTRIES < applied
+            || (needs_log && has_log && !gets_near(run, id, applied).await);
+        Some(Report { standing, can_vote, has_log, lags })
     };
     let ask = |id| async move { (id, report(id).await) };
     let mut asked: FuturesUnordered<_> = roll.awaited.iter().copied().map(ask).collect();
@@ -130,6 +140,18 @@ async fn syncs(run: &Incarnation, id: ServerId, count: u64) -> bool {
     };
     let wait = raft.wait(Some(HANG));
     wait.metrics(|now| now.replication.as_ref().is_some_and(has_them), "synced").await.is_ok()
+}
+
+/// Whether a member's store comes as near to `count` entries as blocks need it to. Under load a sound
+/// one may always be further than that behind the leader's, but it soon reaches a fixed mark.
+async fn gets_near(run: &Incarnation, id: ServerId, count: u64) -> bool {
+    let applied = || run.answers.lock().get(&id).map_or(0, |it| it.standing.applied);
+    let is_near = async {
+        while applied() + MOST_BLOCKS_BEHIND <= count {
+            sleep(CHECK_EVERY).await;
+        }
+    };
+    timeout(HANG, is_near).await.is_ok()
 }
 
 impl<'a> Roll<'a> {
@@ -195,13 +217,12 @@ impl<'a> Roll<'a> {
     fn obstacle(&self, id: ServerId, leader: ServerId, task: Task) -> Option<String> {
         let fails_to_call =
             |from, to| self.reports.get(&from).map(|it| it.standing.unreachable.contains(&to));
-        let Some(Report { standing, can_vote, has_log }) = self.reports.get(&id) else {
+        let Some(Report { standing, can_vote, has_log, lags }) = self.reports.get(&id) else {
             // A leader that cannot dial hears nothing of a voter that has restarted.
             let is_vouched_for = matches!(self.change, Change::StandAside)
                 && fails_to_call(leader, id) == Some(false);
             return (!is_vouched_for).then(|| "does not answer".into());
         };
-        let lags = standing.applied == 0 || standing.applied + CLOSE_BEHIND_ENTRIES < self.applied;
         Some(match () {
             () if [fails_to_call(id, leader), fails_to_call(leader, id)].contains(&Some(true)) => {
                 format!("is cut off from {leader}")
@@ -211,7 +232,7 @@ impl<'a> Roll<'a> {
                 "is not caught up".into()
             }
             () if task < Task::Blocks => return None,
-            () if lags => "has no state, or one that is far behind".into(),
+            () if *lags => "has no state, or one that is far behind".into(),
             () => lack_of_room(standing)?.into(),
         })
     }
@@ -225,6 +246,7 @@ impl<'a> Roll<'a> {
         };
         match self.change {
             Change::HandOver(to) => to.iter().copied().filter(may_be_fit).collect(),
+            Change::StandAside => staying.filter(|id| *id != self.me).unique().collect(),
             _ if staying.clone().contains(&self.me) => vec![self.me],
             _ if staying.clone().next().is_none() => vec![self.me],
             _ => staying.unique().collect(),
@@ -241,8 +263,7 @@ impl<'a> Roll<'a> {
     fn is_absent(&self, id: ServerId) -> bool {
         match self.change {
             Change::Voters { absent, .. } | Change::Stop { absent, .. } => absent.contains(&id),
-            Change::StandAside => id == self.me,
-            Change::HandOver(_) => false,
+            Change::HandOver(_) | Change::StandAside => false,
         }
     }
 

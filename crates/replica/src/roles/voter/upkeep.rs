@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     raft::{
-        CLOSE_BEHIND_ENTRIES, Floor, Host, Incarnation, Raft, probe, stopped, tail, unanswered,
+        CLOSE_BEHIND_ENTRIES, Floor, Host, Incarnation, Raft, chosen, probe, stopped, tail,
         voters_file::{self, Recorded},
     },
     schema::consensus::{LogId, has_a_tip},
@@ -43,7 +43,8 @@ pub async fn run(node: &Host, run: &Incarnation, raft: &Raft) -> Result<Infallib
             keep_recording(node, run).await
         },
         chores(node, run, raft),
-        unanswered::keep_noted(node, run, raft),
+        chosen::keep_tally(node, run),
+        tail::fetch_from_mute_leaders(node, run),
         hang::make_way(node, run, raft),
         stand_aside::run(node, run, raft),
         reconfigure::run(node, run, raft),
@@ -98,6 +99,10 @@ async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
         sleep(CATCH_UP_CHECK_EVERY).await;
     }
     node.progress.lock().waiting = None;
+    let forgotten = |entry: &LogId| Some(*entry) > run.log.index().noted();
+    if let Some(entry) = run.floor().and_then(|floor| floor.chosen).filter(forgotten) {
+        run.log.note_chosen(entry).await?;
+    }
     run.log.flush().await?;
     if !run.files.is_intact() {
         let files = run.files.clone();

@@ -18,7 +18,7 @@ type Pair = (ServerId, ServerId);
 #[derive(Clone, Default)]
 struct Conditions {
     cut: Vec<Pair>,
-    cannot_dial: Option<ServerId>,
+    cannot_dial: Vec<ServerId>,
     /// For each connection and direction.
     bytes_per_s: Option<u64>,
     /// The one server whose calls are throttled, if not all.
@@ -57,7 +57,11 @@ impl Wire {
 
     /// Its open connections go on working.
     pub fn fail_dials_of(&self, id: ServerId) {
-        self.conditions.send_modify(|conditions| conditions.cannot_dial = Some(id));
+        self.conditions.send_modify(|conditions| conditions.cannot_dial.push(id));
+    }
+
+    pub fn allow_dials_of(&self, id: ServerId) {
+        self.conditions.send_modify(|conditions| conditions.cannot_dial.retain(|it| *it != id));
     }
 
     pub fn throttle(&self, bytes_per_s: u64) {
@@ -90,7 +94,7 @@ impl Wire {
     }
 
     async fn carry(self, pair: Pair, mut near: TcpStream) -> Option<()> {
-        (self.conditions.borrow().cannot_dial != Some(pair.0)).then_some(())?;
+        (!self.conditions.borrow().cannot_dial.contains(&pair.0)).then_some(())?;
         let address = *self.listening.lock().get(&pair.1)?;
         let mut far = TcpStream::connect(address).await.ok()?;
         near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;

@@ -1,0 +1,9 @@
+# An earlier voter stopped on a tie, and so could start again
+
+**Found by** `later_voters::founders_that_have_yet_to_give_way_stop_no_later_voter`, which failed once on a busy machine.
+
+**Cause.** A voter that hears of later ones asks them all whether they have had its state. It stops if any says no, and marks its directory only if a majority does. A round that spans the end of a partition, or the start of a voter, hears only some.
+
+**Fix.** After a tie it asks once more, and stops whatever it then hears.
+
+**Cost.** It stops up to 1 s later. For that reason it does not take the five rounds of the usual comparison.
