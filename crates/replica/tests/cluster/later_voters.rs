@@ -19,16 +19,25 @@ async fn with_a_second_chain(founders: u64, grown_to: u64) -> (Cluster, Arc<Head
     (cluster, header)
 }
 
-/// Each stops for good, and joins the later voters once it is emptied.
+/// Each stops, for good unless a slow voter has left it with a tie. It joins the later voters
+/// once it is emptied.
 async fn assert_give_way(cluster: &Cluster, founders: u64, tip: &Header) {
     for id in ids(1..=founders) {
         cluster.until_says(id, "has diverged").await;
         assert!(cluster.replica(id).store().is_err());
     }
+    let voters = cluster.ids().len();
     for id in ids(1..=founders) {
+        let reason = cluster.status(id).reason;
+        let contradicting = reason.split(['[', ']']).nth(1).unwrap().split(',').count();
         cluster.shut_down(id).await;
-        let restart = Replica::start(cluster.config(id)).await.err().unwrap();
-        assert!(restart.message.contains("has diverged"), "{restart}");
+        match Replica::start(cluster.config(id)).await {
+            Err(refusal) => assert!(refusal.message.contains("has diverged"), "{refusal}"),
+            Ok(restarted) => {
+                assert!(founders > 1 && 2 * contradicting <= voters, "it starts after: {reason}");
+                assert!(restarted.current().await.is_err());
+            }
+        }
         cluster.wipe(id).await;
     }
     cluster.start_all(1..=founders).await;
