@@ -25,10 +25,11 @@ impl Args {
         let (id, client) =
             layout.write_mirror(&upstream, self.address.0, listen_where_reachable).await?;
         output::line(format_args!(
-            "Copy only {} to the mirror's host, and run there: forkwood serve --config {SERVER_FILE}\n\
+            "Run: forkwood serve --config {}\n\
+             Copy only that file's directory to the mirror's host.\n\
              Read with --cluster {}, and give each validator an identity of its own:\n  \
              forkwood issue client NAME --role reader --dir {}",
-            layout.server_dir(id).display(),
+            layout.server_dir(id).join(SERVER_FILE).display(),
             client.display(),
             self.dir.display()
         ))
