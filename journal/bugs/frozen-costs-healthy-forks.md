@@ -34,3 +34,8 @@ The 6 s are there for a client that pauses, and a paused client answers no ping.
 **Still so.** The wait still grows with the number of such identities, and by the full 6 s if each falls silent just as its response comes. So the expected failure stays, and the manual gives its two timeouts only for a line that stands still.
 
 **Rejected, on paper.** Spooling responses to disk. Readers could then write hundreds of megabytes a second beside a voter's log, and a client that takes a few bytes now and then would defeat it.
+
+## Why no fixed time can hold
+
+Take N identities with equal requests, of which one will read. Nothing tells it from the others until each has been sent the start of its response, and for that its request must run. In any order of the line the reader may come last, so it waits for N requests to run.
+Spooling, or dropping a response and making it again, would shorten each step and leave the wait linear in N. So the old promise of 0.1 s and 6 s "at most" cannot hold for any number of identities. What holds is that the line never stands still for longer.

@@ -178,15 +178,16 @@ async fn readers(cluster: &Cluster, name: &str, count: usize) -> Vec<(Reader, Sl
     readers
 }
 
-async fn waiters(cluster: &Cluster) -> usize {
-    gauge(cluster, "memory_waiters").await as usize
-}
-
-/// Readers whose requests would fill the memory several times over.
+/// Readers whose requests would fill the memory several times over. Each has run, or is in line.
 async fn ask_for_too_much(cluster: &Cluster, count: usize) -> Vec<(Reader, SlowFork)> {
     let mut readers = readers(cluster, "frozen", count).await;
+    let monitor = Monitor::of(cluster).await;
     readers.iter_mut().for_each(|(_, fork)| fork.ask());
-    until(async || waiters(cluster).await >= count - ROOM).await;
+    until(async || {
+        let [run, waiting] = monitor.gauges(["reads", "memory_waiters"]).await;
+        run + waiting >= count as u64
+    })
+    .await;
     readers
 }
 
@@ -248,11 +249,12 @@ async fn identities_that_take_nothing_hold_up_a_request_for_one_timeout_and_not_
     for _ in 0..8 {
         untaken.extend(join_all(idle.iter().map(|(reader, _)| reader.fork())).await);
     }
+    let monitor = Monitor::of(&cluster).await;
     untaken.iter_mut().for_each(SlowFork::ask);
     let line_stands = async || {
-        let before = waiters(&cluster).await;
+        let before = monitor.gauges(["memory_waiters"]).await;
         sleep(Duration::from_secs(1)).await;
-        before > 0 && before == waiters(&cluster).await
+        before != [0] && before == monitor.gauges(["memory_waiters"]).await
     };
     until(line_stands).await;
     let half_of_one_each = IDENTITIES / 2 * Duration::from_secs(6);
@@ -306,13 +308,14 @@ async fn a_fork_that_waits_for_memory_is_resumed_with_all_responses_that_were_on
     // This upload never comes, and the identity's next one must wait for it.
     let mut uploader = far.fork().await;
     let announce = |mib: u32| Bytes::from([&[0][..], &(mib << 20).to_be_bytes()].concat());
+    let monitor = Monitor::of(&cluster).await;
     uploader.requests.send_data(announce(25), false).unwrap();
-    until(async || gauge(&cluster, "readers_bytes").await > 25 << 20).await;
+    until(async || monitor.gauges(["readers_bytes"]).await > [25 << 20]).await;
 
     link.hold_replies();
     (0..4).for_each(|_| fork.ask_for_proofs(300, 0));
     fork.requests.send_data(announce(25), false).unwrap();
-    until(async || waiters(&cluster).await > 0).await;
+    until(async || monitor.gauges(["memory_waiters"]).await != [0]).await;
     link.cut();
     let mut resumed = RawFork::resume(&channel, &id, 0).await;
     for seq in [4, 1, 2, 3, 4] {

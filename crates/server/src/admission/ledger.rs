@@ -336,6 +336,21 @@ impl Ledger {
         Ok(())
     }
 
+    /// [`Ledger::take`] for a message that exists already, and whose refusal breaks its stream.
+    ///
+    /// Claims that can wait fill a level to the brim. So this one may borrow against running work,
+    /// which ends by itself. Meanwhile the memory that is set aside for sockets covers it.
+    pub fn take_arrived(&mut self, claim: &Claim) -> Result<(), Level> {
+        let Err(full) = self.take(claim) else { return Ok(()) };
+        let fits_with_loan = |at| {
+            let held = self.held(at);
+            let loan_bytes = held.bytes_for(Use::Work).min(self.sizes.small_headroom_bytes);
+            held.total_bytes() + claim.bytes <= self.ceiling_bytes(at, claim.class) + loan_bytes
+        };
+        let fits = claim.client.levels().all(fits_with_loan);
+        fits.then(|| self.add(claim.client, claim.usage, claim.bytes)).ok_or(full)
+    }
+
     /// Counts `bytes` if no claim waits, and every level then holds at most half of its limit.
     pub fn take_spare(&mut self, client: ClientId, usage: Use, bytes: u64) -> bool {
         let has_plenty = |at| self.held(at).total_bytes() + bytes <= self.limit_bytes(at) / 2;

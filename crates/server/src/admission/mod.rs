@@ -430,7 +430,7 @@ impl Permit {
             return Ok(());
         }
         let claim = self.holder.claim(Class::Small, self.usage, bytes - self.bytes, 0);
-        self.holder.ledger().lock().take(&claim).map_err(out_of_memory)?;
+        self.holder.ledger().lock().take_arrived(&claim).map_err(out_of_memory)?;
         self.set(self.usage, bytes);
         Ok(())
     }

@@ -251,24 +251,42 @@ pub async fn until(mut condition: impl AsyncFnMut() -> bool) {
     tokio::time::timeout(Duration::from_secs(120), wait).await.expect("the condition never held");
 }
 
-/// What the first server's monitor serves at `path`, headers and all.
+/// The address of the first server's monitor.
+pub struct Monitor(String);
+
+impl Monitor {
+    pub async fn of(cluster: &Cluster) -> Self {
+        Self(cluster.admin().await.status_of(1).await.unwrap().monitor)
+    }
+
+    /// What it serves at `path`, headers and all.
+    pub async fn page(&self, path: &str) -> String {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let mut socket = tokio::net::TcpStream::connect(&self.0).await.unwrap();
+        let request = format!("GET /{path} HTTP/1.1\r\nhost: localhost\r\n\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut text = String::new();
+        socket.read_to_string(&mut text).await.unwrap();
+        text
+    }
+
+    pub async fn gauges<const N: usize>(&self, names: [&str; N]) -> [u64; N] {
+        let metrics = self.page("metrics").await;
+        names.map(|name| {
+            let line = metrics.lines().find(|line| line.starts_with(&format!("forkwood_{name}")));
+            line.unwrap().rsplit_once(' ').unwrap().1.parse::<f64>().unwrap() as u64
+        })
+    }
+}
+
 pub async fn monitor_page(cluster: &Cluster, path: &str) -> String {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    let address = cluster.admin().await.status_of(1).await.unwrap().monitor;
-    let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
-    let request = format!("GET /{path} HTTP/1.1\r\nhost: localhost\r\n\r\n");
-    socket.write_all(request.as_bytes()).await.unwrap();
-    let mut text = String::new();
-    socket.read_to_string(&mut text).await.unwrap();
-    text
+    Monitor::of(cluster).await.page(path).await
 }
 
 /// One of the first server's metrics.
 #[allow(dead_code, reason = "only the tests of memory use it")]
 pub async fn gauge(cluster: &Cluster, name: &str) -> u64 {
-    let metrics = monitor_page(cluster, "metrics").await;
-    let line = metrics.lines().find(|line| line.starts_with(&format!("forkwood_{name}")));
-    line.unwrap().rsplit_once(' ').unwrap().1.parse::<f64>().unwrap() as u64
+    Monitor::of(cluster).await.gauges([name]).await[0]
 }
 
 pub fn holder_in(zone: u64) -> Option<HolderSettings> {

@@ -377,3 +377,18 @@ fn forks_that_take_half_of_the_memory_make_no_upload_wait_for_a_small_one() {
     assert!(is_granted_at_once(&mut ledger, upload(FIRST)));
     assert!(is_granted_at_once(&mut ledger, Claim { later_bytes: 8000 * MIB, ..upload(SECOND) }));
 }
+
+#[test]
+fn requests_that_wait_for_running_work_break_no_stream_whose_bytes_arrive() {
+    for (usage, arrived_mib) in [(Use::Work, 128), (Use::Message, 0)] {
+        let mut ledger = ledger();
+        for (class, usage) in [(Class::Large, usage), (Class::Small, Use::Message)] {
+            for client in [FIRST, SECOND] {
+                let claim = Claim { usage, ..response(client, class, MIB) };
+                while is_granted_at_once(&mut ledger, claim) {}
+            }
+        }
+        let arrives = || ledger.take_arrived(&response(THIRD, Class::Small, MIB)).ok();
+        assert_eq!(std::iter::from_fn(arrives).count(), arrived_mib);
+    }
+}
