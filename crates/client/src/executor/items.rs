@@ -56,6 +56,10 @@ impl Items {
         Some(if is_certain { Written::Value(item.value) } else { Written::Uncertain })
     }
 
+    pub fn key_of(&self, indexed: Indexed) -> Field {
+        self.log.item(indexed.position).0.key
+    }
+
     /// Each written key with its newest value, or `None` if one of them is uncertain.
     pub fn newest(&self) -> Option<Vec<Item>> {
         let items = self.index.positions().map(|position| self.log.item(position));

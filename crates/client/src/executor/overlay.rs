@@ -6,7 +6,7 @@
 use super::index::Key;
 use super::items::{Indexed, Items, Written};
 use super::known::{Known, States};
-use forkwood_trees::{Code, Item, Op, Result, TreeDigest, TreeId, TreeState, Write};
+use forkwood_trees::{Code, Field, Item, Op, Result, TreeDigest, TreeId, TreeState, Write};
 use std::sync::Arc;
 
 /// About a megabyte, which any server takes and a slow link carries.
@@ -18,6 +18,8 @@ pub(super) struct Overlay {
     fresh_items: usize,
     /// One entry for each item that was written under an open checkpoint.
     undo: Vec<(TreeId, Option<Indexed>)>,
+    /// [`Overlay::take_revertible_keys`] has given so many of those.
+    given_undo: usize,
     checkpoints: Vec<Checkpoint>,
     /// This many of the outermost checkpoints are queued. Every fresh item comes after them.
     queued_depth: usize,
@@ -42,6 +44,7 @@ impl Overlay {
             trees: vec![Items::default(); base.len()],
             fresh_items: 0,
             undo: Vec::new(),
+            given_undo: 0,
             checkpoints: Vec::new(),
             queued_depth: 0,
             queue: Vec::new(),
@@ -103,6 +106,7 @@ impl Overlay {
         for (tree, indexed) in self.undo.drain(undo..).rev() {
             self.trees[tree.at()].undo(indexed);
         }
+        self.given_undo = self.given_undo.min(undo);
         self.known.revert_to(states);
         Ok(self.depth())
     }
@@ -111,8 +115,16 @@ impl Overlay {
         self.close_checkpoint(Op::Keep)?;
         if self.checkpoints.is_empty() {
             self.undo.clear();
+            self.given_undo = 0;
         }
         Ok(self.depth())
+    }
+
+    /// The keys that were written under the open checkpoints, since the last call.
+    pub fn take_revertible_keys(&mut self) -> impl Iterator<Item = (TreeId, Field)> {
+        let given = std::mem::replace(&mut self.given_undo, self.undo.len());
+        let new = self.undo.iter().skip(given);
+        new.filter_map(|&(tree, indexed)| Some((tree, self.trees[tree.at()].key_of(indexed?))))
     }
 
     /// Whether at least so many items are fresh, and no checkpoint can revert any of them.

@@ -124,7 +124,10 @@ impl ExecutorView {
         tree: TreeId,
     ) -> impl Future<Output = Result<TreeState>> + Send + use<> {
         let state = self.check_sound().and(self.0.base.kind(tree)).map(|_| {
-            let known = self.0.local.lock().overlay.known.state(tree);
+            let mut local = self.0.local.lock();
+            self.note_revertible_keys(&mut local.overlay);
+            let known = local.overlay.known.state(tree);
+            drop(local);
             let Some(known) = known.filter(|_| self.as_verifying().is_none()) else {
                 let of_tree = move |trees: Vec<TreeState>| trees.get(tree.at()).copied();
                 let asked = self.roots().map(move |trees| of_tree(trees?).ok_or_else(misfit));
@@ -148,6 +151,9 @@ impl ExecutorView {
         let overlay = &mut local.overlay;
         // A witness has the keys of the writes that stay.
         let may_be_reverted = overlay.depth() > 0;
+        if !matches!(op, Op::Checkpoint | Op::Revert | Op::Keep | Op::Read(Read::Values { .. })) {
+            self.note_revertible_keys(overlay);
+        }
         match &op {
             Op::Read(read) => self.note_keys_asked(read),
             Op::Write(write) if may_be_reverted => self.note_keys_of(write),
@@ -191,6 +197,11 @@ impl ExecutorView {
             | Read::Values { tree, keys } => self.0.base.note_needed(*tree, keys.iter().copied()),
             _ => {}
         }
+    }
+
+    /// Comes before an op that a verifying view can run only once it has applied every earlier write.
+    fn note_revertible_keys(&self, overlay: &mut Overlay) {
+        overlay.take_revertible_keys().for_each(|(tree, key)| self.0.base.note_needed(tree, [key]));
     }
 
     fn note_keys_of(&self, write: &Write) {

@@ -194,3 +194,46 @@ async fn a_server_that_lies_about_one_value_one_absence_or_one_root_is_caught() 
     let state = PartialState::verify(&truth, &Genesis::default(), &base.trees).unwrap();
     assert_eq!(execute(&ExecutorView::verifying(state, base)).await.unwrap(), trees);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_op_may_follow_a_blind_put_that_is_reverted() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.client("a", Access::Committer).await;
+    let filler = ExecutorView::open(&client, None).await.unwrap();
+    (0..5000).try_for_each(|n| filler.put(MAP, key(n), key(n))).unwrap();
+    let base = filler.commit(vec![]).await.unwrap();
+    let slot = Item { key: key(4000), value: key(1) };
+    let ops = [
+        Some(Write::default().with(MAP, [slot]).into()),
+        Some(Op::Insert {
+            tree: SET,
+            items: vec![key(1).into()],
+            witness: WitnessKind::Sequential,
+        }),
+        Some(Read::Get { tree: MAP, keys: vec![key(3000)], paths: true }.into()),
+        Some(Read::Roots.into()),
+        None,
+    ];
+    for op in ops {
+        let execute = async |view: &ExecutorView| {
+            let mut answers = vec![Ok(Answer::Roots(vec![view.tree_state(SET).await?]))];
+            for blind in [1000, 2000] {
+                view.checkpoint().and(view.put(MAP, key(blind), key(1)))?;
+                match &op {
+                    Some(op) => answers.extend(view.submit(vec![op.clone()]).await),
+                    // The builder knows this without its fork.
+                    None => answers.push(Ok(Answer::Roots(vec![view.tree_state(SET).await?]))),
+                }
+                view.revert()?;
+            }
+            view.append(TreeId::NOTES, key(1)).map(|()| answers)
+        };
+        let builder = ExecutorView::open(&client, None).await.unwrap();
+        let answers = execute(&builder).await.unwrap();
+        let (keys, trees) = (builder.keys_read(), builder.publish().await.unwrap());
+        let view = ExecutorView::open_verifying(&client, base.clone(), trees.clone(), &keys).await;
+        let view = view.unwrap();
+        assert_eq!(execute(&view).await, Ok(answers));
+        assert_eq!(view.roots().await, Ok(trees));
+    }
+}
