@@ -14,3 +14,10 @@ Asked beforehand, it also kept the proposal from ever being given up. And a sear
 **Cost.** One random attempt id in 2^48 is `invalid_argument`. No release has logged the earlier ids.
 
 **Still so.** One who watches the count of log entries while a server is away can tell that an id was a secret, once it no longer is: it is then given up a second time.
+`a_secret_that_has_ended_takes_no_more_entries_…` in `proposal_rules.rs` shows that, and is expected to fail. The watcher must know the random id already, and learns nothing of the writes. These were judged on paper:
+
+| Option | Against |
+|---|---|
+| Log nothing the second time | Its maker's commit may still be on its way, or it may have been published since. The verdict would not be final |
+| Log an entry for every such question | Each repeat would take disk for good, need a leader, and use up the readers' ration |
+| Have the home remember the makers of ended secrets | It shows again once the home restarts or is silent |

@@ -22,6 +22,12 @@ The last removes two special cases. A commit of the sub-block is still `stale_ba
 
 A server now owes the log word of a proposal from the moment that a keeper offers it, and not from the end of the copying. So a roll call lists it, and nobody is told of a loss before it is given up. A finished copy already looked for that entry.
 
-What is left is the time for which that one offer is on the wire. Its sender and both spares would have to restart, and a roll call end, before it arrives and before the asker times out.
+## An offer on the wire
 
-**Tests.** `server::mirrors::an_absorbed_sub_block_that_was_called_lost_…`, and the report in `a_committers_copy_does_not_wait_…`.
+That left the time for which the offer travels: its sender and both spares could restart, and a roll call end, before it arrived. Now a server that has sent any inventory since it asked notes the id and then asks again. Only the second offer counts.
+
+To note the id before asking would have a mere question end a secret. To compare the sender's run with the table would fail on a server that is behind.
+
+**Cost.** One more round trip for a copy whose first question a heartbeat overtakes.
+
+**Tests.** `server::mirrors::an_absorbed_sub_block_that_was_called_lost_…`, and the report in `a_committers_copy_does_not_wait_…`. For the last case, `an_offer_that_a_roll_call_has_overtaken_…`.

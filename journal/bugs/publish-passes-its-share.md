@@ -14,4 +14,12 @@
 
 **Cost.** Such a proposal is proved again at its commit, and its validators may find its publication gone.
 
-**Still so.** The estimate of twice the proof is too low for nullifiers. An independent model tester lost the fork in 4 runs of 4, with 60,000 on a tree of 20,000 and a share of 97 MB. That has no test.
+## No estimate
+
+The estimate of twice the proof was too low for nullifiers. An independent model tester lost the fork in 4 runs of 4, with 60,000 on a tree of 20,000 and a share of 97 MB. No estimate could do, since a layer that fits can still crowd out the next block. A plain fork's published copy ended it in the same way.
+
+**Fix.** The estimate is gone. A proposal's layer and every published copy are now *kept work*, like a publication. They count for no fork or lease, and are dropped as soon as their publisher has no room for them.
+
+**Tests.** `a_published_proposal_s_layer_gives_way_…` and `a_fork_whose_published_copy_would_pass_…` in `small_server.rs`.
+
+**Cost.** As above, but only once the memory is really wanted.

@@ -10,7 +10,9 @@ use pyo3::{
     exceptions::PyTypeError,
     prelude::*,
     sync::PyOnceLock,
-    types::{PyByteArray, PyBytes, PyInt, PyList, PyMapping, PyMemoryView, PyString, PyTuple},
+    types::{
+        PyByteArray, PyBytes, PyDict, PyInt, PyList, PyMapping, PyMemoryView, PyString, PyTuple,
+    },
 };
 
 type Object<'py> = Bound<'py, PyAny>;
@@ -110,9 +112,12 @@ fn each<T>(object: &Object, read: impl Fn(&Object) -> PyResult<T>) -> PyResult<V
     {
         return Err(mistyped(object, "a list"));
     }
-    let elements = match object.cast::<PyMapping>() {
-        Ok(mapping) => mapping.items()?.try_iter(),
-        Err(_) => object.try_iter(),
+    // The check runs Python code, and so signal handlers, whose exceptions a cast would swallow.
+    let is_mapping = object.is_instance_of::<PyDict>()
+        || !is_record(object) && object.is_instance(&object.py().get_type::<PyMapping>())?;
+    let elements = match is_mapping {
+        true => object.call_method0(pyo3::intern!(object.py(), "items"))?.try_iter(),
+        false => object.try_iter(),
     };
     elements?.map(|element| read(&element?)).collect()
 }

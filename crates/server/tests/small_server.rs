@@ -8,7 +8,7 @@ mod proxy;
 mod support;
 
 use forkwood_client::{
-    Client, ClientConfig, ExecutorView, ReplayableFork,
+    Client, ClientConfig, ExecutorView, Fork, ReplayableFork,
     proto::{self, forkwood_client::ForkwoodClient},
 };
 use forkwood_server::{Limits, credentials::Access};
@@ -186,4 +186,67 @@ async fn a_publish_whose_own_layer_would_pass_the_share_costs_no_fork() {
     }
     client.commit_proposal(id, Vec::new()).await.unwrap();
     fork.commit(Vec::new()).await.unwrap();
+}
+
+/// Also gives a committer's share, which is about 70 MB.
+async fn server_with_small_shares() -> (Cluster, Client, u64) {
+    let share = Limits { client_share_percent: Some(1), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, Limits { memory_bytes: Some(12 << 30), ..share }).await;
+    let (client, share_bytes) =
+        (cluster.admin().await, gauge(&cluster, "fork_limit_bytes").await / 100);
+    (cluster, client, share_bytes)
+}
+
+async fn spend(fork: &Fork, count: usize) {
+    let keys = (0..count).map(|_| Field::from_noise(rand::random()));
+    fork.write(Write::default().with(TreeId::NULLIFIERS, keys)).await.unwrap();
+    fork.roots().await.unwrap();
+}
+
+/// Gives the number of writes of 1,000 nullifiers that it took.
+async fn spend_until(client: &Client, fork: &Fork, fork_bytes: u64) -> usize {
+    let mut writes = 0;
+    while client.status_of(1).await.unwrap().fork_bytes < fork_bytes {
+        spend(fork, 1000).await;
+        writes += 1;
+    }
+    writes
+}
+
+/// The server counts ten times a second.
+async fn write_through_several_counts(fork: &Fork) {
+    for _ in 0..20 {
+        spend(fork, 1).await;
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_published_proposal_s_layer_gives_way_to_its_builder_s_next_block() {
+    let (_cluster, client, share_bytes) = server_with_small_shares().await;
+    let fork = client.fork(None).await.unwrap();
+    let writes = spend_until(&client, &fork, share_bytes * 2 / 5).await;
+    let id = fork.seal().await.unwrap().id;
+    client.publish_proposal(id).await.unwrap();
+    for _ in 0..writes * 3 / 4 {
+        spend(&fork, 1000).await;
+    }
+    write_through_several_counts(&fork).await;
+    client.commit_proposal(id, Vec::new()).await.unwrap();
+    fork.commit(Vec::new()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_whose_published_copy_would_pass_the_share_goes_on() {
+    let (_cluster, client, share_bytes) = server_with_small_shares().await;
+    let fork = client.fork(None).await.unwrap();
+    spend_until(&client, &fork, share_bytes * 4 / 5).await;
+    fork.publish().await.unwrap();
+    write_through_several_counts(&fork).await;
+    fork.publish().await.unwrap();
+    until(async || client.status_of(1).await.unwrap().fork_bytes < share_bytes).await;
+    let (parent, block) = (fork.base().trees.clone(), fork.commit(Vec::new()).await.unwrap());
+    let witness = client.witness(&WitnessOf::Block(block.number).into()).await.unwrap();
+    let replay = forkwood_witness::Replay::start(&witness, client.genesis(), &parent);
+    assert_eq!(replay.unwrap().finish().unwrap(), block.trees);
 }

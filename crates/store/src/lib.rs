@@ -145,6 +145,7 @@ pub(crate) struct Inner {
     proposals: Arc<Proposals>,
     publications: Arc<Publications>,
     proposal_fetches: proposals::Fetches,
+    bases: proposals::Bases,
     genesis_toml: OnceLock<Background<Bytes>>,
     /// Held for a round of pruning or of repair, outside every other lock.
     pruning: Mutex<pruning::Waiting>,

@@ -227,6 +227,7 @@ impl Store {
             proposals: Arc::default(),
             publications: Arc::default(),
             proposal_fetches: <_>::default(),
+            bases: <_>::default(),
             genesis_toml: <_>::default(),
             forks: Default::default(),
             pruning: Default::default(),

@@ -151,8 +151,12 @@ impl Forest {
     }
 
     pub(crate) fn has_memory_to_spare(&self) -> bool {
-        self.fork_bytes.load(Relaxed) <= self.options.forks_spare_bytes
-            && self.has_room_for_forks(0.5)
+        self.would_have_memory_to_spare(self.fork_bytes.load(Relaxed))
+    }
+
+    pub(crate) fn would_have_memory_to_spare(&self, fork_bytes: u64) -> bool {
+        fork_bytes <= self.options.forks_spare_bytes
+            && fork_bytes <= self.options.budgets().forks_budget_bytes / 2
     }
 
     pub fn has_room_for_forks(&self, share: f64) -> bool {

@@ -6,7 +6,7 @@ use crate::drafts::{Draft, Drafting};
 use crate::forest::charge::Charge;
 use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
-use crate::publish::Publications;
+use crate::publish::{Publications, PublishedCopy};
 use crate::trail::{Cursor, Holding, UndoneHashes};
 use crate::view::{Deferred, LookAhead, MAX_CHANGES, View};
 use bytes::Bytes;
@@ -38,8 +38,8 @@ pub(super) struct State {
     pub owner: Owner,
     /// The proof of the fork as it now stands, if one was started and is still kept.
     pub drafting: Weak<Drafting>,
-    /// The ends of the segments that it last published, whose memory it answers for.
-    published: Vec<Cursor>,
+    /// What it last published.
+    published: Option<Arc<PublishedCopy>>,
     is_published: bool,
     /// The places in the last request of the writes that only followed a published block.
     pub retraced: Vec<usize>,
@@ -99,7 +99,7 @@ impl State {
             undone_bytes: 0,
             owner: Owner::default(),
             drafting: Weak::new(),
-            published: Vec::new(),
+            published: None,
             is_published: false,
             retraced: Vec::new(),
         }
@@ -146,7 +146,8 @@ impl State {
         let sealed =
             Sealed::new(proposals.new_id(), view, parent, trees, Some(owner.clone()), is_untrusted);
         if let Some(drafting) = self.drafting.upgrade().filter(|_| self.is_published) {
-            sealed.keep_layer(drafting, self.published.clone());
+            let publisher = owner.publisher().unwrap_or_default();
+            sealed.keep_layer(drafting, publisher, self.published.clone());
         }
         let mut start = sealed.start();
         start.anchor = Some(self.view.base().clone());
@@ -312,9 +313,9 @@ impl State {
         let Some(publisher) = self.owner.publisher().filter(|_| !is_done) else { return Ok(()) };
         let trees = self.view.roots().await?;
         let published = self.publications.publish(&self.view, trees, publisher, Share::current());
-        if let Some((drafting, ends)) = published.await {
+        if let Some((drafting, copy)) = published.await {
             self.drafting = Arc::downgrade(&drafting);
-            self.published = ends;
+            self.published = Some(copy);
             self.is_published = true;
         }
         Ok(())
@@ -323,14 +324,14 @@ impl State {
     /// Takes over what has been published and proved of `sealed`, whose writes the view has.
     pub fn take_work_of(&mut self, sealed: &Sealed) {
         self.drafting = sealed.drafting().as_ref().map(Arc::downgrade).unwrap_or_default();
-        self.published = sealed.published_ends();
-        self.is_published = !self.published.is_empty();
+        self.published = sealed.published_copy();
+        self.is_published = self.published.is_some();
     }
 
     /// The fork's steps, if it has made or retraced a publication that has encoded them.
     pub fn published_steps(&self) -> Option<Bytes> {
-        let ends = if self.is_published { &self.published } else { &self.view.cursors };
-        self.publications.steps_ending_at(ends)
+        let ends = self.published.as_ref().filter(|_| self.is_published).and_then(|it| it.ends());
+        self.publications.steps_ending_at(ends.as_ref().unwrap_or(&self.view.cursors))
     }
 
     /// The fork's roots and its layer, once they are proved.
@@ -393,7 +394,6 @@ impl State {
                 }
             }
         }
-        holdings.extend(self.published.iter().flat_map(Cursor::holdings));
         holdings.extend(self.parent.iter().flat_map(Sealed::holdings));
         holdings.retain(|holding| holding.bytes > 0);
         holdings.sort_unstable();

@@ -33,6 +33,8 @@ struct Lease {
     sealed: Arc<Sealed>,
     first_use: Instant,
     last_use: Instant,
+    /// The oldest use by its own client of which the spare copies' servers have not heard.
+    untold_use: Option<Instant>,
 }
 
 /// One identity's hold on one proposal.
@@ -88,6 +90,35 @@ impl Proposals {
 
     /// Starts or renews a lease. A committed proposal needs none, since the chain names its block.
     pub fn renew(&self, sealed: &Arc<Sealed>, owner: &Owner) {
+        self.extend(sealed, owner, true);
+    }
+
+    /// [`Self::renew`] that is not passed on, or servers would keep each other's copies for ever.
+    pub fn renew_for_peer(&self, sealed: &Arc<Sealed>, owner: &Owner) {
+        self.extend(sealed, owner, false);
+    }
+
+    /// The published proposals that builders have used or built on since this last gave them, each
+    /// with its builder. Uses soon after a seal do not count, so that an ordinary slot gives none.
+    pub fn take_used(&self, lease_time: Duration) -> Vec<(Arc<Sealed>, String)> {
+        let mut used = Vec::new();
+        for (owner, own) in self.leases.lock().iter_mut() {
+            let Owner::Builder(builder) = owner else { continue };
+            for lease in own.values_mut() {
+                if lease.untold_use.take_if(|at| at.elapsed() >= lease_time / 8).is_some()
+                    && lease.last_use - lease.sealed.since >= lease_time / 4
+                {
+                    used.push((lease.sealed.clone(), builder.clone()));
+                }
+            }
+        }
+        let published = |sealed: Arc<Sealed>| sealed.uncommitted().find(|it| it.is_published());
+        used.into_iter()
+            .filter_map(|(sealed, builder)| Some((published(sealed)?, builder)))
+            .collect()
+    }
+
+    fn extend(&self, sealed: &Arc<Sealed>, owner: &Owner, is_by_client: bool) {
         if sealed.is_committed() {
             return;
         }
@@ -96,7 +127,9 @@ impl Proposals {
         let mut leases = self.leases.lock();
         let own = leases.entry(owner.clone()).or_default();
         let first_use = own.get(&sealed.id()).map_or(last_use, |lease| lease.first_use);
-        own.insert(sealed.id(), Lease { sealed: sealed.clone(), first_use, last_use });
+        let untold_use = own.get(&sealed.id()).and_then(|lease| lease.untold_use);
+        let untold_use = untold_use.or(is_by_client.then_some(last_use));
+        own.insert(sealed.id(), Lease { sealed: sealed.clone(), first_use, last_use, untold_use });
         if own.len() > MAX_LEASES_PER_OWNER {
             let oldest = own.iter().min_by_key(|(_, lease)| lease.last_use).map(|(id, _)| *id);
             ended = oldest.and_then(|id| own.remove(&id));
@@ -113,14 +146,16 @@ impl Proposals {
     pub fn leases(&self, tip: BlockNumber) -> Vec<ProposalLease> {
         let leases = self.leases.lock().clone();
         let of_owner = |(owner, own): (Owner, HashMap<ProposalId, Lease>)| {
-            own.into_iter().map(move |(id, Lease { sealed, first_use, last_use })| ProposalLease {
-                owner: owner.clone(),
-                id,
-                base: sealed.block.ground().header.clone(),
-                age: first_use.elapsed(),
-                idle: last_use.elapsed(),
-                is_outrun: sealed.committed_base().is_some_and(|base| base < tip),
-                holdings: sealed.holdings(),
+            own.into_iter().map(move |(id, Lease { sealed, first_use, last_use, .. })| {
+                ProposalLease {
+                    owner: owner.clone(),
+                    id,
+                    base: sealed.block.ground().header.clone(),
+                    age: first_use.elapsed(),
+                    idle: last_use.elapsed(),
+                    is_outrun: sealed.committed_base().is_some_and(|base| base < tip),
+                    holdings: sealed.holdings(),
+                }
             })
         };
         leases.into_iter().flat_map(of_owner).collect()
@@ -166,7 +201,7 @@ impl Proposals {
         self.known.lock().retain(|_, sealed| sealed.strong_count() > 0);
     }
 
-    fn all(&self) -> Vec<Arc<Sealed>> {
+    pub fn all(&self) -> Vec<Arc<Sealed>> {
         self.known.lock().values().filter_map(Weak::upgrade).collect()
     }
 }

@@ -18,7 +18,7 @@ pub use reporting::PublishedProposals;
 use crate::drafts::Drafting;
 use crate::forest::charge::Charge;
 use crate::owner::Owner;
-use crate::publish::Publications;
+use crate::publish::{Publications, PublishedCopy};
 use crate::trail::{Cursor, Holding, TrailedBlock};
 use crate::view::View;
 use arc_swap::ArcSwap;
@@ -30,6 +30,7 @@ use forkwood_trees::{
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 use tokio::sync::OnceCell;
 
 /// What a proposal is charged besides its writes, which also bounds their number.
@@ -42,13 +43,12 @@ pub struct Sealed {
     pub is_untrusted: bool,
     content: Arc<Content>,
     parent: Parent,
+    since: Instant,
     /// The only identity that may use the proposal. `None` from when it is published.
     maker: Mutex<Option<Owner>>,
     /// Only on a mirror, where it then lives on under its forks.
     is_given_up: AtomicBool,
     layer: Mutex<Option<KeptLayer>>,
-    /// Its publisher has no memory for its layer, so its commit may have to prove it again.
-    pub forgoes_layer: AtomicBool,
     digests: OnceCell<Vec<TreeDigest>>,
     charge: Charge,
 }
@@ -56,8 +56,9 @@ pub struct Sealed {
 /// A published proposal keeps its proved layer, since its commit may be many slots away.
 struct KeptLayer {
     drafting: Arc<Drafting>,
-    /// The ends of its published segments, which keep them alive.
-    ends: Vec<Cursor>,
+    /// It goes as soon as this identity has no room for it.
+    publisher: String,
+    copy: Option<Arc<PublishedCopy>>,
     is_staged: bool,
     charge: Charge,
 }
@@ -84,10 +85,10 @@ impl Sealed {
             is_untrusted,
             content,
             parent: beneath.name(),
+            since: Instant::now(),
             maker: Mutex::new(maker),
             is_given_up: AtomicBool::new(false),
             layer: Mutex::default(),
-            forgoes_layer: AtomicBool::new(false),
             digests: OnceCell::new(),
             charge: beneath.forest.charge(PROPOSAL_BYTES),
         })
@@ -200,7 +201,7 @@ impl Sealed {
         sched::discard((writes, self.layer.lock().take()));
     }
 
-    /// Lets go of the layer of a proposal that a descendant's block has absorbed. It reads as before.
+    /// The proposal reads as before, and a commit of it proves it again.
     pub fn drop_layer(&self) {
         sched::discard(self.layer.lock().take());
     }
@@ -213,24 +214,28 @@ impl Sealed {
             && let Some((view, _)) = self.writes()
         {
             let trees = self.block.header.trees.clone();
-            if let Some((drafting, ends)) =
+            if let Some((drafting, copy)) =
                 publications.publish(&view, trees, publisher, Share::current()).await
             {
-                self.keep_layer(drafting, ends);
+                self.keep_layer(drafting, publisher, Some(copy));
             }
         }
     }
 
-    pub fn keep_layer(&self, drafting: Arc<Drafting>, ends: Vec<Cursor>) {
+    pub fn keep_layer(
+        &self,
+        drafting: Arc<Drafting>,
+        publisher: &str,
+        copy: Option<Arc<PublishedCopy>>,
+    ) {
         // The lock comes first, so that a commit either is seen here or takes the layer away.
         let mut layer = self.layer.lock();
-        if let Source::Sealed { view, .. } = &**self.content.source.load()
-            && !self.forgoes_layer.load(Relaxed)
-        {
+        if let Source::Sealed { view, .. } = &**self.content.source.load() {
             let charge = self.block.forest.charge(view.change_counts().proof_bytes);
             // A layer on a block was staged as it was made.
             let is_staged = view.block.pending.is_none();
-            *layer = Some(KeptLayer { drafting, ends, is_staged, charge });
+            *layer =
+                Some(KeptLayer { drafting, publisher: publisher.into(), copy, is_staged, charge });
         }
     }
 
@@ -238,9 +243,14 @@ impl Sealed {
         self.layer.lock().as_ref().map(|layer| layer.drafting.clone())
     }
 
-    /// One for each tree if it was published from this server, and otherwise none.
-    pub(crate) fn published_ends(&self) -> Vec<Cursor> {
-        self.layer.lock().as_ref().map(|layer| layer.ends.clone()).unwrap_or_default()
+    /// For whom its layer is kept, and the memory that it takes.
+    pub fn kept_layer(&self) -> Option<(String, Holding)> {
+        self.layer.lock().as_ref().map(|layer| (layer.publisher.clone(), holding_of(&layer.charge)))
+    }
+
+    /// Only if it was published from this server.
+    pub(crate) fn published_copy(&self) -> Option<Arc<PublishedCopy>> {
+        self.layer.lock().as_ref()?.copy.clone()
     }
 
     /// Stages the proposal's layer once its parent is the tip, when the layer can first be linked.
@@ -263,17 +273,13 @@ impl Sealed {
         layer.drafting = Arc::new(Drafting { base, trees, job });
     }
 
-    /// The memory that the proposal keeps alive, with that of its ancestors.
+    /// The memory that the proposal cannot do without, with that of its ancestors.
     pub(crate) fn holdings(self: &Arc<Self>) -> Vec<Holding> {
         let mut holdings = Vec::new();
         for sealed in self.uncommitted() {
             holdings.push(holding_of(&sealed.charge));
             let source = sealed.content.source.load();
             holdings.extend(source.view().cursors.iter().flat_map(Cursor::holdings));
-            if let Some(layer) = &*sealed.layer.lock() {
-                holdings.push(holding_of(&layer.charge));
-                holdings.extend(layer.ends.iter().flat_map(Cursor::holdings));
-            }
         }
         holdings
     }

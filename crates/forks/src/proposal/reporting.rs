@@ -5,7 +5,7 @@ use forkwood_trees::{Denial, ProposalId, RunId};
 use parking_lot::Mutex;
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// With more dropped proposals waiting for the log, a store forgets them and begins a new run. The
 /// leader then looks for their copies as it does after a restart.
@@ -15,6 +15,7 @@ const MAX_DROPPED: usize = 4096;
 pub struct Reporting {
     run: Mutex<Run>,
     is_in_use: AtomicBool,
+    reports: AtomicU64,
 }
 
 struct Run {
@@ -57,6 +58,11 @@ impl Reporting {
         self.run.lock().unlogged.insert(id);
     }
 
+    /// After [`Self::add`], this counts every report that lacks that id.
+    pub fn reports(&self) -> u64 {
+        self.reports.load(Relaxed)
+    }
+
     pub fn unlogged(&self) -> HashSet<ProposalId> {
         self.run.lock().unlogged.clone()
     }
@@ -74,6 +80,7 @@ impl Reporting {
     /// A proposal that is just being published must not pass for dropped, or it would be given up. So
     /// `held` is called second, and its secrets count.
     pub(super) fn report(&self, held: impl FnOnce() -> Vec<Arc<Sealed>>) -> PublishedProposals {
+        self.reports.fetch_add(1, Relaxed);
         let (mut dropped, mut held) = (self.unlogged(), held());
         held.retain(|sealed| !sealed.is_committed() && sealed.check_alive().is_ok());
         held.iter().for_each(|sealed| _ = dropped.remove(&sealed.id()));

@@ -18,6 +18,12 @@ impl Publications {
         same?.steps_at_hand()
     }
 
+    /// Who has published a block that leads to `trees`.
+    pub fn publisher_of(&self, trees: &[TreeState]) -> Option<String> {
+        let live = self.live.lock();
+        Some(live.iter().find(|it| it.announcement.trees == trees)?.announcement.publisher.clone())
+    }
+
     /// What the publications that lead to `trees` call their bases.
     pub fn bases_of(&self, trees: &[TreeState]) -> Vec<Parent> {
         let live = self.live.lock();

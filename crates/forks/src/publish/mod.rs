@@ -9,6 +9,7 @@
 //! All of this runs at the publisher's expense, and a publication that is lost changes no answer.
 
 mod abridge;
+mod copies;
 mod extension;
 mod find;
 mod follow;
@@ -16,12 +17,14 @@ mod mirrors;
 mod origin;
 mod payload;
 mod receive;
+mod room;
 mod run;
 mod sketch;
 mod timing;
 mod transfer;
 
 pub use abridge::PublicationId;
+pub use copies::PublishedCopy;
 
 use crate::drafts::{Draft, Drafting};
 use crate::forest::Forest;
@@ -30,13 +33,13 @@ use crate::trail::{Cursor, Holding};
 use crate::view::View;
 use bytes::Bytes;
 use forkwood_sched::{self as sched, Background, Share};
-use forkwood_state::options::Options;
 use forkwood_transfer::peers::Link;
 use forkwood_transfer::peers::publication::{Announcement, Content, Offer, SliceId};
 use forkwood_trees::{BlockNumber, Code, Error, Parent, Result, ServerId, TreeState};
 use parking_lot::Mutex;
+use room::{admit, has_room};
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use timing::{Part, Step, Timing, Totals};
@@ -45,9 +48,6 @@ use transfer::{Offered, Transfer};
 
 /// A publication is kept for two slots. A segment that forks are on lives for as long as they do.
 const LIFETIME: Duration = Duration::from_secs(12);
-/// A publisher's next publication replaces its oldest, which bounds what one identity makes every
-/// server hold.
-const PUBLICATIONS_PER_PUBLISHER: usize = 2;
 
 #[derive(Default)]
 pub struct Publications {
@@ -56,6 +56,7 @@ pub struct Publications {
     live: Mutex<Vec<Arc<Publication>>>,
     /// Told after each addition to those.
     admitted: tokio::sync::Notify,
+    copies: Mutex<Vec<Weak<PublishedCopy>>>,
     /// Has a clone for each run that an extension waits for.
     awaited: Arc<()>,
     /// The last tip on which a publication was given priority.
@@ -211,29 +212,6 @@ impl Publications {
     }
 }
 
-/// A publication must leave room for the forks. But validators that lack one each keep a block of
-/// their own, so a server that took none while it was short of memory would stay short.
-fn has_room(live: &[Arc<Publication>], forest: &Forest, bytes: u64) -> bool {
-    let Options { forks_spare_bytes, forks_budget_bytes, .. } = forest.options;
-    let not_run = live.iter().filter(|publication| publication.ends.borrow().is_empty());
-    let to_come: u64 = not_run.map(|it| it.announcement.segments_bytes).sum();
-    let fork_bytes = forest.fork_bytes.load(Relaxed);
-    if forest.has_memory_to_spare() && fork_bytes + to_come <= forks_spare_bytes {
-        return bytes <= forks_spare_bytes;
-    }
-    let held: u64 = live.iter().map(|publication| publication.announcement.bytes).sum();
-    held + bytes <= forks_spare_bytes / 4 && fork_bytes + bytes <= forks_budget_bytes
-}
-
-/// Adds a publication to the `live` ones, and returns the drafts of one that had to make room.
-fn admit(live: &mut Vec<Arc<Publication>>, publication: Arc<Publication>) -> Vec<Arc<Drafting>> {
-    let publisher = &publication.announcement.publisher;
-    let own = (0..live.len()).rev().filter(|&at| live[at].announcement.publisher == *publisher);
-    let replaced = own.into_iter().nth(PUBLICATIONS_PER_PUBLISHER - 1).map(|at| live.remove(at));
-    live.push(publication);
-    replaced.map(discard).unwrap_or_default()
-}
-
 /// Lets go of a publication, and returns its drafts.
 fn discard(publication: Arc<Publication>) -> Vec<Arc<Drafting>> {
     let fetching_layer = publication.fetching_layer.get().and_then(Weak::upgrade);
@@ -244,39 +222,4 @@ fn discard(publication: Arc<Publication>) -> Vec<Arc<Drafting>> {
 
 fn gone() -> Error {
     Code::Unavailable.because("that publication is not here")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::testing::TestChain;
-
-    #[tokio::test]
-    async fn publications_that_come_at_once_leave_room_for_their_segments() {
-        let chain = TestChain::empty(Options::for_memory(1 << 30));
-        let view = chain.start.clone();
-        let (forest, bytes, mut live) = (&view.block.forest, 50 << 20, Vec::new());
-        while has_room(&live, forest, bytes) {
-            let announcement = Announcement {
-                id: live.len() as u128,
-                origin: ServerId(1),
-                publisher: live.len().to_string(),
-                base: view.block.name(),
-                extends: None,
-                trees: Vec::new(),
-                bytes,
-                segments_bytes: 2 * bytes,
-                sketch: sketch::of(&view).await,
-                digests: Vec::new(),
-                relays: Vec::new(),
-            };
-            let (source, timing) = (Source::Here(HashMap::new()), Timing::start().into());
-            admit(
-                &mut live,
-                Publication::new(forest, announcement, Share::default(), source, None, timing),
-            );
-        }
-        // Each takes 150 MiB once it is run, and the first leaves a little of the 170 that are spare.
-        assert_eq!(live.len(), 2);
-    }
 }

@@ -6,7 +6,8 @@ use super::sketch;
 use super::timing::{Step, Timing};
 use super::transfer::{Offered, choose_relays};
 use super::{
-    Announcement, Content, Encoded, Publication, Publications, Source, admit, gone, has_room,
+    Announcement, Content, Encoded, Publication, Publications, PublishedCopy, Source, admit, gone,
+    has_room,
 };
 use crate::drafts::{Draft, Drafting};
 use crate::proof::TrailProof;
@@ -31,7 +32,7 @@ const MAX_SENT_CHANGES: u64 = 1 << 18;
 
 impl Publications {
     /// Publishes a view that is hashed and has these `trees`. On return every fork of this server
-    /// can follow it. Gives the making of its layer, and the ends of the published segments, or
+    /// can follow it. Gives the making of its layer, and the published copy of its trails, or
     /// `None` if there is no memory for that.
     pub(crate) async fn publish(
         &self,
@@ -39,7 +40,7 @@ impl Publications {
         trees: Vec<TreeState>,
         publisher: &str,
         share: Share,
-    ) -> Option<(Arc<Drafting>, Vec<Cursor>)> {
+    ) -> Option<(Arc<Drafting>, Arc<PublishedCopy>)> {
         let (block, forest) = (&view.block, &view.block.forest);
         let (base, counts) = (block.name(), view.change_counts());
         if !has_room(&self.live.lock(), forest, counts.proof_bytes) {
@@ -81,7 +82,7 @@ impl Publications {
             timing.clone(),
         );
         let _it_was_empty = new_steps.map(|new_steps| publication.new_steps.set(new_steps));
-        let replaced = admit(&mut self.live.lock(), publication.clone());
+        let replaced = admit(&mut self.live.lock(), forest, publication.clone());
         self.admitted.notify_waiters();
         forest.drafts.forget(&replaced);
         if let Some((_, link)) = link {
@@ -98,7 +99,7 @@ impl Publications {
         let job = self.start(view, share, proving);
         let drafting = forest.drafts.add(Drafting { base, trees, job });
         *publication.running.lock() = Arc::downgrade(&drafting);
-        Some((drafting, ends))
+        Some((drafting, self.note_copy(publisher, ends)))
     }
 }
 

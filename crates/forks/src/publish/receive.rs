@@ -50,7 +50,7 @@ impl Publications {
         let publication =
             Publication::new(forest, announcement.clone(), share, source, Some(steps), timing);
         let _it_was_empty = new_steps.map(|new_steps| publication.new_steps.set(new_steps));
-        let replaced = admit(&mut live, publication);
+        let replaced = admit(&mut live, forest, publication);
         drop(live);
         self.admitted.notify_waiters();
         forest.drafts.forget(&replaced);

@@ -31,9 +31,10 @@ pub trait Beneath: Send + Sync {
 
 impl TrailedBlock {
     /// A committed block that no fork has written on yet.
-    pub fn new(block: Block) -> Self {
-        let trails = block.forest.trees().map(|_| Trail::new(&block.forest.fork_bytes)).collect();
-        Self { bare: Arc::new(block), trails, proposal: None }
+    pub fn new(block: impl Into<Arc<Block>>) -> Self {
+        let bare: Arc<Block> = block.into();
+        let trails = bare.forest.trees().map(|_| Trail::new(&bare.forest.fork_bytes)).collect();
+        Self { bare, trails, proposal: None }
     }
 
     /// The block that stands for `proposal`.

@@ -238,15 +238,8 @@ impl Forkwood for Service {
         reply(async {
             let id = request.get_ref().try_into()?;
             let proposal = self.0.proposal(id, caller, max_lag(&request)).await?;
-            // A layer takes as much memory again as its writes. The proposal's own only saves time,
-            // so no block is too large to be published by itself.
-            let ancestors_bytes = proposal.secret_ancestors_layer_bytes();
-            caller.account.check_may_grow(ancestors_bytes)?;
-            // With it goes a copy of the writes, which is no larger.
-            let own_bytes = 2 * proposal.change_counts().proof_bytes;
-            if caller.account.check_may_grow(ancestors_bytes + own_bytes).is_err() {
-                proposal.forgo_layer();
-            }
+            // The proposal's own layer does not count, so no block is too large to be published.
+            caller.account.check_may_grow(proposal.secret_ancestors_layer_bytes())?;
             proposal.publish(&caller.cpu).await.map(|()| Empty {})
         })
         .await

@@ -289,3 +289,47 @@ async fn a_mirror_denies_an_unknown_id_while_a_server_is_dead() {
     }
     assert_eq!(builder.commit_proposal(secret.id, Vec::new()).await.unwrap().trees, secret.trees);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_server_reads_a_published_proposal_whose_base_has_left_the_window() {
+    let cluster = Cluster::configured(1, 4, |_| ()).await;
+    let (client, (mirror, _, _serving)) = (cluster.admin().await, mirror_of(&cluster).await);
+    client.administer(forkwood_client::AdminCommand::SetHistoryBlocks(16)).await.unwrap();
+    let fork = client.on(1).fork(None).await.unwrap();
+    let parent = fork.seal().await.unwrap();
+    fork.write(write(1)).await.unwrap();
+    let on_a_proposal = fork.seal().await.unwrap();
+    let rival = client.on(1).fork(None).await.unwrap();
+    rival.write(write(2)).await.and(rival.publish().await).unwrap();
+    let losers = [on_a_proposal, rival.seal().await.unwrap()];
+    drop((fork, rival));
+    for loser in &losers {
+        until(async || client.publish_proposal(loser.id).await.is_ok()).await;
+    }
+    client.commit_proposal(parent.id, Vec::new()).await.unwrap();
+    let servers = Vec::from_iter((1..=5).map(|id| (id, client.on(id))).chain([(MIRROR, mirror)]));
+    for _ in 0..24 {
+        client.fork(None).await.unwrap().commit(Vec::new()).await.unwrap();
+        for (_, server) in &servers {
+            server.tip().await.unwrap();
+        }
+    }
+    for (_, server) in &servers {
+        for loser in &losers {
+            let fork = server.fork_proposal(loser.id).await.unwrap();
+            assert_eq!(fork.roots().await.unwrap(), loser.trees);
+        }
+    }
+    // The pins end with the proposals.
+    until(async || {
+        let mut pins = 0;
+        for (id, server) in &servers {
+            for loser in &losers {
+                server.release_proposal(loser.id).await.unwrap();
+            }
+            pins += counter(server, *id, "pruned_pins").await;
+        }
+        pins == 0
+    })
+    .await;
+}

@@ -2,8 +2,9 @@
 
 use crate::support::{Cluster, counter, notes, until};
 use forkwood_client::AdminCommand;
-use forkwood_server::credentials::Access;
+use forkwood_server::{Limits, credentials::Access};
 use forkwood_trees::Code;
+use std::time::{Duration, Instant};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_proposal_has_its_spare_copies_on_live_servers_once_its_publish_has_returned() {
@@ -76,4 +77,21 @@ async fn a_publish_on_a_base_that_only_an_archive_has_is_refused_and_stays_secre
     assert_eq!(archive.publish_proposal(id).await.unwrap_err().code, Code::BlockPruned);
     let other = cluster.client("other", Access::Reader).await;
     assert_eq!(other.on(2).proposal(id).await.unwrap_err().code, Code::ForkNotFound);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn spare_copies_last_for_as_long_as_the_builder_renews_its_proposal() {
+    let cluster = Cluster::with_limits(3, Limits { lease_ms: Some(8000), ..<_>::default() }).await;
+    let client = cluster.admin().await;
+    let id = client.on(1).fork(None).await.unwrap().seal().await.unwrap().id;
+    until(async || client.publish_proposal(id).await.is_ok()).await;
+    let copies =
+        || futures::future::join_all([1, 2, 3].map(|id| counter(&client, id, "proposals")));
+    let published = Instant::now();
+    until(async || {
+        client.on(1).proposal(id).await.unwrap();
+        published.elapsed() > Duration::from_secs(10) && copies().await == [1; 3]
+    })
+    .await;
+    until(async || copies().await == [0; 3]).await;
 }

@@ -147,7 +147,6 @@ async fn a_reader_that_takes_none_of_its_witnesses_keeps_nobody_from_theirs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "no published fork of block 0 has those roots"]
 async fn rivals_of_one_identity_each_keep_their_witness() {
     let cluster = Cluster::of(1).await;
     let (builder, mut published) = (cluster.client("builder", Access::Proposer).await, Vec::new());

@@ -264,6 +264,7 @@ impl Inner {
         let absorbed = event.absorbed().to_vec();
         if let (Event::Refused { refusal: Refusal::GivenUp, .. }, Some(id)) = (&event, links.id) {
             self.proposals.get(id).inspect(|sealed| sealed.give_up());
+            self.bases.forget(id);
         }
         self.finality.note(&event, chain.tip());
         chain.record(event);
@@ -280,6 +281,7 @@ impl Inner {
             }
             let block = Arc::new(block);
             sealed.inspect(|sealed| sealed.settle(View::new(block.clone(), self.chain.clone())));
+            self.bases.note_block(&block.bare, proposal);
             blocks.readable.insert(number, block);
         }
         let _freed_after_the_locks = self.retire_blocks(&mut blocks, &chain);

@@ -2,10 +2,13 @@
 
 use crate::Store;
 use forkwood_forks::drafts::Drafting;
+use forkwood_forks::proposal::Sealed;
+use forkwood_forks::publish::PublishedCopy;
 use forkwood_forks::trail::Holding;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
-/// A publication, or the proved layer of a commit that has not won. To drop it changes no answer.
+/// A publication, its copy of the writes, or the proved layer of a block that has not won. To drop
+/// it changes no answer.
 pub struct KeptWork {
     /// The identity that published it, or asked for the commit.
     pub committer: String,
@@ -16,7 +19,9 @@ pub struct KeptWork {
 
 enum What {
     Draft(Weak<Drafting>),
+    LayerOf(Weak<Sealed>),
     Publication(u128),
+    Copy(Weak<PublishedCopy>),
 }
 
 impl Store {
@@ -36,13 +41,25 @@ impl Store {
             holdings,
             what: What::Publication(id),
         });
-        drafts.chain(publications).collect()
+        let layers = self.inner.proposals.all().into_iter().filter_map(|sealed| {
+            let (committer, layer) = sealed.kept_layer()?;
+            let what = What::LayerOf(Arc::downgrade(&sealed));
+            Some(KeptWork { committer, holdings: vec![layer], what })
+        });
+        let copies = self.inner.publications.copies().into_iter().map(|copy| KeptWork {
+            committer: copy.publisher.clone(),
+            holdings: copy.holdings(),
+            what: What::Copy(Arc::downgrade(&copy)),
+        });
+        drafts.chain(layers).chain(copies).chain(publications).collect()
     }
 
     /// Drops that work before its time.
     pub fn drop_kept(&self, work: &KeptWork) {
         let drafts = match &work.what {
             What::Draft(draft) => Vec::from_iter(draft.upgrade()),
+            What::LayerOf(sealed) => return sealed.upgrade().iter().for_each(|it| it.drop_layer()),
+            What::Copy(copy) => return copy.upgrade().iter().for_each(|it| it.release()),
             What::Publication(id) => self.inner.publications.remove(*id),
         };
         self.inner.forest.drafts.forget(&drafts);

@@ -8,8 +8,16 @@ use forkwood_transfer::donors::Holdings;
 use forkwood_transfer::peers::copy::{CopyRequest, session_of_mirror};
 use forkwood_transfer::peers::publication::{Announcement, Content};
 use forkwood_transfer::peers::{Request, decode, encode};
-use forkwood_trees::{BlockNumber, Code, Denial, Error, Result, ServerId};
+use forkwood_trees::{BlockNumber, Code, Denial, Error, Parent, ProposalId, Result, ServerId};
+use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+
+/// What members are told, and a mirror must ask for.
+#[derive(Serialize, Deserialize)]
+enum News {
+    Publication(Box<Announcement>),
+    Proposal(ProposalId, Parent),
+}
 
 impl Store {
     /// [`Store::answer`] for the mirror with this identity. It gets only what is committed or
@@ -66,14 +74,25 @@ impl Store {
     /// Waits for publications whose ids are not `known`. Gives each id, and what the mirror is to
     /// give to [`Store::hear_as_mirror`].
     pub async fn publications_for_mirror(&self, known: &[u128]) -> Vec<(u128, Bytes)> {
-        let news = self.inner.publications.news(known).await;
-        news.iter().map(|announcement| (announcement.id, encode(announcement))).collect()
+        tokio::select! {
+            biased;
+            news = self.inner.publications.news(known) => {
+                news.into_iter().map(|it| (it.id, encode(&News::Publication(it.into())))).collect()
+            }
+            news = self.inner.bases.news(known) => {
+                news.into_iter().map(|(id, base)| (id.0, encode(&News::Proposal(id, base)))).collect()
+            }
+        }
     }
 
     /// Fetches a publication's steps from `relay`, which has named it, and runs them.
-    pub async fn hear_as_mirror(&self, relay: ServerId, announcement: Bytes) -> Result<()> {
-        let heard = Announcement { origin: relay, relays: Vec::new(), ..decode(&announcement)? };
-        self.inner.hear_of(&heard).await
+    pub async fn hear_as_mirror(&self, relay: ServerId, news: Bytes) -> Result<()> {
+        match decode(&news)? {
+            News::Publication(it) => {
+                self.inner.hear_of(&Announcement { origin: relay, relays: Vec::new(), ..*it }).await
+            }
+            News::Proposal(id, base) => self.inner.pin_bases(&[(id, base)]).await,
+        }
     }
 }
 

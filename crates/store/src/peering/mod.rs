@@ -77,10 +77,9 @@ impl Store {
             Request::Announce(announcement) => Ok(encode(&inner.hear_of(&announcement).await?)),
             Request::FindProposal(id) => Ok(encode(&inner.whereabouts(id).await?)),
             Request::ProposalSteps(id) => inner.proposal_steps(id).await,
+            Request::PinBases(proposals) => Ok(encode(&inner.pin_bases(&proposals).await?)),
             Request::KeepProposal(id, publisher) => {
-                let (owner, share) = (Owner::Builder(publisher), Share::default());
-                inner.find_proposal(id, &owner, &share).await?;
-                Ok(encode(&()))
+                Ok(encode(&inner.keep_spare_copy(id, Owner::Builder(publisher)).await?))
             }
             Request::Keys { publisher, base, lists } => {
                 Ok(encode(&inner.look_up_passed_keys(publisher, base, lists).await?))
@@ -153,7 +152,7 @@ impl Inner {
         let Ok(base) = tokio::time::timeout(limit, base).await else { return Ok(()) };
         let (view, proposal) = base?;
         if let Some(proposal) = proposal {
-            self.proposals.renew(&proposal, &owner);
+            self.proposals.renew_for_peer(&proposal, &owner);
         }
         self.publications.prepare(&view, announcement)
     }

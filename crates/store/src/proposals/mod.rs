@@ -1,11 +1,13 @@
 //! Using a proposal by its id: forking, publishing and committing it.
 
+mod bases;
 mod inventory;
 pub(crate) mod keepers;
 mod spare_copies;
 mod squash;
 mod transfer;
 
+pub(crate) use bases::Bases;
 pub(crate) use transfer::Fetches;
 
 use crate::proposals::keepers::Absence;
@@ -243,12 +245,15 @@ impl ProposalHandle {
         let (inner, name) = (self.store.inner.clone(), publisher.clone());
         let lineage = Vec::from_iter(sealed.uncommitted());
         let publish = async move {
+            let mut opened = Vec::new();
             for each in lineage.iter().rev() {
                 if !each.is_published() && inner.link.get().is_some() {
                     inner.proposals.reporting.add(each.id());
+                    opened.push((each.id(), each.describe().parent));
                 }
                 each.publish(&inner.publications, &name).await;
             }
+            inner.have_bases_pinned(opened).await;
         };
         share.run(Box::pin(publish)).await;
         self.store.inner.have_peers_keep(sealed, publisher).await
@@ -259,14 +264,6 @@ impl ProposalHandle {
         let Found::Sealed(sealed) = &self.found else { return 0 };
         let secret = sealed.uncommitted().skip(1).filter(|ancestor| !ancestor.is_published());
         secret.filter_map(|it| it.writes()).map(|(view, _)| view.change_counts().proof_bytes).sum()
-    }
-
-    /// Has its publish keep no layer for longer than a fork's would. That changes no answer.
-    #[doc(hidden)]
-    pub fn forgo_layer(&self) {
-        if let Found::Sealed(sealed) = &self.found {
-            sealed.forgoes_layer.store(true, std::sync::atomic::Ordering::Relaxed);
-        }
     }
 
     /// Whether its commit, or its `squash`, would make a block of writes whose maker had no right
@@ -325,17 +322,21 @@ impl Inner {
         owner: &Owner,
         share: &Share,
     ) -> Fetched {
+        let found = self.search_for(id, owner, share).await?;
+        if let Found::Sealed(sealed) = &found {
+            self.proposals.renew(sealed, owner);
+        }
+        Ok(found)
+    }
+
+    async fn search_for(self: &Arc<Self>, id: ProposalId, owner: &Owner, share: &Share) -> Fetched {
         let search = pin!(async {
             match self.proposal_here(id, owner).await? {
                 Some(found) => Ok(found),
                 None => self.fetch_proposal(id, owner, share).await,
             }
         });
-        let found = unless_reads_hang(search).await??;
-        if let Found::Sealed(sealed) = &found {
-            self.proposals.renew(sealed, owner);
-        }
-        Ok(found)
+        unless_reads_hang(search).await?
     }
 
     pub(crate) async fn proposal_here(

@@ -1,11 +1,16 @@
 //! Having other servers keep a published proposal, so that it outlives the one that sealed it.
 
 use crate::Inner;
+use crate::proposals::Found;
+use forkwood_forks::owner::Owner;
 use forkwood_forks::proposal::Sealed;
+use forkwood_sched::Share;
 use forkwood_transfer::peers::{Link, Request};
-use forkwood_trees::{Code, Result, SPARE_COPIES, ServerId};
+use forkwood_trees::{Code, ProposalId, Result, SPARE_COPIES, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
+use std::sync::Arc;
 use std::time::Duration;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 /// When no peer has answered for this long, more are asked. If there are no more, one copy will do.
@@ -20,16 +25,44 @@ impl Inner {
     /// Returns once two peers keep the proposal, or the only one that can. Dropping the future does
     /// not stop that.
     pub(crate) async fn have_peers_keep(&self, sealed: &Sealed, publisher: String) -> Result<()> {
-        let Some((link, me)) = self.link.get().cloned().zip(self.proposals.server.get()) else {
-            return Ok(());
-        };
-        let mut peers = link.peers.ids();
-        if peers.is_empty() {
+        let Some(copying) = self.start_copying(sealed, publisher) else { return Ok(()) };
+        if copying.await.is_ok_and(|copies| copies > 0) {
             return Ok(());
         }
+        let id = sealed.id();
+        Err(Code::OutcomeUnknown.because(format!(
+            "proposal {id} is published, but no other server has taken a copy, so it may be lost \
+             with this one; publish it again"
+        )))
+    }
+
+    /// Passes builders' renewals on to the spare copies, which would otherwise last for one lease.
+    pub(crate) fn renew_spare_copies(&self) {
+        if !self.forest.options.mirror {
+            for (sealed, builder) in self.proposals.take_used(self.forest.options.budgets().lease) {
+                self.start_copying(&sealed, builder);
+            }
+        }
+    }
+
+    pub(crate) async fn keep_spare_copy(
+        self: &Arc<Self>,
+        id: ProposalId,
+        owner: Owner,
+    ) -> Result<()> {
+        if let Found::Sealed(sealed) = self.search_for(id, &owner, &Share::default()).await? {
+            self.proposals.renew_for_peer(&sealed, &owner);
+        }
+        Ok(())
+    }
+
+    /// The task gives the number of copies. `None` if there are no peers.
+    fn start_copying(&self, sealed: &Sealed, publisher: String) -> Option<JoinHandle<usize>> {
+        let (link, me) = self.link.get().cloned().zip(self.proposals.server.get())?;
+        let mut peers = Some(link.peers.ids()).filter(|peers| !peers.is_empty())?;
         peers.sort_unstable_by_key(|peer| peer.0.wrapping_sub(me.0));
         let (id, drafting) = (sealed.id(), sealed.drafting());
-        let copying = link.runtime.clone().spawn(async move {
+        Some(link.runtime.clone().spawn(async move {
             // By then the peers will have run its publication.
             if let Some(drafting) = drafting {
                 let _ = drafting.job.until_done().await;
@@ -46,14 +79,7 @@ impl Inner {
             };
             let _ = timeout(COPIES_TIMEOUT, ask).await;
             copies
-        });
-        if copying.await.is_ok_and(|copies| copies > 0) {
-            return Ok(());
-        }
-        Err(Code::OutcomeUnknown.because(format!(
-            "proposal {id} is published, but no other server has taken a copy, so it may be lost \
-             with this one; publish it again"
-        )))
+        }))
     }
 }
 

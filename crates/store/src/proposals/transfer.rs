@@ -108,6 +108,7 @@ impl Inner {
 
     async fn fetch(self: Arc<Self>, id: ProposalId, owner: Owner, share: Share) -> Fetched {
         let mut fetches_left = MAX_FETCHES;
+        let mut reports_before = Some(self.proposals.reporting.reports());
         loop {
             // A fetch that has just ended may have brought it, or a commit overtaken it.
             if let Some(found) = self.proposal_here(id, &Owner::anyone()).await? {
@@ -119,10 +120,18 @@ impl Inner {
             fetches_left -= 1;
             match ask_keepers(link, id).await {
                 Located::Published(holder, offered) => {
-                    // A roll call must not miss a copy that is under way.
+                    // A roll call must not miss a copy that is under way. One that was answered while
+                    // the offer was on the wire has, so only a new offer counts then.
                     self.owe_word_of(id);
+                    let reports = self.proposals.reporting.reports();
+                    if reports_before.take().is_some_and(|before| before != reports) {
+                        fetches_left += 1;
+                        continue;
+                    }
                     // The parent has had its own tries. More would multiply with each generation.
                     let parent = self.published_view(offered.proposal.parent, &owner, &share).await;
+                    let parent: Result<_> =
+                        parent.or_else(|gone| Ok((self.pinned_base_of(id).ok_or(gone)?, None)));
                     // It keeps its parent alive, so the two may just have ended together.
                     if parent.as_ref().is_err_and(|error| error.code == Code::ForkNotFound) {
                         match ask_keepers(link, id).await {
@@ -194,8 +203,10 @@ impl Inner {
             return Err(Code::Corrupt.because(format!("proposal {id} has other roots here")));
         }
         let sealed = Sealed::new(id, view, sealed_parent, trees, None, is_untrusted);
-        if let Some(drafting) = drafting {
-            sealed.keep_layer(drafting, Vec::new());
+        if let Some((drafting, publisher)) =
+            drafting.zip(self.publications.publisher_of(&sealed.block.header.trees))
+        {
+            sealed.keep_layer(drafting, &publisher, None);
         }
         self.owe_word_of(id);
         let sealed = self.proposals.add(sealed);

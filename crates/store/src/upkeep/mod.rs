@@ -107,9 +107,11 @@ impl Inner {
         self.end_overdue_pins();
         self.watch_pile();
         self.sessions.end_idle();
+        self.bases.sweep();
         self.publications.sweep();
         self.forest.drafts.sweep();
         self.proposals.sweep(self.forest.options.budgets().lease);
+        self.renew_spare_copies();
         let mut forks = self.forks.lock().clone();
         let swept = forks.len();
         forks.retain(|fork| fork.sweep(self.forest.options.budgets().lease));

@@ -6,6 +6,7 @@ use forkwood_store::ProposalUse::{Commit, Look};
 use forkwood_store::{
     AdmitCopy, Command, CopyRoom, Fork, Loss, NoPeers, Options, Owner, Share, Store,
 };
+use forkwood_transfer::peers::{Request, decode};
 use forkwood_trees::{
     Answer, AttemptId, BlockNumber, Code, Denial, Denials, Field, Genesis, LeafIndex,
     MAX_PROPOSAL_DEPTH, Op, ProposalId, Read, Result, ServerId, SharedKeys, TreeId, Write,
@@ -139,7 +140,7 @@ async fn a_published_proposal_outlives_its_server_and_a_secret_one_does_not() {
     net.leave(ServerId(1)).await;
     let fork = fork_as(worlds[3].store(), published, committer("next")).await.unwrap();
     Pair { fork, state }.read_all().await;
-    assert_eq!(look(worlds[3].store(), secret).await, Some(Code::ForkNotFound));
+    assert_eq!(look(worlds[1].store(), secret).await, Some(Code::ForkNotFound));
     net.dissolve().await;
 }
 
@@ -562,4 +563,55 @@ async fn a_proposal_that_ends_with_its_parent_just_after_it_was_offered_is_lost(
     let refusal = look(worlds[1].store(), child).await;
     net.dissolve().await;
     assert_eq!(refusal, Some(Code::ForkNotFound));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_offer_that_a_roll_call_has_overtaken_brings_no_lost_proposal_back() {
+    let (worlds, net) = ([0; 2].map(|_| World::new(&Genesis::default(), 8)), Net::default());
+    // With these steps at hand, a copy needs nothing of its keeper but the offer.
+    let mut same_steps = worlds[1].fork_tip();
+    same_steps.run(&[nullifiers(1..9)]).await;
+    same_steps.fork.publish().await.unwrap();
+    let id = seal(&mut worlds[0].fork_tip(), 1..9).await;
+    publish(worlds[0].store(), id).await;
+    (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
+    let [keeper, asker] = worlds.each_ref().map(|world| world.store().clone());
+    let roll_call = std::sync::Once::new();
+    *net.tap.lock() = Some(Arc::new(move |_, request, reply| {
+        if let Ok(Request::FindProposal(_)) = decode(request) {
+            roll_call.call_once(|| {
+                keeper.end_proposals("it has restarted");
+                let report = asker.published_proposals();
+                assert!(report.kept.is_empty() && report.dropped.is_empty());
+            });
+        }
+        reply
+    }));
+    assert_eq!(look(worlds[1].store(), id).await, Some(Code::ForkNotFound));
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic = "the log's length shows which was a secret"]
+async fn a_secret_that_has_ended_takes_no_more_entries_than_an_unknown_id() {
+    let (worlds, net) = ([0; 2].map(|_| World::new(&Genesis::default(), 8)), Net::default());
+    (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
+    *net.away.lock() = Some(ServerId(2));
+    let (home, secret) = (worlds[0].store(), seal(&mut worlds[0].fork_tip(), 1..9).await);
+    let ids = [secret, ProposalId(secret.0 ^ 1)];
+    let is_logged = async |id| {
+        let (mut is_logged, share) = (false, Share::default());
+        let submit = async |command| {
+            is_logged = true;
+            home.apply(vec![], &command, &NoPeers).await?
+        };
+        let found = home.proposal_or_give_up(id, Look, committer("next"), &share, judge, submit);
+        assert_eq!(found.await.err().unwrap().code, Code::ForkNotFound);
+        is_logged
+    };
+    assert!(is_logged(ids[0]).await && is_logged(ids[1]).await);
+    home.end_proposals("its lease has run out");
+    let again = [is_logged(ids[0]).await, is_logged(ids[1]).await];
+    net.dissolve().await;
+    assert!(again[0] == again[1], "the log's length shows which was a secret");
 }

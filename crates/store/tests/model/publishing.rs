@@ -156,7 +156,8 @@ fn nullifiers(keys: std::ops::Range<u64>) -> Op {
 
 /// Whether a new fork finds the work of `ops` done, as seen by the memory that it takes.
 async fn shares(world: &World, owner: Owner, ops: &[Op]) -> bool {
-    let others = world.store().forks().iter().flat_map(|fork| fork.holdings()).collect::<Vec<_>>();
+    let mut others = Vec::from_iter(world.store().forks().iter().flat_map(|fork| fork.holdings()));
+    others.extend(world.store().kept_work().into_iter().flat_map(|work| work.holdings));
     let mut pair = fork_of(world, owner);
     pair.run(ops).await;
     pair.fork.holdings().iter().all(|own| others.iter().any(|other| other.id == own.id))

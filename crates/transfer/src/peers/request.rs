@@ -81,6 +81,8 @@ pub enum Request {
     Order(BlockNumber),
     /// What the receiver has of the old blocks and of the orders: `Inventory`.
     Inventory,
+    /// Proposals that have just been published, each with its parent: `()`.
+    PinBases(Vec<(ProposalId, Parent)>),
 }
 
 /// The reply may end before `to`, but has at least one block if there is any.
@@ -106,6 +108,7 @@ impl Request {
             | Self::HasOrder(_)
             | Self::Inventory
             | Self::KeepProposal(..)
+            | Self::PinBases(_)
             | Self::Announce(_) => Lane::Reads,
             Self::Piece { .. }
             | Self::RelayPiece { .. }

@@ -1,0 +1,131 @@
+//! Which publications a server keeps.
+//!
+//! It keeps each publisher's newest two. Older rivals of those are *extras*, which have a small room
+//! of their own, and are never the reason that a publication is refused.
+
+use super::{Announcement, Publication, discard};
+use crate::drafts::Drafting;
+use crate::forest::Forest;
+use forkwood_state::options::Options;
+use std::collections::HashMap;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+const NEWEST_PER_PUBLISHER: usize = 2;
+/// Each may hold one of the places for staged layers.
+const MAX_EXTRAS: usize = 16;
+
+/// A publication must leave room for the forks. But validators that lack one each keep a block of
+/// their own, so a server that took none while it was short of memory would stay short.
+pub(super) fn has_room(live: &[Arc<Publication>], forest: &Forest, bytes: u64) -> bool {
+    let Options { forks_spare_bytes, forks_budget_bytes, .. } = forest.options;
+    let (mut fork_bytes, mut held, mut to_come) = (forest.fork_bytes.load(Relaxed), 0, 0);
+    for (newer, publication) in ranked(live) {
+        let Announcement { bytes, segments_bytes, .. } = publication.announcement;
+        let run_bytes = if publication.ends.borrow().is_empty() { 0 } else { segments_bytes };
+        if newer < NEWEST_PER_PUBLISHER {
+            (held, to_come) = (held + bytes, to_come + segments_bytes - run_bytes);
+        } else {
+            fork_bytes = fork_bytes.saturating_sub(bytes + run_bytes);
+        }
+    }
+    if forest.would_have_memory_to_spare(fork_bytes) && fork_bytes + to_come <= forks_spare_bytes {
+        return bytes <= forks_spare_bytes;
+    }
+    held + bytes <= forks_spare_bytes / 4 && fork_bytes + bytes <= forks_budget_bytes
+}
+
+/// Adds a publication to the `live` ones, and returns the drafts of those that had to make room.
+pub(super) fn admit(
+    live: &mut Vec<Arc<Publication>>,
+    forest: &Forest,
+    publication: Arc<Publication>,
+) -> Vec<Arc<Drafting>> {
+    live.push(publication);
+    let mut ranked = Vec::from_iter(ranked(live).map(|(newer, it)| (newer, &it.announcement)));
+    // So the publishers take turns.
+    ranked.sort_by_key(|(newer, _)| *newer);
+    let (newest, older) = ranked.split_at(ranked.partition_point(|it| it.0 < NEWEST_PER_PUBLISHER));
+    let is_rival = |old: &Announcement| {
+        newest.iter().any(|(_, it)| it.publisher == old.publisher && it.base == old.base)
+            && ranked.iter().all(|(_, it)| it.extends != Some(old.id))
+    };
+    let (mut places, mut room_bytes) = (MAX_EXTRAS, forest.options.forks_spare_bytes / 4);
+    let mut surplus = Vec::new();
+    for (_, old) in older {
+        let bytes = old.bytes + old.segments_bytes;
+        if places > 0 && bytes <= room_bytes && is_rival(old) {
+            (places, room_bytes) = (places - 1, room_bytes - bytes);
+        } else {
+            surplus.push(old.id);
+        }
+    }
+    live.extract_if(.., |it| surplus.contains(&it.announcement.id)).flat_map(discard).collect()
+}
+
+/// Newest first, each after the number of newer ones that its publisher has.
+fn ranked(live: &[Arc<Publication>]) -> impl Iterator<Item = (usize, &Arc<Publication>)> {
+    let mut counts = HashMap::new();
+    live.iter().rev().map(move |it| {
+        (*counts.entry(&it.announcement.publisher).and_modify(|n| *n += 1).or_insert(0), it)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::publish::{Source, sketch, timing::Timing};
+    use crate::testing::TestChain;
+    use crate::view::View;
+    use forkwood_sched::Share;
+    use forkwood_trees::ServerId;
+
+    /// Tells whether there was room. Its segments would take twice its `bytes`.
+    async fn hear(live: &mut Vec<Arc<Publication>>, view: &View, who: &str, bytes: u64) -> bool {
+        let forest = &view.block.forest;
+        let announcement = Announcement {
+            id: rand::random(),
+            origin: ServerId(1),
+            publisher: who.into(),
+            base: view.block.name(),
+            extends: None,
+            trees: Vec::new(),
+            bytes,
+            segments_bytes: 2 * bytes,
+            sketch: sketch::of(view).await,
+            digests: Vec::new(),
+            relays: Vec::new(),
+        };
+        let (source, timing) = (Source::Here(HashMap::new()), Timing::start().into());
+        let new = || Publication::new(forest, announcement, Share::default(), source, None, timing);
+        has_room(live, forest, bytes).then(|| admit(live, forest, new())).is_some()
+    }
+
+    #[tokio::test]
+    async fn publications_that_come_at_once_leave_room_for_their_segments() {
+        let (chain, mut live) = (TestChain::empty(Options::for_memory(1 << 30)), Vec::new());
+        for publisher in ["a", "b", "c"] {
+            hear(&mut live, &chain.start, publisher, 50 << 20).await;
+        }
+        // Each takes 150 MiB once it is run, and the first leaves a little of the 170 that are spare.
+        assert_eq!(live.len(), 2);
+    }
+
+    #[tokio::test]
+    async fn one_publisher_s_rivals_take_neither_another_s_room_nor_its_turn() {
+        for (bytes, kept_of_ann) in [(1 << 10, 17), (3 << 20, 5)] {
+            let (chain, mut live) = (TestChain::empty(Options::for_memory(1 << 30)), Vec::new());
+            for publisher in [&["ann"; 40][..], &["bob"; 3], &["ann"; 40]].concat() {
+                assert!(hear(&mut live, &chain.start, publisher, bytes).await);
+            }
+            let count = |who| live.iter().filter(|it| it.announcement.publisher == who).count();
+            assert_eq!([count("ann"), count("bob")], [kept_of_ann, 3]);
+            // With the extras, these would pass the 170 MiB that are spare.
+            let _forks = chain.start.block.forest.charge(120 << 20);
+            let is_freed = || chain.start.block.forest.fork_bytes.load(Relaxed) < 150 << 20;
+            while !is_freed() {
+                tokio::task::yield_now().await;
+            }
+            assert!(hear(&mut live, &chain.start, "cy", 50 << 20).await);
+        }
+    }
+}
