@@ -42,3 +42,13 @@ Independent model testers, who wrote none of the changes, read each change of a 
 | `gone_back::a_leader_withdraws_no_block_…`, `a_leader_whose_disk_hangs_before_…` | `a_block_that_a_fallen_leader_has_committed_…`, `a_fallen_leader_whose_disk_hangs_…` | Only renamed |
 | `quorum::nobody_is_ready_under_such_a_leader_…` | The same | It relied on the bug that two voters could not replace that leader. The second now cannot dial either, until the third returns |
 | `later_voters::assert_give_way` | The same | One of several founders may start again if only a minority contradicted it, and must then give no tip. [Any slow voter makes such a tie](bugs/earlier-voter-stops-on-a-tie.md) |
+
+## Memory and publications
+
+| Test | Change |
+|---|---|
+| The set-up of four tests in `frozen.rs` | It waits until every request has run or is in line. It waited for a length of the line that [could pass unseen](bugs/burst-of-requests-breaks-streams.md) |
+| `publishing::only_what_a_committer_has_published_…` | It also looks for shared memory among the kept work, where a published copy now counts |
+| `publications_that_come_at_once_…` | Moved to `room.rs`, with the same sizes |
+| `rivals_of_one_identity_each_keep_their_witness` | No longer expected to fail |
+| Python's `test_every_server_reads_a_published_proposal_…` | The same. Each server now catches up after each block |

@@ -11,8 +11,6 @@ None of these loses data or gives a wrong answer in plain use, and none has a te
 | neighbours-miss-every-slot | Beside bulk writers, [the large run](large-run.md) missed 20 of 20 slots. Whether forks stalled each other, or the machines lacked CPU, is not known |
 | soak-memory-grows | A server [still grew](chaos.md) at the soak's end, and nobody has traced it |
 | validators-stalled | It [did not recur](bugs/known-2-validators-stalled.md) on 48 servers |
-| lost-proposal-is-read-again | [What is left](bugs/lost-proposal-is-read-again.md) takes three restarts during one offer |
-| log-length-shows-a-secret | One who counts entries [may tell](bugs/give-up-id-shows-a-secret.md) that an id was a secret proposal |
 | uncallable-holder-counts | Such a holder [counts as a copy](bugs/holders-that-nobody-can-call.md) for up to a minute |
 | A half-written order stays | If an archive's write of an order and its removal both fail, `verify` fails. `failing_disk` excuses that |
 | slot-is-missed-at-scale, lost-holder-costs-slots, slots-wait-for-slow-servers, read-between-reverts-hashes, other-speed-targets | Missed targets of speed, which the manual's page on performance has |
@@ -37,10 +35,9 @@ These were only read, or seen once.
 - A holder that is only paused while its voters go back unseen does not check its extents again.
 - Validating a block that is not published took six times the memory of before, and lost ten forks, in one run.
 - Clients of 0.4.0 get an empty path for a misaligned batch, and cannot ask for the unchecked one.
-- A verifying view lacks reads by index, and refused 15 of 696 valid blocks. A drain ends a branch of an unpublished seal.
+- A verifying view lacks reads by index. A drain ends a branch of an unpublished seal.
 - A stale map may pass to servers that copy from its owner, since nothing compares maps.
 - `verify` passed 12 of 284 flipped bits, possibly in unused bytes. One failed read leaves a kept holder failing `verify`.
 - Damage in a dropped layer that one fork pins forced a whole copy of the state.
 - `unread_stride` skips parts that are folded further than their top, a whole base that 0.4.0 left unread is not used again, and `part-N.incoming` outlives a migration.
 - Placement may choose a drained successor. A failure to put back `chain`, a layer or a tape is only logged.
-- Python swallowed a signal twice in about 6,700.

@@ -54,6 +54,18 @@ def test_bad_arguments_change_nothing(client):
     assert view.commit().trees == view.base.trees
 
 
+def test_an_interrupt_while_a_list_is_inspected_reaches_the_caller(client):
+    class Interrupted(set):
+        @property
+        def __class__(self):
+            raise KeyboardInterrupt
+
+    fork = client.fork()
+    with pytest.raises(KeyboardInterrupt):
+        fork.write({"notes": Interrupted([1])})
+    assert fork.roots() == fork.base.trees
+
+
 def test_a_closed_fork_says_so(client):
     for opened in client.fork(), client.view():
         with opened:

@@ -42,19 +42,6 @@ def test_events_pass_a_dropped_block_while_the_archive_is_down():
                 pass
 
 
-def test_every_server_reads_a_published_proposal_whose_base_has_left_the_window():
-    with running("--voters", 1, "--followers", 3, "--history-blocks", 4) as cluster:
-        client = forkwood.connect(cluster.config, **PATIENT)
-        proposal = client.on(1).fork().seal()
-        client.publish_proposal(proposal.id)
-        for _ in range(8):
-            client.fork().commit()
-        for server in client.servers:
-            client.on(server).tip()
-            with known_to_fail("cannot copy it"):
-                assert client.on(server).at(proposal.id).roots() == proposal.trees
-
-
 def test_an_empty_proposal_does_not_win_as_its_parent_under_a_used_id(cluster, client, monkeypatch):
     monkeypatch.syspath_prepend(REPOSITORY / "crates/proto")
     pb, services = grpc.protos_and_services("forkwood.proto")

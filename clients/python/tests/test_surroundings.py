@@ -52,3 +52,16 @@ def test_a_client_follows_its_own_files_from_another_directory(cluster, monkeypa
         time.sleep(1)
         cluster.up()
         assert client.tip().number == 0
+
+
+def test_every_server_reads_a_published_proposal_whose_base_has_left_the_window():
+    with running("--voters", 1, "--followers", 3, "--history-blocks", 4) as cluster:
+        client = forkwood.connect(cluster.config, **PATIENT)
+        proposal = client.on(1).fork().seal()
+        client.publish_proposal(proposal.id)
+        for _ in range(8):
+            client.fork().commit()
+            for server in client.servers:
+                client.on(server).tip()
+        for server in client.servers:
+            assert client.on(server).at(proposal.id).roots() == proposal.trees

@@ -39,6 +39,25 @@ test("the same function gives the builder's roots for a fork, a proposal and a b
   await validate({ block: (await client.commitProposal(id)).number });
 });
 
+test('roots may be asked for behind a blind put that is reverted', async () => {
+  const execute = async (view: ExecutorView | VerifyingView) => {
+    const roots = [];
+    for (const key of new Random('blind').fields(3)) {
+      view.checkpoint();
+      view.put('public_data', key, field(1));
+      roots.push(await view.roots());
+      view.revert();
+    }
+    return roots;
+  };
+  await using builder = await ExecutorView.open(client);
+  const roots = await execute(builder);
+  const [keys, block] = [builder.keysRead(), (await builder.commit()).number];
+  const trusted = { trees, parent: builder.base.trees };
+  using view = await VerifyingView.fetch(client, { block, keys }, trusted);
+  assert.deepEqual(await execute(view), roots);
+});
+
 test('a reverted write needs no witness, and a key that the witness lacks ends the view', async () => {
   const [held, unproved] = [field(2n ** 200n), field(50)];
   await using fork = await client.fork();

@@ -164,12 +164,13 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
 
   /** The roots with every write so far, those under open checkpoints too. */
   roots(): Promise<Roots> {
+    this.trees.noteRevertibleKeys();
     return this.#writer.ask((fork) => fork.roots());
   }
 
   /** Publishes the fork as `Fork.publish` does, and gives its roots. */
   publish(): Promise<Roots> {
-    return this.#writer.act(async (fork) => {
+    return this.#writer.publish(async (fork) => {
       const [published, roots] = await Promise.allSettled([fork.publish(), fork.roots()]);
       if (published.status === 'rejected') throw published.reason;
       if (roots.status === 'fulfilled') return roots.value;

@@ -33,6 +33,8 @@ export class Overlay {
   #fresh: Written[] = [];
   /** The earlier value of each key that was written under an open checkpoint. */
   #undo: [Key, Packed | undefined][] = [];
+  /** `takeRevertibleKeys` has given so many of those. */
+  #givenUndo = 0;
   #checkpoints: Checkpoint[] = [];
   /** So many of the outermost checkpoints are queued. Every fresh item comes after them. */
   #queuedDepth = 0;
@@ -84,6 +86,7 @@ export class Overlay {
     const { fresh, undo, known } = this.#closeCheckpoint('revert');
     this.#fresh.length = fresh;
     this.known = known;
+    this.#givenUndo = Math.min(this.#givenUndo, undo);
     for (const [key, earlier] of this.#undo.splice(undo).reverse()) {
       if (earlier === undefined) this.values.delete(key);
       else this.values.set(key, earlier);
@@ -101,8 +104,15 @@ export class Overlay {
 
   keep(): number {
     this.#closeCheckpoint('keep');
-    if (this.depth === 0) this.#undo.length = 0;
+    if (this.depth === 0) this.#undo.length = this.#givenUndo = 0;
     return this.depth;
+  }
+
+  /** The keys that were written under the open checkpoints, since the last call. */
+  takeRevertibleKeys(): Key[] {
+    const keys = this.#undo.slice(this.#givenUndo).map(([key]) => key);
+    this.#givenUndo = this.#undo.length;
+    return keys;
   }
 
   /** Whether at least so many items are fresh, and no checkpoint can revert any of them. */

@@ -91,6 +91,7 @@ export class ViewTrees {
     const write = (fork: Fork) => fork.write({ [tree]: items });
     return this.writer.change(() => {
       if (this.genesis.tree(tree).kind !== 'append_only') return this.#change(tree, items, write);
+      this.noteRevertibleKeys();
       this.writer.flush();
       const written = write(this.writer.fork);
       // The fork checks the arguments as it is called.
@@ -126,7 +127,13 @@ export class ViewTrees {
       this.noteRead(keyOf(this.genesis.id(tree), toPacked(key)));
   }
 
+  /** @internal A verifying view can answer these calls only once it has applied every write. */
+  noteRevertibleKeys(): void {
+    for (const key of this.overlay.takeRevertibleKeys()) this.noteRead(key);
+  }
+
   #known(tree: string): KnownTree {
+    this.noteRevertibleKeys();
     const id = this.genesis.id(tree);
     this.overlay.known[id] ??= { answers: new Map() };
     return this.overlay.known[id];

@@ -26,6 +26,8 @@ export class Writer {
   #nextRenewal: NodeJS.Timeout | undefined;
   /** The commits that have won, or have yet to be answered. */
   #commits = 0;
+  /** A publish has ended `outcome_unknown`, and none has succeeded since. */
+  #mayBePublished = false;
 
   constructor(
     readonly fork: Fork,
@@ -186,6 +188,21 @@ export class Writer {
       // A write that failed says more than the call behind it.
       await written;
       this.checkSound();
+      throw error;
+    }
+  }
+
+  /** `act` for a publish. A view that has failed does not deny one that may have happened. */
+  async publish<T>(call: (fork: Fork) => Promise<T>): Promise<T> {
+    try {
+      const published = await this.act(call);
+      this.#mayBePublished = false;
+      return published;
+    } catch (error) {
+      if (hasCode(error, 'outcome_unknown')) this.#mayBePublished = true;
+      else if (this.#mayBePublished && this.#failure) {
+        throw new ForkwoodError('outcome_unknown', this.#failure.reason);
+      }
       throw error;
     }
   }

@@ -85,6 +85,8 @@ struct Inner {
 struct Local {
     overlay: Overlay,
     commits_called: u64,
+    /// A publish has ended `outcome_unknown`, and none has succeeded since.
+    may_be_published: bool,
 }
 
 /// Where a `get` has its value from.
@@ -168,7 +170,7 @@ impl ExecutorView {
     }
 
     fn new(base: Arc<BaseReader>, overlay: Overlay, mode: Mode) -> Self {
-        let local = Mutex::new(Local { overlay, commits_called: 0 });
+        let local = Mutex::new(Local { overlay, commits_called: 0, may_be_published: false });
         Self(Arc::new(Inner { base, local, mode }))
     }
 
@@ -299,10 +301,12 @@ impl ExecutorView {
 
     /// Publishes the fork as [`crate::Fork::publish`] does, and gives its roots.
     pub fn publish(&self) -> impl Future<Output = Result<Vec<TreeState>>> + Send + use<> {
-        self.submit(vec![Op::Publish, Read::Roots.into()]).map(|answers| {
+        let view = self.clone();
+        self.submit(vec![Op::Publish, Read::Roots.into()]).map(move |answers| {
             let mut answers = answers.into_iter();
             answers.next().expect("each op has a result")?;
             answers.next().expect("each op has a result").and_then(roots_in).map_err(|error| {
+                view.0.local.lock().may_be_published = true;
                 Code::OutcomeUnknown.because(format!("it is published, but its roots gave {error}"))
             })
         })

@@ -38,6 +38,7 @@ impl ExecutorView {
     ) -> impl Future<Output = Vec<Result<Answer>>> + Send + use<> {
         let mut sources = Vec::with_capacity(ops.len());
         let ends_with_roots = matches!(ops.last(), Some(Op::Read(Read::Roots)));
+        let publishes = Vec::from_iter((0..ops.len()).filter(|at| matches!(ops[*at], Op::Publish)));
         let mut local = self.0.local.lock();
         let (mut awaited, mut asked_at, mut refusal) = (Vec::new(), Vec::new(), None);
         for op in ops {
@@ -72,7 +73,21 @@ impl ExecutorView {
             let refused = OptionFuture::from(refused).await;
             let answers = OptionFuture::from(asked).await.unwrap_or_default();
             refused.into_iter().for_each(Report::deliver);
-            view.merge(sources, answers.into_iter().zip(asked_at), wants_roots)
+            let mut given = view.merge(sources, answers.into_iter().zip(asked_at), wants_roots);
+            publishes.into_iter().for_each(|at| view.keep_doubt_in(&mut given[at]));
+            given
+        }
+    }
+
+    /// A view that has failed does not deny a publish that may have happened.
+    fn keep_doubt_in(&self, published: &mut Result<Answer>) {
+        let has_failed = self.check_sound().is_err();
+        let may_be_published = &mut self.0.local.lock().may_be_published;
+        match published {
+            Ok(_) => *may_be_published = false,
+            Err(Error { code: Code::OutcomeUnknown, .. }) => *may_be_published = true,
+            Err(error) if has_failed && *may_be_published => error.code = Code::OutcomeUnknown,
+            Err(_) => {}
         }
     }
 
