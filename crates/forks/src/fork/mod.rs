@@ -224,9 +224,17 @@ impl Fork {
         // Work that was dropped half way leaves no state to go on from.
         let proved = unless_reads_hang(proving).await;
         let proved = proved.inspect_err(|hang| drop(self.revoke(&hang.message)))?;
+        self.after_proof(state, proved)
+    }
+
+    /// A proof may be the first to find that the block under the fork's proposal has gone.
+    fn after_proof<T>(&self, state: State, proved: Result<T>) -> Result<T> {
         self.watcher.put_back(state);
         self.touch()?;
-        proved
+        proved.map_err(|error| match error.code {
+            Code::BlockPruned => self.watcher.end(error),
+            _ => error,
+        })
     }
 }
 

@@ -35,9 +35,7 @@ impl Fork {
     pub async fn into_proved_layer(self) -> Result<Arc<Draft>> {
         let mut state = self.watcher.take()?;
         let proved = unless_reads_hang(state.prove()).await?;
-        self.watcher.put_back(state);
-        self.touch()?;
-        proved.map(|(_, draft)| draft)
+        self.after_proof(state, proved).map(|(_, draft)| draft)
     }
 
     /// Makes the writes since the fork's base a proposal, on which the fork then goes on.

@@ -1,9 +1,10 @@
 //! Pins outlive moves, and one that the floor has passed harms no other view.
 
+use super::rounds::nullifiers;
 use super::{BARE, Site, growing};
 use crate::history::History;
 use forkwood_store::Snapshot;
-use forkwood_trees::{BlockNumber, Code, Field, Read};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Field, Read};
 
 impl Site {
     /// The floor rises without regard to the bare server, which then catches up.
@@ -28,6 +29,21 @@ async fn a_pin_that_was_passed_over_ends_and_does_not_keep_its_server_from_readi
     site.pass_over_until(20).await;
     site.check().await;
     assert_eq!(refusal(&pinned).await, Some(Code::BlockPruned));
+    site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_finds_the_block_under_its_proposal_gone_says_that_the_fork_is_lost() {
+    let mut site = Site::with_copies(growing(28, 20).await, 12, &[11]).await;
+    site.run_to(4).await;
+    let mut fork = site.stores[&BARE].fork(None).unwrap();
+    fork.run_one(nullifiers(0..9)).await.unwrap();
+    fork.seal().await.unwrap();
+    fork.run_one(nullifiers(9..20)).await.unwrap();
+    site.pass_over_until(20).await;
+    let refusal = fork.commit_command(AttemptId(1), vec![]).await.err();
+    assert_eq!(refusal.map(|error| error.code), Some(Code::ForkNotFound));
+    drop(fork);
     site.end().await;
 }
 
