@@ -53,8 +53,14 @@ pub async fn serve_rpc<F: Future<Output = forkwood_trees::Result<Bytes>>>(
     socket.read_u8().await?;
     let (from_caller, to_caller) = tokio::io::split(socket);
     let (serve, is_heard) = (&serve, &AtomicBool::new(false));
-    let respond = |RpcRequest { number, envelope }| async move {
+    let turnstile = &tokio::sync::Mutex::new(());
+    let respond = |RpcRequest { number, envelope, gives_way }| async move {
         is_heard.store(true, Relaxed);
+        if gives_way {
+            // If all yielded at once, they would then all run in a row.
+            let _alone = turnstile.lock().await;
+            tokio::task::yield_now().await;
+        }
         let reply = serve(envelope.unwrap_or_default()).await;
         let failed = reply.is_err();
         let data = reply.unwrap_or_else(|error| codec::encode(&error).into());
@@ -73,5 +79,35 @@ pub async fn serve_rpc<F: Future<Output = forkwood_trees::Result<Bytes>>>(
         biased;
         ended = responses.forward(FramedWrite::new(to_caller, Responses)) => ended,
         silent = until_silent => silent,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::{Arc, atomic::AtomicUsize};
+    use tokio::{io::AsyncWriteExt, sync::Notify};
+
+    #[tokio::test]
+    async fn on_one_core_other_work_does_not_wait_for_all_of_a_callers_large_rounds() {
+        let (mut caller, socket) = tokio::io::duplex(1 << 16);
+        let mut sent = BytesMut::from(&[RPC_MARK][..]);
+        for number in 0..8 {
+            put(&RpcRequest { number, envelope: None, gives_way: true }, &mut sent);
+        }
+        caller.write_all(&sent).await.unwrap();
+        let (served, begun) = (Arc::new(AtomicUsize::new(0)), Arc::new(Notify::new()));
+        let (counted, begins) = (served.clone(), begun.clone());
+        tokio::spawn(serve_rpc(socket, move |_| {
+            counted.fetch_add(1, Relaxed);
+            begins.notify_one();
+            async { Ok(Bytes::new()) }
+        }));
+        let other_work = async move {
+            begun.notified().await;
+            served.load(Relaxed)
+        };
+        assert_eq!(tokio::spawn(other_work).await.unwrap(), 1);
+        assert_eq!(read::<RpcResponse>(caller).take(8).count().await, 8);
     }
 }

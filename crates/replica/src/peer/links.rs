@@ -14,7 +14,7 @@ use crate::{
 };
 use bytes::{Bytes, BytesMut};
 use forkwood_proto::wire::Names;
-use forkwood_store::peers;
+use forkwood_store::peers::{self, RoundSize};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -49,7 +49,8 @@ pub enum Lane {
 struct Link {
     address: String,
     lanes: HashMap<Lane, Channel>,
-    rpc_connection: Option<RpcConnection>,
+    /// By [`RoundSize`]. Calls that are no rounds go with the small ones.
+    rpc_connections: [Option<RpcConnection>; 2],
     cut: CancellationToken,
 }
 
@@ -190,12 +191,13 @@ impl Links {
         if self.config.store.mirror {
             return self.call_raw(to, Lane::Control, request, STORE_TIMEOUT).await;
         }
-        Self::reply_in(to, self.rpc_connection(to)?.call(self.envelope(to, request)).await)
+        let connection = self.rpc_connection(to, RoundSize::Small)?;
+        Self::reply_in(to, connection.call(self.envelope(to, request)).await)
     }
 
     /// [`peers::Peers::post`], to another server.
-    pub fn post_to_store(&self, to: ServerId, body: Bytes, then: peers::OnReply) {
-        let connection = match self.rpc_connection(to) {
+    pub fn post_to_store(&self, to: ServerId, size: RoundSize, body: Bytes, then: peers::OnReply) {
+        let connection = match self.rpc_connection(to, size) {
             Ok(connection) => connection,
             Err(error) => return drop(self.reads_runtime.spawn(async { then(Err(error)) })),
         };
@@ -204,6 +206,10 @@ impl Links {
         if let Err((failure, then)) = connection.post(envelope, Some(peers::READS_TIMEOUT), then) {
             self.reads_runtime.spawn(async move { then(Err(failure)) });
         }
+    }
+
+    pub fn keep_open_for_large_rounds(&self, to: ServerId) {
+        let _a_round_finds_its_own_error = self.rpc_connection(to, RoundSize::Large);
     }
 
     fn reply_in(from: ServerId, outcome: Outcome) -> Result<Bytes> {
@@ -233,14 +239,14 @@ impl Links {
         unreachable(id, "it refuses connections")
     }
 
-    fn rpc_connection(&self, to: ServerId) -> Result<RpcConnection> {
+    fn rpc_connection(&self, to: ServerId, size: RoundSize) -> Result<RpcConnection> {
         let mut link = self.link(to)?;
-        if let Some(open) = link.rpc_connection.as_ref().filter(|it| it.renew()) {
+        if let Some(open) = link.rpc_connections[size as usize].as_ref().filter(|it| it.renew()) {
             return Ok(open.clone());
         }
         let started =
-            RpcConnection::start(self.dialer(&link), link.cut.clone(), &self.reads_runtime);
-        Ok(link.rpc_connection.insert(started).clone())
+            RpcConnection::start(self.dialer(&link), size, link.cut.clone(), &self.reads_runtime);
+        Ok(link.rpc_connections[size as usize].insert(started).clone())
     }
 
     /// Returns once the reply has begun.
@@ -359,15 +365,41 @@ fn unreachable(id: ServerId, why: impl std::fmt::Display) -> Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::peer::{frames, proto::RpcRequest};
     use crate::{Member, Role};
+    use futures::stream;
+    use tokio::io::AsyncReadExt;
     use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
-    #[tokio::test]
-    async fn a_lane_dials_again_when_its_peer_falls_silent_in_mid_handshake() {
+    /// Server 1's socket, and the config of one that calls it.
+    async fn peer_and_caller() -> (tokio::net::TcpListener, ReplicaConfig) {
         let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = peer.local_addr().unwrap().to_string();
         let members = vec![Member { id: ServerId(1), address, role: Role::Voter }];
-        let mut config = ReplicaConfig::new("test".into(), ServerId(2), "unused".into(), members);
+        (peer, ReplicaConfig::new("test".into(), ServerId(2), "unused".into(), members))
+    }
+
+    #[tokio::test]
+    async fn no_large_round_is_ahead_of_a_small_one_on_its_connection() {
+        let (peer, config) = peer_and_caller().await;
+        let links = Links::new(config.into(), watch::channel(<_>::default()).1, Handle::current());
+        let post = |size, body| links.post_to_store(ServerId(1), size, body, Box::new(drop));
+        (0..8).for_each(|_| post(RoundSize::Large, "large".into()));
+        post(RoundSize::Small, "small".into());
+        let is_small = |it: &RpcRequest| it.envelope.iter().any(|it| it.body.ends_with(b"small"));
+        let connections = stream::repeat(&peer).then(async |peer| {
+            let mut socket = peer.accept().await.unwrap().0;
+            socket.read_u8().await.unwrap();
+            frames::read(socket).map(Result::unwrap).enumerate().boxed()
+        });
+        let requests = connections.flatten_unordered(None);
+        let mut small = std::pin::pin!(requests.filter(|(_, it)| std::future::ready(is_small(it))));
+        assert_eq!(small.next().await.map(|(ahead, it)| (ahead, it.gives_way)), Some((0, false)));
+    }
+
+    #[tokio::test]
+    async fn a_lane_dials_again_when_its_peer_falls_silent_in_mid_handshake() {
+        let (peer, mut config) = peer_and_caller().await;
         #[allow(deprecated, reason = "no handshake is finished, so any provider will do")]
         let tls = ClientConfig::builder().with_root_certificates(RootCertStore::empty());
         config.tls = Some(tls.with_no_client_auth().into());

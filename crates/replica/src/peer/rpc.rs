@@ -7,6 +7,7 @@ use super::dial::{Dialer, Socket};
 use super::frames::{self, MAX_FRAME_BYTES, RPC_MARK};
 use super::proto::{Envelope, RpcRequest, RpcResponse};
 use bytes::BytesMut;
+use forkwood_store::peers::RoundSize;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use std::task::{Context, Poll, Waker, ready};
@@ -38,6 +39,7 @@ pub(super) struct RpcConnection(Arc<Shared>);
 /// Neither lock is held with the other, or while a caller's closure runs.
 #[derive(Default)]
 struct Shared {
+    size: RoundSize,
     waiting: Mutex<Waiting>,
     outbox: Mutex<Outbox>,
 }
@@ -133,8 +135,13 @@ impl Drop for Ending {
 }
 
 impl RpcConnection {
-    pub fn start(dialer: Dialer, cut: CancellationToken, runtime: &Handle) -> Self {
-        let shared = Arc::<Shared>::default();
+    pub fn start(
+        dialer: Dialer,
+        size: RoundSize,
+        cut: CancellationToken,
+        runtime: &Handle,
+    ) -> Self {
+        let shared = Arc::new(Shared { size, ..Shared::default() });
         shared.outbox.lock().unsent.extend([RPC_MARK]);
         let ending = Ending(shared.clone(), Failure::Broken);
         runtime.spawn(async move {
@@ -180,7 +187,8 @@ impl RpcConnection {
         let (number, deadline) = (waiting.last_number, timeout.map(|it| Instant::now() + it));
         waiting.callers.insert(number, Caller { deadline, then: Box::new(then) });
         drop(waiting);
-        self.0.outbox.lock().send(&RpcRequest { number, envelope: Some(envelope) });
+        let gives_way = self.0.size == RoundSize::Large;
+        self.0.outbox.lock().send(&RpcRequest { number, envelope: Some(envelope), gives_way });
         Ok(number)
     }
 }
@@ -272,7 +280,8 @@ mod tests {
             admit: None,
             traffic: Arc::default(),
         };
-        let caller = RpcConnection::start(dialer, <_>::default(), &Handle::current());
+        let caller =
+            RpcConnection::start(dialer, RoundSize::Small, <_>::default(), &Handle::current());
         (caller, peer.accept().await.unwrap().0)
     }
 

@@ -126,9 +126,16 @@ impl Peers for StorePeers {
         })
     }
 
-    fn post(&self, to: ServerId, body: Bytes, runtime: &Handle, then: peers::OnReply) {
+    fn post(
+        &self,
+        to: ServerId,
+        size: peers::RoundSize,
+        body: Bytes,
+        runtime: &Handle,
+        then: peers::OnReply,
+    ) {
         match self.node.upgrade().filter(|node| to != node.me.id && !node.stop.is_cancelled()) {
-            Some(node) => node.links.post_to_store(to, body, then),
+            Some(node) => node.links.post_to_store(to, size, body, then),
             None => peers::post_in_a_task(self, to, body, runtime, then),
         }
     }

@@ -1,7 +1,7 @@
 //! Typed requests with deadlines, for tasks and for the store's own threads.
 
 use super::request::encode_into;
-use super::{OnReply, Peers, Request, decode, encode, within};
+use super::{OnReply, Peers, Request, RoundSize, decode, encode, within};
 use bytes::Bytes;
 use forkwood_sched as sched;
 use forkwood_trees::{Code, Result, ServerId};
@@ -58,9 +58,9 @@ impl Link {
     }
 
     /// See [`Peers::post`].
-    pub(crate) fn post(&self, peer: ServerId, request: &Request, then: OnReply) {
+    pub(crate) fn post(&self, peer: ServerId, size: RoundSize, request: &Request, then: OnReply) {
         let bytes = postcard::experimental::serialized_size(request).unwrap_or_default();
-        self.peers.post(peer, encode_into(bytes, request).into(), &self.runtime, then);
+        self.peers.post(peer, size, encode_into(bytes, request).into(), &self.runtime, then);
     }
 
     pub fn ask_blocking<R>(&self, peer: ServerId, request: &Request) -> Result<R>

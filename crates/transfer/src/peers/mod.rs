@@ -30,6 +30,17 @@ pub enum Lane {
     Bulk,
 }
 
+/// Which rounds a message to a holder carries. Small ones must not wait behind large ones, on a
+/// connection or for the holder's core.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RoundSize {
+    /// Those of ordinary requests.
+    #[default]
+    Small,
+    /// The pieces of a long list of keys, such as a bulk write's.
+    Large,
+}
+
 /// Carries opaque requests to another server's `Store::answer`, and brings back its result.
 pub trait Peers: Send + Sync + 'static {
     /// The other servers that are in the cluster, or may be.
@@ -52,7 +63,7 @@ pub trait Peers: Send + Sync + 'static {
     /// [`Peers::ask`] on [`Lane::Reads`], for the reads of holders, which are so many that a
     /// network gains by giving them no task. `then` is called within [`READS_TIMEOUT`] or soon
     /// after, and never from inside this call.
-    fn post(&self, peer: ServerId, request: Bytes, runtime: &Handle, then: OnReply) {
+    fn post(&self, peer: ServerId, _: RoundSize, request: Bytes, runtime: &Handle, then: OnReply) {
         post_in_a_task(self, peer, request, runtime, then);
     }
 

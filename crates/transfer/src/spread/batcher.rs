@@ -1,7 +1,7 @@
 //! Carries rounds to one holder, several to a message.
 //!
 //! Only a few messages are in flight. Small rounds wait for the [`Beat`] before they come here, so
-//! a queue forms only for large ones, or for a holder that is slow.
+//! a queue forms only for large ones, or for a holder that is slow. In it, clients take [`Turns`].
 //!
 //! A holder is judged by the messages that it has, never by how long a round has queued here. So a
 //! long queue makes nobody ask twice, and overload does not feed itself.
@@ -9,7 +9,8 @@
 use super::beat::Beat;
 use super::pace::Pace;
 use super::round::{Errand, Round};
-use crate::peers::{Link, Request, decode_reply};
+use super::turns::Turns;
+use crate::peers::{Link, Request, RoundSize, decode_reply};
 use bytes::Bytes;
 use forkwood_state::base::Cut;
 use forkwood_state::base::manifest::StateDigest;
@@ -17,12 +18,12 @@ use forkwood_state::base::query::Reply;
 use forkwood_state::chain::Chain;
 use forkwood_trees::{Code, Result, ServerId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// A round with this many queries fills a message, and queues apart from the small ones.
 const LARGE_ROUND_QUERIES: usize = 256;
+const LANES: [RoundSize; 2] = [RoundSize::Small, RoundSize::Large];
 /// A message takes no further round once it has this many queries: for small and for large rounds.
 const MESSAGE_QUERIES: [usize; 2] = [1024, 512];
 /// The messages in flight to one holder, likewise.
@@ -95,7 +96,7 @@ impl Wire {
     fn hand_over(self: &Arc<Self>, lane: usize, errands: Vec<(Arc<Batcher>, Queued)>) {
         let mut batchers = Vec::new();
         for (batcher, queued) in errands {
-            batcher.state.lock().queues[lane].rounds.push_back(queued);
+            batcher.state.lock().queues[lane].push(queued);
             if !batchers.iter().any(|other| Arc::ptr_eq(other, &batcher)) {
                 batchers.push(batcher);
             }
@@ -151,7 +152,7 @@ struct State {
 
 #[derive(Default)]
 struct Queue {
-    rounds: VecDeque<Queued>,
+    rounds: Turns<Queued>,
     /// When each message in flight was sent.
     sent_at: Vec<Instant>,
     /// A moving average over its messages.
@@ -187,6 +188,10 @@ impl State {
 }
 
 impl Queue {
+    fn push(&mut self, queued: Queued) {
+        self.rounds.push(queued.0.client, queued);
+    }
+
     /// Takes the next message's rounds, if there are any and it may leave.
     fn next_batch(&mut self, lane: usize, now: Instant) -> Option<Vec<Queued>> {
         // Other holders may have finished a round while it waited.
@@ -195,14 +200,13 @@ impl Queue {
             return None;
         }
         let mut queries = 0;
-        let fits = |(round, errand, _): &&Queued| {
+        let fits = |(round, errand, _): &Queued| {
             let had_room = queries < MESSAGE_QUERIES[lane];
             queries += round.count(errand.trees);
             had_room
         };
-        let rounds = self.rounds.iter().take_while(fits).count();
         self.sent_at.push(now);
-        Some(self.rounds.drain(..rounds).collect())
+        Some(self.rounds.take_while(fits))
     }
 }
 
@@ -238,7 +242,7 @@ impl Batcher {
                 let reply = reply.and_then(|reply| from.read(reply));
                 batcher.take_reply(&from, lane, &batch, sent_at, reply);
             };
-            wire.link.post(self.holder, &request, Box::new(then));
+            wire.link.post(self.holder, LANES[lane], &request, Box::new(then));
         }
     }
 
@@ -301,5 +305,31 @@ impl Batcher {
         } else {
             Health::Sound
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use forkwood_sched::Share;
+    use forkwood_state::base::{Effort, PartId, manifest::Manifest};
+
+    async fn round_of(client: &Share) -> Arc<Round> {
+        let own = Manifest::new(PartId::TOP, Cut::Whole, Default::default(), vec![0]);
+        let round = async move { Round::new(&[], [].into(), Cut::Whole, &own, Effort::Insist) };
+        client.run(Box::pin(round)).await.into()
+    }
+
+    #[tokio::test]
+    async fn a_round_does_not_wait_for_all_that_another_client_has_queued() {
+        let (mut queue, now) = (Queue::default(), Instant::now());
+        let (greedy, modest) = (Share::default(), Share::default());
+        for _ in 0..256 {
+            queue.push((round_of(&greedy).await, Errand::default(), now));
+        }
+        let round = round_of(&modest).await;
+        queue.push((round.clone(), Errand::default(), now));
+        let mut sent = std::iter::from_fn(|| queue.next_batch(1, now)).flatten();
+        assert_eq!(sent.position(|(it, ..)| Arc::ptr_eq(&it, &round)), Some(2));
     }
 }

@@ -13,5 +13,6 @@ mod read;
 mod reader;
 mod round;
 mod routes;
+mod turns;
 
 pub use reader::{Reader, Route};

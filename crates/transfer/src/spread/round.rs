@@ -23,7 +23,9 @@ use tokio::sync::Notify;
 pub(super) struct Round {
     /// In the order of their trees.
     pub queries: Vec<Query>,
-    /// The place that each of those has in the asker's list.
+    /// Whose request asks.
+    pub client: usize,
+    /// The place that each query has in the asker's list.
     asked_at: Vec<usize>,
     lists: SmallVec<[List; 4]>,
     cut: Cut,
@@ -159,6 +161,7 @@ impl Round {
         };
         Self {
             queries,
+            client: forkwood_sched::current_client_id(),
             asked_at,
             lists,
             cut,

@@ -53,8 +53,12 @@ async fn unreached(node: &Node, mut routes: Vec<Route>) -> Option<ExtentId> {
 }
 
 async fn reached_by(node: &Node, Route { holder, extents, .. }: Route) -> Vec<ExtentId> {
+    if holder == node.me.id {
+        return extents;
+    }
+    node.links.keep_open_for_large_rounds(holder);
     let ping = timeout(HEARTBEAT_PERIOD, node.links.ask(holder, &Request::Ping));
-    if holder == node.me.id || matches!(ping.await, Ok(Ok(_))) { extents } else { Vec::new() }
+    if matches!(ping.await, Ok(Ok(_))) { extents } else { Vec::new() }
 }
 
 async fn some_voter_reaches_all(node: &Node) -> bool {
