@@ -47,6 +47,8 @@ pub struct Options {
     pub longest_ms: u64,
     pub late_holders: u64,
     pub has_mirror: bool,
+    /// A further client's program and arguments, or nothing.
+    pub guest: Vec<String>,
 }
 
 /// The sizes that a seed draws, so that different seeds reach different code.
@@ -152,7 +154,12 @@ pub async fn run(
             eventually(|| testbed.probe.commit(vec![write.clone().into()])).await?;
         }
     }
-    let load = testbed.load(workload.clone());
+    let mut load = testbed.load(workload.clone());
+    if let [program, arguments @ ..] = &options.guest[..] {
+        let mut guest = tokio::process::Command::new(program);
+        guest.args(arguments).arg(testbed.write_guests_config()?);
+        load.host(guest);
+    }
     let nemesis =
         Nemesis { testbed: &testbed, seed: workload.seed, faults, longest_ms, late_holders, log };
     let rounds = async {

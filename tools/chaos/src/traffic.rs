@@ -118,6 +118,23 @@ impl Traffic {
         recut
     }
 
+    /// Other writes that lead to the same roots: some slots first get a value that does not last.
+    pub fn with_detours(&mut self, changes: &[Op]) -> Vec<Op> {
+        let mut changes = changes.to_vec();
+        for change in &mut changes {
+            let Op::Write(write) = change else { continue };
+            let mut longer = Write::default();
+            for (tree, items) in &write.trees {
+                let slot =
+                    items.first().filter(|it| *tree == TreeId::PUBLIC_DATA && !it.is_empty());
+                let detour = slot.map(|&it| Item { value: self.rng.random::<u64>().into(), ..it });
+                longer = longer.with(*tree, detour.into_iter().chain(items.iter().copied()));
+            }
+            *change = longer.into();
+        }
+        changes
+    }
+
     /// Puts reads before and after each change, some of them for that change's keys.
     pub fn with_reads(&mut self, changes: &[Op], base: &[TreeState]) -> Vec<Op> {
         let mut ops = Vec::new();

@@ -62,6 +62,9 @@ struct Local {
     /// Run a mirror too, which meets the faults and serves a third of the readers
     #[arg(long)]
     mirror: bool,
+    /// Run this client too, and check its calls. It gets a CLIENT.TOML as its last argument
+    #[arg(long, value_name = "COMMAND", num_args = 1..)]
+    guest: Vec<String>,
     /// How many servers share one copy of the state
     #[arg(long)]
     parts: Option<u64>,
@@ -94,7 +97,7 @@ struct Disks {
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..), conflicts_with_all = [
         "cluster", "check", "seconds", "slot_ms", "txs_per_block", "voters", "followers", "parts",
         "history_blocks", "leaves", "faults", "longest_fault_ms", "holders", "late_holders", "copies",
-        "mirror",
+        "mirror", "guest",
     ])]
     trials: Option<u64>,
     /// The kinds of damage to draw from
@@ -221,6 +224,7 @@ impl Args {
             longest_ms,
             late_holders,
             has_mirror: local.mirror,
+            guest: local.guest.clone(),
         };
         let program = std::env::current_exe()?;
         let run = async |dir: &Path| forkwood_chaos::run(&program, dir, &options, &log).await;

@@ -8,7 +8,7 @@ use super::{
     proposals::Proposals,
 };
 use crate::{
-    history::{Call, Event, Got, attempt_of},
+    history::{Call, Event, Got, attempt_of, steps_digest},
     model::View,
 };
 use forkwood_trees::{
@@ -79,6 +79,7 @@ impl<'a> Views<'a> {
             found
         }));
         violations.par_extend(events.par_iter().filter_map(|event| self.check_block_read(event)));
+        violations.par_extend(events.par_iter().filter_map(|event| self.check_steps(event)));
         self.compared.into_inner()
     }
 
@@ -129,6 +130,19 @@ impl<'a> Views<'a> {
         });
         violations.extend(results.filter_map(Result::err).reduce(|first, _| first));
         Some(replay)
+    }
+
+    /// Other writes can lead to the same roots, so those do not show whose a witness has.
+    fn check_steps(&self, event: &Event) -> Option<Violation> {
+        let Call::WitnessedSteps { of, digest } = event.call else { return None };
+        let parent = match of {
+            Parent::Block(block) => self.blocks.header(block)?.parent.into(),
+            Parent::Proposal(id) => self.proposals.get(id)?.parent,
+        };
+        let steps = self.states.get(&of)?.steps_since(self.states.get(&parent)?);
+        self.compared.fetch_add(1, Ordering::Relaxed);
+        let what = || format!("the witness of {of} has other writes than the fork that made it");
+        (steps_digest(&steps) != digest).then(|| Promise::Witnesses.broken(event, what()))
     }
 
     fn check_block_read(&self, event: &Event) -> Option<Violation> {

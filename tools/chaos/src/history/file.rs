@@ -74,7 +74,7 @@ impl Recorder {
         self.write(&Event { host: self.host, sent_us, got_us, server, abandoned: false, call });
     }
 
-    pub(super) fn write(&self, event: &Event) {
+    pub(crate) fn write(&self, event: &Event) {
         let mut line = serde_json::to_vec(event).expect("an event has no map with odd keys");
         line.push(b'\n');
         let mut sink = self.sink.lock();

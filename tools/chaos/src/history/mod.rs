@@ -11,8 +11,8 @@ pub use pending::{Describe, Pending};
 
 use forkwood_trees::{
     Answer, BlockNumber, Code, Error, EventCursor, EventKind, Genesis, Header, HeaderKey, Height,
-    Leaf, LeafIndex, Op, Proposal, ProposalId, Read, Result, ServerId, TreeChanges, TreeId,
-    TreeState,
+    Item, Leaf, LeafIndex, Op, Parent, Proposal, ProposalId, Read, Result, ServerId, TreeChanges,
+    TreeId, TreeState,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -107,6 +107,11 @@ pub enum Call {
     Witness {
         block: BlockNumber,
         got: Result<Result<[Vec<TreeState>; 2]>>,
+    },
+    /// The [`steps_digest`] of the writes in a sound witness.
+    WitnessedSteps {
+        of: Parent,
+        digest: u64,
     },
     /// The next event of a stream, whose last was `after`.
     ChainEvent {
@@ -279,9 +284,18 @@ pub enum Got {
 
 impl Got {
     pub fn digest(answers: &[Answer]) -> Self {
-        let bytes = postcard::to_stdvec(answers).expect("answers hold only lists and integers");
-        Self::Digest(u64::from_le_bytes(blake3::hash(&bytes).as_bytes().as_chunks().0[0]))
+        Self::Digest(digest(answers))
     }
+}
+
+/// `steps` has a list for each tree, with the empty item for each position of padding.
+pub fn steps_digest(steps: &[Vec<Item>]) -> u64 {
+    digest(steps)
+}
+
+fn digest(list: &[impl Serialize]) -> u64 {
+    let bytes = postcard::to_stdvec(list).expect("it holds only lists and integers");
+    u64::from_le_bytes(blake3::hash(&bytes).as_bytes().as_chunks().0[0])
 }
 
 impl From<Answer> for Got {
@@ -324,6 +338,7 @@ impl Call {
                 | Self::Branch { .. }
                 | Self::CommitRanAhead { .. }
                 | Self::Releasing { .. }
+                | Self::WitnessedSteps { .. }
                 | Self::Archived { .. }
                 | Self::Emptied {}
                 | Self::MirrorReady { .. }

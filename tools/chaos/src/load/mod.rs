@@ -2,6 +2,7 @@
 
 mod actors;
 mod execution;
+mod guest;
 mod last_copy;
 mod pipeline;
 mod sealing;
@@ -25,7 +26,7 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tokio::{sync::watch, task::JoinSet, time::MissedTickBehavior};
+use tokio::{process::Command, sync::watch, task::JoinSet, time::MissedTickBehavior};
 
 /// Rounds of one kind that may overlap, so that one frozen server does not halt the load.
 const OVERLAP: usize = 12;
@@ -143,6 +144,16 @@ impl Load {
             load.until_stopped(async move { indexer.follow_events().await });
         }
         load
+    }
+
+    /// Adds a client in another process.
+    pub fn host(&mut self, guest: Command) {
+        let (probe, stopping) = (self.shared.probe.clone(), self.stopping.subscribe());
+        self.actors.spawn(async move {
+            if let Err(error) = guest::host(&probe, guest, stopping).await {
+                probe.stuck(format!("the guest failed: {error:#}"));
+            }
+        });
     }
 
     /// Waits for the calls under way, which needs a cluster that works.

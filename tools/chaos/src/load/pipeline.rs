@@ -45,14 +45,18 @@ async fn work_ahead(shared: Arc<Shared>) {
     let chain = build(&mut fork, &mut traffic, &blocks).await;
     let Some(last) = chain.last() else { return };
 
-    // The same first block under another id, whose commit must not let `chain` go on.
+    // The same first roots under another id, whose commit must not let `chain` go on.
     let mut twins = Vec::new();
     if may_commit
         && traffic.rng.random_ratio(1, 3)
         && let Ok(mut twin) =
             builder.anywhere(&mut traffic.rng).fork(Some(fork.base().number)).await
     {
-        twins = build(&mut twin, &mut traffic, &blocks[..blocks.len().min(2)]).await;
+        let mut same = blocks[..blocks.len().min(2)].to_vec();
+        if traffic.rng.random() {
+            same[0] = traffic.with_detours(&same[0]);
+        }
+        twins = build(&mut twin, &mut traffic, &same).await;
     }
     if traffic.rng.random_ratio(1, 3) {
         validate(&shared, last.proposal.id, Vec::new()).await;
@@ -68,6 +72,7 @@ async fn work_ahead(shared: Arc<Shared>) {
         true => shared.probe.as_reader(&mut traffic.rng).anywhere(&mut traffic.rng),
         false => builder.clone(),
     };
+    reader.witness_proposal(chain[0].proposal.id).await;
     let reads = reader.read_proposal(last.proposal.id, traffic.reads(8, &last.proposal.trees));
     let commits = async {
         if !may_commit {

@@ -18,6 +18,14 @@ pub async fn run(shared: Arc<Shared>) {
         let changes = traffic.block(txs);
         crowd.spawn(take_part(shared.clone(), traffic, None, changes));
     }
+    if traffic.rng.random_ratio(1, 4) {
+        crowd.spawn(take_part(
+            shared.clone(),
+            shared.traffic(),
+            None,
+            traffic.with_detours(&proposal),
+        ));
+    }
     let builder = shared.probe.as_committer(&mut traffic.rng);
     // Each publication but the first can then extend the one before it.
     let mut in_parts = proposal.clone();
@@ -35,6 +43,8 @@ pub async fn run(shared: Arc<Shared>) {
             if traffic.rng.random_ratio(1, 5) {
                 changes.truncate(traffic.rng.random_range(0..=changes.len()));
                 changes.extend(traffic.block(txs / 2));
+            } else if traffic.rng.random_ratio(1, 4) {
+                changes = traffic.with_detours(&changes);
             }
             crowd.spawn(take_part(shared.clone(), traffic, base, changes));
         }
@@ -104,6 +114,9 @@ pub async fn race(shared: &Shared, traffic: &mut Traffic, mut fork: RecordedFork
             let (fork, _) = tokio::join!(elsewhere.fork(Some(header.number)), elsewhere.tip());
             if let Ok(mut fork) = fork {
                 fork.read_some(traffic).await;
+            }
+            if traffic.rng.random_ratio(1, 3) {
+                elsewhere.witness(header.number, header.parent, Vec::new()).await;
             }
         }
         Err(_) if traffic.rng.random_ratio(1, 4) => {

@@ -4,8 +4,8 @@ mod merkle;
 mod tree;
 
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Entry, Field, Genesis, Leaf, LeafIndex, LowLeaf, Multiproof, Op,
-    Read, TreeChanges, TreeId, TreeState, WitnessKind,
+    Answer, BlockNumber, Code, Entry, Field, Genesis, Item, Leaf, LeafIndex, LowLeaf, Multiproof,
+    Op, Read, TreeChanges, TreeId, TreeState, WitnessKind,
 };
 use std::collections::BTreeMap;
 use tree::Tree;
@@ -68,6 +68,11 @@ impl View {
         let mut trees = self.trees.iter().zip(&parent.trees).zip(changes);
         changes.len() == self.trees.len()
             && trees.all(|((own, parent), changes)| own.differs_by(parent, changes))
+    }
+
+    /// For each tree, the writes that led here.
+    pub fn steps_since(&self, ancestor: &Self) -> Vec<Vec<Item>> {
+        self.trees.iter().zip(&ancestor.trees).map(|(own, old)| own.steps_since(old)).collect()
     }
 
     /// Runs a write or a checkpoint operation. A refusal changes nothing.

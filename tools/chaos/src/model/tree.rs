@@ -5,7 +5,7 @@ use forkwood_trees::{
     BatchWitness, Code, Field, Item, Leaf, LeafIndex, LowLeaf, SequentialWitness, TreeKind,
     TreeSpec, TreeState, Witness,
 };
-use rpds::RedBlackTreeSetSync;
+use rpds::{RedBlackTreeSetSync, VectorSync};
 use std::cmp::Reverse;
 
 /// Cheap to clone. A refused change may leave it half done, so callers change a clone.
@@ -14,13 +14,15 @@ pub struct Tree {
     merkle: Merkle,
     keys: RedBlackTreeSetSync<(Field, u64)>,
     size: u64,
+    /// Each item that was written and not reverted, and the empty one for padding.
+    steps: VectorSync<Item>,
 }
 
 impl Tree {
     pub fn new(spec: &TreeSpec, leaves: &[Leaf]) -> Self {
         let merkle = Merkle::new(spec);
         let keys = RedBlackTreeSetSync::new_sync();
-        let mut tree = Self { merkle, keys, size: 0 };
+        let mut tree = Self { merkle, keys, size: 0, steps: VectorSync::new_sync() };
         leaves.iter().for_each(|&leaf| tree.push(leaf));
         tree
     }
@@ -64,14 +66,19 @@ impl Tree {
         changes.is_sorted_by(|a, b| a.0 < b.0) && changed.root() == self.merkle.root()
     }
 
+    pub fn steps_since(&self, ancestor: &Self) -> Vec<Item> {
+        (ancestor.steps.len()..self.steps.len()).map(|at| self.steps[at]).collect()
+    }
+
     pub fn write(&mut self, items: &[Item]) -> Result<(), Code> {
         for &item in items {
             let leaf = match self.kind() {
                 TreeKind::AppendOnly => Some(item.into()),
                 TreeKind::IndexedSet if item.is_empty() => Some(Leaf::EMPTY),
-                TreeKind::IndexedMap if item.is_empty() => None,
+                TreeKind::IndexedMap if item.is_empty() => continue,
                 _ => self.change_low_leaf(item, self.size)?,
             };
+            self.steps.push_back_mut(item);
             leaf.into_iter().for_each(|leaf| self.push(leaf));
         }
         Ok(())
@@ -80,6 +87,7 @@ impl Tree {
     pub fn insert_sequential(&mut self, items: &[Item]) -> Result<SequentialWitness, Code> {
         let (mut low_leaves, mut insertions) = (Vec::new(), Vec::new());
         for &item in items.iter().filter(|item| !item.is_empty()) {
+            self.steps.push_back_mut(item);
             low_leaves.push(self.witness(self.low_leaf(item.key)?.index));
             match self.change_low_leaf(item, self.size)? {
                 Some(leaf) => {
@@ -113,7 +121,11 @@ impl Tree {
         {
             subtree_path.clear();
         }
-        leaves.into_iter().for_each(|leaf| self.push(leaf));
+        for (&item, leaf) in items.iter().zip(leaves) {
+            let is_update = leaf.is_empty() && !item.is_empty();
+            self.steps.extend([item].into_iter().chain(is_update.then_some(Item::EMPTY)));
+            self.push(leaf);
+        }
         Ok(BatchWitness {
             low_leaves,
             sorted_leaves: order.iter().map(|&at| items[at]).collect(),

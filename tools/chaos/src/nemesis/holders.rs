@@ -1,8 +1,11 @@
 //! Holders that come and go, and settings that move extents. None of that excuses an error.
 
 use super::{Fault, Nemesis};
+use crate::network::Party;
 use anyhow::Result;
+use forkwood_trees::ServerId;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use std::time::Duration;
 
 /// The machines to keep in reserve for these faults.
 pub const RESERVE: u64 = 6;
@@ -50,6 +53,21 @@ impl Nemesis<'_> {
     async fn set(&self, fault: Fault, key: &str, value: usize) -> Result<()> {
         self.announce(fault, &value);
         self.testbed.set(key, value as u64).await
+    }
+
+    /// For holders that are about to get older disks. The layers that those lack go first, and the
+    /// holders cannot tell the leader, who would take them off the routes. So they are still asked,
+    /// and only the reader's own check stands between their replies and a wrong answer.
+    pub(super) async fn leave_behind_unheard(&self, holders: &[ServerId]) {
+        if holders.is_empty() {
+            return;
+        }
+        let (testbed, readers) = (self.testbed, self.testbed.members().fork_servers());
+        let patience = Duration::from_millis(self.longest_ms);
+        let _unless_pinned =
+            tokio::time::timeout(patience, testbed.layers_are_dropped(&readers)).await;
+        self.announce("behind-unheard", &holders);
+        testbed.network.stall_calls(|from, _| holders.iter().any(|&id| from == Party::Server(id)));
     }
 
     /// Starts holders beside whole bases, and does not wait for them to take over.

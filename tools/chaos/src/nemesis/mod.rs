@@ -200,9 +200,14 @@ impl Nemesis<'_> {
                 if fault == Fault::RollBackDisk || fault.damage().is_some() {
                     self.keep_older_copies(victims, rng).await?;
                 }
+                let mut unheard = victims.to_vec();
+                let has_time = fault == Fault::RollBackDisk && self.longest_ms > BRIEF_MS;
+                unheard.retain(|&id| has_time && outward && cluster.only_holds(id));
+                self.leave_behind_unheard(&unheard).await;
                 for &id in victims {
                     self.inflict_on(fault, id, rng).await?;
                 }
+                unheard.iter().try_for_each(|&id| cluster.start(id))?;
             }
         }
         Ok(())

@@ -82,6 +82,7 @@ pub struct Testbed {
     /// Those that a fault has set.
     limits: Mutex<BTreeMap<String, String>>,
     dir: PathBuf,
+    admin: ClientConfig,
     _stall_watch: JoinSet<std::io::Result<()>>,
 }
 
@@ -159,6 +160,7 @@ impl Testbed {
             limits: Mutex::default(),
             reached: Mutex::default(),
             dir: dir.into(),
+            admin,
             _stall_watch: stall_watch,
         };
         if testbed.has_holders() || reserve > 0 {
@@ -170,6 +172,16 @@ impl Testbed {
 
     pub fn load(&self, workload: Workload) -> Load {
         Load::start(&self.probe, &self.start, workload)
+    }
+
+    /// Writes the `client.toml` of a new admin, who goes through the proxies too.
+    pub(crate) fn write_guests_config(&self) -> Result<PathBuf> {
+        let mut config = config_as("guest", Access::Admin, &self.dir, &self.admin)?;
+        let (path, home) =
+            (self.dir.join("guest.toml"), std::env::current_dir()?.join(CLIENT_FILE));
+        config.tls = config.tls.map(|tls| tls.beside(&home));
+        std::fs::write(&path, config.to_toml()?)?;
+        Ok(path)
     }
 
     pub fn members(&self) -> Members {

@@ -1,8 +1,11 @@
 //! What a fork answers, and what its commit holds.
 
 use crate::story::{Story, one_note, refused};
-use forkwood_chaos::{check::Promise, history::Call};
-use forkwood_trees::{Answer, Code, Op, Read};
+use forkwood_chaos::{
+    check::Promise,
+    history::{Call, steps_digest},
+};
+use forkwood_trees::{Answer, BlockNumber, Code, Item, Op, Read, TreeId, Write};
 
 #[test]
 fn a_write_that_applied_twice_is_caught() {
@@ -72,5 +75,26 @@ fn a_commit_that_wins_ahead_of_a_refusal_is_caught() {
         }
         let got = Ok(story.next_block(0, fork));
         assert_eq!(story.then(Call::Commit { fork, turn: 2, attempt: fork, got }).broken(), broken);
+    }
+}
+
+#[test]
+fn a_witness_with_other_writes_is_caught_though_its_roots_are_right() {
+    // Each list leaves a slot of the genesis as it was.
+    let by_way_of = |value: u64| [value, 0].map(|it| Item { key: 5.into(), value: it.into() });
+    for (witnessed, broken) in [
+        (&by_way_of(7)[..], vec![]),
+        (&by_way_of(8)[..], vec![Promise::Witnesses]),
+        (&[], vec![Promise::Witnesses]),
+    ] {
+        let mut story = Story::new();
+        let fork = story.fork(0);
+        let write = Write::default().with(TreeId::PUBLIC_DATA, by_way_of(7));
+        story.op(fork, 1, write, Ok(Answer::Written));
+        let got = Ok(story.next_block(0, fork));
+        story.then(Call::Commit { fork, turn: 2, attempt: fork, got });
+        let digest = steps_digest(&[vec![], vec![], witnessed.to_vec(), vec![], vec![]]);
+        story.then(Call::WitnessedSteps { of: BlockNumber(1).into(), digest });
+        assert_eq!(story.broken(), broken);
     }
 }
