@@ -52,3 +52,8 @@ Independent model testers, who wrote none of the changes, read each change of a 
 | `publications_that_come_at_once_…` | Moved to `room.rs`, with the same sizes |
 | `rivals_of_one_identity_each_keep_their_witness` | No longer expected to fail |
 | Python's `test_every_server_reads_a_published_proposal_…` | The same. Each server now catches up after each block |
+
+## The load and the faults of `chaos`
+
+Every test with load now also has [rivals with equal roots, and more witnesses](chaos.md#three-things-that-it-could-not-see), whose writes are checked. In runs with long faults, some rolled-back holders are left further behind, and cannot call.
+No check, limit or seed was taken away. This note is by the change's author.

@@ -504,3 +504,17 @@ Every changed test and check is as strict as before, but for one. Runs with arch
 
 **No recorded run covers** these promises, which rest on their own tests: that forks do not stall each other, the bounds on memory and garbage, secrecy against timing, roles and certificates, full disks and failed fsyncs,
 a proposal's leases, and the Aztec adapter and socket. The planted bugs, the soak and the reproductions of 0.1.0's faults were not part of this check.
+
+## Three things that it could not see
+
+**A reader that believes a holder which is behind.** [Four runs had missed](long-faults.md#planted-bugs) that planted bug. The holder must lack layers that the reader has dropped, and must still be on its routes. But an older disk was only
+a window old, and the holder's first heartbeat takes it off the routes. So in runs with long faults, half of the rolled-back holders now wait until the fork servers have dropped those layers, and come back unable to call anyone.
+The planted `fold-unchecked` then gave 18 wrong answers in 60 s, in both rounds that had such a holder. A new kind of fault would have changed what every existing seed draws.
+
+**Whose writes a witness has.** Roots do not show that. The model now keeps each tree's steps, by the words of the protocol, and each witness of a block or a proposal is held against those of the fork that made it. Some builders, validators
+and twins of proposals first give a slot a value that does not last, so they reach the proposer's roots by other writes. The planted `steps-by-roots` is [the bug of 0.4.0](steps-and-roots.md). It was caught in one block of 183, so a short run can miss it.
+A refusal of a proposal's witness is not judged.
+
+**The Python client.** A guest process makes its own calls and describes them, and `chaos` takes the time before and after each. A history of its own, merged by clocks, would have needed a clock error for the whole check.
+The guest builds on forks, replayable forks and views, cancels about half of its commits and asks again, finalizes, and cancels its waits for events. It ends only once each kind of fork has won a block.
+It uses only the asyncio interface, one call at a time, and no proposals or branches.

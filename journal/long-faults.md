@@ -40,4 +40,4 @@ Five were tried, in one build in which a variable switched each on.
 | A release before the successor is proved, with one copy | Needless errors, and two extents that stay unreadable |
 | Layers go without a quorum, with one copy | Every extent stays unreadable after hung disks |
 | The floor ignores pins | 27 forks that ended early |
-| A reader uses the reply of a holder that is behind | **Missed** in four runs, with old, full and hung disks. Our guess is that the map takes such a holder off the routes before a reader has dropped the layers. Its patch is not kept, and [two tests of the store](check-of-the-distant-slot.md#the-planted-bug-that-chaos-missed) catch it |
+| A reader uses the reply of a holder that is behind | **Missed** in four runs, with old, full and hung disks. Our guess is that the map takes such a holder off the routes before a reader has dropped the layers. [A later fault](chaos.md#three-things-that-it-could-not-see) catches it |

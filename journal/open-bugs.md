@@ -8,7 +8,7 @@ None of these loses data or gives a wrong answer in plain use, and none has a te
 
 | Bug | What is known |
 |---|---|
-| neighbours-miss-every-slot | Beside bulk writers, [the large run](large-run.md) missed 20 of 20 slots. Whether forks stalled each other, or the machines lacked CPU, is not known |
+| neighbours-miss-every-slot | Beside bulk writers, [the large run](large-run.md) missed 20 of 20 slots. [Their rounds did hold up others'](bugs/neighbours-miss-every-slot.md), which is fixed. Whether that load now fits is not known |
 | soak-memory-grows | A server [still grew](chaos.md) at the soak's end, and nobody has traced it |
 | validators-stalled | It [did not recur](bugs/known-2-validators-stalled.md) on 48 servers |
 | uncallable-holder-counts | Such a holder [counts as a copy](bugs/holders-that-nobody-can-call.md) for up to a minute |
