@@ -10,7 +10,7 @@
 
 **Not chosen.** To stop at an `EIO` would have made a bad sector need an operator. To read a few times would only have moved the limit.
 
-**Left.** If the new, empty log is unreadable at a later start too, nothing shows that it was empty. The old one then serves only a restore.
+**The first fix missed** [a fault that lasts](failed-reads-delete-sound-logs.md).
 
 **Tests.** `cli::survivors::a_voter_takes_its_log_back_…` and `a_restore_reads_or_refuses_…`.
 

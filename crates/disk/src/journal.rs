@@ -229,6 +229,11 @@ impl Journal {
         Ok(())
     }
 
+    /// Whether a file is too short to have a record. That needs no read of it.
+    pub fn is_blank(path: &Path) -> io::Result<bool> {
+        Ok(at(path, path.metadata())?.len() <= HEADER_BYTES as u64)
+    }
+
     /// The length of the file.
     pub fn bytes(&self) -> u64 {
         self.len

@@ -241,6 +241,18 @@ fn a_voter_takes_its_log_back_once_that_reads_again() {
 }
 
 #[test]
+fn so_it_does_if_the_next_log_did_not_read_either() {
+    let (shell, _server, end_the_fault) = with_a_log_that_did_not_read();
+    shell.ok("cluster down --dir c");
+    shell.write("c/node-1/data/raft/log/000000000000", "unreadable");
+    let _server = [shell.serve("c/node-1")];
+    eventually("it has noticed", || shell.read("c/node-1/log").contains("the log is damaged"));
+    end_the_fault();
+    shell.ok("cluster up --dir c");
+    assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["height"], 2);
+}
+
+#[test]
 fn a_restore_reads_or_refuses_a_log_that_was_set_aside() {
     let (shell, _server, end_the_fault) = with_a_log_that_did_not_read();
     shell.ok("cluster down --dir c");

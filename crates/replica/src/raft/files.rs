@@ -71,7 +71,7 @@ impl Files {
     pub fn may_take_log_back(&self) -> bool {
         self.dir.join(WAS_INTACT).exists()
             && !self.is_intact()
-            && log::is_unreplaced(&self.dir)
+            && matches!(log::is_unreplaced(&self.dir), Ok(true))
             && log::verify(&self.disk, &self.dir.join(DAMAGED_LOG)).is_ok()
     }
 
@@ -81,6 +81,11 @@ impl Files {
             self.disk.sync_dir(&self.dir)?;
             self.rename(INTACT, WAS_INTACT)?;
             return self.rename(LOG, DAMAGED_LOG);
+        }
+        if log::is_unreplaced(&self.dir)? {
+            let blank = self.dir.join(LOG);
+            let names = self.disk.list(&blank)?;
+            return names.iter().try_for_each(|name| self.disk.remove_all(&blank.join(name)));
         }
         self.mark_lost()?;
         match self.dir.join(DAMAGED_LOG).try_exists()? {

@@ -1,6 +1,6 @@
 //! Whether a stopped server has a log, and where.
 
-use forkwood_disk::{Disk, LOST_AND_FOUND};
+use forkwood_disk::{Disk, Journal, LOST_AND_FOUND};
 use forkwood_store::{RAFT, RAFT_LOG};
 use std::{
     io,
@@ -23,7 +23,7 @@ pub fn place_in(data_dir: &Path) -> io::Result<Option<PathBuf>> {
     let bare = match names_in(&log)? {
         _ if own.is_empty() => raft,
         Some(segments) if segments.is_empty() && own.iter().any(|name| name == RECORDED) => log,
-        Some(_) if is_unreplaced(&raft) => return Ok(Some(raft.join(DAMAGED_LOG))),
+        Some(_) if is_unreplaced(&raft)? => return Ok(Some(raft.join(DAMAGED_LOG))),
         segments => return Ok(segments.map(|_| log)),
     };
     Err(io::Error::other(format!(
@@ -34,9 +34,13 @@ pub fn place_in(data_dir: &Path) -> io::Result<Option<PathBuf>> {
 }
 
 /// Whether a log was set aside in `raft`, and nothing has been logged since. It blocks.
-pub fn is_unreplaced(raft: &Path) -> bool {
-    let next = || super::segments::index_of(&Disk::read_only(), &raft.join(RAFT_LOG));
-    raft.join(DAMAGED_LOG).exists() && next().is_ok_and(|it| (it.vote, it.last()) == (None, None))
+pub fn is_unreplaced(raft: &Path) -> io::Result<bool> {
+    let next = raft.join(RAFT_LOG);
+    if !raft.join(DAMAGED_LOG).try_exists()? {
+        return Ok(false);
+    }
+    let Some(names) = names_in(&next)? else { return Ok(false) };
+    names.iter().try_fold(true, |all, name| Ok(all && Journal::is_blank(&next.join(name))?))
 }
 
 /// `None` if nothing has that name.
