@@ -11,7 +11,6 @@ None of these loses data or gives a wrong answer in plain use, and none has a te
 | neighbours-miss-every-slot | Beside bulk writers, [the large run](large-run.md) missed 20 of 20 slots. [Their rounds did hold up others'](bugs/neighbours-miss-every-slot.md), which is fixed. Whether that load now fits is not known |
 | soak-memory-grows | A server [still grew](chaos.md) at the soak's end, and nobody has traced it |
 | validators-stalled | It [did not recur](bugs/known-2-validators-stalled.md) on 48 servers |
-| uncallable-holder-counts | Such a holder [counts as a copy](bugs/holders-that-nobody-can-call.md) for up to a minute |
 | A half-written order stays | If an archive's write of an order and its removal both fail, `verify` fails. `failing_disk` excuses that |
 | slot-is-missed-at-scale, lost-holder-costs-slots, slots-wait-for-slow-servers, read-between-reverts-hashes, other-speed-targets | Missed targets of speed, which the manual's page on performance has |
 | socket-lacks-init | No program that sends that request could be had |
@@ -29,7 +28,7 @@ These were only read, or seen once.
 - A restore takes its limits from the furthest source, though a gathered one may have later ones. Two sources that tie are decided by their order. An unacknowledged rewind is applied with no word.
 - A voter that has a history folds past the floor, and still counts as having the layers.
 - An empty mount point called `history-of-*` passes for a new history.
-- A removal does not ask whether the staying voters' states are sound, nor a hand-over whether the successor's layers have piled up.
+- A hand-over does not ask whether the successor's layers have piled up.
 - A copy that advances keeps layers by the voters' room alone, so followers' disks may fill. The budgets for keys and files still pass it over.
 - A voter that has given up its full store still reports that it cannot write while it copies.
 - A holder that is only paused while its voters go back unseen does not check its extents again.

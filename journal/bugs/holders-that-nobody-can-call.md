@@ -10,3 +10,5 @@
 To ping all each second would double the leader's connections. The price is that among 1,000 holders it takes a minute to notice.
 
 **Test.** `cli::failing_holders::a_base_is_not_given_…` and `a_holder_that_can_no_longer_be_called_…`.
+
+**Within that minute, `uncallable-holder-counts`.** Such a holder still counted as a copy, and another could be released for it. A drain or a removal already asks the twins itself. The leader now leaves a release out of its plan until each holder that is assigned the extent has taken a call since the release was first due. A move so ends about a second later. `status` may still show the extent as whole for that minute, as it does for a holder that has just died. The test is `replica::holders::no_copy_is_released_for_a_holder_that_has_just_become_uncallable`.

@@ -23,3 +23,5 @@ and no rule could help it.
 **Cost.** A slow copy can take about half of the leader's free disk. The budgets for keys and for files stay, since they bound memory and mappings, so a copy that outlasts those is still passed.
 
 **Test.** `replica::floor::a_copy_that_advances_is_waited_for_beyond_the_disks_budget_for_pins`.
+
+**What stands.** A copy during which the chain adds over 8,192 blocks, or keys for over a 32nd of the leader's memory, is still passed. Larger budgets would only move that limit, and without any a slow copy could end every server. The cure is a copy that drops the layers which the floor has passed and goes on from there. That is a new mechanism, and was not built. `a_slow_copy_is_waited_for_beyond_the_budget_for_files` is expected to fail.

@@ -3,6 +3,7 @@
 mod floor;
 mod moves;
 mod placement;
+mod releases;
 mod stages;
 
 pub(crate) use moves::unplaceable;

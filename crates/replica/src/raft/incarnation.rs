@@ -243,6 +243,7 @@ impl Incarnation {
         let leaving = node.progress.lock().leaving;
         let (can_write, room) = (node.trouble().is_none() && !node.hangs(), node.room());
         let (job_time, pile) = (node.job_time(), node.pile());
+        let is_damaged = node.damage().is_some();
         let is_willing = !leaving && !self.deliveries.lock().has_just_stood_aside();
         let fit = caught_up && is_willing && can_write && node.in_touch();
         let cannot_send = self.cannot_send(node);
@@ -263,6 +264,7 @@ impl Incarnation {
             job_time,
             room,
             pile,
+            is_damaged,
             applied: position.applied(),
             vote: index.vote,
             last: match position.last {
@@ -443,6 +445,16 @@ impl Incarnation {
         let confirmed = self.raft()?.get_read_linearizer(ReadPolicy::ReadIndex).await;
         let unconfirmed = |error| Code::Unavailable.because(format!("no leader confirms: {error}"));
         Ok(*confirmed.map_err(unconfirmed)?.read_log_id().log_id())
+    }
+
+    /// This voter's leadership, once that is confirmed and its store has all that it has logged. What
+    /// it checks next holds only under that leadership.
+    pub async fn settled_leadership(&self, node: &Node) -> Result<Leadership> {
+        let leader = self.confirmed_entry().await?.leader_id;
+        // A command whose sender has gone gives up its turn, though its entry may be in the log.
+        let logged = self.log.index().last().next_index();
+        node.applier.reach(logged).await;
+        Ok(leader)
     }
 
     /// `None` if the log no longer reaches back to `from`.

@@ -40,6 +40,8 @@ pub struct Standing {
     pub room: Option<Room>,
     /// Why its store wants no more blocks, while too many layers wait to be folded.
     pub pile: Option<Error>,
+    /// Its store has damage that is not repaired yet.
+    pub is_damaged: bool,
     /// The entries in its store. 0 without one.
     pub applied: u64,
     pub vote: Option<Vote>,

@@ -27,14 +27,29 @@ pub async fn submit(node: &Host, action: Action) -> Verdict {
 
 /// As [`submit`], but the leader refuses it if `by` is revoked.
 pub async fn submit_by(node: &Host, action: Action, by: Option<&str>) -> Verdict {
+    submit_on(node, action, Terms { by, under: None }).await
+}
+
+/// As [`submit`], for what this server has checked as the `leader`. No other leader is offered it.
+pub async fn submit_as(node: &Host, leader: Leadership, action: Action) -> Verdict {
+    submit_on(node, action, Terms { by: None, under: Some(leader) }).await
+}
+
+#[derive(Clone, Copy)]
+struct Terms<'a> {
+    by: Option<&'a str>,
+    under: Option<Leadership>,
+}
+
+async fn submit_on(node: &Host, action: Action, terms: Terms<'_>) -> Verdict {
     // To give up ends the transfer, and a repeat would begin it again.
     let limit = TIMEOUT + pace::time_for(codec::encoded_bytes(&action) as u64);
     // Each caller would hold several copies of so large a future, and a few overflow a stack.
-    let settled = Box::pin(async { Ok(settle(node, action, by).await) });
+    let settled = Box::pin(async { Ok(settle(node, action, terms).await) });
     node.within(limit, settled).await.map_err(|e| Code::OutcomeUnknown.because(e.message))?
 }
 
-async fn settle(node: &Host, action: Action, by: Option<&str>) -> Verdict {
+async fn settle(node: &Host, action: Action, terms: Terms<'_>) -> Verdict {
     let attempt = action.attempt();
     // A verdict never changes, so a server that has it logs nothing.
     if let (Some(attempt), Ok(store)) = (attempt, node.applier.store())
@@ -58,7 +73,7 @@ async fn settle(node: &Host, action: Action, by: Option<&str>) -> Verdict {
     tokio::select! {
         biased;
         Ok(verdict) = verdict => verdict,
-        why = keep_offering(node, &submission, by) => Err(refused(why)),
+        why = keep_offering(node, &submission, terms) => Err(refused(why)),
     }
 }
 
@@ -122,8 +137,10 @@ enum Offered {
     Doubtful,
 }
 
-/// Returns only if the leader refuses it, and no earlier offer can have been logged.
-async fn keep_offering(node: &Host, submission: &Submission, by: Option<&str>) -> Error {
+/// Returns only if the leader refuses it, and no earlier offer can have been logged, or if the one
+/// leader that may log it is gone.
+async fn keep_offering(node: &Host, submission: &Submission, terms: Terms<'_>) -> Error {
+    let Terms { by, under } = terms;
     let layer_bytes = match (&submission.action, node.applier.store()) {
         (Action::Chain(command), Ok(store)) => store.layer_bytes_of(command),
         _ => None,
@@ -132,6 +149,9 @@ async fn keep_offering(node: &Host, submission: &Submission, by: Option<&str>) -
     let mut may_be_logged = false;
     loop {
         let leader = node.leader_other_than(ended).await;
+        if under.is_some_and(|only| only != leader) {
+            return Code::OutcomeUnknown.because("the leader that checked it has been replaced");
+        }
         // Once an entry of a later leader is applied, this leader's entries are applied or gone.
         let superseded = node.applier.until(|at| at.last.is_some_and(|id| id.leader_id > leader));
         tokio::select! {

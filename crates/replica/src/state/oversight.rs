@@ -4,7 +4,7 @@ use crate::peer::{Briefing, HolderFigures, LOG_HOLD};
 use forkwood_control::{Heartbeats, Roll, Silence};
 use forkwood_trees::{BlockNumber, ServerId};
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -82,6 +82,8 @@ struct Caller {
     is_heard: bool,
     /// In a row.
     missed_calls: u32,
+    /// While a release waits for it: whether it has taken a call since.
+    has_answered: Option<bool>,
 }
 
 impl Callers {
@@ -95,12 +97,21 @@ impl Callers {
         let at_first = if is_new { Self::MOST_MISSED_CALLS } else { 0 };
         let known = self.all.get(&id).filter(|it| it.address == address);
         let missed_calls = known.map_or(at_first, |it| it.missed_calls);
-        self.all.insert(id, Caller { address: address.into(), is_heard: true, missed_calls });
+        let (address, has_answered) = (address.into(), known.and_then(|it| it.has_answered));
+        self.all.insert(id, Caller { address, is_heard: true, missed_calls, has_answered });
         !self.is_unreached(id)
     }
 
     pub fn is_unreached(&self, id: ServerId) -> bool {
         self.all.get(&id).is_some_and(|it| it.missed_calls >= Self::MOST_MISSED_CALLS)
+    }
+
+    /// Has these called in every round. Returns those that have answered since they were first needed.
+    pub fn rely_on(&mut self, needed: &BTreeSet<ServerId>) -> BTreeSet<ServerId> {
+        for (id, it) in &mut self.all {
+            it.has_answered = needed.contains(id).then(|| it.has_answered.unwrap_or(false));
+        }
+        self.all.iter().filter(|(_, it)| it.has_answered == Some(true)).map(|(id, _)| *id).collect()
     }
 
     /// Whom to call in the next round, and where.
@@ -109,7 +120,8 @@ impl Callers {
         self.round += 1;
         let mut due = Vec::new();
         for (turn, (&id, it)) in (self.round..).zip(&mut self.all) {
-            if (it.missed_calls > 0 || turn % rounds == 0) && std::mem::take(&mut it.is_heard) {
+            let is_pressing = it.missed_calls > 0 || it.has_answered.is_some();
+            if (is_pressing || turn % rounds == 0) && std::mem::take(&mut it.is_heard) {
                 due.push((id, it.address.clone()));
             }
         }
@@ -117,8 +129,10 @@ impl Callers {
     }
 
     pub fn note_call(&mut self, id: ServerId, is_reached: bool) {
-        let note =
-            |it: &mut Caller| it.missed_calls = if is_reached { 0 } else { it.missed_calls + 1 };
+        let note = |it: &mut Caller| {
+            it.missed_calls = if is_reached { 0 } else { it.missed_calls + 1 };
+            it.has_answered = it.has_answered.and(Some(is_reached));
+        };
         self.all.entry(id).and_modify(note);
     }
 }

@@ -214,13 +214,13 @@ async fn power_loss_on_all_servers_at_once_tears_no_acknowledged_block() {
     }
 }
 
-fn flip_a_bit_in_the_largest_file(path: &Path) {
+pub fn flip_a_bit_in_the_largest_file(path: &Path) {
     let (_, file) = files_in(path).into_iter().max().unwrap();
-    let mut bytes = std::fs::read(&file).unwrap();
+    let bytes = std::fs::read(&file).unwrap();
     // Zeros may be the padding at a page's end, which is part of no record.
     let middle = (bytes.len() / 3..bytes.len()).find(|at| bytes[*at] != 0).unwrap();
-    bytes[middle] ^= 4;
-    std::fs::write(&file, bytes).unwrap();
+    let file = std::fs::File::options().write(true).open(file).unwrap();
+    file.write_all_at(&[bytes[middle] ^ 4], middle as u64).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,7 +1,7 @@
 //! Whom the floor of a spread base waits for, and for how long.
 
 use crate::disks::simulate;
-use crate::harness::{Cluster, HISTORY_BLOCKS, sample};
+use crate::harness::{Cluster, HISTORY_BLOCKS, HUNG_AFTER, sample};
 use crate::holders::{Running, spread};
 use forkwood_control::Entry;
 use forkwood_disk::Simulator;
@@ -199,4 +199,21 @@ async fn a_dead_archive_holds_back_no_fold() {
     cluster.kill(FOLLOWER).await;
     commit(&cluster, 24).await;
     until_folded_but_for(&cluster, 7).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it will have to copy again")]
+async fn a_slow_copy_is_waited_for_beyond_the_budget_for_files() {
+    let (cluster, _disk, _holders) = founded(|config| config.store.pin_budget_layers = 2).await;
+    start_a_copy_that_hangs(&cluster).await;
+    cluster.wire.throttle_calls_of(FOLLOWER, 2_000);
+    let tip = cluster.current(VOTER).await.tip().number;
+    commit(&cluster, 24).await;
+    let has_copied = || {
+        let is_passed = folded(&cluster) > tip;
+        let has_copied = cluster.status(FOLLOWER).applied_entries > 0;
+        assert!(has_copied || !is_passed, "it will have to copy again");
+        has_copied
+    };
+    let _it_is_too_slow = tokio::time::timeout(HUNG_AFTER / 2, cluster.until("", has_copied)).await;
 }

@@ -265,3 +265,28 @@ async fn no_command_sheds_a_copy_that_the_operator_has_not_given_up() {
     let refusal = admin(&cluster, remove(5), true).await.unwrap_err();
     assert!(refusal.contains("has 1 of the 2 copies"), "{refusal}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_copy_is_released_for_a_holder_that_has_just_become_uncallable() {
+    let (cluster, uncallable) = (whole().await, ServerId(7));
+    let _holders = spread(&cluster).await;
+    until_served_by(&cluster, [4, 5, 6]).await;
+    let (_new, map) = (start(&cluster, 7).await, || cluster.replica(FIRST).map());
+    cluster.until("it has joined", || map().holders.contains_key(&uncallable)).await;
+    cluster.wire.cut_calls(&cluster.ids(), &[uncallable]);
+    let mut untouched = map().extents.clone();
+    untouched.retain(|_, all| {
+        all.iter().all(|it| it.holder != uncallable && it.stage == Stage::Serving)
+    });
+    change_map(&cluster, Entry::Retire(ServerId(4))).await;
+    // Until it has missed so many calls that it counts as silent.
+    let start = Instant::now();
+    while start.elapsed() < Duration::from_secs(20) {
+        let map = map();
+        for &extent in untouched.keys() {
+            let mut others = map.holdings(extent).iter().filter(|it| it.holder != uncallable);
+            assert!(others.all(|it| it.stage != Stage::Leaving), "{extent} is released");
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}

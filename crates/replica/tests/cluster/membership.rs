@@ -4,6 +4,7 @@ use crate::harness::{Cluster, HUNG_AFTER, member};
 use forkwood_replica::{AdminCommand, Role};
 use forkwood_store::{Command, Setting};
 use forkwood_trees::{AttemptId, Code, ServerId};
+use std::time::Duration;
 
 fn add(id: ServerId) -> AdminCommand {
     AdminCommand::AddVoter { id, address: member(id, Role::Voter).address }
@@ -153,6 +154,36 @@ async fn until_it_is_a_learner(cluster: &Cluster) {
     cluster.wire.cut_calls(&[ServerId(4)], &[1, 2, 3].map(ServerId));
     cluster.start(ServerId(4)).await;
     cluster.until("it is added", || cluster.status(ServerId(1)).applied_entries > applied).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_was_away_does_not_drop_a_newcomer_that_has_become_a_voter() {
+    let (cluster, newcomer) = (Cluster::of(3).await, ServerId(4));
+    let (away, mut others) = cluster.leader().await;
+    cluster.assert_all_at(&*cluster.commit(away).await).await;
+    let before = cluster.status(away).applied_entries;
+    let is_a_learner = async {
+        until_it_is_a_learner(&cluster).await;
+        cluster
+            .until("the leader has that", || cluster.status(away).applied_entries > before)
+            .await;
+    };
+    tokio::select! {
+        verdict = cluster.admin(away, add(newcomer)) => panic!("{verdict:?}"),
+        () = is_a_learner => others.push(newcomer),
+    }
+    cluster.wire.heal();
+    cluster.wire.cut(&[away], &others);
+    cluster.commit(others[0]).await;
+    cluster.admin(others[0], add(newcomer)).await.unwrap();
+    // It gives a newcomer a minute, and then offers its removal for 10 s.
+    let logged = cluster.status(away).log_bytes;
+    let has_given_up = cluster.until("it gives up", || cluster.status(away).log_bytes > logged);
+    let _it_need_log_nothing = tokio::time::timeout(Duration::from_secs(62), has_given_up).await;
+    cluster.wire.heal();
+    cluster.current(away).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(voters(&cluster, away).await, [1, 2, 3, 4].map(ServerId));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,7 +2,7 @@
 //! majority that could go on without it.
 
 use crate::{
-    disks::{simulate, simulated},
+    disks::{flip_a_bit_in_the_largest_file, simulate, simulated},
     harness::{Cluster, HUNG_AFTER, member},
 };
 use forkwood_proto::proto::ServerStatus;
@@ -101,6 +101,27 @@ async fn a_removal_does_not_count_a_voter_whose_store_is_far_behind_its_log() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_removal_does_not_count_a_voter_whose_store_is_just_too_far_behind_for_blocks() {
     assert_no_removal_beside_a_lag_of(12).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_voter_is_removed_beside_one_with_damage_that_it_has_yet_to_repair() {
+    let (cluster, [sound, damaged]) = (Cluster::of(2).await, [1, 2].map(ServerId));
+    for _ in 0..8 {
+        cluster.commit_leaves(sound, 500).await;
+    }
+    cluster.current(damaged).await.prune().await.unwrap();
+    // After its restart it has no connection by which to fetch a sound copy.
+    cluster.shut_down(damaged).await;
+    cluster.start_all([damaged]).await;
+    cluster.wire.fail_dials_of(damaged);
+    flip_a_bit_in_the_largest_file(&cluster.data_dir(damaged).join("base"));
+    let damage = || cluster.replica(damaged).store().map(|store| store.damage());
+    cluster.until("it has noticed", || matches!(damage(), Ok(Some(_)))).await;
+    let refusal = cluster.admin(sound, AdminCommand::Remove { id: sound }).await.unwrap_err();
+    assert_eq!(refusal.code, Code::InvalidArgument, "{refusal}");
+    cluster.wire.heal();
+    cluster.until("it is repaired", || damage() == Ok(None)).await;
+    cluster.admin(damaged, AdminCommand::Remove { id: sound }).await.unwrap();
 }
 
 async fn assert_no_removal_beside_a_lag_of(blocks: u64) {

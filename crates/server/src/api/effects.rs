@@ -4,6 +4,7 @@
 //! keeps no command to compare with.
 
 use crate::state::node::Node;
+use forkwood_proto::proto::admin_request::Command;
 use forkwood_store::{Setting, Store};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Header, Result};
 
@@ -18,7 +19,18 @@ pub(super) fn attempt_to_set(given: AttemptId, setting: Setting) -> AttemptId {
         Setting::Members => (3, 0),
         Setting::Version => (4, 0),
     };
-    let hash = blake3::hash(&[&given.0.to_be_bytes()[..], &[kind], &value.to_be_bytes()].concat());
+    derived(given, kind, &value.to_be_bytes())
+}
+
+/// The same for any of an operator's commands.
+pub(super) fn attempt_to_administer(given: AttemptId, command: Option<&Command>) -> AttemptId {
+    let mut encoded = Vec::new();
+    command.into_iter().for_each(|command| command.encode(&mut encoded));
+    derived(given, u8::MAX, &encoded)
+}
+
+fn derived(given: AttemptId, kind: u8, content: &[u8]) -> AttemptId {
+    let hash = blake3::hash(&[&given.0.to_be_bytes()[..], &[kind], content].concat());
     AttemptId(u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
 }
 

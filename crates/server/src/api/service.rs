@@ -1,7 +1,7 @@
 //! The calls that carry no operations. The connection has checked the caller's role already.
 
 use crate::{
-    api::events,
+    api::{effects::attempt_to_administer, events},
     gauges::{
         lag::MaxLag,
         rebalancing::{LOAD_REPORT_LIFE, validator_servers},
@@ -63,7 +63,8 @@ impl Service {
 
     async fn administer(&self, request: proto::AdminRequest, caller: &Caller) -> Result<()> {
         use admin_request::Command as Asked;
-        let attempt = attempt_of(&request.attempt)?;
+        let attempt =
+            attempt_to_administer(attempt_of(&request.attempt)?, request.command.as_ref());
         let proto::Losses { copies, history } = request.accepted_losses.unwrap_or_default();
         let losses = Losses { copies, history };
         let command = match request.command {

@@ -135,6 +135,19 @@ async fn a_rewind_or_finalization_does_not_get_the_success_of_another_with_its_i
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nor_does_an_operators_command() {
+    use forkwood_client::proto::{AdminRequest, admin_request, forkwood_client::ForkwoodClient};
+    let cluster = Cluster::of(1).await;
+    let fork = cluster.admin().await.fork(None).await.unwrap();
+    let attempt = fork.attempt().0.to_be_bytes().to_vec();
+    fork.commit(vec![]).await.unwrap();
+    let mut stub = ForkwoodClient::new(cluster.channel("admin", Access::Admin).await);
+    let command = Some(admin_request::Command::RemoveServer(9));
+    let answer = stub.administer(AdminRequest { command, attempt, accepted_losses: None }).await;
+    assert!(answer.unwrap_err().message().contains("not a member"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_address_without_a_port_is_refused_before_it_is_needed() {
     let cluster = Cluster::of(1).await;
     let mut config = cluster.client_config("a", Access::Committer);

@@ -60,7 +60,13 @@ async fn plan(node: &Host, leader: Leadership) -> Result<()> {
         let (attempt, setting) = (AttemptId(rand::random()), Setting::Oldest(folded));
         Action::Chain(Command::Administer { attempt, setting })
     } else {
-        let Some(entry) = consider(node, |now| now.plan()).await? else { return Ok(()) };
+        let plan = consider(node, |now| now.plan().map(|it| (now.relied_on_by(&it), it))).await?;
+        let (needed, plan) = plan.unzip();
+        let needed = needed.unwrap_or_default();
+        let all = needed.values().flatten().copied().collect();
+        let called = node.oversight.lock().callers.rely_on(&all);
+        let must_wait = |extent| needed.get(&extent).is_some_and(|it| !it.is_subset(&called));
+        let Some(entry) = plan.and_then(|it| it.without_releases(must_wait)) else { return Ok(()) };
         Action::Control { attempt: None, entry }
     };
     custody::log_as(node, leader, action).await

@@ -13,9 +13,9 @@ use crate::{
         Host, Incarnation,
         probe::{self, probe},
     },
-    roles::submit::submit,
+    roles::submit::{submit, submit_as},
     schema::{
-        consensus::{Action, MemberChange},
+        consensus::{Action, Leadership, MemberChange},
         position::Position,
         status::Order,
     },
@@ -236,13 +236,15 @@ async fn decide(
         return refuse(node, attempt, error).await;
     }
     let _turn = run.change_turn.lock().await;
-    if let Err(error) = until_allowed(node, run, || check(node, run, change, accepted)).await {
-        return refuse(node, attempt, error).await;
-    }
+    let leader = match until_allowed(node, run, || check(node, run, change, accepted)).await {
+        Ok(leader) => leader,
+        Err(error) => return refuse(node, attempt, error).await,
+    };
     if let Some(id) = change.remove.filter(|&id| node.applier.position().map.counts_on(id)) {
-        submit(node, Action::Control { attempt: None, entry: Entry::GiveUp(id) }).await?;
+        submit_as(node, leader, Action::Control { attempt: None, entry: Entry::GiveUp(id) })
+            .await?;
     }
-    submit(node, Action::ChangeMembers { attempt, change: change.clone() }).await
+    submit_as(node, leader, Action::ChangeMembers { attempt, change: change.clone() }).await
 }
 
 /// Logs an operator's entry or its refusal, and returns the count of entries with it.
@@ -255,25 +257,26 @@ async fn change_map<F: Future<Output = Result<()>>>(
 ) -> Result<u64> {
     let _turn = run.change_turn.lock().await;
     match until_allowed(node, run, check).await {
-        Ok(()) => submit(node, Action::Control { attempt: Some(attempt), entry }).await?,
+        Ok(leader) => {
+            submit_as(node, leader, Action::Control { attempt: Some(attempt), entry }).await?
+        }
         Err(error) => refuse(node, attempt, error).await?,
     };
     Ok(node.applier.applied())
 }
 
-/// Checks a command after all those before it, and gives a passing obstacle time to go.
+/// Checks a command after all those before it, and gives a passing obstacle time to go. Returns the
+/// leadership under which it has passed.
 async fn until_allowed<F: Future<Output = Result<()>>>(
     node: &Host,
     run: &Incarnation,
     check: impl Fn() -> F,
-) -> Result<()> {
+) -> Result<Leadership> {
     let start = Instant::now();
     loop {
         let checked = async {
-            // A command whose sender has gone gives up its turn, though its entry may be in the log.
-            let logged = run.log.index().last().next_index();
-            node.applier.reach(logged).await;
-            check().await
+            let leader = run.settled_leadership(node).await?;
+            check().await.map(|()| leader)
         };
         match in_time(NOT_APPLIED, checked).await? {
             Err(why) if why.code == Code::InvalidArgument && start.elapsed() < FITNESS_TIMEOUT => {
@@ -414,7 +417,7 @@ fn invalid(message: impl Into<String>) -> Error {
 
 #[test]
 fn a_voter_whose_removal_is_not_finished_does_not_count_as_staying() {
-    use crate::schema::consensus::{Entry, Leadership, LogId, Submission, Voters};
+    use crate::schema::consensus::{Entry, LogId, Submission, Voters};
     let [stayer, leaver, follower] = [1, 2, 3].map(ServerId);
     let remove = |id| MemberChange { add: None, remove: Some(id) };
     let voters = openraft::Membership::new_with_defaults(vec![[stayer, leaver].into()], []);

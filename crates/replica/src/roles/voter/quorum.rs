@@ -231,6 +231,10 @@ impl<'a> Roll<'a> {
             () if !standing.caught_up || (task >= Task::Log && !has_log) => {
                 "is not caught up".into()
             }
+            // A leaver may have the last sound copy, however short of room it is.
+            () if standing.is_damaged && task >= Task::Log && self.has_a_leaver() => {
+                "has damage that it has yet to repair".into()
+            }
             () if task < Task::Blocks => return None,
             () if *lags => "has no state, or one that is far behind".into(),
             () => lack_of_room(standing)?.into(),
@@ -258,6 +262,10 @@ impl<'a> Roll<'a> {
             Change::Voters { next, .. } => std::slice::from_ref(next),
             _ => self.present,
         }
+    }
+
+    fn has_a_leaver(&self) -> bool {
+        self.present.iter().flatten().any(|id| self.next().iter().all(|set| !set.contains(id)))
     }
 
     fn is_absent(&self, id: ServerId) -> bool {

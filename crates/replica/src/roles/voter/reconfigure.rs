@@ -12,7 +12,7 @@ use crate::{
         Host, Incarnation, Raft, Witnesses,
         probe::{self, probe},
     },
-    roles::submit::submit,
+    roles::submit::submit_as,
     schema::{
         consensus::{Action, LogId, MemberChange},
         position::Position,
@@ -125,6 +125,7 @@ pub async fn dismiss_abandoned_newcomers(
 pub async fn dismiss(node: &Host, run: &Incarnation, id: ServerId) -> Result<()> {
     // A command that has just made it a voter must not be undone.
     let turn = run.change_turn.lock().await;
+    let leader = node.within(HANG, run.settled_leadership(node)).await?;
     let is_wanted = run.being_added.lock().get(&id).is_some_and(|it| it.strong_count() > 0);
     let position = node.applier.position();
     if is_newcomer(&position, id) && !is_wanted {
@@ -133,7 +134,7 @@ pub async fn dismiss(node: &Host, run: &Incarnation, id: ServerId) -> Result<()>
         Box::pin(last_history::check(node, id, staying.collect(), Losses::default())).await?;
         let change = MemberChange { add: None, remove: Some(id) };
         let attempt = AttemptId(rand::random());
-        submit(node, Action::ChangeMembers { attempt, change }).await?;
+        submit_as(node, leader, Action::ChangeMembers { attempt, change }).await?;
         drop(turn);
         let is_done = node.applier.until(|at| at.goal().is_met_for(id, &at.voters));
         let _the_next_leader_finishes_it = tokio::time::timeout(HANG, is_done).await;
