@@ -123,6 +123,9 @@ impl RaftNetworkV2<Types> for Network {
         } else {
             self.deliver(request).await?
         };
+        if result.is_ok() && last >= self.run.log.index().last() {
+            self.run.deliveries.lock().note(leader, self.target, true);
+        }
         // Raft commits an earlier leader's entries only with one of its own.
         if let Some(last) = last.filter(|last| result.is_ok() && last.leader_id == leader) {
             let settled = chosen::settle(&self.node, &self.run, self.target, last, APPEND_TIMEOUT);

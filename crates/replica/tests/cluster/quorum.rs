@@ -246,3 +246,21 @@ async fn so_is_one_that_has_the_longer_log_and_no_connection_left() {
     let command = crate::catch_up::log_in_vain(&cluster, leader, proposal).await;
     cluster.settle(others[0], command).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_was_cut_off_while_idle_does_not_take_a_slow_entry_for_a_failed_one() {
+    let cluster = Cluster::founded(2, 0, |config| config.leader_lease *= 40).await;
+    cluster.edit(ServerId(1), |config| config.leader_lease /= 10);
+    let (leader, other) = (ServerId(1), ServerId(2));
+    let disk = simulate(&cluster, other);
+    cluster.start_all([leader, other]).await;
+    cluster.admin(leader, AdminCommand::HandOver { to: Some(leader) }).await.unwrap();
+    cluster.assert_all_at(&*cluster.commit(leader).await).await;
+    part(&cluster, &[leader, other]).await;
+    cluster.wire.heal();
+    let rivals = [cluster.propose(leader, 5).await, cluster.propose(leader, 5).await];
+    let _stall = disk.hang_under(&cluster.data_dir(other).join("raft"));
+    for rival in rivals {
+        crate::catch_up::log_in_vain(&cluster, leader, rival).await;
+    }
+}
