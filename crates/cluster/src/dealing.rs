@@ -49,11 +49,10 @@ impl Dealing {
         };
         let width = count.div_ceil(copies.into()).max(1).try_into()?;
         Ok(FirstHolders {
-            cluster: None,
-            is_restored: false,
             extent_level: self.extent_level,
             settings: Settings { copies, width, ..default },
             holders: holders.into_iter().zip(zones).map(site).collect(),
+            ..FirstHolders::default()
         })
     }
 }

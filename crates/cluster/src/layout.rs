@@ -279,19 +279,26 @@ impl Layout {
         config.validate()?;
         self.write_server(&self.authority()?, config)?;
         if holding.archive {
-            self.copy_first_holders(id)?;
+            self.add_first_archive(&member)?;
         }
         Ok(member)
     }
 
-    /// An archive may be restored and founded with a new cluster, and must then agree with the other
-    /// founders on the holders.
-    fn copy_first_holders(&self, to: ServerId) -> Result<()> {
+    /// An archive may be restored and founded with a new cluster. It must then agree with the other
+    /// founders on the holders, and they must miss it until it starts.
+    fn add_first_archive(&self, archive: &Member) -> Result<()> {
         let path = |id| self.server_dir(id).join(HOLDERS_FILE);
-        match self.server_ids()?.into_iter().map(path).find(|file| file.exists()) {
-            Some(file) => write(&path(to), &fs::read_to_string(file)?),
-            None => Ok(()),
+        let mut of_first_founder = None;
+        for file in self.server_ids()?.into_iter().map(path) {
+            let Some(text) = read_if_there(&file)? else { continue };
+            let mut first: FirstHolders = toml::from_str(&text).map_err(in_file(&file))?;
+            first.archives.retain(|_, address| *address != archive.address);
+            first.archives.insert(archive.id, archive.address.clone());
+            let text = toml::to_string(&first)?;
+            write(&file, &text)?;
+            of_first_founder.get_or_insert(text);
         }
+        of_first_founder.map_or(Ok(()), |text| write(&path(archive.id), &text))
     }
 
     /// The newest config of the same kind that is no archive's. An ended archive's no longer says

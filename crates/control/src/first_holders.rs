@@ -27,6 +27,10 @@ pub struct FirstHolders {
     pub settings: Settings,
     /// With none, the fork servers begin with whole bases.
     pub holders: BTreeMap<ServerId, Site>,
+    /// The addresses of the archives that were issued before the founding, and so may be restored
+    /// with older blocks than the founders have. Only in these may founders differ.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub archives: BTreeMap<ServerId, String>,
 }
 
 impl FirstHolders {

@@ -51,6 +51,7 @@ fn actions() {
     let stock = Stock { blocks: [first..=first].into_iter().collect(), orders: <_>::default() };
     let declared = Declared { history: HistoryId(3), tip: first, stock };
     assert_stored_as(Action::Archived { id: ServerId(4), declared }, "0904030901090a00");
+    assert_stored_as(Action::ExpectArchive { id: ServerId(4), address: "d".into() }, "0d040164");
 }
 
 #[test]

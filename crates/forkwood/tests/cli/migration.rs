@@ -149,6 +149,8 @@ fn one_copy_may_be_dead() {
     old.has_leapt = true;
     eventually("no part is left", || old.count("base", "part-") == 0);
     old.shell.ok(&format!("admin set dead_after_ms=20000 {CLIENT}"));
+    // It may be an archive, so until it goes no block is called pruned.
+    old.shell.ok(&format!("admin remove 6 --drop-history --drop-copies --yes {CLIENT}"));
     old.assert_migrates_to(3);
 }
 

@@ -52,12 +52,13 @@ fn an_archive_that_the_log_has_never_listed_is_missed_while_it_is_down() {
 }
 
 #[test]
-#[should_panic = "its blocks are called pruned"]
 fn clients_miss_an_archive_that_the_log_has_never_listed() {
     let (shell, _voter) = without_its_archive();
     let question = &lines_of(FORMAT_2, "questions.jsonl")[1..2];
-    let answers = shell.script("--cluster client.toml", question);
-    assert!(answers[0]["error"] != "block_pruned", "its blocks are called pruned");
+    shell.write("hasty.toml", shell.read("client.toml") + "\nretry_ms = 3000");
+    assert_eq!(shell.script("--cluster hasty.toml", question)[0]["error"], "unavailable");
+    shell.ok("admin remove 2 --drop-history --yes --cluster client.toml");
+    assert_eq!(shell.script("--cluster client.toml", question)[0]["error"], "block_pruned");
 }
 
 /// `fixtures/make-leapt` says how far each server has got.

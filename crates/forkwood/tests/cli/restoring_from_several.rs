@@ -3,10 +3,11 @@
 use crate::directories::assert_does_not_start;
 use crate::followed_backup::{NEW, Running, until_covered};
 use crate::last_copies::until_status;
+use crate::old_data::ready_servers;
 use crate::restoring_holders::{found_and_serve, init, mv, restore};
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_store::{Options, Store};
-use serde_json::json;
+use serde_json::{Value, json};
 
 #[test]
 fn a_survivor_that_went_back_to_the_block_brings_no_later_finality_into_a_cut() {
@@ -166,9 +167,8 @@ fn a_source_whose_chain_cannot_be_looked_at_is_not_left_out() {
     shell.fails("restore --from b c/node-1/data --data d", &["cannot open c/node-1/data"]);
 }
 
-#[test]
-#[should_panic = "its blocks are called pruned"]
-fn a_restored_archive_is_missed_before_its_first_start() {
+/// A restored cluster whose archive 2 has never started, and its voter.
+fn restored_with_an_archive() -> (Shell, Running) {
     let (shell, [voter, archive]) =
         (Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2"), free_addresses());
     shell.commit_blocks(CLUSTER, 1..=6);
@@ -180,10 +180,44 @@ fn a_restored_archive_is_missed_before_its_first_start() {
         shell.ok(&restore("b", "new", id));
         shell.ok(&format!("found --config new/node-{id}/server.toml"));
     }
-    let _servers = [shell.serve("new/node-1")];
-    eventually("it serves", || shell.output(&format!("tip {NEW}"), b"").status.success());
-    let answers = shell.script(NEW, &[json!({"op": "roots", "block": 1})]);
-    assert!(answers[0]["error"] != "block_pruned", "its blocks are called pruned");
+    let voter = serve_the_voter(&shell);
+    (shell, voter)
+}
+
+fn serve_the_voter(shell: &Shell) -> Running {
+    let voter = Running(shell.serve("new/node-1"));
+    eventually("it serves", || ready_servers(shell, "new/client.toml") == 1);
+    voter
+}
+
+fn error_at_block_1(shell: &Shell) -> Value {
+    shell.script(NEW, &[json!({"op": "roots", "block": 1})])[0]["error"].take()
+}
+
+#[test]
+fn a_restored_archive_is_missed_before_its_first_start() {
+    let (shell, _voter) = restored_with_an_archive();
+    assert_eq!(error_at_block_1(&shell), "unavailable");
+    shell.fails(&format!("backup {NEW} --to later"), &["--allow-missing-history"]);
+    shell.fails(&format!("admin remove 2 {NEW}"), &["--drop-history"]);
+    let _archive = Running(shell.serve("new/node-2"));
+    eventually("both serve", || ready_servers(&shell, "new/client.toml") == 2);
+    assert_eq!(error_at_block_1(&shell), Value::Null);
+    assert!(shell.ok(&format!("backup {NEW} --to later")).contains("its history from block 0"));
+}
+
+#[test]
+fn a_restored_archive_that_is_removed_before_its_first_start_is_not_expected_again() {
+    let (shell, voter) = restored_with_an_archive();
+    shell.ok(&format!("admin remove 2 --drop-history --yes {NEW}"));
+    drop(voter);
+    // As on a founder that starts late.
+    shell.write(
+        "new/node-1/data/first-archives.json",
+        json!({"2": free_addresses::<1>()[0]}).to_string(),
+    );
+    let _voter = serve_the_voter(&shell);
+    assert_eq!(error_at_block_1(&shell), "block_pruned");
 }
 
 #[test]

@@ -5,6 +5,7 @@ pub mod applier;
 pub mod backup;
 pub mod directory;
 mod effect;
+pub mod first_archives;
 pub mod held_blocks;
 pub mod log;
 pub mod pace;

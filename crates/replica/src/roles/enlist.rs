@@ -1,7 +1,9 @@
 //! Gets a follower into the list of members, where no two running servers may share an id.
 
 use crate::schema::{consensus::Action, histories::Declared};
-use crate::{raft::Host, roles::submit::submit};
+use crate::{
+    Member, durable::first_archives, raft::Host, roles::submit::submit, state::node::blocking,
+};
 use forkwood_trees::{Code, Error};
 use std::{sync::Arc, time::Duration};
 
@@ -67,6 +69,22 @@ fn id_is_taken(node: &Host, address: &str) -> Error {
          with `forkwood issue server`",
         node.me.id
     ))
+}
+
+/// Returns once the log has the archives that this server was founded with. Their blocks would
+/// otherwise pass for pruned until they have started.
+pub async fn name_first_archives(node: &Host) {
+    while let Some(Member { id, address, .. }) =
+        node.applier.position().unnamed_archives(&node.config).pop()
+    {
+        if submit(node, Action::ExpectArchive { id, address }).await.is_err() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+    if !node.config.first_holders.archives.is_empty() {
+        let config = node.config.clone();
+        let _or_at_the_next_start = blocking(move || first_archives::remove(&config)).await;
+    }
 }
 
 /// Returns once the log says rightly whether this member keeps an archive, and what that has, or

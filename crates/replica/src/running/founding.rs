@@ -4,7 +4,7 @@ use crate::{
     ReplicaConfig, Role,
     durable::{
         directory::{history_place, mark_as_own},
-        succession,
+        first_archives, succession,
     },
     raft::{Files, voters_file},
     schema::position::Position,
@@ -105,6 +105,9 @@ pub fn found_with(
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let stamped = std::thread::scope(|scope| scope.spawn(|| runtime()?.block_on(stamp)).join());
     stamped.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+    if store.tip().height.0 > 0 {
+        first_archives::save(config)?;
+    }
     drop(store);
     history.iter().try_for_each(|place| place.take_over(&claim.disk))?;
     if role == Role::Voter {

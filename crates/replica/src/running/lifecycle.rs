@@ -6,7 +6,7 @@ use crate::{
     raft::Host,
     roles::{
         confirm, control,
-        enlist::{declare_archive, enlist, keep_archive_declared},
+        enlist::{declare_archive, enlist, keep_archive_declared, name_first_archives},
         feed,
         holder::Holding,
         identities, mirror, receipts, revoke, voter,
@@ -130,6 +130,7 @@ async fn become_current(node: Arc<Host>) {
                 enlist(&node).await;
             }
             identities::log_authorities(&node).await;
+            name_first_archives(&node).await;
             declare_archive(&node).await;
         }
         {

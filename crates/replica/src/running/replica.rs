@@ -68,6 +68,7 @@ impl Replica {
         config.me()?;
         let unclaimed = config.clone();
         let claim = Mutex::new(Some(config.store.claim(&config.data_dir)?));
+        config.first_holders.archives = crate::durable::first_archives::read(&config)?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let start = |name, fewest| Workers::start(name, (cores / 2).clamp(fewest, 4));
         let (raft, reads) = (start("replica", 2)?, start("reads", 1)?);
@@ -259,9 +260,9 @@ impl Replica {
         self.node.roster.membership(&self.node.applier.position())
     }
 
-    /// The members that keep an archive, whether they run or not.
+    /// The members that may keep an archive, whether they run or not.
     pub fn archives(&self) -> impl Iterator<Item = ServerId> {
-        let archives = self.node.roster.archives(&self.node.applier.position());
+        let archives = self.node.roster.archives(&self.node.applier.position(), &self.node.config);
         archives.into_iter().filter(|_| !self.node.config.store.mirror)
     }
 

@@ -82,6 +82,11 @@ pub enum Action {
         address: String,
         is_archive: bool,
     },
+    /// A founder names an archive that was restored with it, and may not have started yet.
+    ExpectArchive {
+        id: ServerId,
+        address: String,
+    },
 }
 
 /// Adds a voter, removes a server of any kind, or both at once.
@@ -106,6 +111,7 @@ impl Action {
             Self::Control { attempt, .. } => *attempt,
             Self::AddFollower { .. }
             | Self::Enlist { .. }
+            | Self::ExpectArchive { .. }
             | Self::RemoveFollower { .. }
             | Self::SetArchive { .. }
             | Self::ArchivedFrom { .. }

@@ -217,7 +217,15 @@ impl Position {
             Some(&Action::Enlist { id, ref address, is_archive }) => {
                 next.followers.insert(id, address.clone());
                 next.registry.enlisted.insert(id);
+                next.registry.named_archives.extend(is_archive.then_some(id));
                 next.archives.extend(is_archive.then_some(id));
+                Cow::Owned(Command::Nothing)
+            }
+            Some(&Action::ExpectArchive { id, ref address }) => {
+                if next.registry.named_archives.insert(id) && !self.member_ids().contains(&id) {
+                    next.followers.insert(id, address.clone());
+                    next.archives.insert(id);
+                }
                 Cow::Owned(Command::Nothing)
             }
             Some(Action::RemoveFollower { id }) => {
@@ -381,9 +389,21 @@ impl Position {
         (!lacked.is_empty()).then_some(lacked)
     }
 
-    /// The archives, and the followers that have yet to say that they are none.
+    /// The archives that this server was founded with, and that the log has yet to name.
+    pub fn unnamed_archives(&self, config: &ReplicaConfig) -> Vec<Member> {
+        let mut first = config.first_holders.archives.clone();
+        first.retain(|id, _| !self.registry.named_archives.contains(id));
+        first
+            .into_iter()
+            .map(|(id, address)| Member { id, address, role: Role::Follower })
+            .collect()
+    }
+
+    /// The archives, and the followers that have yet to say that they are none. One that holds
+    /// extents has run a release in which an archive says so.
     pub fn possible_archives(&self) -> BTreeSet<ServerId> {
         let unknown = self.followers.keys().filter(|id| !self.registry.enlisted.contains(id));
+        let unknown = unknown.filter(|id| !self.map.holders.contains_key(id));
         unknown.chain(&self.archives).copied().collect()
     }
 

@@ -1,8 +1,8 @@
 //! What the log has decided about the cluster, beyond who its members are.
 
 use crate::schema::{
-    held_heads::HeldHeads, histories::Histories, identities::Identities, inherited::Inherited,
-    revoked::Revocations, voter_sets::VoterSets,
+    consensus::LogId, held_heads::HeldHeads, histories::Histories, identities::Identities,
+    inherited::Inherited, revoked::Revocations, voter_sets::VoterSets,
 };
 use forkwood_control::{Chosen, LimitValues};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
@@ -27,6 +27,9 @@ pub struct Registry {
     /// The followers that have said whether they keep an archive. Those of release 0.2.0 never did.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub enlisted: BTreeSet<ServerId>,
+    /// Every archive that has enlisted or been expected, so that none is expected after its removal.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub named_archives: BTreeSet<ServerId>,
     /// The blocks that a restore has given other numbers than the log knows them by.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub renumbered: Option<Renumbered>,
@@ -35,6 +38,9 @@ pub struct Registry {
     pub is_altered: bool,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub limits: LimitValues,
+    /// In a state that a restore has cut: the later entry whose limits and settings it has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limits_as_of: Option<LogId>,
     /// What the operator set before the base was spread.
     #[serde(skip_serializing_if = "Chosen::is_empty")]
     pub chosen: Chosen,

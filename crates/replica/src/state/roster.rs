@@ -39,11 +39,15 @@ impl Roster {
             Some(address) => Member { address, ..member },
             None => member,
         };
+        let mut unnamed = position.unnamed_archives(config);
+        unnamed.retain(|it| !position.member_ids().contains(&it.id));
+        let mut archives = position.possible_archives();
+        archives.extend(unnamed.iter().map(|it| it.id));
         Self {
             applied: position.applied(),
             membership: position.membership(),
-            members: position.members().map(readdress).collect(),
-            archives: position.archives.clone(),
+            members: position.members().map(readdress).chain(unnamed).collect(),
+            archives,
             revoked: position.registry.revoked.clone(),
             inherited: position.registry.inherited.clone(),
             authorities: position.registry.identities.authorities.clone(),
@@ -112,9 +116,12 @@ impl HeardRoster {
         self.newer_than(position).map_or(position.map.is_spread(), |roster| roster.is_spread)
     }
 
-    /// Those of [`Self::members`] that keep an archive.
-    pub fn archives(&self, position: &Position) -> BTreeSet<ServerId> {
-        self.newer_than(position).as_ref().map_or(&position.archives, |it| &it.archives).clone()
+    /// Those of [`Self::members`] that may keep an archive.
+    pub fn archives(&self, position: &Position, config: &ReplicaConfig) -> BTreeSet<ServerId> {
+        match self.newer_than(position) {
+            Some(roster) => roster.archives.clone(),
+            None => Roster::of(position, config).archives,
+        }
     }
 
     /// Whether [`Self::members`] leaves out `id`. A config always lists its own server.

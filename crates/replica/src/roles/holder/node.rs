@@ -162,7 +162,7 @@ impl HolderNode {
     /// slices.
     pub fn fork_servers(&self) -> Vec<ServerId> {
         let (position, me) = (self.position.borrow().clone(), self.config.id);
-        let archives = self.roster.archives(&position);
+        let archives = self.roster.archives(&position, &self.config);
         let mut members = self.roster.members(&position, &self.config);
         members.retain(|it| it.role != Role::Holder && !archives.contains(&it.id));
         let own = members.iter().position(|it| it.id == me);

@@ -61,6 +61,7 @@ pub async fn check(
 /// All that the archives may have from before the window.
 pub async fn archived(node: &Node) -> Result<Stock> {
     node.applier.reach(node.read_index.count().await).await;
+    node.applier.until(|position| position.unnamed_archives(&node.config).is_empty()).await;
     let (store, position) = (node.applier.store()?, &node.applier.position());
     let ask = async |id| may_have(position, id, &inventory_of(node, id).await);
     let window = window_of(&store);
