@@ -57,3 +57,7 @@ Independent model testers, who wrote none of the changes, read each change of a 
 
 Every test with load now also has [rivals with equal roots, and more witnesses](chaos.md#three-things-that-it-could-not-see), whose writes are checked. In runs with long faults, some rolled-back holders are left further behind, and cannot call.
 No check, limit or seed was taken away. This note is by the change's author.
+| `migration::one_copy_may_be_dead` | Not judged yet. It removes its dead follower before the same questions, since that [may be an archive](bugs/unlisted-archive-is-not-missed.md) | Kept |
+| `failing_disk::whichever_call_of_a_fold_fails_…`, `survivors::tests::the_newest_log_…`, and six expected failures about archives, backups and events | Not judged yet. The first has lost an excuse, the second asserts more, and the others are plain tests that assert the right answers | Kept |
+| `outlived_stores::a_copy_of_the_state_needs_no_room_…` | Not judged yet. It failed once on a busy machine, as it read keys while the old span was still being indexed. It now waits for that | Kept |
+| The store's listing of an archive's spans | Not judged yet. It leaves out the new file `first-order-N` | Kept |

@@ -6,4 +6,8 @@
 
 **Cause.** `Choice::donors` drops an archive that has any fault.
 
-**It stands.** `cli::inventories::a_backup_leaves_out_only_the_damaged_part_of_a_history` is expected to fail.
+**Fix.** Such an archive lends what it can, and the backup names what its own copy lacks. Blocks after the damaged one in the same span still stay out, since they cannot be checked without it.
+
+**Cost.** None.
+
+**Test.** `cli::inventories::a_backup_leaves_out_only_the_damaged_part_of_a_history`.

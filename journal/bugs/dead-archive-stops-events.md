@@ -6,4 +6,8 @@
 
 **Cause.** The client asks whether a block was dropped only after `block_pruned`, which the archive's failure replaces.
 
-**It stands.** It should ask before it tries an archive. Its test in Python's `test_known_issues.py` is expected to fail.
+**Fix.** The Rust and TypeScript streams ask that before they try an archive.
+
+**Cost.** One more small call for each block whose changes come from an archive.
+
+**Tests.** `test_events_pass_a_dropped_block_while_the_archive_is_down` in Python, and its namesake in TypeScript.

@@ -22,3 +22,13 @@ The disk refuses a volume that appears with files in it while a server runs, so 
 Tests that move `archive/` about now begin by putting the history inside, where they had it, and `chaos` empties an archive's history with its disk. No assertion changed.
 
 **Cost.** A data directory that is moved or copied without its history is refused until that follows. The blocks that were still in the window are in `layers/`, so an emptied only archive has a gap for those that the cluster has pruned since, unless they were saved as the manual says.
+
+## Histories of earlier releases
+
+They kept the bug until an operator ran the changelog's command, while the manual said that a history outlives its data directory. So a server's start now moves one that has no `history-id-*`, and logs that.
+
+The link is made first, since a full disk may refuse it. A crash after the renaming leaves a data directory without `archive`, which the next start links as it does an emptied one. A history stays, with a warning, if the data directory is a mount point, its parent cannot be written, the place is taken, or the history has links or mounts in it.
+
+**Cost.** The reason against it stands: whatever copies only the data directory no longer gets the history. Such a copy is refused by `verify`, `restore` and `serve`, whereas the loss was silent until it was final.
+
+**Test.** `cli::old_data::a_released_archives_history_outlives_its_data_directory_after_its_first_start`.

@@ -15,3 +15,13 @@ An earlier try weighed those states against the free room, and was left out beca
 **Cost.** The old state goes before the copy is checked, as in any copy on a short disk, so that server serves no old block meanwhile. An archive, a mirror and a server with parts of a strided base have what no copy brings back, and still wait for room. So does a disk on which the voters' state would barely fit.
 
 **Test.** `a_voter_that_filled_its_disk_in_the_minority_…` and `a_voter_and_a_follower_with_one_full_volume_…` in `crates/replica/tests/cluster/room.rs`.
+
+## The others' states had to be saved too
+
+**Found by** a model, reading this fix. The full voter deleted its state on the word of voters that had applied more, but perhaps not synced it. Once holders have folded a block, no log can bring its layer back, so a power cut and one lost disk could then have cost a saved block.
+
+**Fix.** A voter syncs before it gives that word. It gives none if it lacks what the asker may be counted on for: every leaf until the state is spread, and after that the layers, which an archive may have folded. Only the sync has a test.
+
+**Cost.** One sync on each voter every 10 s while a server is full. Beside such voters the server waits for room, as before.
+
+**Test.** `room::a_full_voter_keeps_its_state_while_a_majority_of_the_others_cannot_sync_theirs`.

@@ -10,7 +10,7 @@
 
 **Wrong guess.** That the floor could simply follow the log too. A kept holder may be behind any later floor, and would then count as unusable. So a restore that keeps the holders puts the floor back.
 
-**Not done.** Servers still do not compare their maps, so one that 0.4.0 filled in this way stays wrong until it is emptied. The changelog says so.
+**Those that 0.4.0 filled.** Nothing compared maps, so such a server stayed wrong, and would have given its map to any that copied from it. The digest that servers compare now has the map's version, and one that differs stops as diverged. That is tested only on the digest, by `applier::a_state_whose_map_has_missed_an_entry_agrees_with_no_other`.
 
 **Test.** `cli::restoring_from_several::a_server_that_is_filled_from_a_followed_backup_has_the_clusters_map`.
 

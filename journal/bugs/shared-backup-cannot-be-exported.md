@@ -6,4 +6,8 @@
 
 **Cause.** Only `restore` and `verify` know shares.
 
-**It stands.** `cli::inventories::a_backup_in_shares_is_exported` is expected to fail.
+**Fix.** `export` opens the shares as `verify` does.
+
+**Cost.** None.
+
+**Test.** `cli::inventories::a_backup_in_shares_is_exported` compares the files with an export from the cluster.

@@ -12,16 +12,22 @@
 
 **Cost.** A follower that has been dead since before the upgrade takes `--drop-history` to remove. Until then backups fail.
 
-## What stands
+## Clients, and a restored archive
 
-Clients are not told of such a follower, so the blocks of an archive of 0.2.0 are `block_pruned` until its first start. We tried telling them. `migration::one_copy_may_be_dead` then failed: with any follower dead over an upgrade, every pruned block was `unavailable`.
+That fix left two cases. Clients were not told of such a follower, and a restored archive that had never started was no member at all. Old blocks were `block_pruned` in both, and in the second a backup lacked them.
 
-A restored archive that has never started is no member. Nothing is lost, but until it starts its blocks are `block_pruned`, and backups lack them. `cli::restoring_from_several::a_restored_archive_is_missed_before_its_first_start` is expected to fail.
+**Fix.** Clients now get every follower that may be an archive. `issue server --archive` adds the archive to the founders' `first-holders.toml`. A founder on a store with blocks keeps that list, shows it to clients, and logs it before it is ready. The log takes each id once, so a founder that starts late does not bring a removed archive back.
 
 | Option | Verdict |
 |---|---|
 | The founders expect every history that their sources had | A cluster that is restored without an archive, as it may be, would fail every backup |
-| `issue server` writes the archive into the founders' files | Founders whose directories were sent out before would refuse the others |
-| `init` takes the archives with the voters | This would do. It is a new option |
+| The archives are part of the founding state | Founders whose directories were sent out earlier would refuse the others, and so would an archive that is restored later |
+| `init` takes the archives | The manual's present steps would stay wrong |
+| An entry in the log | Chosen. One founder that knows is enough |
+| Only a cluster that comes straight from 0.2.0 suspects its followers | No log shows that, and an archive may have been down under 0.3.0 too |
 
-`cli::old_data::clients_miss_an_archive_that_the_log_has_never_listed` is expected to fail for the case of 0.2.0.
+An archive that is issued after all founders' directories were sent out joins a cluster that was restored without one, and counts from its first start.
+
+**Cost.** While a follower that holds no extents stays down over the upgrade, a pruned block is `unavailable`. `migration::one_copy_may_be_dead` now removes its dead follower first.
+
+**Tests.** `cli::old_data::clients_miss_an_archive_that_the_log_has_never_listed`, and the two `cli::restoring_from_several::a_restored_archive_…`. The first two were expected failures.

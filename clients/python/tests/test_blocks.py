@@ -267,3 +267,18 @@ def test_a_verifying_view_checks_a_block_whose_fork_gave_answers(client, transac
     transaction(view)
     view.put(MAP, 150_000, 2)
     assert view.roots() == roots
+
+
+def test_events_pass_a_dropped_block_while_the_archive_is_down():
+    with running("--voters", 1, "--archives", 1, "--history-blocks", 4) as cluster:
+        client = forkwood.connect(cluster.config, **PATIENT)
+        indexer = forkwood.connect(cluster.config, **PATIENT)
+        cluster.kill(2)
+        client.fork().commit()
+        events = indexer.events(changes=True)
+        for _ in range(8):
+            dropped = client.fork().commit()
+            client.rewind(dropped.number, dropped.parent)
+        tip = client.fork().commit()
+        last = next(event for event in events if event.block == tip)
+        assert last.changes == client.changes(tip.number)

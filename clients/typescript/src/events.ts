@@ -79,19 +79,35 @@ async function* follow(
       if (!kind || !block) throw new ForkwoodError('unavailable', 'an event is of an unknown kind');
       const event: ChainEvent = { kind, block: genesis.header(block), cursor };
       if (withChanges && kind === 'committed') {
-        try {
-          event.changes = await changes(cluster, genesis, block.number);
-        } catch (error) {
-          if (!hasCode(error, 'block_pruned') || block.number === passedOver) throw error;
-          if (!(await isDropped(cluster, block))) throw error;
+        const found = await changesUnlessDropped(cluster, genesis, block);
+        if (found instanceof ForkwoodError) {
+          if (block.number === passedOver) throw found;
           passedOver = block.number;
           from = { $case: 'afterBlock', value: block.parent };
           break;
         }
+        event.changes = found;
       }
       yield event;
     }
   }
+}
+
+/** The error if the block is pruned and was dropped. No archive has it, so none is waited for. */
+async function changesUnlessDropped(
+  cluster: Cluster,
+  genesis: Genesis,
+  block: proto.Header,
+): Promise<Changes | ForkwoodError> {
+  if (!cluster.archives.hasTaken(block.number) || (await isDropped(cluster, block))) {
+    try {
+      return await changes(cluster, genesis, block.number, false);
+    } catch (error) {
+      if (!(error instanceof ForkwoodError) || error.code !== 'block_pruned') throw error;
+      if (await isDropped(cluster, block)) return error;
+    }
+  }
+  return changes(cluster, genesis, block.number);
 }
 
 async function isDropped(cluster: Cluster, { number, height }: proto.Header): Promise<boolean> {
@@ -108,12 +124,17 @@ async function isDropped(cluster: Cluster, { number, height }: proto.Header): Pr
   }
 }
 
-export async function changes(cluster: Cluster, genesis: Genesis, block: number): Promise<Changes> {
+export async function changes(
+  cluster: Cluster,
+  genesis: Genesis,
+  block: number,
+  asksArchives = true,
+): Promise<Changes> {
   const ask = (tree: number, from: number): Promise<proto.ChangesPage> => {
     const request = [encode(proto.ChangesRequest, { block, tree, from })];
     return cluster.onFirst(
       (link, maxLagMs) => link.unary('Changes', request, proto.ChangesPage, maxLagMs),
-      { block, follows: true },
+      { block: asksArchives ? block : undefined, follows: true },
     );
   };
   const ofTree = async (_: unknown, tree: number): Promise<Changes[string]> => {

@@ -135,3 +135,21 @@ test('a slow archive that lacks a block does not speak for the one that raced it
   const read = (link: Link) => (link === slow ? pruned() : sleep(10, 'the answer'));
   assert.equal(await archives.route(1, read, pruned), 'the answer');
 });
+
+test('events pass a dropped block while the archive is down', async () => {
+  await using cluster = await LocalCluster.start(...WITH_ARCHIVE);
+  await using client = await cluster.connect();
+  await cluster.signal(2, 'SIGKILL');
+  await commit(client, 1);
+  const first = await client.events({ afterBlock: 0 }).next();
+  for (let count = 0; count < 8; count++) {
+    const dropped = await (await client.fork()).commit();
+    await client.rewind(dropped.number, dropped.parent);
+  }
+  const tip = await (await client.fork()).commit();
+  for await (const event of client.events({ cursor: first.value?.cursor, changes: true })) {
+    if (event.block.number !== tip.number) continue;
+    assert.deepEqual(event.changes, await client.changes(tip.number));
+    break;
+  }
+});

@@ -47,6 +47,23 @@ impl Client {
         self.on_first(Purpose::Follow, ask).await.map_err(|failed| failed.error)?.try_into()
     }
 
+    /// [`Client::changes`], or else why they are pruned if the block was dropped. No archive has such a
+    /// block, so none is waited for.
+    async fn changes_unless_dropped(&self, block: &Header) -> Result<Result<Vec<TreeChanges>>> {
+        let is_old = self.is_archived(Some(block.number.into()));
+        if !is_old || self.is_dropped(block).await? {
+            match self.without_archives().changes(block.number).await {
+                Err(pruned) if pruned.code == Code::BlockPruned => {
+                    if self.is_dropped(block).await? {
+                        return Ok(Err(pruned));
+                    }
+                }
+                answer => return answer.map(Ok),
+            }
+        }
+        self.changes(block.number).await.map(Ok)
+    }
+
     async fn is_dropped(&self, block: &Header) -> Result<bool> {
         match self.canonical_at(block.height).await {
             Err(error) if error.code == Code::BlockNotFound => Ok(true),
@@ -89,16 +106,13 @@ impl Events {
             }
             // It stays the next event if this call fails or is cancelled.
             self.received.push_front(event.clone());
-            match self.client.changes(event.block.number).await {
+            match self.client.changes_unless_dropped(&event.block).await? {
                 Ok(changes) => {
                     self.received.pop_front();
                     return Ok((event, Some(changes)));
                 }
                 Err(error) => {
-                    if error.code != Code::BlockPruned
-                        || passed_over.replace(event.block.number) == Some(event.block.number)
-                        || !self.client.is_dropped(&event.block).await?
-                    {
+                    if passed_over.replace(event.block.number) == Some(event.block.number) {
                         return Err(error);
                     }
                     self.received.clear();

@@ -1,6 +1,7 @@
 //! Whether the operator may stop or retire a server that has leaves.
 
 use crate::entry::Entry;
+use crate::heartbeat::Have;
 use crate::map::Holding;
 use crate::plan::unplaceable;
 use crate::situation::Situation;
@@ -55,6 +56,16 @@ impl Situation<'_> {
     /// Refuses a retirement that could not end, or that takes the room which another one needs. A
     /// retiring holder gets no new extents, so these would start with a copy too few.
     pub fn check_may_retire(self, holder: ServerId) -> Result<()> {
+        let report = self.heartbeats.last(holder).and_then(|it| it.holder.as_ref());
+        let is_foreign =
+            |extent| report.is_some_and(|it| it.extents.get(&extent) == Some(&Have::Foreign));
+        let mut needed = self.extents_at(self.map.floor.fold_to).into_iter();
+        if let Some(extent) = needed.find(|&it| is_foreign(it) && self.ready(it).next().is_none()) {
+            return self.refuse(format!(
+                "no copy of {extent} can be read, and server {holder} has one of a later block, \
+                 which a restore from a later survivor could use; to give that up, add --drop-copies"
+            ));
+        }
         let mut map = self.map.clone();
         map.apply(&Entry::Retire(holder), self.chain.oldest());
         let after = Situation { map: &map, ..self }.stranded();

@@ -1,7 +1,9 @@
 //! A backup that several writers have made: a directory for each share, and what each says of itself.
 
 use anyhow::{Context, Result, bail, ensure};
+use forkwood_access::stopped::reading;
 use forkwood_disk::{Disk, LOST_AND_FOUND};
+use forkwood_store::{EXTENTS, Holder, Inspected, Store, SurvivingLeaves};
 use forkwood_trees::BlockNumber;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -112,6 +114,19 @@ pub fn in_or_itself(dir: &Path) -> Result<Vec<PathBuf>> {
     places.sort();
     let dirs = Vec::from_iter(places.into_iter().map(|place| place.dir_in(dir)));
     Ok(if dirs.is_empty() { vec![dir.into()] } else { dirs })
+}
+
+/// The store in the first of a backup's shares, which reads its leaves from them `all`.
+pub fn open(all: &[PathBuf]) -> Result<Store> {
+    all.iter().try_for_each(|share| Inspected::of(share)?.check_is_finished())?;
+    check_are_all(all)?;
+    let holder_in = |share: &PathBuf| {
+        Holder::open(&share.join(EXTENTS), reading()).with_context(|| share.display().to_string())
+    };
+    let holders = all.iter().map(holder_in).collect::<Result<Vec<_>>>()?;
+    let store = Store::open_as_donor(&all[0], reading())?;
+    SurvivingLeaves::find(&holders, holders[0].level(), &store)?.lend_to(&store);
+    Ok(store)
 }
 
 fn names(dir: &Path) -> Result<Vec<String>> {

@@ -133,6 +133,16 @@ impl Holder {
         self.inner.copies(Entry::is_in_doubt).iter().map(|copy| copy.folding().started).collect()
     }
 
+    /// Has the next [`Holder::follow`] compare every proved extent with the chain, as after a start.
+    pub fn doubt_extents(&self) {
+        for entry in self.inner.entries.lock().values_mut() {
+            let is_proved = entry.copy.as_ref().is_some_and(|copy| copy.crown.is_some());
+            if is_proved && entry.standing == Standing::Good {
+                entry.standing = Standing::Unconfirmed;
+            }
+        }
+    }
+
     /// Each extent that takes room on the disk, in order. It waits for no fold or fetch, but asks
     /// the file system for the sizes.
     pub fn extents(&self) -> Vec<ExtentReport> {

@@ -25,7 +25,7 @@ mod fuzz;
 mod golden;
 
 pub use durable::backup;
-pub use durable::survivors::Survivors;
+pub use durable::survivors::{Doubts, Survivors};
 pub use peer::{ENTRY_BYTES_HEADER, PeerService, RPC_MARK};
 pub use raft::verify_log;
 pub use raft::voters_file::{check_voters_file, newest_voters};

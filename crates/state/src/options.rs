@@ -82,6 +82,9 @@ pub struct Options {
     /// Whether the server is known to have had one share of a strided base. It then goes on without
     /// a damaged part, and if it is emptied, it copies no whole base.
     pub migrates: bool,
+    /// Whether the server is a voter. The others then count on its layers, so it obeys a floor even
+    /// if it is an archive.
+    pub votes: bool,
     /// For a server that shares its memory out among its clients.
     pub admit_copy: Option<AdmitCopy>,
     /// Whether to begin an archive, which keeps every canonical block from then on readable. It
@@ -160,6 +163,7 @@ impl Options {
             top_only: false,
             floor: None,
             migrates: false,
+            votes: false,
             admit_copy: None,
             archive: false,
             mirror: false,

@@ -25,10 +25,10 @@ impl Store {
     /// layers only up to `drop_to`. If it reads from holders, each pin that does not descend from
     /// `fold_to` ends at once.
     ///
-    /// With `None` a whole base goes by its own pins again. An archive always does.
+    /// With `None` a whole base goes by its own pins again. An archive does unless it votes.
     pub fn set_floor(&self, floor: Option<Floor>) {
         let base = &self.inner.forest.base;
-        if self.inner.archived.is_none() && base.floor() != floor {
+        if (!self.is_archive() || self.inner.forest.options.votes) && base.floor() != floor {
             base.set_floor(floor);
             self.inner.end_overdue_pins();
         }
@@ -101,7 +101,9 @@ impl Store {
         let inner = self.inner.clone();
         sched::off_thread(move || {
             let base = &inner.forest.base;
-            if base.part_names()?.is_empty() && base.cut() == Cut::TopOnly {
+            if inner.archived.is_some()
+                || base.part_names()?.is_empty() && base.cut() == Cut::TopOnly
+            {
                 return Ok(());
             }
             let _no_fold_or_repair = inner.pruning.lock();

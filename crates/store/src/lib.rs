@@ -56,7 +56,8 @@ pub use forkwood_state::command::{
     Candidate, Command, LayerSource, Links, NoPeers, Setting, Squash, Verdict,
 };
 pub use forkwood_state::directory::{
-    BASE, Claim, Contents, EXTENTS, HOW_TO_EMPTY, HistoryPlace, Inspected, RAFT, RAFT_LOG, Work,
+    BASE, Claim, Contents, ENDED_HISTORY, EXTENTS, HOW_TO_EMPTY, HistoryPlace, Inspected, RAFT,
+    RAFT_LOG, Work,
 };
 pub use forkwood_state::inventory::{BlockSet, HistoryId, Inventory, Stock};
 pub use forkwood_state::layer::files::LAYERS;
@@ -135,6 +136,8 @@ pub(crate) struct Inner {
     synced_final: AtomicU64,
     pub sessions: CopySessions,
     pub archived: Option<archiving::Archived>,
+    /// The blocks that may be in a history which the server now runs without.
+    archived_elsewhere: Mutex<BlockSet>,
     blocks: RwLock<Blocks>,
     tip: watch::Sender<Arc<Header>>,
     /// Held by the one command that is being applied, with the error that stopped all further ones.
@@ -161,6 +164,8 @@ struct Failures {
     pruning: Mutex<Option<Error>>,
     indexing: Mutex<Option<Error>>,
     unrepaired: Mutex<Option<forkwood_transfer::repair::Unrepaired>>,
+    /// Why a file that has lost its name could not be written again.
+    lost_file: Mutex<Option<Error>>,
     /// Why the last block that was to be applied got no layer.
     missing_layer: Mutex<Option<Error>>,
 }

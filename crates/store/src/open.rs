@@ -158,7 +158,7 @@ impl Store {
             OfflineStore::with_chain_log(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
         let reader = Arc::new(Reader::default());
         let is_archive = options.archive || Archive::exists(dir)?;
-        let floor = options.floor.filter(|_| !is_archive);
+        let floor = options.floor.filter(|_| !is_archive || options.votes);
         // With no floor it would delete layers that others have yet to fold. A fork server that is
         // made an archive has to get the leaves, as if it had lost them.
         let is_a_share = base.was_dealt_a_share() || options.migrates && base.is_a_share();
@@ -210,6 +210,7 @@ impl Store {
         archived.iter().for_each(|archived| archived.follow(&blocks));
         let inner = Arc::new(Inner {
             archived,
+            archived_elsewhere: Default::default(),
             sessions: CopySessions::new(layer_set.folded),
             link: Default::default(),
             reader,

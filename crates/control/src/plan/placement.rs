@@ -38,6 +38,7 @@ pub(super) struct Load {
     zone: usize,
     /// Whether it has failed or is retiring.
     pub is_going: bool,
+    is_draining: bool,
     /// Zero unless it can take extents now.
     capacity: Capacity,
     /// The extents of which it has a [foreign](Have::Foreign) copy, in order.
@@ -78,7 +79,8 @@ impl<'a> Placement<'a> {
             let haves = report.into_iter().flat_map(|it| &it.extents);
             let foreign = haves.filter(|it| *it.1 == Have::Foreign).map(|it| *it.0).collect();
             let zone = zones[&holder.site.zone];
-            Load { id, zone, is_going, capacity, foreign, ..Load::default() }
+            let is_draining = report.is_some_and(|it| it.is_draining);
+            Load { id, zone, is_going, is_draining, capacity, foreign, ..Load::default() }
         });
         let copies = usize::from(now.map.settings.copies);
         let mut this = Self {
@@ -193,7 +195,7 @@ impl<'a> Placement<'a> {
             let rank = self.rank(seat, load, is_under_share, tree_bytes);
             let by_zone = (Reverse(members[load.zone]), others[load.zone]);
             let by_size = (load.assigned_bytes, Reverse(load.capacity.disk_bytes));
-            (flaws, must_fetch, rank, by_zone, by_size, load.id)
+            (flaws, must_fetch, rank, load.is_draining, by_zone, by_size, load.id)
         })
     }
 

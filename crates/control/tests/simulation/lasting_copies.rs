@@ -149,3 +149,18 @@ fn nor_while_a_server_lacks_the_layers_that_would_take_their_place() {
     world.chain.servers[1].report.lacks_layers = false;
     world.run_until(HOUR, |world| world.map.is_spread());
 }
+
+#[test]
+fn a_drained_spare_is_the_last_choice_as_a_successor() {
+    let (mut world, [id, ..]) = three_holders();
+    let zone = world.holders[&id].site.zone.parse().unwrap();
+    let [drained, other] = [(); 2].map(|()| {
+        world.add_holder(zone);
+        *world.holders.keys().last().unwrap()
+    });
+    world.holder(drained).is_draining = true;
+    world.run(MINUTE);
+    world.commit(&Entry::Retire(id));
+    world.run_until(2 * HOUR, |world| !world.map.counts_on(id));
+    assert!(world.in_use().contains(&other) && !world.in_use().contains(&drained));
+}

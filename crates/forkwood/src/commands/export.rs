@@ -3,13 +3,13 @@
 use super::block::show_trees;
 use crate::arguments::{GenesisArgs, default_history_blocks, history_blocks, read_genesis};
 use crate::leaves::{self, GENESIS_FILE, ROOTS_FILE, Roots, import::create_store};
-use crate::{output, signals, unfinished::Unfinished};
+use crate::{output, shares, signals, unfinished::Unfinished};
 use anyhow::Result;
 use forkwood_access::target::{Target, connect};
 use forkwood_client::read_settings;
 use forkwood_store::{Options, Store, Work};
 use forkwood_trees::BlockNumber;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,7 +46,7 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         let target = match (&self.cluster, &self.data) {
             (Some(config), _) => Target::Cluster(connect(config).await?),
-            (_, dir) => Target::unchanged(dir.as_ref().expect("clap requires one"))?,
+            (_, dir) => open(dir.as_ref().expect("clap requires one"))?,
         };
         let snapshot = target.fork(self.block.map(BlockNumber)).await?;
         let block = snapshot.base().clone();
@@ -58,6 +58,15 @@ impl Args {
         output::line(format_args!("Exported block {} to {}", block.number, self.to.display()))?;
         show_trees(&block.trees, target.genesis())
     }
+}
+
+/// A backup in shares has its chain in the first, and its leaves in all.
+fn open(dir: &Path) -> Result<Target> {
+    let all = shares::in_or_itself(dir)?;
+    if all == [dir] {
+        return Ok(Target::unchanged(dir)?);
+    }
+    Ok(Target::Embedded { store: shares::open(&all)?, replicated: true, _copy: None })
 }
 
 impl ImportArgs {

@@ -4,9 +4,7 @@ use crate::{output, recorded, share::Share, shares};
 use anyhow::{Context, Result};
 use forkwood_access::{progress, stopped::reading};
 use forkwood_replica::backup::{LoggedBlocks, is_followed};
-use forkwood_store::{
-    Contents, EXTENTS, Holder, Inspected, Store, SurvivingLeaves, Verified, VerifiedHolder,
-};
+use forkwood_store::{Contents, EXTENTS, Holder, Inspected, Store, Verified, VerifiedHolder};
 use indicatif::HumanCount;
 use std::path::{Path, PathBuf};
 
@@ -73,17 +71,12 @@ fn verify_shares(dir: &Path, all: &[PathBuf]) -> Result<()> {
     all.iter().try_for_each(|share| Inspected::of(share)?.check_is_finished())?;
     shares::check_are_all(all)?;
     let tip = verify(&Share::in_dir(&all[0]))?.tip;
-    let (mut holders, mut leaves) = (Vec::new(), 0);
+    let mut leaves = 0;
     for share in all {
-        let (extents, named) = (share.join(EXTENTS), || share.display().to_string());
-        leaves += verify_holder(&extents).with_context(named)?.leaves;
-        holders.push(Holder::open(&extents, reading()).with_context(named)?);
+        let named = || share.display().to_string();
+        leaves += verify_holder(&share.join(EXTENTS)).with_context(named)?.leaves;
     }
-    SurvivingLeaves::find(
-        &holders,
-        holders[0].level(),
-        &Store::open_as_donor(&all[0], reading())?,
-    )?;
+    shares::open(all)?;
     let logged = logged(&all[0])?;
     output::line(format_args!(
         "{} is sound up to block {tip}: {} leaves in {} share(s).",

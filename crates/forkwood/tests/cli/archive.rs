@@ -225,3 +225,41 @@ fn an_archive_is_restored_with_a_cluster_that_has_holders() {
     shell.ok(&format!("backup {CLUSTER} --to backup --server 2"));
     assert_a_founded_archive_has_all_blocks(&shell, 8);
 }
+
+#[test]
+fn an_archive_that_is_the_only_voter_fills_holders_and_new_servers() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    shell.ok("cluster down --dir c");
+    let ([voter, holder, follower], cluster) = (free_addresses(), "--cluster new/client.toml");
+    shell.ok(&format!("init --dir new --voters {voter}"));
+    shell.ok("restore --from b --data new/node-1/data");
+    shell.ok("found --config new/node-1/server.toml");
+    shell.ok(&format!("issue server {holder} --holder --zone a --dir new"));
+    shell.ok(&format!("issue server {follower} --dir new"));
+    let until_ready = |count| {
+        eventually("they serve", || {
+            crate::old_data::ready_servers(&shell, "new/client.toml") == count
+        })
+    };
+    let mut servers = vec![shell.serve("new/node-1")];
+    until_ready(1);
+    shell.ok(&format!("admin set copies=1 --yes {cluster}"));
+    servers.push(shell.serve("new/node-2"));
+    until_ready(2);
+    let floor = || shell.json(&format!("status {cluster} --json"))["floor"].take();
+    eventually("the state is spread", || floor()["quorum"].as_u64() > Some(0));
+    shell.commit_blocks(cluster, 7..=20);
+    eventually("the holder folds", || floor()["drop_to"].as_u64() > Some(6));
+    servers.push(shell.serve("new/node-3"));
+    until_ready(3);
+    assert_eq!(answers(&shell, cluster, 0..=6), expected(&shell, 0..=6));
+    shell.commit_blocks("--data plain-0-6", 7..=20);
+    let read = json!({"op": "path", "fork": "f", "tree": "nullifiers", "index": 130});
+    let at_the_tip =
+        |of| shell.script(of, &[json!({"op": "fork", "name": "f"}), read.clone()]).pop();
+    assert_eq!(at_the_tip(cluster), at_the_tip("--data plain-0-6"));
+    servers.iter_mut().for_each(|server| assert!(server.wait().unwrap().success()));
+    shell.ok("verify --data new/node-1/data");
+}

@@ -225,30 +225,51 @@ fn a_backup_that_has_lost_a_span_or_a_witness_is_not_verified() {
 }
 
 #[test]
-#[should_panic = "the backup lacks a sound block"]
 fn a_backup_leaves_out_only_the_damaged_part_of_a_history() {
     let shell = with_archives(1);
+    let reads =
+        [0, 3].map(|block| json!({"op": "path", "block": block, "tree": "notes", "index": 0}));
+    let paths = shell.script(CLUSTER, &reads);
     shell.kill("c/node-2/pid");
-    shell.sh("c/node-2/data/archive/0", "dd if=/dev/zero of=layers.0 bs=64 count=1 conv=notrunc");
+    let span = "c/node-2/data/archive/0";
+    let addresses = fs::read(shell.path(span).join("addresses.0")).unwrap();
+    let block_4 = u64::from_le_bytes(*addresses[3 * 16..].first_chunk().unwrap());
+    shell.sh(
+        span,
+        &format!("dd if=/dev/zero of=layers.0 bs=1 count=64 seek={block_4} conv=notrunc"),
+    );
     shell.ok("cluster up --dir c");
     until_status_says(&shell, "no peer has it");
+    shell.fails(&format!("backup {CLUSTER} --to b"), &["not complete"]);
     let said = shell.ok(&format!("backup {CLUSTER} --to b --allow-missing-history"));
-    assert!(!said.contains("blocks 0 to 6"), "the backup lacks a sound block");
+    assert!(said.contains("It leaves out the archives' blocks 4 to 6."), "{said}");
+    shell.ok("verify --data b");
+    shell.ok("restore --from b --data d");
+    assert_eq!(shell.script("--data d", &reads), paths);
 }
 
 #[test]
-#[should_panic = "exit status: 0"]
 fn an_archives_oldest_witnesses_are_missed() {
     let shell = with_archives(1);
+    eventually("it has noted the first", || {
+        shell.path("c/node-2/data/archive/first-order-1").exists()
+    });
     shell.kill("c/node-2/pid");
     shell.sh("c/node-2/data/archive/orders", "rm 1 2");
-    shell.fails("verify --data c/node-2/data", &["witnesses"]);
+    shell.fails("verify --data c/node-2/data", &["witnesses of blocks 1 to 2"]);
+    shell.ok("cluster up --dir c");
+    until_status_says(&shell, "lacks the witnesses of blocks 1 to 2");
 }
 
 #[test]
-#[should_panic = "holds no store"]
 fn a_backup_in_shares_is_exported() {
     let shell = with_archives(0);
-    shell.ok(&format!("backup {CLUSTER} --to b --share 1/1"));
+    shell.ok(&format!("export {CLUSTER} --to live"));
+    std::thread::scope(|scope| {
+        scope.spawn(|| shell.ok(&format!("backup {CLUSTER} --to b --share 1/2")));
+        shell.ok(&format!("backup {CLUSTER} --to b --share 2/2"));
+    });
     shell.ok("export --data b --to leaves");
+    shell.sh("", "diff -r live leaves && rm -r b/*2*2");
+    shell.fails("export --data b --to short", &["share"]);
 }

@@ -278,3 +278,27 @@ fn a_backup_with_lost_entries_says_so_and_ends_though_a_voter_is_dead() {
         assert!(!said.contains("goes on trying"), "{said}");
     }
 }
+
+/// Voters 1 and 2 go back to block 0 while the holder, which has folded later blocks, is paused.
+#[test]
+fn a_holder_that_was_paused_while_its_blocks_were_lost_no_longer_counts_as_a_copy() {
+    let shell = Shell::with_cluster("--holders 1 --copies 1 --leaves 500 --history-blocks 2");
+    shell.ok("cluster down --dir c");
+    shell.sh("", "mkdir earlier && cp -a c/node-1 c/node-2 earlier");
+    shell.ok("cluster up --dir c");
+    until_holders_fold(&shell);
+    shell.sh("c/node-4", "kill -STOP $(cat pid)");
+    (1..=3).for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
+    shell.sh("", "rm -r c/node-1 c/node-2 && mv earlier/* c");
+    let _servers = start_waiting(&shell, [1, 2], "[3] have not answered");
+    shell.ok(&format!("admin lost 3 {CLUSTER} --yes"));
+    shell.sh("c/node-4", "kill -CONT $(cat pid)");
+    eventually("its extents are unreadable", || {
+        let status = String::from_utf8(shell.output(&format!("status {CLUSTER}"), b"").stdout);
+        let log = shell.read("c/node-4/log");
+        log.contains("the chain lacks an extent's block")
+            && status.unwrap().lines().any(|it| it.starts_with("notes") && it.trim().ends_with('X'))
+    });
+    shell.fails(&format!("admin remove 4 {CLUSTER}"), &["a later block", "--drop-copies"]);
+    shell.ok(&format!("admin remove 4 --drop-copies {CLUSTER}"));
+}

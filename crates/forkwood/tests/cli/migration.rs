@@ -150,7 +150,16 @@ fn one_copy_may_be_dead() {
     eventually("no part is left", || old.count("base", "part-") == 0);
     old.shell.ok(&format!("admin set dead_after_ms=20000 {CLIENT}"));
     // It may be an archive, so until it goes no block is called pruned.
-    old.shell.ok(&format!("admin remove 6 --drop-history --drop-copies --yes {CLIENT}"));
+    old.shell.ok(&format!("admin remove 6 --drop-history --drop-copies {CLIENT}"));
+    old.assert_migrates_to(3);
+}
+
+#[test]
+fn a_part_that_was_being_fetched_goes_with_the_others() {
+    let mut old = Old::upgraded(WITH_TIES, "spread", &[]);
+    old.shell
+        .sh("spread/node-1/data/base", "mkdir part-2.incoming && touch part-2.incoming/0.leaves");
+    old.start();
     old.assert_migrates_to(3);
 }
 

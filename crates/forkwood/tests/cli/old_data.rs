@@ -57,8 +57,28 @@ fn clients_miss_an_archive_that_the_log_has_never_listed() {
     let question = &lines_of(FORMAT_2, "questions.jsonl")[1..2];
     shell.write("hasty.toml", shell.read("client.toml") + "\nretry_ms = 3000");
     assert_eq!(shell.script("--cluster hasty.toml", question)[0]["error"], "unavailable");
-    shell.ok("admin remove 2 --drop-history --yes --cluster client.toml");
+    shell.ok("admin remove 2 --drop-history --cluster client.toml");
     assert_eq!(shell.script("--cluster client.toml", question)[0]["error"], "block_pruned");
+}
+
+#[test]
+fn a_released_archives_history_outlives_its_data_directory_after_its_first_start() {
+    for release in OF_FORMAT_2 {
+        let (shell, addresses) = (unpack(release, "archive"), free_addresses::<2>());
+        let dirs = [1, 2].map(|id| format!("archive/node-{id}"));
+        move_to_addresses(&shell, &dirs, &addresses);
+        shell.write("client.toml", format!("servers = {addresses:?}"));
+        let _voter = [shell.serve(&dirs[0])];
+        for _ in 0..2 {
+            let mut archive = shell.serve(&dirs[1]);
+            eventually("both serve", || ready_servers(&shell, "client.toml") == 2);
+            let question = &lines_of(release, "questions.jsonl")[1..2];
+            let answers = shell.script("--cluster client.toml", question);
+            assert_eq!(answers[0]["trees"]["messages"]["size"], 57, "{answers:?}");
+            assert!(archive.wait().unwrap().success());
+            shell.sh(&dirs[1], "rm -r data");
+        }
+    }
 }
 
 /// `fixtures/make-leapt` says how far each server has got.

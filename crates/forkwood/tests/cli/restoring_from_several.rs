@@ -209,7 +209,7 @@ fn a_restored_archive_is_missed_before_its_first_start() {
 #[test]
 fn a_restored_archive_that_is_removed_before_its_first_start_is_not_expected_again() {
     let (shell, voter) = restored_with_an_archive();
-    shell.ok(&format!("admin remove 2 --drop-history --yes {NEW}"));
+    shell.ok(&format!("admin remove 2 --drop-history {NEW}"));
     drop(voter);
     // As on a founder that starts late.
     shell.write(

@@ -17,6 +17,7 @@ use crate::{
         position::Position,
     },
 };
+use forkwood_control::Version;
 use forkwood_store::{Command, LayerSource, Store, Verdict};
 use forkwood_trees::{AttemptId, Code, Error, Result, ServerId};
 use parking_lot::Mutex;
@@ -71,6 +72,8 @@ pub struct Digest {
     pub applied: u64,
     pub last: Option<LogId>,
     chain: u128,
+    /// A restore by release 0.4.0 could skip the map's entries. Such a map never catches up.
+    map: Version,
 }
 
 impl Applier {
@@ -162,7 +165,7 @@ impl Applier {
         if digests.len() == MOST_DIGESTS {
             digests.pop_front();
         }
-        digests.push_back(Digest { applied, last, chain });
+        digests.push_back(Digest { applied, last, chain, map: position.map.version });
     }
 
     pub fn want(&self, count: u64) {
@@ -296,4 +299,18 @@ impl Applier {
         tokio::time::sleep(RETRY_PAUSE).await;
         false
     }
+}
+
+#[test]
+fn a_state_whose_map_has_missed_an_entry_agrees_with_no_other() {
+    let (dir, options) = (tempfile::tempdir().unwrap(), forkwood_store::Options::default());
+    Store::create(dir.path(), &Default::default(), 2, &options, &|_| ()).unwrap();
+    let (store, applier) = (Store::open(dir.path(), options).unwrap(), Applier::default());
+    let digest = |version| {
+        let mut position = Position::default();
+        Arc::make_mut(&mut position.map).version = Version(version);
+        applier.install(store.clone(), position);
+        applier.digest_up_to(0)
+    };
+    assert!(digest(2) == digest(2) && digest(1) != digest(2));
 }

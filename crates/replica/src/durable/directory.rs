@@ -45,5 +45,6 @@ pub fn history_place(config: &ReplicaConfig) -> Result<HistoryPlace> {
 /// Leads an archive's directory to its history, before anything looks for that. It blocks.
 pub fn link_history(config: &ReplicaConfig) -> Result<()> {
     let place = history_place(config)?;
+    place.take_over_from_old_release(&config.store.disk)?;
     if config.store.archive || place.is_used()? { place.link(&config.store.disk) } else { Ok(()) }
 }

@@ -4,6 +4,7 @@ use crate::schema::{consensus::Action, histories::Declared};
 use crate::{
     Member, durable::first_archives, raft::Host, roles::submit::submit, state::node::blocking,
 };
+use forkwood_store::ENDED_HISTORY;
 use forkwood_trees::{Code, Error};
 use std::{sync::Arc, time::Duration};
 
@@ -119,7 +120,9 @@ async fn news_of_archive(node: &Host) -> Option<Action> {
     let is_archive = store.is_archive();
     store.remember_histories(position.registry.histories_of(id).unwrap_or_default().blocks());
     if position.archives.contains(&id) != is_archive {
-        return Some(Action::SetArchive { id, is_archive });
+        // A store that was copied onto an empty mount point cannot say that the history has gone.
+        let knows = is_archive || node.config.data_dir.join(ENDED_HISTORY).exists();
+        return knows.then_some(Action::SetArchive { id, is_archive });
     }
     // Until it can tell, the log goes on saying what it said.
     let declared = Declared::of(is_archive.then(|| store.inventory())?.await.ok()?)?;

@@ -15,12 +15,20 @@ use std::{collections::BTreeMap, time::Duration};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// That of this server's state, if it is sound and current.
+/// That of this server's state, if it is sound and current. The asker may delete its own on this word,
+/// so this one must be synced, and have all that the asker's may be counted on for.
 pub async fn answer(node: &Node) -> Result<Footprint> {
-    match node.in_touch() && node.trouble().is_none() && node.damage().is_none() {
-        true => footprint(node).await,
-        false => Err(Code::Unavailable.because("its state is not fit to be copied")),
+    let store = node.applier.store()?;
+    // An archive keeps no layers for the holders.
+    let has_all = match node.applier.position().map.is_spread() {
+        true => !store.is_archive(),
+        false => !store.is_top_only() && store.share().is_none(),
+    };
+    if !has_all || !node.in_touch() || node.trouble().is_some() || node.damage().is_some() {
+        return Err(Code::Unavailable.because("its state is not fit to be copied"));
     }
+    let footprint = footprint(node).await?;
+    node.applier.sync().await.map(|()| footprint)
 }
 
 /// Whether the disk refuses writes for lack of room.

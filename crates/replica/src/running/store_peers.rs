@@ -32,7 +32,7 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     let config = node.config.clone();
     // A member must delete no layer before its map is read. No holder waits for a mirror's.
     let floor = (!config.store.mirror).then(Floor::default);
-    let options = Options { floor, ..config.store.clone() };
+    let options = Options { floor, votes: node.me.role == Role::Voter, ..config.store.clone() };
     let opened = blocking(move || {
         let store = Store::open_if_sound(&config.data_dir, options)?;
         let position = Position::of(&store, &config).map_err(OpenError::Refused)?;

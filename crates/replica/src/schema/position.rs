@@ -371,10 +371,11 @@ impl Position {
 
     /// The members that obey the map's floor.
     pub fn fork_servers(&self) -> impl Iterator<Item = ServerId> {
-        self.members().map(|member| member.id).filter(|id| !self.archives.contains(id))
+        let obeys = |it: &Member| it.role == Role::Voter || !self.archives.contains(&it.id);
+        self.members().filter(obeys).map(|member| member.id)
     }
 
-    /// The floor that a member's store must obey, unless it is an archive.
+    /// The floor that a member's store must obey, unless it is an archive without a vote.
     pub fn floor_for(&self, store: &Store) -> Option<Floor> {
         // A server that migrates reads the old parts, which are folded no further.
         let lacks_leaves = store.is_top_only() || store.share().is_some();

@@ -201,6 +201,35 @@ async fn a_voter_that_filled_its_disk_in_the_minority_recovers_by_a_shorter_hist
     caught_up.expect("it stays full");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_voter_keeps_its_state_while_a_majority_of_the_others_cannot_sync_theirs() {
+    let cluster = Cluster::founded(3, 0, |config| config.log_keep_bytes = 1 << 26).await;
+    let [leader, hung, small] = [1, 2, 3].map(ServerId);
+    let [hung_disk, disk] = [hung, small].map(|id| simulate(&cluster, id));
+    cluster.start_all(1..=3).await;
+    cluster.admin(leader, AdminCommand::HandOver { to: Some(leader) }).await.unwrap();
+    cluster.settle(leader, Command::SetHistory { blocks: 1000 }).await.unwrap();
+    disk.set_capacity_under(&cluster.data_dir(small).join("layers"), 16 << 20);
+    disk.enforce_capacity();
+    while !cluster.status(small).reason.contains("no storage space") {
+        cluster.commit_leaves(leader, 2000).await;
+    }
+    let tip = cluster.commit(leader).await;
+    cluster.wire.cut_calls(&[small], &[hung]);
+    cluster.settle(leader, Command::SetHistory { blocks: 1 }).await.unwrap();
+    cluster.current(hung).await.prune().await.unwrap();
+    let hang = hung_disk.hang_under(&cluster.data_dir(hung).join("chain"));
+    cluster.settle(leader, Command::Nothing).await.unwrap();
+    cluster.until_says(hung, "hang").await;
+    cluster.wire.heal();
+    // It compares its state with the voters' every 10 s.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    assert!(cluster.data_dir(small).join("layers/1").exists(), "it has given up its state");
+    drop(hang);
+    cluster.until_serving(small).await;
+    cluster.assert_all_at(&tip).await;
+}
+
 /// Commits a block that adds a layer, and next to nothing to the base.
 async fn rewrite_keys(cluster: &Cluster, via: ServerId, keys: u64) -> Arc<Header> {
     let (mut fork, value) = (cluster.current(via).await.fork(None).unwrap(), rand::random::<u64>());

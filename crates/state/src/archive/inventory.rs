@@ -1,11 +1,16 @@
 //! An archive's part of its store's inventory, and the name of its history.
 
-use super::{Archive, number_in};
+use super::{ARCHIVE, Archive, number_in};
 use crate::inventory::{BlockSet, HistoryId, Inventory};
-use forkwood_trees::Result;
+use forkwood_disk::Disk;
+use forkwood_trees::{BlockNumber, Result};
+use std::path::Path;
 
 /// Begins the name of an empty file, which ends with the history's id.
 const ID: &str = "history-id-";
+/// The same for the oldest block that has had its order in the history. Older ones may be from before
+/// release 0.4.0, so a listing of the orders cannot show that the first have gone.
+const FIRST_ORDER: &str = "first-order-";
 
 impl Archive {
     /// A history that has no span yet gets a new id, so that it never passes for the one whose
@@ -22,6 +27,32 @@ impl Archive {
         self.disk.create(&self.dir.join(format!("{ID}{id:016x}")))?;
         self.disk.sync_dir(&self.dir)?;
         Ok(HistoryId(id))
+    }
+
+    /// Whether the data directory has a history that was begun before release 0.5.0.
+    pub(crate) fn lacks_id(data_dir: &Path) -> Result<bool> {
+        let names = || Disk::read_only().list(&data_dir.join(ARCHIVE));
+        Ok(Self::exists(data_dir)? && !names()?.iter().any(|name| name.starts_with(ID)))
+    }
+
+    /// The oldest block that is noted to have had its order in this data directory's history.
+    pub fn first_order(data_dir: &Path) -> Result<Option<BlockNumber>> {
+        first_order_in(&data_dir.join(ARCHIVE))
+    }
+
+    /// Notes that `block` has its order here, and returns [`Archive::first_order`].
+    pub fn note_order(&self, block: Option<BlockNumber>) -> Result<Option<BlockNumber>> {
+        let noted = first_order_in(&self.dir)?;
+        let Some(first) = block.filter(|it| noted.is_none_or(|noted| *it < noted)) else {
+            return Ok(noted);
+        };
+        let path = |block| self.dir.join(format!("{FIRST_ORDER}{block}"));
+        match noted {
+            Some(noted) => self.disk.rename(&path(noted), &path(first))?,
+            None => drop(self.disk.without_reserves().create(&path(first))?),
+        }
+        self.disk.sync_dir(&self.dir)?;
+        Ok(block)
     }
 
     pub fn id(&self) -> HistoryId {
@@ -45,4 +76,9 @@ impl Archive {
         inventory.possible.blocks = unopened.chain(unread).chain(self.ranges(tip)).collect();
         inventory.history = Some(self.id);
     }
+}
+
+fn first_order_in(history: &Path) -> Result<Option<BlockNumber>> {
+    let block_in = |name: &String| name.strip_prefix(FIRST_ORDER)?.parse().ok().map(BlockNumber);
+    Ok(Disk::read_only().list(history)?.iter().filter_map(block_in).min())
 }

@@ -233,7 +233,7 @@ impl Span {
     }
 
     /// Writes each open file again that has been deleted or replaced.
-    fn put_back(&self) -> Result<()> {
+    pub fn put_back(&self) -> Result<()> {
         let _writer = self.writer()?;
         self.base.held().iter().try_for_each(|part| part.put_back(&self.disk).map(drop))?;
         let lows = self.lows.iter().flatten().map(|lows| &lows.tape);

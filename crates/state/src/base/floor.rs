@@ -39,7 +39,9 @@ impl Base {
     /// The names of the directories of its parts but the top, whether they are read or left over.
     pub fn part_names(&self) -> Result<Vec<String>> {
         let mut names = self.disk.list(&self.dir)?;
-        names.retain(|name| PartId::is_name(name) && *name != PartId::TOP.to_string());
+        // Releases up to 0.3.0 fetched a part under the longer name.
+        let is_a_part = |name: &str| PartId::is_name(name.trim_end_matches(".incoming"));
+        names.retain(|name| is_a_part(name) && *name != PartId::TOP.to_string());
         Ok(names)
     }
 

@@ -1,8 +1,8 @@
 //! An archive's history lies beside its data directory, so that emptying that does not lose it.
 
 use super::inspect::server_name;
-use super::{DRAFT, HAS_HISTORY, entries};
-use crate::archive::ARCHIVE;
+use super::{DRAFT, HAS_HISTORY, NEW_HISTORY, entries};
+use crate::archive::{ARCHIVE, Archive};
 use forkwood_disk::{Disk, is_attached};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
@@ -41,17 +41,58 @@ impl HistoryPlace {
                 return Err(self.refusal("that is on another volume"));
             }
             disk.remove_all(&self.data_dir.join(HAS_HISTORY))?;
+            disk.create(&self.data_dir.join(NEW_HISTORY))?;
+            disk.sync_dir(&self.data_dir)?;
         }
         disk.create_dir(&self.path).map_err(|error| match error.kind() {
             PermissionDenied | ReadOnlyFilesystem => self.refusal("it may not write there"),
             _ => error.into(),
         })?;
-        // A renaming tells the disk that these files are its own, and not a late mount's.
+        disk.rename(&self.draft_link(disk)?, &self.link)?;
+        Ok(disk.sync_dir(&self.data_dir)?)
+    }
+
+    /// Its renaming tells the disk that these files are its own, and not a late mount's.
+    fn draft_link(&self, disk: &Disk) -> Result<PathBuf> {
         let draft = self.data_dir.join(format!("{DRAFT}{ARCHIVE}"));
         disk.remove_all(&draft)?;
         disk.link(&self.target, &draft)?;
-        disk.rename(&draft, &self.link)?;
-        Ok(disk.sync_dir(&self.data_dir)?)
+        Ok(draft)
+    }
+
+    /// Moves a history here that a release up to 0.4.0 has begun inside the data directory. One that
+    /// cannot be moved stays. After a crash, [`HistoryPlace::link`] finishes the move.
+    pub fn take_over_from_old_release(&self, disk: &Disk) -> Result<()> {
+        if disk.is_simulated() || is_attached(&self.link) || !Archive::lacks_id(&self.data_dir)? {
+            return Ok(());
+        }
+        let move_out = || {
+            if self.path.is_symlink() || self.path.try_exists()? {
+                return Err(self.refusal("something else is there"));
+            }
+            if entries(&self.link)?.iter().any(|name| is_attached(&self.link.join(name))) {
+                return Err(self.refusal("this one has links or mounts in it"));
+            }
+            self.check_may_take_over()?;
+            // First, since a full disk may refuse it.
+            let draft = self.draft_link(disk)?;
+            let moved = disk.rename(&self.link, &self.path);
+            moved.inspect_err(|_| drop(disk.remove(&draft)))?;
+            Ok(draft)
+        };
+        match move_out() {
+            Ok(draft) => {
+                disk.create_dir(&self.path)?;
+                disk.rename(&draft, &self.link)?;
+                disk.sync_dir(&self.data_dir)?;
+                let path = self.path.display();
+                tracing::warn!("the history is now in {path}; copy it with the data directory");
+            }
+            Err(error) => {
+                tracing::warn!(%error, "the history stays in the data directory, and goes with it")
+            }
+        }
+        Ok(())
     }
 
     /// Whether this server has had a history here, which nobody has deleted.
@@ -83,11 +124,12 @@ impl HistoryPlace {
         self.link(disk)
     }
 
-    /// For a server that has had a history: refuses an operator's link to an empty directory that is
-    /// no mount. A volume that came late would hide all that was archived there.
+    /// For a server that has had a history: refuses a link to an empty directory that is no mount,
+    /// unless it has just made that. A volume that came late would hide all that was archived.
     pub fn check_awaits_no_volume(&self) -> Result<()> {
         let target = self.link.is_symlink().then(|| self.link.canonicalize()).transpose()?;
-        let Some(target) = target.filter(|it| *it != self.path) else { return Ok(()) };
+        let is_new = self.data_dir.join(NEW_HISTORY).try_exists()?;
+        let Some(target) = target.filter(|it| !is_new || *it != self.path) else { return Ok(()) };
         if is_attached(&target) || !Disk::read_only().list(&target)?.is_empty() {
             return Ok(());
         }

@@ -3,8 +3,9 @@
 use super::strangers::are_a_strangers;
 use super::volumes::{TIED, Volumes};
 use super::{
-    BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, EXTENTS, HAS_HISTORY, HOW_TO_EMPTY, INCOMING,
-    OTHER_NAMES, PROGRESS, RAFT, RAFT_LOG, SERVER_MARKER, VOLUMES, check_leads_somewhere, entries,
+    BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, ENDED_HISTORY, EXTENTS, HAS_HISTORY,
+    HOW_TO_EMPTY, INCOMING, NEW_HISTORY, OTHER_NAMES, PROGRESS, RAFT, RAFT_LOG, SERVER_MARKER,
+    VOLUMES, check_leads_somewhere, entries,
 };
 use crate::archive::{ARCHIVE, Archive};
 use crate::base::{PartId, manifest};
@@ -193,9 +194,9 @@ impl Inspected {
             Contents::Store => Err(self.refusal("already holds a store")),
             Contents::Remains(names) => Err(self.refusal_of_remains(names)),
             _ if self.is_a_servers() => Err(self.refusal("belongs to a server")),
-            _ if self.names.iter().any(|name| share_named(name).is_some()) => {
-                Err(self.refusal("is a backup in shares, which only `restore` and `verify` read"))
-            }
+            _ if self.names.iter().any(|name| share_named(name).is_some()) => Err(self.refusal(
+                "is a backup in shares, which only `restore`, `verify` and `export` read",
+            )),
             Contents::Empty | Contents::OtherFiles | Contents::CutCreation => Ok(()),
         }
     }
@@ -341,7 +342,13 @@ impl Inspected {
         if disk.is_read_only() || has_history == marker.try_exists()? {
             return Ok(());
         }
-        if has_history { disk.create(&marker).map(drop) } else { disk.remove(&marker) }?;
+        if has_history {
+            disk.remove_all(&self.dir.join(NEW_HISTORY))?;
+            disk.remove_all(&self.dir.join(ENDED_HISTORY))?;
+            disk.create(&marker)?;
+        } else {
+            disk.rename(&marker, &self.dir.join(ENDED_HISTORY))?;
+        }
         Ok(disk.sync_dir(&self.dir)?)
     }
 

@@ -45,6 +45,10 @@ pub const HOW_TO_EMPTY: &str = "empty its data directory; on an archive, first r
     server's user, and delete all but any archive/ and orders/";
 /// An empty file that says that `archive/` has a history, and so is not mounted if it is empty.
 const HAS_HISTORY: &str = "has-history";
+/// An empty file that says that the server has made its history's directory, and is yet to fill it.
+const NEW_HISTORY: &str = "new-history";
+/// An empty file that says that the store has outlived its history, which its operator has deleted.
+pub const ENDED_HISTORY: &str = "ended-history";
 /// Begins the name of an empty file in a server's directory. The rest stands for its cluster and id.
 const SERVER_MARKER: &str = "server-of-";
 /// Begins the name of a volume, a link or a tie that is being made.

@@ -157,8 +157,13 @@ impl LayerFiles {
         if self.has(layer) || layer.check_body().is_err() {
             return Ok(false);
         }
-        self.disk.write_atomic(&self.path(layer.number), &layer.bytes)?;
-        Ok(true)
+        let path = self.path(layer.number);
+        let is_in_doubt = |error: std::io::Error| error.kind() != std::io::ErrorKind::NotFound;
+        match self.disk.write_atomic(&path, &layer.bytes) {
+            // With no descriptor left, nothing shows that the file is lost.
+            Err(_) if self.disk.open(&path).is_err_and(is_in_doubt) => Ok(false),
+            written => Ok(written.map(|()| true)?),
+        }
     }
 
     /// Every layer that is here and can be opened, with no header to check it by.

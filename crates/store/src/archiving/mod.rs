@@ -10,6 +10,7 @@ use forkwood_forks::block::{Block, Past};
 use forkwood_forks::trail::TrailedBlock;
 use forkwood_state::archive::{Archive, ArchiveSummary, Held, Keys, Span, Suspects};
 use forkwood_state::chain::Chain;
+use forkwood_state::directory::ENDED_HISTORY;
 use forkwood_state::inventory::{BlockSet, HistoryId};
 use forkwood_state::layer::Layer;
 use forkwood_transfer::repair::pull_layer;
@@ -33,6 +34,8 @@ pub(crate) struct Archived {
     open: Mutex<VecDeque<Arc<TrailedBlock>>>,
     /// Why a damaged block could not be written again.
     pub(crate) unrepaired: Mutex<Option<Error>>,
+    /// Why a file that has lost its name could not be written again.
+    pub(crate) lost_file: Mutex<Option<Error>>,
     /// Why the last round of backfill failed.
     pub(crate) backfill_error: Mutex<Option<Error>>,
     /// Locked to add, index or replace spans.
@@ -41,8 +44,6 @@ pub(crate) struct Archived {
     pub(crate) awaits_spans: AtomicBool,
     /// As of the last round of gathering orders.
     pub(crate) unwitnessed: Mutex<BlockSet>,
-    /// The blocks that may be in a history which the server now runs without.
-    elsewhere: Mutex<BlockSet>,
     saved_suspects: Mutex<Suspects>,
     /// Until those of the last run have been read again, nothing counts as sound.
     pub(crate) has_unread_suspects: AtomicBool,
@@ -63,7 +64,7 @@ impl Archived {
             changing_spans,
             awaits_spans,
             unwitnessed,
-            elsewhere: Mutex::default(),
+            lost_file: Mutex::default(),
             has_unread_suspects: (suspects != Suspects::default()).into(),
             saved_suspects: suspects.into(),
         })
@@ -89,6 +90,13 @@ impl Archived {
         self.open.lock().iter().cloned().collect()
     }
 
+    /// The history counts as damaged for as long as such a file cannot be put back. It blocks.
+    pub(crate) fn check_for_lost_files(&self) {
+        let failure_of = |span: &Arc<Span>| span.put_back().err().filter(|_| !span.is_retired());
+        let failure = self.archive.spans().iter().find_map(failure_of);
+        *self.lost_file.lock() = failure;
+    }
+
     pub(crate) fn close(&self) {
         self.present.store(None);
     }
@@ -104,13 +112,13 @@ impl Store {
         self.inner.archived.is_some()
     }
 
-    /// Tells an archive what each history has that its server has run with. It calls no block pruned
+    /// Tells a store what each history has that its server has run with. It calls no block pruned
     /// that is in another than its present one, whose volume may only be late.
     pub fn remember_histories(&self, all: impl Iterator<Item = (HistoryId, BlockSet)>) {
-        if let Some(archived) = &self.inner.archived {
-            let others = all.filter(|(id, _)| *id != archived.archive.id());
-            *archived.elsewhere.lock() = others.fold(<_>::default(), |sum, (_, it)| it.with(&sum));
-        }
+        let own = self.inner.archived.as_ref().map(|archived| archived.archive.id());
+        let others = all.filter(|(id, _)| Some(*id) != own);
+        *self.inner.archived_elsewhere.lock() =
+            others.fold(<_>::default(), |sum, (_, it)| it.with(&sum));
     }
 
     /// What the store's archive has, if it keeps one.
@@ -118,6 +126,7 @@ impl Store {
         let archived = self.inner.archived.as_ref()?;
         let fault = (self.inner.failures.pruning.lock().clone())
             .or_else(|| archived.unrepaired.lock().clone())
+            .or_else(|| archived.lost_file.lock().clone())
             .or_else(|| archived.archive.lasting_damage())
             .or_else(|| {
                 archived.backfill_error.lock().clone().filter(|it| it.code == Code::Storage)
@@ -152,7 +161,17 @@ impl Inner {
     pub(crate) fn past_block(&self, number: BlockNumber) -> Result<Arc<TrailedBlock>> {
         let pruned =
             |why: &str| Code::BlockPruned.because(format!("block {number} has been pruned{why}"));
-        let Some(archived) = &self.archived else { return Err(pruned("")) };
+        let is_elsewhere = || self.archived_elsewhere.lock().contains(number);
+        let Some(archived) = &self.archived else {
+            return Err(match is_elsewhere() && number < self.chain.read().oldest().number {
+                true => Code::Unavailable.because(format!(
+                    "block {number} may be in a history that this server has had, and now runs \
+                     without: mount its volume, or give that history up by making the file \
+                     `{ENDED_HISTORY}` in the data directory"
+                )),
+                false => pruned(""),
+            });
+        };
         if let Some(block) = archived.opened(number) {
             return Ok(block);
         }
@@ -163,7 +182,7 @@ impl Inner {
             ));
         }
         if archived.archive.reader_of(number).is_none() {
-            if archived.elsewhere.lock().contains(number) {
+            if is_elsewhere() {
                 return Err(Code::Unavailable.because(format!(
                     "block {number} may be in a history that this archive has had, and now runs \
                      without: mount its volume, or replace the archive if that is lost"
@@ -258,7 +277,8 @@ impl Inner {
     fn scrub_span(&self, held: &Held, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
         let span = &held.span;
         let header = |block| self.look_up(|it| it.header(block)).read();
-        span.scrub_start(&self.forest.genesis)?;
+        let started = span.scrub_start(&self.forest.genesis);
+        started.inspect_err(|_| self.archived.iter().for_each(Archived::check_for_lost_files))?;
         let origin = header(span.origin())?.height.0;
         let last = header(span.last())?.height.0;
         // It starts anywhere, so that a server that restarts often still covers all.

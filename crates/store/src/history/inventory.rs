@@ -10,7 +10,10 @@ impl Store {
     /// The blocks of its archive, if it has one, and the orders of writes that witnesses need.
     pub async fn inventory(&self) -> Result<Inventory> {
         let take = |Self { inner, .. }: &Self| {
-            let is_in_doubt = inner.archived.iter().any(|it| it.has_unread_suspects.load(SeqCst));
+            let is_in_doubt = inner
+                .archived
+                .iter()
+                .any(|it| it.has_unread_suspects.load(SeqCst) || it.lost_file.lock().is_some());
             let mut inventory = inner.orders.inventory(&inner.chain)?;
             if let Some(archived) = &inner.archived {
                 let takes_blocks = inner.failures.pruning.lock().is_none();

@@ -96,7 +96,11 @@ impl Inner {
         let mut known = own.possible.orders.with(&own.damaged_orders);
         known.extend(left.iter().flatten().flat_map(|left| left.known.ranges()));
         // The blocks before the first order are taken to be from before release 0.4.0.
-        let expected = known.first().map(BlockSet::since).unwrap_or_default();
+        let saved = own.sound.orders.first().filter(|first| *first <= archived.last());
+        // A full volume must not hide what is lacking. The next round tries again.
+        let noted = archived.archive.note_order(saved).unwrap_or_default();
+        let first = known.first().into_iter().chain(noted).min();
+        let expected = first.map(BlockSet::since).unwrap_or_default();
         let shown = BlockSet::from_iter(archived.archive.ranges(tip.min(own.tip))).with_parents();
         *archived.unwitnessed.lock() = shown.within(&expected).without(&own.sound.orders);
 

@@ -36,14 +36,16 @@ impl Inner {
             CopyRequest::Start(session) => {
                 let folded = sessions.start(session)?;
                 let folded = self.look_up(|chain| chain.header(folded)).read()?;
+                let floor = self.forest.base.floor();
+                let keeps_layers = floor.is_some_and(|floor| folded.number <= floor.drop_to);
                 encode(&Start {
                     genesis: self.forest.genesis.clone(),
                     folded: Header::clone(&folded),
                     parts: self.forest.base.cut().parts(),
                     donor: match self.archived {
-                        Some(_) => DonorKind::Archive,
+                        Some(_) if !keeps_layers => DonorKind::Archive,
                         None if self.reads_old_parts() => DonorKind::Share,
-                        None => DonorKind::Other,
+                        _ => DonorKind::Other,
                     },
                 })
             }

@@ -1,6 +1,6 @@
 //! The background work that finds damage and repairs it, and what is left when that fails.
 
-use crate::{Inner, Store};
+use crate::{Inner, Store, archiving::Archived};
 use forkwood_sched::{self as sched, rest};
 use forkwood_state::budgets::rest_for;
 use forkwood_transfer::donors::Donors;
@@ -35,7 +35,8 @@ impl Store {
     /// Damage that has been found and could not be repaired so far. It is tried again each second.
     pub fn damage(&self) -> Option<Error> {
         let unrepaired = || Some(self.inner.failures.unrepaired.lock().as_ref()?.error().clone());
-        self.inner.damage_to_chain().or_else(unrepaired)
+        let lost_file = || self.inner.failures.lost_file.lock().clone();
+        self.inner.damage_to_chain().or_else(unrepaired).or_else(lost_file)
     }
 
     /// Why only a copy can help this store, if that is so. It may yet pass by itself.
@@ -58,6 +59,10 @@ impl Inner {
     }
 
     pub(crate) fn repair(&self, open: &AtomicBool) {
+        let has_lost_a_file = self.failures.lost_file.lock().is_some();
+        if has_lost_a_file && rest(RETRY_PAUSE, open).is_ok() {
+            self.check_for_lost_files();
+        }
         let base = &self.forest.base;
         if base.damage.lock().is_empty() {
             return;
@@ -101,9 +106,7 @@ impl Inner {
             self.pace_scrub(bytes, &mut lag, open)
         };
         while self.pause_scrub(open).is_ok() {
-            if let Err(error) = self.put_back_lost_files() {
-                tracing::error!(%error, "a file that may be missing could not be written again");
-            }
+            self.check_for_lost_files();
             let chain_index = self.chain.read().chain_index().clone();
             let of_chain = chain_index.scrub(&mut time_slice);
             drop(chain_index);
@@ -117,6 +120,17 @@ impl Inner {
                 }
                 Err(_) => {}
             }
+        }
+    }
+
+    /// The store counts as damaged for as long as such a file cannot be put back.
+    fn check_for_lost_files(&self) {
+        let failure = self.put_back_lost_files().err().map(|Error { code, message }| {
+            code.because(format!("a file that may be missing cannot be written again: {message}"))
+        });
+        let before = std::mem::replace(&mut *self.failures.lost_file.lock(), failure.clone());
+        if let (None, Some(error)) = (before, failure) {
+            tracing::error!("{error}");
         }
     }
 
@@ -149,7 +163,9 @@ impl Inner {
     }
 
     pub(crate) fn repair_archive(&self, open: &AtomicBool) {
-        if self.repair_spans(|| open.load(Relaxed)).is_err() {
+        let has_lost_a_file = self.archived.iter().any(|it| it.lost_file.lock().is_some());
+        self.archived.iter().filter(|_| has_lost_a_file).for_each(Archived::check_for_lost_files);
+        if self.repair_spans(|| open.load(Relaxed)).is_err() || has_lost_a_file {
             drop(rest(RETRY_PAUSE, open));
         }
     }

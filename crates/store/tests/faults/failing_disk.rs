@@ -101,11 +101,7 @@ async fn whichever_call_of_a_fold_fails_while_the_scrub_and_the_audit_run_no_lea
             history.run_to(&store, usize::MAX).await;
             history.check(&store, 1).await;
             drop(store);
-            if let Err(error) = Store::verify(dir.path(), &|_, _| ()) {
-                // An archive keeps the file of an order that it could neither write nor remove.
-                let is_that = error.message.starts_with("the order of block");
-                assert!(archive && is_order && is_that, "{error}");
-            }
+            Store::verify(dir.path(), &|_, _| ()).unwrap();
         }
     }
 }

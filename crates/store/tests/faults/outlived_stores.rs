@@ -399,6 +399,8 @@ async fn a_copy_of_the_state_needs_no_room_in_the_history_and_still_costs_no_blo
     let has_all = async || store.prune().await.is_ok() && had.iter().all(|it| has(&store, *it));
     eventually("it has its old window again", has_all).await;
     eventually("that is not kept twice", async || !dir.path().join("layers/window").exists()).await;
+    eventually("the old span is indexed", async || history.refusals(&store, 41).await.is_empty())
+        .await;
     check(&history, &store, 41).await;
     net.dissolve().await;
 }

@@ -298,7 +298,8 @@ pub fn spans(dir: &Path) -> Vec<String> {
     names
         .into_iter()
         .filter(|name| {
-            name != "orders" && !name.starts_with("suspects") && !name.starts_with("history-id-")
+            let beside = ["orders", "suspects", "history-id-", "first-order-"];
+            !beside.iter().any(|it| name.starts_with(it))
         })
         .collect()
 }
@@ -502,4 +503,25 @@ async fn an_archive_on_a_full_volume_says_so_loses_no_block_and_goes_on_when_the
     assert_eq!(store.stats().folded, store.chain().oldest.number);
     assert_eq!(ranges(&store), [0..=store.tip().number.0]);
     check(&history, &store, 7).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_lends_the_blocks_that_wait_for_room_to_its_successor() {
+    let history = History::new(14, 60, 24, 4, Field::from_noise).await;
+    let (net, [old, new]) = (Net::default(), [(); 2].map(|()| tempdir().unwrap()));
+    let simulator = Simulator::new(old.path()).unwrap();
+    let full = history.create(old.path(), &archive(options(simulator.disk()))).unwrap();
+    history.run_to(&full, 8).await;
+    simulator.set_full_under(Some(&old.path().join("archive")));
+    while history.step(&full).await.unwrap() {}
+    let plain = history.create(new.path(), &quick_options(new.path())).unwrap();
+    history.run_to(&plain, usize::MAX).await;
+    drop(plain);
+
+    let successor = open(new.path());
+    net.join(ServerId(1), &full);
+    net.join(ServerId(2), &successor);
+    eventually("it has all", async || ranges(&successor) == [0..=full.tip().number.0]).await;
+    check(&history, &successor, 7).await;
+    net.dissolve().await;
 }

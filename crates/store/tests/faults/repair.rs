@@ -4,8 +4,8 @@ use crate::history::{
     History, applied, falsify_first_note, files, flip, quick_options, replace_base,
 };
 use crate::net::{Net, eventually};
-use forkwood_store::{OpenError, Options, Store, repair_store};
-use forkwood_trees::{Code, Field, LeafIndex, Read, ServerId, TreeId};
+use forkwood_store::{Command, NoPeers, OpenError, Options, Store, repair_store};
+use forkwood_trees::{AttemptId, Code, Field, LeafIndex, Read, ServerId, TreeId};
 use tempfile::{TempDir, tempdir};
 
 /// The store under test is at command 10, and its peer at `peer_at`.
@@ -318,5 +318,30 @@ async fn a_damaged_key_that_only_the_next_block_reads_is_repaired_without_the_sc
     eventually("the block with the same keys is applied", is_applied).await;
     eventually("that took a repair", async || store.stats().repairs > 0).await;
     drop(peer);
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damage_to_a_dropped_block_that_no_peer_has_calls_for_no_copy() {
+    let history = History::new(10, 500, 10, 20, Field::from_noise).await;
+    let (net, store, dirs) = pair(&history, 1 << 40, 10).await;
+    let apply =
+        async |command| store.apply(store.stamp(), &command, &NoPeers).await.unwrap().unwrap();
+    let candidate = store.fork(None).unwrap().propose(AttemptId(1 << 70), Vec::new()).await;
+    let dropped = apply(Command::Commit(candidate.unwrap())).await;
+    let _pin = store.snapshot(dropped.number).unwrap();
+    apply(Command::Rewind {
+        attempt: AttemptId(2 << 70),
+        from: dropped.number,
+        to: dropped.parent,
+    })
+    .await;
+    flip(&dirs[0].path().join(format!("layers/{}", dropped.number)), 0);
+    // The second repair shows that the round of the first has ended.
+    for repairs in 1..=2 {
+        flip(&dirs[0].path().join(format!("layers/{}", dropped.parent)), 0);
+        eventually("its parent is repaired", async || store.stats().repairs >= repairs).await;
+    }
+    assert!(store.needs_copy().is_none(), "{:?}", store.needs_copy());
     net.dissolve().await;
 }

@@ -51,8 +51,7 @@ pub async fn copy_archive(
 ) -> Result<bool> {
     let (dir, options) = (dir.to_owned(), options.clone());
     with_link(peers, move |link| {
-        let mut offers = Offer::ask_all(link)?;
-        offers.iter_mut().for_each(|offer| offer.includes_window = true);
+        let offers = Offer::ask_all(link)?;
         if offers.is_empty() {
             return Ok(false);
         }
@@ -76,8 +75,6 @@ pub struct Offer {
     link: Link,
     donor: ServerId,
     span: LentSpan,
-    /// Whether to ask for later layers too. A stopped donor never moves its window into a span.
-    includes_window: bool,
 }
 
 impl Offer {
@@ -87,8 +84,7 @@ impl Offer {
         let ask = |donor| {
             let spans = link.ask::<Vec<LentSpan>>(donor, &Request::Archive(ArchiveRequest::Spans));
             let link = link.clone();
-            let offer =
-                move |span| Self { link: link.clone(), donor, span, includes_window: false };
+            let offer = move |span| Self { link: link.clone(), donor, span };
             async move { spans.await.map(|spans| Vec::from_iter(spans.into_iter().map(offer))) }
         };
         let asked = join_all(link.peers.ids().into_iter().map(ask));
@@ -287,7 +283,8 @@ impl ArchiveCopy<'_> {
                 Err(error) => outcome = Err(error),
             }
         }
-        let windows = self.offers.iter().filter(|it| it.includes_window && it.span.last < block);
+        // A donor that is stopped, or whose history is full, does not move its window into a span.
+        let windows = self.offers.iter().filter(|it| it.span.last < block);
         let mut pulled = windows.filter_map(|it| pull_layer(&it.link, it.donor, block).ok());
         pulled.find(|it| it.check_belongs_to(header).is_ok()).map_or(outcome, |it| Ok(Some(it)))
     }

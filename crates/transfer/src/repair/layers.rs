@@ -15,7 +15,12 @@ impl Repair<'_> {
     /// Repairs what fails its checksums. The mapping shows the new bytes at once.
     pub(super) fn damaged_layer(&mut self, layer: &Layer) -> Repaired {
         if layer.check_body().is_err() {
-            self.replace_body(layer)?;
+            let is_dropped = self.state.chain.read().if_canonical(layer.number())?.is_err();
+            match self.replace_body(layer) {
+                // It is never folded, and a copy of the state would not bring it back.
+                Err(Unrepaired::PeersMovedOn(_)) if is_dropped => return Ok(()),
+                replaced => replaced?,
+            }
         }
         if layer.check_all_links().is_ok() {
             return Ok(());

@@ -6,9 +6,11 @@ use crate::{left_out::tell_left_out, output, recorded, signals};
 use anyhow::{Context, Result, ensure};
 use forkwood_access::progress;
 use forkwood_access::stopped::{check_has_history, history_of};
-use forkwood_client::Client;
+use forkwood_client::{Client, ServerStatus};
 use forkwood_store::peers::Peers;
-use forkwood_store::{Options, Stock, Store, Work, back_up_state, copy_archive, is_being_copied};
+use forkwood_store::{
+    BlockSet, Options, Stock, Store, Work, back_up_state, copy_archive, is_being_copied,
+};
 use forkwood_trees::{BlockNumber, ServerId};
 use indicatif::ProgressBar;
 use std::ops::RangeInclusive;
@@ -21,7 +23,7 @@ pub async fn copy(client: &Client, to: &Path, choice: Choice) -> Result<()> {
     let (status, donor) = (&lenders[0], lenders[0].id);
     check_is_of_this_release(&status.version)?;
     let archived = history::archived(client).await?;
-    let left_out = choice.check_blocks(&archived, &lenders)?;
+    let mut left_out = choice.check_blocks(&archived, &lenders)?;
     let history = Vec::from_iter(lenders.iter().flat_map(history_of));
     let cluster = client.cluster_name().await?;
     let [plain, of_archive] = ["a server that is no archive", "an archive"]
@@ -54,18 +56,21 @@ pub async fn copy(client: &Client, to: &Path, choice: Choice) -> Result<()> {
             true => incomplete(),
             false => format!("cannot copy from server {donor}"),
         })?;
+        let mut uncopied = BlockSet::default();
         if !history.is_empty() {
             let ids = lenders.iter().map(|status| ServerId(status.id)).collect();
             let archives = Arc::new(Donors { client: client.clone(), ids });
-            copy_history(to, &options, archives, &history, bar).await.with_context(incomplete)?;
+            let copied = copy_history((to, &options), archives, (&lenders, choice), bar);
+            uncopied = copied.await.with_context(incomplete)?;
         }
         let unwitnessed = choice.copy_witnesses(client, (to, &options), &copied, &archived).await;
-        Ok((copied.tip.number, unwitnessed.with_context(incomplete)?))
+        Ok((copied.tip.number, uncopied, unwitnessed.with_context(incomplete)?))
     });
-    let (tip, unwitnessed) = copied.await?;
+    let (tip, uncopied, unwitnessed) = copied.await?;
+    left_out.extend(uncopied.ranges());
     recorded::write(to, &options).await.with_context(incomplete)?;
     claim.finish()?;
-    let history = Vec::from_iter(history::blocks_of(&lenders).ranges());
+    let history = Vec::from_iter(history::blocks_of(&lenders).without(&uncopied).ranges());
     let since = history.first().map(|first| {
         let gap = |pair: &[RangeInclusive<BlockNumber>]| {
             format!(", but not between {} and {}", pair[0].end(), pair[1].start())
@@ -80,16 +85,25 @@ pub async fn copy(client: &Client, to: &Path, choice: Choice) -> Result<()> {
     tell_left_out(&Stock { blocks: left_out, orders: unwitnessed })
 }
 
-/// After the state, so that the history reaches it.
+/// After the state, so that the history reaches it. Returns the blocks that it has had to leave out.
 async fn copy_history(
-    to: &Path,
-    options: &Options,
-    archive: Arc<dyn Peers>,
-    history: &[RangeInclusive<BlockNumber>],
+    (to, options): (&Path, &Options),
+    archives: Arc<dyn Peers>,
+    (lenders, choice): (&[ServerStatus], Choice),
     bar: ProgressBar,
-) -> Result<()> {
-    let fetched = move |bytes| bar.inc(bytes);
-    let has_history = copy_archive(to, options, archive, fetched).await?;
-    ensure!(has_history, "the server no longer has an archive");
-    check_has_history(Store::open(to, options.clone())?, history)
+) -> Result<BlockSet> {
+    let (faulty, sound): (Vec<_>, Vec<_>) =
+        lenders.iter().cloned().partition(|it| choice.may_fail(it));
+    match copy_archive(to, options, archives, move |bytes| bar.inc(bytes)).await {
+        Err(error) if !faulty.is_empty() => {
+            eprintln!("Not all of the history could be copied: {error}");
+        }
+        copied => ensure!(copied?, "the server no longer has an archive"),
+    }
+    let store = Store::open(to, options.clone())?;
+    let mut copied = BlockSet::since(store.chain().oldest.number);
+    copied.extend(store.archive().into_iter().flat_map(|history| history.blocks));
+    let blocks = history::blocks_of(&faulty).without(&copied);
+    let uncopied = store.canonical_among(Stock { blocks, ..Stock::default() }).await?.blocks;
+    check_has_history(store, &Vec::from_iter(sound.iter().flat_map(history_of))).map(|()| uncopied)
 }

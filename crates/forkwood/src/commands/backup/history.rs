@@ -51,12 +51,16 @@ impl Choice {
             let statuses = client.status().await.into_iter().flat_map(|(_, status)| status);
             ready.extend(statuses.filter(|status| status.ready));
         }
-        // The copy of such an archive may fail.
-        let has_fault = |it: &ServerStatus| it.counters.get("archive_faults") > Some(&0);
-        ready.retain(|status| !(self.allow_missing_history && has_fault(status)));
         ready.sort_by_key(|it| {
             let archived: u64 = it.archived.iter().map(|it| it.last - it.first + 1).sum();
-            (archived == 0, has_fault(it), Reverse(archived), it.role == "leader", it.forks)
+            (
+                self.may_fail(it),
+                archived == 0,
+                has_fault(it),
+                Reverse(archived),
+                it.role == "leader",
+                it.forks,
+            )
         });
         let first = self.server.or(ready.first().map(|status| status.id));
         let first = first.context("no server is ready; `forkwood status` says why")?;
@@ -69,6 +73,11 @@ impl Choice {
             }
         }
         Ok(donors)
+    }
+
+    /// Whether the backup takes only as much of this server's history as it can get.
+    pub fn may_fail(&self, archive: &ServerStatus) -> bool {
+        self.allow_missing_history && has_fault(archive)
     }
 
     /// Fails unless the `donors` have all the `archived` blocks, or the operator does without them.
@@ -98,6 +107,11 @@ impl Choice {
         }
         self.witnesses.check(&left).map(|()| left.lacking)
     }
+}
+
+/// The copy of such an archive may fail.
+fn has_fault(server: &ServerStatus) -> bool {
+    server.counters.get("archive_faults") > Some(&0)
 }
 
 fn covered_by(donors: &[ServerStatus]) -> BlockSet {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use forkwood_access::progress;
 use forkwood_access::stopped::check_has_history;
 use forkwood_control::{Map, Settings};
-use forkwood_replica::{Renumbered, Survivors, backup::is_followed, revoked_on};
+use forkwood_replica::{Doubts, Survivors, backup::is_followed, revoked_on};
 use forkwood_store::{
     BlockSet, ChainSummary, Floor, Holder, Inspected, Options, RAFT, RAFT_LOG, Shortfall, Stock,
     Store, SurvivingLeaves, restore_state,
@@ -33,7 +33,7 @@ pub struct Donors {
     pub level: ExtentLevel,
     /// Whether the furthest source has left its leaves to its cluster's holders.
     pub is_on_holders: bool,
-    pub renumbered: Option<Renumbered>,
+    pub doubts: Doubts,
     /// Those holders or a backup's shares, or why the ones among the sources will not do.
     leaves: Option<Result<SurvivingLeaves, Error>>,
     /// The furthest source, if it is [apart from](apart_from) a backup that leads less far.
@@ -134,7 +134,7 @@ impl Donors {
             lacks_settings,
             level,
             is_on_holders,
-            renumbered: survivors.renumbered(),
+            doubts: Doubts { renumbered: survivors.renumbered(), ..Doubts::default() },
             leaves,
             past_backup: apart
                 .contains(&survivors.furthest)
@@ -308,7 +308,7 @@ impl Donors {
         }
         if let Some(survivors) = self.survivors.take() {
             let bar = progress::bar("Applying the log", survivors.entries_to_apply());
-            self.renumbered = survivors.apply_to(&store, &|| bar.inc(1)).await?;
+            self.doubts = survivors.apply_to(&store, &|| bar.inc(1)).await?;
         }
         if floor.is_none() {
             // No fold may run under the copies that are made of it.

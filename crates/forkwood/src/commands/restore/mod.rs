@@ -148,7 +148,7 @@ async fn restore(
     let chain = target.has_chain().then(|| donors.chain.clone());
     Ok(Report {
         chain,
-        renumbered: donors.renumbered,
+        doubts: donors.doubts,
         end: match block {
             None => End::OfAll,
             Some(_) if donors.ends_at_a_commit => End::AtACommit,

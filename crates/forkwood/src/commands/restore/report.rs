@@ -2,7 +2,7 @@
 
 use crate::{left_out::tell_left_out, output};
 use anyhow::Result;
-use forkwood_replica::Renumbered;
+use forkwood_replica::Doubts;
 use forkwood_store::{ChainSummary, Fit, Stock};
 use forkwood_trees::{BlockNumber, ExtentId};
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 pub struct Report {
     /// `None` for a server that only holds.
     pub chain: Option<ChainSummary>,
-    pub renumbered: Option<Renumbered>,
+    pub doubts: Doubts,
     pub end: End,
     pub keeps_holders: bool,
     pub extents: Extents,
@@ -59,7 +59,7 @@ impl Report {
             )?;
         }
         let later = match self.end {
-            End::OfAll => return tell_doubts(chain, self.renumbered),
+            End::OfAll => return tell_doubts(chain, &self.doubts),
             End::AtACommit => "Later blocks, rewinds and finalizations are left out.".into(),
             End::OfAState => format!(
                 "No log in --from has that block's commit, so the chain is as the earliest source \
@@ -91,7 +91,8 @@ fn tell_kept(fits: &BTreeMap<ExtentId, Fit>, dir: &str) -> Result<()> {
     ))
 }
 
-fn tell_doubts(chain: &ChainSummary, renumbered: Option<Renumbered>) -> Result<()> {
+fn tell_doubts(chain: &ChainSummary, doubts: &Doubts) -> Result<()> {
+    let renumbered = doubts.renumbered;
     let leap = renumbered.map_or(0, |renumbered| renumbered.leap);
     let next = chain.next_number.0 - leap;
     let (first, end) = (renumbered.map_or(BlockNumber(next), |it| it.first), BlockNumber(next));
@@ -111,6 +112,13 @@ fn tell_doubts(chain: &ChainSummary, renumbered: Option<Renumbered>) -> Result<(
             first + leap,
             last + leap
         ))?;
+    }
+    let doubt = "was only in a log, and may or may not have been acknowledged. It is applied.";
+    for [from, to] in &doubts.rewinds {
+        output::line(format_args!("A rewind from block {from} to {to} {doubt}"))?;
+    }
+    if let Some(block) = doubts.finalized {
+        output::line(format_args!("The finalization of block {block} {doubt}"))?;
     }
     output::line(format_args!(
         "Blocks from {next} on may be missing, and so may any rewind, finalization or revocation \

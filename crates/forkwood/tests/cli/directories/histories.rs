@@ -64,6 +64,18 @@ fn an_archive_whose_whole_disk_is_late_calls_none_of_its_blocks_pruned() {
 }
 
 #[test]
+fn nor_does_one_whose_config_does_not_say_that_it_is_an_archive() {
+    let shell = with_a_dead_archive();
+    shell.sh("c/node-2", "sed -i '/^archive = true/d' server.toml && rm -r data history-of-*");
+    shell.ok("cluster up --dir c");
+    assert_eq!(error_at_block_3(&shell, CLUSTER), "unavailable");
+    shell.fails(&format!("backup {CLUSTER} --to b"), &["--allow-missing-history"]);
+    shell.fails(&format!("admin remove 2 {CLUSTER}"), &["--drop-history"]);
+    shell.write("c/node-2/data/ended-history", "");
+    eventually("it is given up", || error_at_block_3(&shell, CLUSTER) == "block_pruned");
+}
+
+#[test]
 fn witnesses_that_wait_for_room_in_the_history_outlive_the_store() {
     let shell = with_a_dead_archive();
     let replace_store = "ls | grep -vxe archive -e orders | xargs rm -r";
@@ -96,4 +108,24 @@ fn the_history_of_an_archive_that_was_filled_from_a_backup_outlives_its_data_dir
     shell.kill("c/node-2/pid");
     shell.sh("c/node-2", "rm -r data");
     shell.fails(restore, &["an earlier history of this server"]);
+}
+
+#[test]
+fn an_empty_mount_point_in_the_historys_place_is_no_new_history() {
+    let shell = with_a_dead_archive();
+    shell.sh("c/node-2", "H=$(echo history-of-*); mv $H volume && mkdir $H");
+    for empty in ["cd data && ls | grep -vx archive | xargs rm -r", "rm -r data"] {
+        shell.sh("c/node-2", empty);
+        let mut archive = shell.serve("c/node-2");
+        eventually("it stops", || {
+            let history = std::fs::read_dir(shell.path("c/node-2/data/archive"));
+            assert_eq!(history.map_or(0, Iterator::count), 0, "a history is begun under the mount");
+            archive.try_wait().unwrap().is_some()
+        });
+        let log = shell.read("c/node-2/log");
+        assert!(log.contains("nothing is mounted on it"), "{log}");
+    }
+    shell.sh("c/node-2", "mv -T volume history-of-*");
+    shell.ok("cluster up --dir c");
+    assert_eq!(error_at_block_3(&shell, CLUSTER), Value::Null);
 }

@@ -5,6 +5,10 @@
 //! old cluster may live on and give those numbers to other blocks. So all of the log is applied,
 //! and the blocks that are in doubt get numbers that the old cluster never will.
 
+mod replay;
+
+pub use replay::Doubts;
+
 use crate::{
     durable::{
         backup::{Decided, LoggedBlocks, is_followed},
@@ -14,21 +18,18 @@ use crate::{
     },
     schema::{
         codec,
-        consensus::{self, Action, Entry},
+        consensus::{self, Entry, LogId},
         position::Position,
         registry::Renumbered,
         revoked::Revocations,
     },
 };
 use forkwood_control::Map;
-use forkwood_store::{ChainSummary, Command, NoPeers, RAFT, RAFT_LOG, Setting, Store, Verdict};
+use forkwood_store::{ChainSummary, Command, NoPeers, RAFT, RAFT_LOG, Store};
 use forkwood_trees::{BlockNumber, Code, Result};
 use itertools::Itertools;
-use openraft::EntryPayload;
+use replay::{Replay, offers_a_block};
 use std::{cmp::Reverse, collections::HashSet, path::Path, sync::Arc};
-
-/// A store gives up on its leaves as soon as a server would, and these may be on a slow mount.
-const LEAF_READS: usize = 8;
 
 /// The furthest state among some stopped servers and backups, and the logs that go on from it.
 pub struct Survivors {
@@ -58,7 +59,10 @@ impl Survivors {
             Ok((Position::from_stamp(stamp)?, log.transpose()?))
         };
         let all = stores.iter().map(read).collect::<Result<Vec<_>>>()?;
-        let furthest = (0..all.len()).rev().max_by_key(|&at| (end(&all[at]).last, all[at].0.last));
+        let furthest = (0..all.len()).rev().max_by_key(|&at| {
+            let end = end(&all[at]);
+            (end.last, end.registry.renumbered.is_none(), all[at].0.last)
+        });
         let furthest = furthest.ok_or_else(|| Code::InvalidArgument.because("nothing survives"))?;
         let position = end(&all[furthest]);
         let mut logs = Vec::new();
@@ -251,15 +255,24 @@ impl Survivors {
     /// Whether a copy of the furthest state needs [`Survivors::apply_to`].
     pub fn knows_more(&self) -> bool {
         let revoked = self.revoked.without(&self.position().registry.revoked);
-        self.entries_to_apply() > 0 || self.newest.is_some() || !revoked.is_empty()
+        self.entries_to_apply() > 0
+            || self.newest.is_some()
+            || !revoked.is_empty()
+            || self.later_limits(self.position()).is_some()
+    }
+
+    /// The source that an earlier restore has cut, if it has later limits than `position`.
+    fn later_limits(&self, position: &Position) -> Option<&Position> {
+        let cut = self.all.iter().map(end).filter(|it| it.registry.limits_as_of.is_some());
+        let latest = cut.max_by_key(|it| it.registry.limits_as_of);
+        latest.filter(|it| it.registry.limits_as_of >= limits_as_of(position)).filter(|it| {
+            (&it.registry.limits, it.map.settings)
+                != (&position.registry.limits, position.map.settings)
+        })
     }
 
     /// Applies the logs to a copy of the furthest state, and calls `progress` for each entry.
-    pub async fn apply_to(
-        self,
-        store: &Store,
-        progress: &(dyn Fn() + Sync),
-    ) -> Result<Option<Renumbered>> {
+    pub async fn apply_to(self, store: &Store, progress: &(dyn Fn() + Sync)) -> Result<Doubts> {
         let mut replay = Replay { store, position: self.position().clone(), progress };
         for segment in self.logged().into_iter().flat_map(LoggedBlocks::read) {
             for Decided { entry, block, .. } in segment? {
@@ -286,16 +299,23 @@ impl Survivors {
                 .apply(position.stamp(), &Command::SkipNumbers { count: leap }, &NoPeers)
                 .await??;
         }
-        replay.apply_all(&self.in_doubt).await?;
+        let doubts = replay.apply_in_doubt(&self.in_doubt).await?;
         let (mut end, mut is_altered) = (replay.position.clone(), !self.in_doubt.is_empty());
         let Position { last, mut map, registry, .. } = replay.position;
-        if let Some(mut newest) = self.newest.filter(|newest| newest.last != last) {
+        if let Some(mut newest) = self.newest.clone().filter(|newest| newest.last != last) {
+            newest.registry.limits_as_of = limits_as_of(&newest);
             Arc::make_mut(&mut map).settings = newest.map.settings;
             // Whoever was revoked later, or was made a server later, must be refused all the same.
             (newest.last, newest.map, newest.registry.renumbered) =
                 (last, map, registry.renumbered);
             newest.registry.held_heads = registry.held_heads;
             (end, is_altered) = (newest, true);
+        }
+        if let Some(Position { registry, map, .. }) = self.later_limits(&end) {
+            end.registry.limits = registry.limits.clone();
+            end.registry.limits_as_of = registry.limits_as_of;
+            Arc::make_mut(&mut end.map).settings = map.settings;
+            is_altered = true;
         }
         if end.registry.revoked.add(&self.revoked) {
             // These may be meant for an authority that no state or log has.
@@ -306,7 +326,7 @@ impl Survivors {
             end.registry.is_altered = true;
             store.apply(end.stamp(), &Command::Nothing, &NoPeers).await??;
         }
-        store.sync().await.map(|()| registry.renumbered)
+        store.sync().await.map(|()| doubts)
     }
 }
 
@@ -315,96 +335,8 @@ fn end((position, log): &(Position, Option<LoggedBlocks>)) -> &Position {
     log.as_ref().map_or(position, |log| &log.end)
 }
 
-fn offers_a_block(entry: &Entry) -> bool {
-    consensus::submission(entry).is_some_and(|submission| submission.action.candidate().is_some())
-}
-
-struct Replay<'a> {
-    store: &'a Store,
-    position: Position,
-    progress: &'a (dyn Fn() + Sync),
-}
-
-impl Replay<'_> {
-    async fn apply(&mut self, entry: &Entry) -> Result<Verdict> {
-        let is_repeat = consensus::is_repeat(entry, self.store).await?;
-        let mut entry = entry.clone();
-        if let (Some(renumbered), EntryPayload::Normal(submission)) =
-            (self.position.registry.renumbered, &mut entry.payload)
-        {
-            renumbered.change(&mut submission.action);
-        }
-        let (next, command) = effect(&self.position, &entry, is_repeat, self.store).await?;
-        let mut tries = 0..LEAF_READS;
-        let verdict = loop {
-            match self.store.apply(next.stamp(), &command, &NoPeers).await {
-                Err(error) if error.code == Code::Unavailable && tries.next().is_some() => {}
-                applied => break applied?,
-            }
-        };
-        self.position = next;
-        (self.progress)();
-        Ok(verdict)
-    }
-
-    async fn apply_all(&mut self, entries: &[Entry]) -> Result<()> {
-        for entry in entries {
-            let _any_verdict = self.apply(entry).await?;
-        }
-        Ok(())
-    }
-}
-
-impl Renumbered {
-    /// Gives an action the effect that it would have had without the leap.
-    fn change(self, action: &mut Action) {
-        match action {
-            Action::Chain(command) => self.change_command(command),
-            Action::HoldHead(asked) => self.change_blocks(&mut asked.hold.head),
-            _ => {}
-        }
-    }
-
-    fn change_command(self, command: &mut Command) {
-        let version = match command {
-            Command::CommitIf(.., version) | Command::RewindIf { version, .. } => Some(version),
-            Command::Squash(_, squash) | Command::CommitProposalIf(_, squash) => {
-                squash.version.as_mut()
-            }
-            _ => None,
-        };
-        if let Some(version) = version {
-            version.0 = version.0.saturating_add(self.leap);
-        }
-        let blocks = match command {
-            Command::Commit(candidate)
-            | Command::CommitLinked(candidate, _)
-            | Command::CommitIf(candidate, ..)
-            | Command::Squash(candidate, _)
-            | Command::CommitProposalIf(candidate, _) => vec![&mut candidate.base],
-            Command::Rewind { from, to, .. } | Command::RewindIf { from, to, .. } => vec![from, to],
-            Command::Finalize { block }
-            | Command::Administer {
-                setting: Setting::Finalize(block) | Setting::Oldest(block),
-                ..
-            } => vec![block],
-            Command::Administer { .. }
-            | Command::Fence { .. }
-            | Command::SetHistory { .. }
-            | Command::SkipNumbers { .. }
-            | Command::SkipSeries { .. }
-            | Command::Nothing
-            | Command::Recommit { .. }
-            | Command::GiveUp { .. } => Vec::new(),
-        };
-        self.change_blocks(blocks);
-    }
-
-    fn change_blocks<'a>(self, blocks: impl IntoIterator<Item = &'a mut BlockNumber>) {
-        for block in blocks.into_iter().filter(|block| **block >= self.first) {
-            block.0 = block.0.saturating_add(self.leap);
-        }
-    }
+fn limits_as_of(position: &Position) -> Option<LogId> {
+    position.last.max(position.registry.limits_as_of)
 }
 
 #[cfg(test)]

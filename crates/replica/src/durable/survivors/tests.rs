@@ -3,7 +3,7 @@ use crate::durable::log::Log;
 use crate::schema::consensus::{Action, Leadership, LogId, Submission};
 use crate::schema::held_heads::HeldHead;
 use forkwood_disk::Disk;
-use forkwood_store::{Candidate, Options};
+use forkwood_store::{Candidate, Options, Setting};
 use forkwood_trees::{
     AttemptId, ChainVersion, Field, HeadHold, Height, Op, ServerId, TreeId, Write,
 };
@@ -79,8 +79,10 @@ async fn the_newest_log_is_applied_and_what_it_leaves_in_doubt_gets_other_number
 
     let survivors = Survivors::read(&[(newest.path(), stamp("c")), (longest.path(), stamp("c"))]);
     let (store, _dir) = new_store();
-    let Renumbered { first, leap } =
-        survivors.unwrap().apply_to(&store, &|| ()).await.unwrap().unwrap();
+    let doubts = survivors.unwrap().apply_to(&store, &|| ()).await.unwrap();
+    let Renumbered { first, leap } = doubts.renumbered.unwrap();
+    assert_eq!(doubts.rewinds, [[leap + 4, leap + 3].map(BlockNumber)]);
+    assert_eq!(doubts.finalized, Some(BlockNumber(leap + 2)));
     assert_eq!(first, BlockNumber(2));
     assert_eq!(store.header(BlockNumber(1)).unwrap().trees, blocks[0].trees);
     assert_eq!(store.header(first).unwrap_err().code, Code::BlockPruned);
@@ -102,7 +104,7 @@ async fn a_hold_on_a_block_in_doubt_bars_a_guarded_rewind_as_it_did_on_the_serve
     let actions = commits.chain([Action::HoldHead(held)]).chain(rewinds);
     let (dir, (store, _dir)) = (voter_with(actions.map(|it| (1, it)).collect()).await, new_store());
     let survivors = Survivors::read(&[(dir.path(), stamp("c"))]).unwrap();
-    assert!(survivors.apply_to(&store, &|| ()).await.unwrap().is_some());
+    assert!(survivors.apply_to(&store, &|| ()).await.unwrap().renumbered.is_some());
     assert_eq!(store.tip().height, Height(3));
 }
 
@@ -126,7 +128,7 @@ async fn no_log_is_applied_to_a_state_whose_blocks_have_other_numbers_by_now() {
     let (early, late) = (voter(commits[..2].into()).await, voter(commits).await);
     let (gathered, dir) = new_store();
     let survivors = Survivors::read(&[(early.path(), stamp("c"))]).unwrap();
-    let renumbered = survivors.apply_to(&gathered, &|| ()).await.unwrap();
+    let renumbered = survivors.apply_to(&gathered, &|| ()).await.unwrap().renumbered;
     let again = Survivors::read(&[(dir.path(), gathered.stamp())]).unwrap();
     assert_eq!(again.renumbered().map(|it| it.first), Some(BlockNumber(2)));
     assert_eq!(again.renumbered(), renumbered);
@@ -181,5 +183,36 @@ async fn a_logged_setting_changes_the_map_too_wherever_the_chain_is_to_end() {
         }
         survivors.apply_to(&store, &|| ()).await.unwrap();
         assert_eq!(Position::from_stamp(&store.stamp()).unwrap().map.settings.copies, 5);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_state_gives_its_later_limits_to_a_further_one() {
+    let [early, late] = [(1, "100000000"), (2, "200000000")];
+    let (short, long) = (voter_with(vec![set(early)]), voter_with([early, late].map(set).into()));
+    let (short, long) = (short.await, long.await);
+    let [(cut, cut_dir), (further, further_dir)] = [(); 2].map(|()| new_store());
+    let mut survivors = Survivors::read(&[(long.path(), stamp("c"))]).unwrap();
+    survivors.stop_at(BlockNumber(0), std::slice::from_ref(&cut)).await.unwrap();
+    survivors.apply_to(&cut, &|| ()).await.unwrap();
+    let survivors = Survivors::read(&[(short.path(), stamp("c"))]).unwrap();
+    survivors.apply_to(&further, &|| ()).await.unwrap();
+
+    let both = [(cut_dir.path(), cut.stamp()), (further_dir.path(), further.stamp())];
+    let survivors = Survivors::read(&both).unwrap();
+    assert!(survivors.furthest == 1 && survivors.knows_more());
+    survivors.apply_to(&further, &|| ()).await.unwrap();
+    assert_eq!(Position::from_stamp(&further.stamp()).unwrap().log_keep_bytes(0), 200_000_000);
+}
+
+#[test]
+fn a_state_that_has_applied_a_block_goes_before_one_that_has_renumbered_it() {
+    let mut position = Position::from_stamp(&stamp("c")).unwrap();
+    position.registry.renumbered = Some(Renumbered { first: BlockNumber(1), leap: 1 << 32 });
+    let mut sources =
+        [(Path::new("applied"), stamp("c")), (Path::new("gathered"), position.stamp())];
+    for applied in 0..2 {
+        assert_eq!(Survivors::read(&sources).unwrap().furthest, applied);
+        sources.reverse();
     }
 }

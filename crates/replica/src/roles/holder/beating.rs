@@ -8,7 +8,7 @@ use super::{
 use crate::{
     durable::backup::SHOW_PERIOD,
     peer::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, Request, ToLeader},
-    schema::{codec, known_revocations::KnownRevocations},
+    schema::{codec, consensus::LogId, known_revocations::KnownRevocations, leaps},
     state::{node::blocking, roster::Roster},
 };
 use forkwood_control::{Capacity, Heartbeat, HolderReport, Orders, Version};
@@ -99,6 +99,12 @@ pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> 
     }
     twins.iter().for_each(|(id, address)| node.links.learn_address(*id, address));
     node.store()?.set_twins(twins.into_keys().collect());
+    let series = |entry: LogId| leaps::series_of(entry.leader_id.term);
+    if node.seen.lock().is_some_and(|seen| Some(series(seen)) != applied.map(series)) {
+        // After `admin lost`, the chain may lack the blocks and the orders that it has had.
+        node.store()?.doubt_extents();
+        node.orders.send_replace(None);
+    }
     for block in node.store()?.blocks_in_doubt().into_iter().filter(|it| *it > orders.floor.fold_to)
     {
         ask::<()>(node, via, to_leader(ToLeader::Folded(block))).await?;

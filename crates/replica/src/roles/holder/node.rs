@@ -164,7 +164,9 @@ impl HolderNode {
         let (position, me) = (self.position.borrow().clone(), self.config.id);
         let archives = self.roster.archives(&position, &self.config);
         let mut members = self.roster.members(&position, &self.config);
-        members.retain(|it| it.role != Role::Holder && !archives.contains(&it.id));
+        members.retain(|it| {
+            it.role == Role::Voter || it.role == Role::Follower && !archives.contains(&it.id)
+        });
         let own = members.iter().position(|it| it.id == me);
         let first = own.or((me.0 as usize).checked_rem(members.len())).unwrap_or(0);
         members.rotate_left(first);

@@ -3,7 +3,7 @@
 use super::{Site, WHOLE, extent};
 use crate::history::{History, files, options};
 use crate::net::eventually;
-use forkwood_disk::Disk;
+use forkwood_disk::{Disk, Simulator};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{Field, TreeId};
 use std::{fs, path::Path};
@@ -80,5 +80,30 @@ async fn so_do_a_whole_store_and_an_archive() {
         let store = Store::open(dir.path(), options).unwrap();
         assert_eq!(store.tip(), history.reference.tip());
         history.check(&store, 1).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_chain_a_layer_or_a_tape_that_cannot_be_written_again_is_reported_until_it_can() {
+    let history = History::new(72, 300, 24, 12, Field::from_noise).await;
+    for lost in ["chain", "layers", "archive/0/layers.0"] {
+        let dir = tempdir().unwrap();
+        let disk = Simulator::new(dir.path()).unwrap();
+        let options = Options { archive: true, scrub_bytes_per_s: 1 << 40, ..options(disk.disk()) };
+        let store = history.create(dir.path(), &options).unwrap();
+        history.run_to(&store, 24).await;
+        store.sync().await.and(store.prune().await).unwrap();
+        let mut path = dir.path().join(lost);
+        path.extend(path.is_dir().then(|| store.tip().number.to_string()));
+        let counts = async || {
+            store.damage().is_none() && !store.inventory().await.unwrap().sound.blocks.is_empty()
+        };
+        assert!(counts().await);
+        disk.set_full(true);
+        fs::remove_file(&path).unwrap();
+        eventually("the loss is reported", async || !counts().await).await;
+        disk.set_full(false);
+        eventually("it is made up for", counts).await;
+        assert!(path.exists());
     }
 }
