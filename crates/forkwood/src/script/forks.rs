@@ -1,7 +1,7 @@
 //! A script's forks by name. They are kept alive while its input or its output is slow.
 
 use forkwood_access::target::{Fork, Target};
-use forkwood_trees::{Answer, Code, Error, Header, Read, Result};
+use forkwood_trees::{Answer, Code, Error, ExpectedRoots, Header, Read, Result};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -15,8 +15,14 @@ pub struct Forks(Arc<Mutex<HashMap<String, Named>>>);
 
 struct Named {
     fork: Arc<Fork>,
-    /// Whether the outcome of its commit is unknown.
-    is_frozen: bool,
+    frozen: Option<Frozen>,
+}
+
+/// A commit whose outcome is unknown.
+struct Frozen {
+    roots: ExpectedRoots,
+    /// A line that has since tried to give the name to a new fork.
+    renamed_at: Option<u64>,
 }
 
 impl Forks {
@@ -50,16 +56,39 @@ impl Forks {
     pub fn check_not_frozen(&self, name: &str) -> Result<()> {
         let why = "the fork is frozen until the outcome of its commit is known: commit it again";
         match self.0.lock().get(name) {
-            Some(Named { is_frozen: true, .. }) => Err(Code::Unavailable.because(why)),
+            Some(Named { frozen: Some(_), .. }) => Err(Code::Unavailable.because(why)),
+            _ => Ok(()),
+        }
+    }
+
+    /// The lines after this one are meant for another fork.
+    pub fn note_renamed(&self, name: &str, line: u64) {
+        if let Some(Named { frozen: Some(frozen), .. }) = self.0.lock().get_mut(name) {
+            frozen.renamed_at.get_or_insert(line);
+        }
+    }
+
+    /// A frozen fork gives its first commit's verdict, which must not pass for another block's.
+    pub fn check_is_a_repeat(&self, name: &str, roots: &ExpectedRoots) -> Result<()> {
+        match self.0.lock().get(name).and_then(|named| named.frozen.as_ref()) {
+            Some(frozen) if frozen.roots != *roots => Err(Code::InvalidArgument
+                .because("the fork has a commit of unknown outcome, which named other \"roots\"")),
+            Some(Frozen { renamed_at: Some(line), .. }) => Err(Code::OutcomeUnknown.because(format!(
+                "the fork's earlier commit may have won, and this one may be meant for the fork that \
+                 line {line} could not make. To repeat the earlier one, give --keep-going"
+            ))),
             _ => Ok(()),
         }
     }
 
     /// A fork that has become a block gives its name back.
-    pub fn note_verdict(&self, name: &str, verdict: &Result<Header>) {
+    pub fn note_verdict(&self, name: &str, roots: ExpectedRoots, verdict: &Result<Header>) {
         let mut forks = self.0.lock();
         match (verdict, forks.get_mut(name)) {
-            (Err(error), Some(named)) => named.is_frozen = error.code == Code::OutcomeUnknown,
+            (Err(error), Some(named)) => {
+                let is_unknown = error.code == Code::OutcomeUnknown;
+                named.frozen = is_unknown.then_some(Frozen { roots, renamed_at: None });
+            }
             _ => drop(forks.remove(name)),
         }
     }
@@ -76,7 +105,7 @@ impl Forks {
     }
 
     pub fn insert(&self, name: String, fork: Fork) {
-        self.0.lock().insert(name, Named { fork: Arc::new(fork), is_frozen: false });
+        self.0.lock().insert(name, Named { fork: Arc::new(fork), frozen: None });
     }
 
     /// Frees the name now, and closes the fork behind the ops that it has been given.

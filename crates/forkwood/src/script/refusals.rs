@@ -1,5 +1,5 @@
-//! Keeps a fork that lacks one of its script's changes from being sealed or committed. A script is
-//! written before any of its answers is known, so it believes every change applied.
+//! Keeps a fork that lacks one of its script's changes from being published, sealed or committed. A
+//! script is written before any of its answers is known, so it believes every change applied.
 
 use forkwood_trees::{Answer, Code, Error, Result};
 use futures::future::{BoxFuture, FutureExt};
@@ -13,7 +13,7 @@ type Answers = BoxFuture<'static, Vec<Result<Answer>>>;
 #[derive(Default)]
 pub struct Refusals {
     /// With this, nothing is noted and so nothing is held back.
-    keep_going: bool,
+    pub keep_going: bool,
     /// By name, and so also for a fork that could not be made.
     forks: Mutex<HashMap<String, watch::Sender<Changes>>>,
     /// The names whose `fork` was refused. A change for one of those has not gone astray.
@@ -83,7 +83,7 @@ impl Refusals {
         watching.map(|answers| answers.expect("the task is never aborted")).boxed()
     }
 
-    /// Waits for the fork's changes, and refuses the seal or commit at `line` if one was refused.
+    /// Waits for the fork's changes, and refuses the request at `line` if one was refused.
     pub async fn check(&self, fork: &str, line: u64) -> Result<()> {
         let changes = self.forks.lock().get(fork).map(watch::Sender::subscribe);
         let Some(mut changes) = changes else { return Ok(()) };
@@ -93,7 +93,7 @@ impl Refusals {
         let is_lost = cause.code == Code::ForkNotFound;
         let error = if is_lost { cause.code } else { Code::InvalidArgument }.because(format!(
             "the fork {fork:?} is not as the script meant it, since line {refused} was refused \
-             ({}). To seal or commit such a fork, give --keep-going",
+             ({}). To go on with such a fork, give --keep-going",
             cause.message
         ));
         self.first_held_back.get_or_init(|| (line, error.clone()));

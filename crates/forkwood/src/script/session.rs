@@ -1,6 +1,6 @@
 //! The rules that make pipelined lines look sequential.
 //!
-//! Ops on a fork, and closing it, need no waiting: it keeps their order. Reads of a
+//! Ops on a fork but `publish`, and closing it, need no waiting: it keeps their order. Reads of a
 //! block run together, and end before the chain moves, which could create or prune that block.
 //! Everything else ends before the next line starts.
 
@@ -52,6 +52,12 @@ impl Session {
                     self.refusals.note(&fork, number, &frozen);
                     Err(frozen)
                 }
+                Ok(()) if matches!(op, Op::Publish) => {
+                    match self.refusals.check(&fork, number).await {
+                        Ok(()) => return Some(self.run_on_fork(&fork, vec![(number, op)]).await),
+                        Err(held_back) => Err(held_back),
+                    }
+                }
                 thawed => {
                     let mut ops = vec![(number, op)];
                     if thawed.is_ok() {
@@ -83,7 +89,7 @@ impl Session {
         Some(ready(vec![reply]).boxed())
     }
 
-    /// Fails if a seal or commit came behind a refused change.
+    /// Fails if a publish, seal or commit came behind a refused change.
     pub async fn close(self) -> anyhow::Result<()> {
         self.forks.close_all().await;
         match self.refusals.first_held_back() {
@@ -153,6 +159,9 @@ impl Session {
         fork: impl Future<Output = Result<Fork>>,
     ) -> Result<BlockNumber> {
         let free = self.forks.check_free(&name).await;
+        if free.is_err() && !self.refusals.keep_going {
+            self.forks.note_renamed(&name, line);
+        }
         free.inspect_err(|taken| self.refusals.note(&name, line, taken))?;
         let fork = fork.await.inspect_err(|_| self.refusals.note_unmade(&name))?;
         let base = fork.base().number;
@@ -180,8 +189,9 @@ impl Session {
                 if self.forks.check_not_frozen(&fork).is_ok() {
                     whole?;
                 }
-                let verdict = self.forks.get(&fork)?.commit(roots).await;
-                self.forks.note_verdict(&fork, &verdict);
+                self.forks.check_is_a_repeat(&fork, &roots)?;
+                let verdict = self.forks.get(&fork)?.commit(roots.clone()).await;
+                self.forks.note_verdict(&fork, roots, &verdict);
                 Ok(Reply::tip(&verdict?))
             }
             Control::Seal { fork } => {
@@ -211,8 +221,10 @@ impl Session {
 }
 
 fn next_on_fork(lines: &mut Lines, name: &str) -> Option<(u64, Op)> {
-    let line = lines
-        .next_if(|l| matches!(&l.request, Ok(Request::OnFork { fork, .. }) if fork == name))?;
+    let line = lines.next_if(|line| match &line.request {
+        Ok(Request::OnFork { fork, op }) => fork == name && !matches!(op, Op::Publish),
+        _ => false,
+    })?;
     let Ok(Request::OnFork { op, .. }) = line.request else { return None };
     Some((line.number, op))
 }

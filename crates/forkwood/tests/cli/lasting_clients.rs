@@ -128,3 +128,19 @@ async fn a_script_s_write_to_a_frozen_fork_changes_nothing() {
         assert_eq!(ask(json!({"op": "roots", "fork": "f"})), roots);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_fork_s_block_does_not_pass_for_the_next_one_of_its_name() {
+    let shell = Shell::with_cluster("");
+    let mut ask = script_on(&shell, &connect(&shell).await.servers()[0].address);
+    let (fork, commit) = (json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"}));
+    ask(fork.clone());
+    shell.kill("c/node-2/pid");
+    shell.kill("c/node-3/pid");
+    assert_eq!(ask(commit.clone())["error"], "outcome_unknown");
+    shell.ok("cluster up --dir c");
+    let other = ask(json!({"op": "commit", "fork": "f", "roots": {"notes": "0x1"}}));
+    assert_eq!(other["error"], "invalid_argument", "{other}");
+    assert_eq!(ask(fork)["error"], "invalid_argument");
+    assert_eq!(ask(commit)["error"], "outcome_unknown");
+}

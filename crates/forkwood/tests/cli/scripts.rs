@@ -307,6 +307,18 @@ fn a_commit_takes_roots_with_their_sizes_as_a_script_prints_them() {
 }
 
 #[test]
+fn nothing_is_published_behind_a_refused_change() {
+    let shell = Shell::with_cluster("--voters 1");
+    let publish = r#"{"op":"publish","fork":"a"}"#;
+    shell.write("s", format!("{SCRIPT}{publish}\n{DOUBLE_SPEND}\n{publish}"));
+    for (option, exit, last) in [("", 1, "invalid_argument"), ("--keep-going", 0, "ok")] {
+        let (code, answers) = outcomes(&shell, &format!("run {CLUSTER} {option} s"), &[]);
+        assert_eq!(answers[answers.len() - 3..], ["ok", "duplicate_key", last]);
+        assert_eq!(code, exit);
+    }
+}
+
+#[test]
 fn keep_going_commits_behind_a_refused_change() {
     let shell = Shell::with_cluster("--voters 1");
     shell.write("s", format!("{SCRIPT}{DOUBLE_SPEND}\n{COMMIT}"));
