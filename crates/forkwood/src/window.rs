@@ -41,7 +41,7 @@ pub fn warning(overview: &ClusterOverview) -> Option<String> {
     let (lag, history) = (counter(status, "finality_lag_blocks"), status.history_blocks);
     (lag >= history.max(1)).then(|| {
         format!(
-            "the last `finalize` was {lag} blocks behind the tip, but a window of {history} makes \
+            "the last `finalize` is {lag} blocks behind the tip, but a window of {history} makes \
              blocks final and unreadable sooner; `forkwood admin history` lengthens it"
         )
     })

@@ -155,7 +155,6 @@ pub(crate) struct Inner {
     pace: pruning::Pace,
     failures: Failures,
     counters: stats::Counters,
-    finality: commit::Finality,
 }
 
 /// Why each kind of work last failed. Each is tried again, and clears its own.

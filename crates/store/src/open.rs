@@ -236,7 +236,6 @@ impl Store {
             pace: Default::default(),
             failures: Default::default(),
             counters: Default::default(),
-            finality: Default::default(),
         });
         Ok(Self { _upkeep: Arc::new(Upkeep::start(inner.clone(), lock)?), inner })
     }

@@ -29,8 +29,8 @@ pub struct Stats {
     pub folded_bytes: u64,
     /// The newest block that has been folded into the base.
     pub folded: BlockNumber,
-    /// How many blocks had come after the newest that a client has finalized, when it did so. From
-    /// `history_blocks` on, the window has made it final first.
+    /// How many blocks have come after the newest that a client has finalized, if any has. From
+    /// `history_blocks` on, the window makes blocks final first.
     pub finality_lag_blocks: u64,
     /// Blocks whose hashes came from a fork or a publication here.
     pub blocks_adopted: u64,
@@ -77,6 +77,7 @@ impl Store {
         let (inner, forest) = (&self.inner, &self.inner.forest);
         let layer_set = forest.layer_set.load();
         let pins = inner.blocks.read().pruned.iter().filter(|b| b.0.strong_count() > 0).count();
+        let finality_lag_blocks = inner.chain.read().finality_lag_blocks();
         Stats {
             forks: self.forks().len() as u64,
             proposals: inner.proposals.count() as u64,
@@ -89,7 +90,7 @@ impl Store {
             base_bytes: forest.base.disk_bytes(),
             folded_bytes: forest.base.written_bytes(),
             folded: layer_set.folded,
-            finality_lag_blocks: inner.finality.lag_blocks(),
+            finality_lag_blocks,
             key_merges: forest.base.key_merges.load(Relaxed),
             holder_rounds: inner.reader.rounds.load(Relaxed),
             keys_searched: forest.base.keys_searched.load(Relaxed),

@@ -135,7 +135,6 @@ fn events_and_changes_show_what_each_block_wrote() {
 }
 
 #[test]
-#[should_panic(expected = "finality has stalled with no warning")]
 fn finality_that_has_stalled_is_warned_of() {
     let shell = Shell::with_cluster("--voters 1 --history-blocks 3");
     shell.commit_blocks(CLUSTER, 1..=3);
@@ -143,6 +142,10 @@ fn finality_that_has_stalled_is_warned_of() {
     shell.commit_blocks(CLUSTER, 4..=16);
     let status = shell.ok(&format!("status {CLUSTER}"));
     assert!(status.contains("blocks behind the tip"), "finality has stalled with no warning");
+    shell.ok("cluster down --dir c");
+    shell.ok("cluster up --dir c");
+    let warnings = shell.json(&format!("status {CLUSTER} --json"))["warnings"].to_string();
+    assert!(warnings.contains("15 blocks behind the tip"), "{warnings}");
 }
 
 #[test]

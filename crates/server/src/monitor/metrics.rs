@@ -51,7 +51,7 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("proposals", Gauge, "proposals", "Proposals that it holds and that are not committed"),
     ("layers", Gauge, "layers", "Blocks that are not folded into the base"),
     ("layer_bytes", Gauge, "layer_bytes", "The disk that those blocks take"),
-    ("finality_lag_blocks", Gauge, "finality_lag_blocks", "How far behind the tip the last `finalize` was"),
+    ("finality_lag_blocks", Gauge, "finality_lag_blocks", "How far behind the tip the last `finalize` is"),
     ("window_keys", Gauge, "window_keys", "Keys of those blocks, which are indexed in memory"),
     ("hash_cache_bytes", Gauge, "hash_cache_bytes", "How much of the hash cache is filled"),
     ("archive_bytes", Gauge, "archive_bytes", "An archive's history on disk"),

@@ -105,11 +105,17 @@ impl Indexer {
             return Ok(Replay::default());
         }
         let body = body.and_then(|body| body.strip_prefix(MAGIC));
-        // One of release 0.4.0 ends before the leaps, and a zero is an empty list.
-        let decoded = body.and_then(|body| postcard::from_bytes(&[body, &[0]].concat()).ok());
-        let (mut saved, runs, version_raises, leaps): (Replay, Vec<RunId>, u64, _) =
-            decoded.ok_or_else(|| record::damaged("the checkpoint of the chain's index".into()))?;
+        // One of release 0.4.0 ends before the leaps, and zeros are an empty list and `None`.
+        let decoded = body.and_then(|body| postcard::from_bytes(&[body, &[0, 0]].concat()).ok());
+        let (mut saved, runs, version_raises, leaps, declared_final): (
+            Replay,
+            Vec<RunId>,
+            u64,
+            _,
+            _,
+        ) = decoded.ok_or_else(|| record::damaged("the checkpoint of the chain's index".into()))?;
         (saved.chain.version_raises, saved.chain.history.leaps) = (version_raises, leaps);
+        saved.chain.declared_final = declared_final;
         if saved.last.1 != hash(Journal::record(journal, saved.last.0.start)?) {
             return Err(Code::Corrupt.because("the chain's index belongs to another chain file"));
         }
@@ -198,7 +204,13 @@ impl Indexer {
 
     fn save(&mut self, next: Replay) -> Result<()> {
         let runs: Vec<_> = next.chain.chain_index.runs.iter().map(|run| run.id).collect();
-        let content = (&next, &runs, next.chain.version_raises, &next.chain.history.leaps);
+        let content = (
+            &next,
+            &runs,
+            next.chain.version_raises,
+            &next.chain.history.leaps,
+            next.chain.declared_final,
+        );
         let body = postcard::to_extend(&content, MAGIC.to_vec()).expect("it is plain data");
         self.disk.write_atomic(&self.dir.join(CHECKPOINT), &record::sealed(&body))?;
         self.saved = next;

@@ -81,6 +81,9 @@ pub struct Chain {
     /// The index's checkpoint has it last.
     #[serde(skip)]
     version_raises: u64,
+    /// The newest block that a client has finalized. The checkpoint has it after the leaps.
+    #[serde(skip)]
+    declared_final: Option<BlockNumber>,
     /// The verdicts that the index lacks, each after the count of events before it.
     #[serde(skip)]
     verdicts: BTreeMap<AttemptId, (u64, Accepted<Arc<Header>>)>,
@@ -124,6 +127,16 @@ impl Chain {
 
     fn finalized(&self) -> &Arc<Header> {
         self.at(self.finalized).expect("the window is held")
+    }
+
+    /// How far the tip is past the newest block that a client has finalized. Once that one has left the
+    /// window, dropped blocks count too.
+    pub fn finality_lag_blocks(&self) -> u64 {
+        let Some(block) = self.declared_final else { return 0 };
+        match self.headers.get(&block).filter(|it| it.height >= self.oldest) {
+            Some(header) => self.tip().height.0.saturating_sub(header.height.0),
+            None => self.tip().number.serial().saturating_sub(block.serial()).into(),
+        }
     }
 
     /// Fails for a number that no block has had.

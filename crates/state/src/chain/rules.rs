@@ -259,6 +259,7 @@ impl Chain {
             Event::Finalized { block }
             | Event::Administered { setting: Setting::Finalize(block), .. } => {
                 self.finalized = self.finalized.max(self.height_if_held(block));
+                self.declared_final = self.declared_final.max(Some(block).filter(|it| it.0 > 0));
             }
             Event::Administered { setting: Setting::Oldest(block), .. } => {
                 self.oldest = self.oldest.max(self.height_if_held(block));

@@ -266,7 +266,6 @@ impl Inner {
             self.proposals.get(id).inspect(|sealed| sealed.give_up());
             self.bases.forget(id);
         }
-        self.finality.note(&event, chain.tip());
         chain.record(event);
         if let Some((layer, roots)) = layer {
             let number = layer.number();

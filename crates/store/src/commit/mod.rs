@@ -2,9 +2,7 @@
 
 pub(crate) mod apply;
 mod embedded;
-mod finality;
 mod kept;
 
 pub(crate) use apply::Prepared;
 pub(crate) use embedded::DroppedRewinds;
-pub(crate) use finality::Finality;

@@ -40,14 +40,18 @@ enum State {
 }
 
 impl Report {
-    pub fn of(ClusterOverview { leader, servers, settings, spread, .. }: ClusterOverview) -> Self {
+    pub fn of(overview: ClusterOverview) -> Self {
+        let warning = crate::window::warning(&overview);
+        let ClusterOverview { leader, servers, settings, spread, .. } = overview;
         let typed = |(key, text): (_, String)| (key, text.parse().unwrap_or(Value::String(text)));
         let whole = || Spread { extents: Some(ExtentCounts::default()), ..Spread::default() };
+        let mut spread = spread.unwrap_or_else(whole);
+        spread.warnings.extend(warning);
         Self {
             leader,
             servers: servers.into_iter().map(Row::of).collect(),
             settings: settings.into_iter().map(typed).collect(),
-            spread: spread.unwrap_or_else(whole),
+            spread,
         }
     }
 }
