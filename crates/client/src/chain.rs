@@ -98,6 +98,7 @@ impl Client {
 
     /// Holds a block and its ancestors, so that no [`rewind_if`](Self::rewind_if) drops them, until
     /// the hold is moved or released, or its height is final. The marks are linearizable.
+    /// After `outcome_unknown`, repeat the call.
     pub async fn hold_head(&self, hold: HeadHold) -> Result<ChainMarks> {
         self.hold_head_as("", hold).await
     }
@@ -106,7 +107,11 @@ impl Client {
     pub async fn hold_head_as(&self, name: &str, hold: HeadHold) -> Result<ChainMarks> {
         let (id, head) = (hold.id.to_be_bytes().into(), hold.head.map(|it| it.0));
         let request = proto::HoldHeadRequest { id, seq: hold.seq, head, name: name.into() };
-        let marks: proto::ChainMarks = self.ask("HoldHead", &request).await?;
+        let only_asks = hold.seq == 0 && head.is_none();
+        let marks: proto::ChainMarks = match only_asks {
+            true => self.ask("HoldHead", &request).await?,
+            false => self.send("HoldHead", &request).await.map_err(Failed::for_a_change)?,
+        };
         Ok(ChainMarks {
             version: ChainVersion(marks.version),
             oldest: Height(marks.oldest_height),

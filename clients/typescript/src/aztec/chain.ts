@@ -45,6 +45,8 @@ export class Chain {
   /** Raised by `removeHistoricalBlocks`, for this adapter alone. */
   oldestNumber = 0;
   #hasHadBlock = false;
+  /** The window's first height when an archive last failed. To wait for each block would be too slow. */
+  #forgoneBelow = 0;
   readonly #tips: Batcher<Deferred<Header>>;
   #lastRead: Snapshot | undefined;
   /** By the number of a block that could not be read, the copy that could. */
@@ -191,12 +193,25 @@ export class Chain {
   /** The block or a newer copy of it, unless all have left the window. */
   async readableCopyOf(block: Header): Promise<Header | undefined> {
     try {
-      await this.atCopyOf(block, (view) => view.sizes());
+      await this.#atKeptCopyOf(block, (view) => view.sizes());
       return this.#copies.get(block.number) ?? block;
     } catch (error) {
       if (hasCode(error, 'block_pruned')) return undefined;
       throw error;
     }
+  }
+
+  /** Like `atCopyOf`, but a block that needs an archive counts as pruned once that has been down. */
+  async #atKeptCopyOf<T>(block: Header, request: (view: Snapshot) => Promise<T>): Promise<T> {
+    try {
+      if (block.height >= this.#forgoneBelow) return await this.atCopyOf(block, request);
+    } catch (error) {
+      if (!hasCode(error, 'unavailable')) throw error;
+      const { height } = (await this.client.chain()).oldestReadable;
+      if (block.height >= height) throw error;
+      this.#forgoneBelow = height;
+    }
+    throw new ForkwoodError('block_pruned', `block ${block.number} has left the window`);
   }
 
   /** Aztec's history starts at block 1 once there has been one, even if that is unwound. */
@@ -223,7 +238,7 @@ export class Chain {
   async archiveLeaf(block: Header, index: number): Promise<Leaf | undefined> {
     const read = (view: Snapshot) => view.leaf(TREES[MerkleTreeId.ARCHIVE], index);
     try {
-      return await this.atCopyOf(block, read);
+      return await this.#atKeptCopyOf(block, read);
     } catch (error) {
       if (!hasCode(error, 'block_pruned') || !(await this.twinOf(block))) throw error;
       // Such a block is final.

@@ -4,7 +4,7 @@
 // Each rewind and commit names the chain's version, so it cannot land behind any other commit.
 // The node raises the version when it starts or stops, and after it has missed a verdict.
 
-import { createHash, randomBytes } from 'node:crypto';
+import { createHash, randomBytes, randomInt } from 'node:crypto';
 import { hostname } from 'node:os';
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Client } from '../client.js';
@@ -95,7 +95,9 @@ export class Hold {
     if (this.#wanted.seq === 0) {
       // Such a request only asks.
       const { seq } = await this.client.holdHead(this.#wanted);
-      this.#wanted = { ...this.#wanted, seq: seq + SEQ_LEAP, head };
+      // Two runs that start together must not tie, or neither would notice the other.
+      const leap = randomInt(SEQ_LEAP, 1024 * SEQ_LEAP);
+      this.#wanted = { ...this.#wanted, seq: Math.max(seq, this.#wanted.seq) + leap, head };
     } else if (this.#wanted.head !== head) {
       this.#wanted = { ...this.#wanted, seq: this.#wanted.seq + 1, head, name: this.name };
     }
@@ -104,7 +106,12 @@ export class Hold {
 
   async #send(): Promise<Marks> {
     const sent = this.#wanted;
-    const marks = await this.client.holdHead(sent);
+    const marks = await this.client.holdHead(sent).catch((error) => {
+      // The repeats settle the hold, and the change that waited for it was never sent.
+      throw hasCode(error, 'outcome_unknown')
+        ? new ForkwoodError('unavailable', error.reason)
+        : error;
+    });
     if (sent.id !== this.#wanted.id) return this.#send();
     if (sent !== this.#wanted || sent.seq === 0) return marks;
     if (marks.seq > sent.seq) {

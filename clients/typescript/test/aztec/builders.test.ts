@@ -31,7 +31,7 @@ async function twoNodes(context: TestContext, role: string, ...args: string[]) {
   });
   const { built } = await build(admin, 1);
   for (const node of [admin, other]) await sync(node, built);
-  return { admin, other, client };
+  return { admin, other, client, cluster };
 }
 
 async function build(on: ForkwoodWorldState, height: number) {
@@ -84,20 +84,24 @@ test('a fork does not commit after a later block has come and gone', async (cont
   await assert.rejects(own.fork.commit(), { code: 'stale_base' });
 });
 
-test('a node that falls a window behind keeps its tip, and catches up', async (context) => {
-  const { admin, other: stalled } = await twoNodes(context, 'admin', '--history-blocks', '2');
-  const missed: Built[] = [];
-  for (let height = 2; height <= 6; height++) {
-    const { built } = await build(admin, height);
-    await sync(admin, built);
-    missed.push(built);
-  }
-  assert.equal((await stalled.getStatusSummary()).unfinalizedBlockNumber, 1);
-  const hashAt = (on: ForkwoodWorldState, height: bigint) =>
-    on.getCommitted().getLeafValue(MerkleTreeId.ARCHIVE, height);
-  assert.deepEqual(await hashAt(stalled, 1n), await hashAt(admin, 1n));
-  assert.ok((await hashAt(stalled, 2n))?.isZero());
-  for (const built of missed) {
-    assert.equal((await sync(stalled, built)).summary.unfinalizedBlockNumber, built.block.number);
-  }
-});
+for (const archives of [0, 1]) {
+  test(`a node that falls a window behind keeps its tip, and catches up${archives ? ', while the archive is down' : ''}`, async (context) => {
+    const options = ['--history-blocks', '2', '--archives', `${archives}`];
+    const { admin, other: stalled, cluster } = await twoNodes(context, 'admin', ...options);
+    if (archives) await cluster.signal(2, 'SIGKILL');
+    const missed: Built[] = [];
+    for (let height = 2; height <= 6; height++) {
+      const { built } = await build(admin, height);
+      await sync(admin, built);
+      missed.push(built);
+    }
+    assert.equal((await stalled.getStatusSummary()).unfinalizedBlockNumber, 1);
+    const hashAt = (on: ForkwoodWorldState, height: bigint) =>
+      on.getCommitted().getLeafValue(MerkleTreeId.ARCHIVE, height);
+    assert.deepEqual(await hashAt(stalled, 1n), await hashAt(admin, 1n));
+    assert.ok((await hashAt(stalled, 2n))?.isZero());
+    for (const built of missed) {
+      assert.equal((await sync(stalled, built)).summary.unfinalizedBlockNumber, built.block.number);
+    }
+  });
+}

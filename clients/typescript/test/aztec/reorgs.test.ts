@@ -401,6 +401,25 @@ describe('reorgs', { concurrency: 4 }, () => {
     await assert.rejects(poll(second, b), /holds block 2/);
   });
 
+  test('so do two that start together', async (context) => {
+    const { client, start } = await rigFor(context);
+    await (await client.fork()).commit();
+    const twins = [await start('twin'), await start('twin')];
+    let asked = 0;
+    for (const { client } of twins) {
+      const holdHead = client.holdHead.bind(client);
+      client.holdHead = async (hold) => {
+        const marks = await holdHead(hold);
+        asked++;
+        await until(() => asked >= 2);
+        return marks;
+      };
+    }
+    await Promise.all(twins.map((twin) => twin.height()));
+    await until(async () => asked > 10 || (await client.heldHeads()).length === 2);
+    assert.equal((await client.heldHeads()).length, 2);
+  });
+
   test('a hold outlasts a long pause of the leader', async (context) => {
     const { cluster, client, start, extend } = await rigFor(context);
     const node = await start();

@@ -75,8 +75,10 @@ impl Hold {
             Err(error) if error.code == Code::PermissionDenied => 0,
             marks => marks?.seq,
         };
+        // Two runs that start together must not tie, or neither would notice the other.
+        let leap = rand::random_range(SEQ_LEAP..2 * SEQ_LEAP);
         let state = Mutex::new(State {
-            wanted: HeadHold { id, seq: seq.saturating_add(SEQ_LEAP), head: Some(head) },
+            wanted: HeadHold { id, seq: seq.saturating_add(leap), head: Some(head) },
             logged: None,
             noted: None,
             oldest: Height(0),

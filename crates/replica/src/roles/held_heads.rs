@@ -59,7 +59,7 @@ pub async fn hold(
 /// Another server may be able to log the request, and a second copy does no harm.
 fn repeatable(error: Error) -> Error {
     match error.code {
-        Code::OutcomeUnknown | Code::Storage => Code::Unavailable.because(error.message),
+        Code::Storage => Code::Unavailable.because(error.message),
         _ => error,
     }
 }

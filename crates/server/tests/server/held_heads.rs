@@ -176,3 +176,16 @@ async fn the_monitor_names_no_client_that_holds_a_head() {
     let public = monitor_page(&cluster, "status.json").await;
     assert!(public.contains("\"tip\"") && !public.contains("secret-node"), "{public}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_whose_answer_is_lost_is_not_called_failed() {
+    let cluster = Cluster::of(1).await;
+    let (client, observer) = (cluster.admin().await.on(1), cluster.direct_client().await);
+    let block = commit(&client, 1).await;
+    cluster.proxy(1).hold_replies();
+    let (held, ()) = tokio::join!(hold(&client, block), async {
+        until(async || !observer.status_of(1).await.unwrap().held_heads.is_empty()).await;
+        cluster.proxy(1).close();
+    });
+    assert_eq!(held.unwrap_err().code, Code::OutcomeUnknown);
+}
