@@ -9,3 +9,5 @@
 **Fix.** `restore --config` and `found` name the earlier history, and say to move it aside.
 
 **Test.** The end of `cli::directories::histories::the_history_of_an_archive_that_was_filled_…`.
+
+**Cost.** None.

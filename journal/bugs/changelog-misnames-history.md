@@ -7,3 +7,5 @@
 **Cause.** The command takes the name from a file that 0.2.0 did not write.
 
 **Fix.** The step now comes after one start under this release. It has no test.
+
+**Cost.** One more start before the move.

@@ -9,3 +9,5 @@
 **Fix.** A new fork that opens and is then lost counts as `unavailable`, so only the read fails.
 
 **Test.** `test_a_read_loses_no_view_whose_holders_return_after_the_voters`, and its like in TypeScript's `outages.test.ts`.
+
+**Cost.** Such a view fails its reads for longer before it is called lost.

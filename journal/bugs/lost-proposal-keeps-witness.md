@@ -7,3 +7,5 @@
 **Fix.** None was left to make. The fix for the witness of a squashed proposal had put the look-up first.
 
 **Test.** `server::witnesses::no_witness_outlasts_its_proposal`, which fails with the old order.
+
+**Cost.** None.

@@ -7,3 +7,5 @@
 **Cause.** A change that makes nothing worse is allowed, and the leaver counted as missing already.
 
 **Fix and test.** The leaver's room now counts. [That file](remove-beside-nearly-full-voter.md) has both.
+
+**Cost.** Such a voter can only be replaced.

@@ -10,4 +10,4 @@
 
 **Test.** `a builder's block that has won stays, though it restarts behind that`.
 
-**Cost.** Three cases of that bug stand again.
+**Cost.** Three cases of that bug stood again.

@@ -9,3 +9,5 @@
 **Decision.** It is a rule, and no bug. To accept such a volume would let a store write over another's with the same roots. The refusal prints the command by which an operator vouches for it.
 
 **Test.** `cli::volumes::a_server_takes_its_own_volume_that_has_no_ties_only_on_its_operators_word`.
+
+**Cost.** One command of an operator's.

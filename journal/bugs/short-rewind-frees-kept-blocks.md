@@ -9,3 +9,5 @@
 **Fix.** It lowers the hold to the new tip.
 
 **Test.** The last step of `an_operators_rewind_lowers_the_holds_in_its_way_unless_it_is_refused`.
+
+**Cost.** A deeper reorg still waits for that node, or for a second rewind.

@@ -6,6 +6,8 @@
 
 **Cause.** Our [fix for losing builders](losing-builder-still-halts-all.md) asked one server's status whether the builder was there.
 
-**Fix.** That part is taken back, and the adapter reads no status.
+**Fix.** That part is taken back, and the adapter concludes nothing from who is listed.
 
 **Test.** `an adapter that only commits holds its block, which stays once it has gone`, and `a builder's block that has won stays…`, where the builder is listed.
+
+**Cost.** Three cases of that bug stood again.
