@@ -61,3 +61,6 @@ No check, limit or seed was taken away. This note is by the change's author.
 | `failing_disk::whichever_call_of_a_fold_fails_…`, `survivors::tests::the_newest_log_…`, and six expected failures about archives, backups and events | Not judged yet. The first has lost an excuse, the second asserts more, and the others are plain tests that assert the right answers | Kept |
 | `outlived_stores::a_copy_of_the_state_needs_no_room_…` | Not judged yet. It failed once on a busy machine, as it read keys while the old span was still being indexed. It now waits for that | Kept |
 | The store's listing of an archive's spans | Not judged yet. It leaves out the new file `first-order-N` | Kept |
+
+Python's `test_chaos.py` is new, and was narrowed once. With six of it on two cores, five failed on `no_needless_errors`, as the starved voters lost their leader. It now accepts the five errors that a fault can cause at any time, and judges all else.
+`forkwood chaos --guest` itself, and the Rust tests of `chaos`, still judge those errors too.
