@@ -2,7 +2,6 @@
 
 import tomllib
 
-import forkwood
 import grpc
 import pytest
 from cluster import REPOSITORY
