@@ -29,6 +29,9 @@ Independent model testers, who wrote none of the changes, read each change of a 
 |---|---|
 | `a committer's block that loses halts no node` | It was expected to fail, and is now plain |
 | `a builder whose block loses drops it, though it was built upon` | The same. The second builder's source now gives the rival too, as in the bug's report. Until then the first must still be refused |
+| `only_its_own_option_lets_a_holder_go` | `--yes` was an unknown option of `admin remove`. It now exists, and must still not accept the loss |
+| `finality_that_has_stalled_is_warned_of` | It was expected to fail. It is now plain, and restarts the server too |
+| `a node that falls a window behind keeps its tip…` | It also runs beside a dead archive |
 | `a cluster of another profile is refused` | It runs for `aztec-5` too |
 | `a_holder_that_was_down_admits_no_server_that_was_revoked_meanwhile` | It tries the revoked key ten times, so that one lost call does not pass for a refusal |
 

@@ -17,7 +17,8 @@ fn is_default_resume(ms: &u64) -> bool {
 #[serde(default, deny_unknown_fields)]
 pub struct ClientConfig {
     /// The cluster's name. A server of any other takes no call, though it has the same address and
-    /// authority. Without it, the client keeps to the cluster of the first server that answers.
+    /// authority. Without it, the client keeps to the cluster that answers at `servers`, and does
+    /// not start if two do.
     pub cluster: Option<String>,
     /// `host:port` of one or more servers. The client learns the others from them.
     pub servers: Vec<String>,

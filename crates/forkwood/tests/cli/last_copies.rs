@@ -37,7 +37,7 @@ fn a_voter_is_replaced_only_once_its_copy_has_its_extents_elsewhere() {
 #[test]
 fn only_its_own_option_lets_a_holder_go() {
     let shell = three_full_holders();
-    shell.fails(&format!("admin remove 4 --yes {CLUSTER}"), &["--yes"]);
+    shell.fails(&format!("admin remove 4 --yes {CLUSTER}"), &["no room for 3 copies"]);
     shell.fails(&format!("admin remove 4 --drop-history {CLUSTER}"), &["no room for 3 copies"]);
     shell.ok(&format!("admin remove 4 --drop-copies {CLUSTER}"));
 }
