@@ -8,4 +8,4 @@
 
 **Cost.** It stops up to 1 s later. For that reason it does not take the five rounds of the usual comparison.
 
-**Test.** With fourteen runs at once on three cores, that test failed in 21 of 42 runs, and in one of 42 after the fix. In that one a later voter was silent in both rounds. A tie is then the right finding, so the test now allows it, and checks that such a founder gives no tip when it is started again.
+**Test.** With fourteen runs at once on three cores, that test failed in 21 of 42 runs, and in one of 42 after the fix. In that one a later voter was silent in both rounds. A tie is then the right finding, so the test now starts such a founder again, and demands that it then stops for good. `founders_that_stop_on_a_tie_…` makes that tie on purpose.

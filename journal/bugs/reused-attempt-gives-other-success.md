@@ -6,8 +6,8 @@
 
 **Cause.** [The first fix](child-processes-share-attempts.md) checked the effect of rewinds and finalizations only.
 
-**Fix.** A finalization, a raise and a change of the window are logged under a hash of the client's id and the setting, so each runs once whatever else has had that id. That replaces the check of finalizations. **Still open:** the operator's other commands, and an empty proposal under the id of the commit or rewind that gave its parent, still get the earlier verdict.
+**Fix.** A finalization, a raise and a change of the window are logged under a hash of the client's id and the setting, so each runs once whatever else has had that id. That replaces the check of finalizations. Every other command of an operator is now logged under such a hash too. A proposal must keep its committer's id, so its success is checked: the block must be the one that the chain has for that proposal. Equal roots had let an empty one pass for its parent.
 
-**Test.** `a_rewind_or_finalization_does_not_get_the_success_of_another_with_its_id` in `crates/server/tests/server/chain.rs`. It had asserted that such a finalization is refused, and now asserts that it takes effect.
+**Test.** `a_rewind_or_finalization_does_not_get_the_success_of_another_with_its_id` in `crates/server/tests/server/chain.rs`. It had asserted that such a finalization is refused, and now asserts that it takes effect. `nor_does_an_operators_command` and `nor_does_an_empty_proposal` follow it. The latter was a Python test that was expected to fail.
 
 **Cost.** None.

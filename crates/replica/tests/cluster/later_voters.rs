@@ -19,8 +19,7 @@ async fn with_a_second_chain(founders: u64, grown_to: u64) -> (Cluster, Arc<Head
     (cluster, header)
 }
 
-/// Each stops, for good unless a slow voter has left it with a tie. It joins the later voters
-/// once it is emptied.
+/// Each stops for good, and joins the later voters once it is emptied.
 async fn assert_give_way(cluster: &Cluster, founders: u64, tip: &Header) {
     for id in ids(1..=founders) {
         cluster.until_says(id, "has diverged").await;
@@ -28,20 +27,25 @@ async fn assert_give_way(cluster: &Cluster, founders: u64, tip: &Header) {
     }
     let voters = cluster.ids().len();
     for id in ids(1..=founders) {
-        let reason = cluster.status(id).reason;
-        let contradicting = reason.split(['[', ']']).nth(1).unwrap().split(',').count();
-        cluster.shut_down(id).await;
-        match Replica::start(cluster.config(id)).await {
-            Err(refusal) => assert!(refusal.message.contains("has diverged"), "{refusal}"),
-            Ok(restarted) => {
-                assert!(founders > 1 && 2 * contradicting <= voters, "it starts after: {reason}");
-                assert!(restarted.current().await.is_err());
+        // One slow voter may leave it with a tie. It then asks again at its next start.
+        for _ in 0..3 {
+            if founders > 1 && 2 * contradictors(cluster, id) <= voters {
+                cluster.restart_together(&[id]).await;
+                cluster.until_says(id, "has diverged").await;
             }
         }
+        cluster.shut_down(id).await;
+        let restart = Replica::start(cluster.config(id)).await.err().unwrap();
+        assert!(restart.message.contains("has diverged"), "{restart}");
         cluster.wipe(id).await;
     }
     cluster.start_all(1..=founders).await;
     cluster.assert_all_at(tip).await;
+}
+
+/// How many servers a stopped one names as those that it has diverged from.
+fn contradictors(cluster: &Cluster, id: ServerId) -> usize {
+    cluster.status(id).reason.split(['[', ']']).nth(1).unwrap().split(',').count()
 }
 
 async fn a_second_chain_ends(founders: u64, grown_to: u64, blocks: u64) {
@@ -126,14 +130,36 @@ async fn a_leader_that_was_only_cut_off_while_the_voters_changed_goes_on() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn founders_that_have_yet_to_give_way_stop_no_later_voter() {
-    let ((cluster, header), founders) = (with_a_second_chain(3, 7).await, ids(1..=3));
+async fn founders_that_stop_on_a_tie_stop_for_good_once_a_majority_answers() {
+    let ((cluster, header), founders) = (with_a_later_term_and_a_dead_voter().await, ids(1..=3));
+    cluster.wire.heal();
+    cluster.wire.cut(&founders, &founders);
+    for &id in &founders {
+        cluster.until_says(id, "has diverged").await;
+    }
+    cluster.start(ServerId(7)).await;
+    let can_answer = || cluster.replica(ServerId(7)).store().is_ok();
+    cluster
+        .until("it can answer", || can_answer() && cluster.status(ServerId(7)).log_bytes > 0)
+        .await;
+    assert_give_way(&cluster, 3, &header).await;
+}
+
+/// Three founders of seven lead a second chain, and voter 7 is dead.
+async fn with_a_later_term_and_a_dead_voter() -> (Cluster, Arc<Header>) {
+    let (cluster, header) = with_a_second_chain(3, 7).await;
     // A later leader's entry makes even a short chain differ.
     while cluster.status(FIRST).term <= cluster.status(ServerId(4)).term + 1 {
         cluster.admin(FIRST, AdminCommand::HandOver { to: None }).await.unwrap();
     }
     cluster.commit(FIRST).await;
     cluster.kill(ServerId(7)).await;
+    (cluster, header)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn founders_that_have_yet_to_give_way_stop_no_later_voter() {
+    let ((cluster, header), founders) = (with_a_later_term_and_a_dead_voter().await, ids(1..=3));
     cluster.wire.heal();
     // They answer, but can ask nobody whether they have gone back.
     cluster.wire.cut_calls(&founders, &ids(1..=7));

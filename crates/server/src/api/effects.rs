@@ -6,7 +6,7 @@
 use crate::state::node::Node;
 use forkwood_proto::proto::admin_request::Command;
 use forkwood_store::{Setting, Store};
-use forkwood_trees::{AttemptId, BlockNumber, Code, Header, Result};
+use forkwood_trees::{AttemptId, BlockNumber, Code, Header, ProposalId, Result};
 
 /// The id under which a setting is logged. A repeat has the same, and no other command has.
 ///
@@ -58,6 +58,18 @@ pub(super) async fn check_rewound(
         }
         _ => Err(reused()),
     }
+}
+
+/// Whether `block`, with which a commit of this proposal has succeeded, was made from it.
+pub(super) async fn has_become(node: &Node, id: ProposalId, block: &Header) -> Result<bool> {
+    let shows = async |store: Store| {
+        Result::<_>::Ok(store.block_of(id).await?.is_some_and(|it| it.number == block.number))
+    };
+    if async { shows(node.replica.store()?).await }.await == Ok(true) {
+        return Ok(true);
+    }
+    let shown = async { shows(node.replica.current().await?).await }.await;
+    shown.map_err(|error| Code::OutcomeUnknown.because(error.message))
 }
 
 fn is_dropped(store: &Store, block: BlockNumber) -> Result<bool> {

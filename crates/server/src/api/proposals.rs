@@ -1,5 +1,6 @@
 //! The calls that name a proposal.
 
+use super::effects::has_become;
 use crate::{
     api::blocks::room_for_commit,
     gauges::lag::MaxLag,
@@ -176,7 +177,8 @@ impl Node {
             false => submit(proposal.commit_command(attempt, commit.metadata).await?).await,
         };
         self.timings.commit.observe(started.elapsed());
-        Some(block?).filter(|it| it.trees == trees).ok_or_else(reused)
+        let block = block?;
+        has_become(self, id, &block).await?.then_some(block).ok_or_else(reused)
     }
 
     /// A proposer chooses the id that it gives out, so only roots tie it to what was voted for.

@@ -135,6 +135,18 @@ async fn a_rewind_or_finalization_does_not_get_the_success_of_another_with_its_i
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nor_does_an_empty_proposal() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let fork = client.fork(None).await.unwrap();
+    let (used, parent) = (fork.attempt(), fork.commit(vec![]).await.unwrap());
+    let empty = client.fork(None).await.unwrap().seal().await.unwrap();
+    let verdict = client.commit_proposal_as(used, empty.id, vec![]).await;
+    assert_eq!(verdict.unwrap_err().code, Code::InvalidArgument);
+    assert_eq!(client.commit_proposal(empty.id, vec![]).await.unwrap().parent, parent.number);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nor_does_an_operators_command() {
     use forkwood_client::proto::{AdminRequest, admin_request, forkwood_client::ForkwoodClient};
     let cluster = Cluster::of(1).await;
