@@ -3,7 +3,7 @@
 use crate::old_data::{WITH_TIES, unpack_file};
 use crate::retired_keys::tip_as;
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
-use crate::survivors::{refound, voters};
+use crate::survivors::{kill_after, refound, voters};
 use forkwood_client::ClientConfig;
 use forkwood_cluster::Authority;
 use forkwood_server::credentials::Access;
@@ -105,4 +105,18 @@ fn a_cluster_that_logged_no_authority_leaves_no_server_a_way_in() {
 #[should_panic(expected = "an old server was admitted")]
 fn nor_does_it_if_the_new_servers_have_a_users_authority_and_name_no_cluster() {
     restore_without_logged_authorities(true);
+}
+
+#[test]
+fn a_server_whose_new_certificate_names_the_cluster_admits_those_that_await_theirs() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1");
+    kill_after(&shell, 1, 0);
+    let cluster = ClientConfig::load(shell.path("c/client.toml")).unwrap().cluster.unwrap();
+    let names = ["127.0.0.1".into(), forkwood_server::cluster_uri(&cluster)];
+    shell.sh("c/node-1", "rm node-1.pem node-1.key");
+    let authority = Authority::open(&shell.path("c/authority")).unwrap();
+    authority.issue(&shell.path("c/node-1"), "node-1", Access::Peer, &names, 1).unwrap();
+    let _voter = [shell.serve("c/node-1")];
+    eventually("it serves", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
+    shell.ok(tip_as(&shell, "c", "c/node-2/node-2"));
 }

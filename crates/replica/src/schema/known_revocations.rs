@@ -12,7 +12,7 @@ use tokio::sync::watch;
 pub struct KnownRevocations {
     pub revoked: Revocations,
     pub inherited: Inherited,
-    /// This cluster's, if it has inherited anything.
+    /// This cluster's.
     pub authorities: Authorities,
     /// Whether it has all that were acknowledged before this run began, and can hear of later ones.
     pub is_caught_up: bool,
@@ -25,11 +25,8 @@ impl KnownRevocations {
 
     /// What is `inherited` is fixed when the cluster is founded, and its `authorities` only grow.
     pub fn inherit(known: &watch::Sender<Self>, inherited: &Inherited, authorities: &Authorities) {
-        if inherited.is_empty() {
-            return;
-        }
         known.send_if_modified(|known| {
-            let is_first = known.inherited.is_empty();
+            let is_first = known.inherited.is_empty() && !inherited.is_empty();
             if is_first {
                 known.inherited = inherited.clone();
             }
@@ -52,7 +49,13 @@ impl KnownRevocations {
     pub fn refuses(&self, it: &Credential, cluster: &str, own: &Credential) -> bool {
         let is_foreign = || match &it.cluster {
             Some(named) => named != cluster,
-            None if own.cluster.is_some() && own.issuer == it.issuer => true,
+            // Unless this cluster's own servers have had such certificates, and are being renewed.
+            None if own.cluster.is_some()
+                && own.issuer == it.issuer
+                && !self.authorities.of_servers.contains(&it.issuer) =>
+            {
+                true
+            }
             // The founders must meet before they can log theirs.
             None if self.authorities.trusted.is_empty() => {
                 self.inherited.had_server(it, &own.server_issuers())
