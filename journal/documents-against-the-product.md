@@ -77,6 +77,17 @@ Tests with a star are new. Each passed at once, so the product had kept the prom
 
 W6's two numbers are in the page on limits, and [frozen clients](bugs/frozen-costs-healthy-forks.md) has how far they hold. The other W rows are recorded costs of fixes and features.
 
+## A second reading
+
+Another independent model, which wrote none of it, then read the whole manual against the promises of 0.4.0. It ran nothing. No promise was wholly gone, and every dropped one was stated again. Twenty-six had been narrowed by a fix whose file records that cost. It also found these:
+
+| Finding | Outcome |
+|---|---|
+| Ten narrowings that are no fix's cost. Two are C2's and C3's exceptions, and one is C13's terminal. The rest are old needs newly stated, or what a partial fix left | They stay, as limits. That a server which is emptied during a migration gets no parts back had no record before this one |
+| Eight exceptions that only the journal had, such as the odds of two equal leaps, and a lagging builder's own commit | The manual states them. The product is unchanged. Two edges stay in [the journal](chosen-entries.md) alone: a voter that starts on a wholly full disk, and entries that 0.4.0 left in doubt |
+| C2, C3, C4 and C17 were resolved only in part | The texts are completed. A long migration still stops commits by default |
+| Sixteen new contradictions. The worst were a lost warning about an archive's history, and a retry of a publish that never ends | The texts are mended. The page on performance has not been measured again |
+
 ## A lead that was no bug
 
 An adapter whose head is lost starts anew at the cluster's tip. So does every adapter at its start, the manual says so, and Aztec's synchronizer then unwinds what its source lacks. The cases of `lost-voters.ts` run that.
