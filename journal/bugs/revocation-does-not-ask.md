@@ -1,8 +1,8 @@
-# Four commands that cannot be undone did not ask first
+# Some commands that cannot be undone did not ask first
 
 **Found by** an independent model that read the manual, which promises a question. Rank 3.
 
-**How it showed.** At a terminal, `admin revoke` with a mistyped name locked that identity out for good. So did `admin remove` and `replace-voter`, once they revoked. `upgrade` did not ask either.
+**How it showed.** At a terminal, `admin revoke` with a mistyped name locked that identity out for good. So did `admin remove` and `replace-voter`, once they revoked. `upgrade` and `cluster add --replace` did not ask either.
 
 **Cause.** Nobody had given them the question.
 

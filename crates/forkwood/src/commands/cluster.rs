@@ -1,7 +1,7 @@
 //! `forkwood cluster`: a cluster of processes on this machine.
 
 use crate::arguments::{
-    GenesisArgs, HoldingArgs, default_history_blocks, extent_level, history_blocks,
+    Confirmation, GenesisArgs, HoldingArgs, default_history_blocks, extent_level, history_blocks,
 };
 use crate::output;
 use anyhow::{Result, ensure};
@@ -40,6 +40,8 @@ pub enum Command {
         replace: Option<u64>,
         #[command(flatten)]
         holding: HoldingArgs,
+        #[command(flatten)]
+        confirmation: Confirmation,
     },
 }
 
@@ -85,7 +87,13 @@ impl Command {
         match self {
             Self::Up(up) => up.run().await,
             Self::Down { dir } => LocalCluster::open(&dir, &current_exe()?)?.down().await,
-            Self::Add { dir, voter, replace, holding } => add(&dir, voter, replace, holding).await,
+            Self::Add { dir, voter, replace, holding, confirmation } => {
+                if let Some(old) = replace {
+                    let consequence = format!("Server {old} leaves for good.");
+                    confirmation.ask_at_a_terminal(&consequence, "replace")?;
+                }
+                add(&dir, voter, replace, holding).await
+            }
         }
     }
 }

@@ -13,7 +13,11 @@ fn a_revocation_a_removal_and_an_upgrade_ask_first_at_a_terminal() {
     let shell = Shell::with_cluster("--voters 1 --followers 1");
     let commands = ["revoke bob", "remove 2 --drop-history", "replace-voter 1 3 127.0.0.1:1"];
     let commands = commands.map(|command| format!("admin {command} {CLUSTER}"));
-    for command in commands.iter().map(String::as_str).chain(["upgrade --data old"]) {
+    for command in commands
+        .iter()
+        .map(String::as_str)
+        .chain(["upgrade --data old", "cluster add --dir c --voter --replace 1"])
+    {
         let shown = at_a_terminal(&shell, command, "no");
         assert!(shown.contains("not confirmed"), "`{command}`: {shown}");
     }

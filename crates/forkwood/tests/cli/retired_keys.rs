@@ -285,6 +285,10 @@ fn a_holder_that_was_down_learns_a_revocation_from_a_voter_that_has_no_leader() 
     eventually("it refuses only the revoked server", || {
         [1, 4, 1].map(|id| holder_admits(&shell, 5, id)) == [true, false, true]
     });
+    eventually("it has saved that", || {
+        let saved = std::fs::read(shell.path("c/node-5/data/extents/holder")).unwrap();
+        saved.windows(6).any(|it| it == b"node-4")
+    });
 }
 
 #[test]

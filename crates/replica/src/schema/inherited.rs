@@ -93,7 +93,9 @@ impl Bequest {
         let (Authorities { trusted, of_servers }, issuers) =
             (&self.authorities, it.server_issuers());
         if trusted.is_empty() && own.iter().all(|name| name.starts_with(AUTHORITY_PREFIX)) {
-            return !issuers.is_empty() && !own.contains(&it.issuer);
+            return !issuers.is_empty()
+                && !own.contains(&it.issuer)
+                && !it.was_made_for(&self.heir);
         }
         !of_servers.is_disjoint(&issuers) && of_servers.is_disjoint(own)
     }

@@ -108,6 +108,13 @@ mod tests {
     }
 
     #[test]
+    fn but_not_the_one_that_was_made_for_its_heir() {
+        let own = Credential { cluster: Some("new".into()), ..server("node-1", "Acme") };
+        let known = restored(Authorities::default(), Authorities::default());
+        assert!(!known.refuses(&server("node-2", "Forkwood new"), "new", &own));
+    }
+
+    #[test]
     fn no_name_that_is_added_to_a_chain_lets_its_holder_in() {
         let known = restored(authority("Acme"), authority("Forkwood new"));
         for name in ["node-1", "node-2"] {

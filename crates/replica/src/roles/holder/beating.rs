@@ -43,14 +43,31 @@ pub async fn run(node: Arc<HolderNode>) {
     }
 }
 
-/// A server may have been revoked while this holder was down. Any voter can tell, also with no leader.
+/// A server may have been revoked while this holder was away. Any voter can tell, also with no leader.
+/// Each is heard once in an outage that outlasts an election, since a roster is large.
 async fn learn_revocations(node: Arc<HolderNode>, voter: ServerId) {
-    while node.briefed.lock().is_none() && !node.stamp.lock().founding.is_empty() {
-        match ask::<Roster>(&node, voter, Request::Roster).await {
-            Ok(roster) => return roster.enforce(&node.config),
-            Err(_) => sleep(HEARTBEAT_PERIOD).await,
+    let mut heard_after = None;
+    loop {
+        let briefed = *node.briefed.lock();
+        let is_due = heard_after != Some(briefed)
+            && briefed.is_none_or(|at| at.elapsed() > 5 * HEARTBEAT_PERIOD)
+            && !node.stamp.lock().founding.is_empty();
+        if is_due && let Ok(roster) = ask::<Roster>(&node, voter, Request::Roster).await {
+            roster.enforce(&node.config);
+            heard_after = Some(briefed);
+            let _the_next_briefing_saves_them_too = save_revocations(&node).await;
         }
+        sleep(HEARTBEAT_PERIOD).await;
     }
+}
+
+async fn save_revocations(node: &HolderNode) -> Result<()> {
+    node.save(|stamp| {
+        let KnownRevocations { revoked, inherited, authorities, .. } =
+            node.config.revocations.borrow().clone();
+        (stamp.revoked, stamp.inherited, stamp.authorities) = (revoked, inherited, authorities);
+    })
+    .await
 }
 
 /// Voters that have gone back to before this holder joined do not ask it.
@@ -112,10 +129,7 @@ pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> 
     *node.seen.lock() = applied;
     take(node, orders);
     *node.briefed.lock() = Some(Instant::now());
-    let KnownRevocations { revoked, inherited, authorities, .. } =
-        node.config.revocations.borrow().clone();
-    let known = (revoked, inherited, authorities);
-    node.save(|it| (it.revoked, it.inherited, it.authorities) = known.clone()).await
+    save_revocations(node).await
 }
 
 /// A deposed leader's orders may come after its successor's.

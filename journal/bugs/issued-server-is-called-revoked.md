@@ -1,0 +1,13 @@
+# A restored cluster refused servers of the authority that `init` had made for it
+
+**Found by** an independent model tester of [our rule for data that names no authority](../inherited-authorities.md), which caused it. Rank 3.
+
+**How it showed.** The founders had certificates of their owner's that named the cluster. Every server from `issue server` was then told that it was revoked.
+
+**Cause.** Such founders log no authority, so every certificate without the name counted as old.
+
+**Fix.** None whose authority was made for the new cluster does.
+
+**Test.** `but_not_the_one_that_was_made_for_its_heir` in `known_revocations.rs`.
+
+**Cost.** None.
