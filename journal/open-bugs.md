@@ -33,3 +33,7 @@ These were only read, or seen once.
 - `verify` passes flipped bits in `raft/recorded`, `raft/receipt-key` and a backup's JSON files, and on a spread voter in one record of the top and in a key index's manifest. None of 256 flips passed in a leaf, a layer, an order, `chain` or the log.
 - One failed read of its crowns leaves a kept holder failing `verify` until its next fold.
 - A whole base that 0.4.0 left unread beside a copied top is not used again. Unread parts that are folded further than that top are used only from a start after the top has passed them. The files stay until the holders have every extent.
+- A config that names no cluster still takes the old one if the new one has revoked its identity, or if one host name leads to both.
+- Without `first-holders.toml`, `found` accepts an import under a kept authority.
+- `admin revoke` at a terminal does not ask if its errors go to a pipe.
+- `issue server` leaves a second authority out of the new server's `ca.pem`.

@@ -9,3 +9,5 @@
 **What stands.** An archive could give the missing blocks' writes. But a mirror also needs the rewinds, verdicts and members of the purged entries, which only a copy of the state has. It would have to take such a copy and then prove each block between the two states. That was not built. To copy again unproved would let a cluster make a mirror accept any state.
 
 **Tests.** In `cli::mirror`, `a_mirror_that_the_log_has_left_behind_stops_until_it_gets_a_new_directory` replaces `…_until_its_owner_empties_it`, with only the advice changed. `…_catches_up_from_an_archive` is expected to fail.
+
+**Cost.** Such a mirror serves nothing until its owner acts.
