@@ -45,3 +45,18 @@ Further work on the slot's path: readers of different identities share only publ
 | Their commit | 13, 13, 18; 20 | 12, 10, 15; 28 |
 
 The medians differ by less than the runs do, and the CPU of a whole run by 0.6%. The worst slot on whole views was slower in all three pairs, by 80 to 720 ms, and we did not trace that. All these blocks were published: [one that is not](readers-secrets.md#cost) is now hashed once for each validator's identity, which we did not time.
+
+## With the second round of a commit
+
+Each commit now has [one more round trip and sync](chosen-entries.md). A publish tells every server, and large rounds to holders give way to small ones. We ran fb0c3737 against 553a66a7 in the same way, with `seed=93`, and no answer was wrong. The host was busy during 0.4.0's first run.
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| Default slot, whole | 4,495, 3,710, 3,790; 5,597 | 4,048, 3,753, 3,786; 4,068 |
+| Its commit | 14, 9, 11; 16 | 13, 11, 12; 16 |
+| Skewed transfers on views, whole | 1,693, 1,797, 1,138; 2,193 | 1,154, 1,302, 1,818; 2,311 |
+| Their commit | 14, 24, 14; 34 | 17, 16, 16; 25 |
+| The same, spread | 2,506, 2,349, 2,403; 2,614 | 2,213, 2,201, 2,297; 2,593 |
+| Their commit | 11, 21, 14; 22 | 16, 13, 16; 22 |
+
+The median commit takes 1 to 2 ms longer, and a whole run 0.6% more CPU. Both are less than the runs differ by. All voters shared one machine with a fast disk, so this is the least that the second round can cost. Between zones it adds their round trip and a sync.
