@@ -45,6 +45,8 @@ Independent model testers, who wrote none of the changes, read each change of a 
 | `gone_back::a_leader_withdraws_no_block_…`, `a_leader_whose_disk_hangs_before_…` | `a_block_that_a_fallen_leader_has_committed_…`, `a_fallen_leader_whose_disk_hangs_…` | Only renamed |
 | `quorum::nobody_is_ready_under_such_a_leader_…` | The same | It relied on the bug that two voters could not replace that leader. The second now cannot dial either, until the third returns |
 | `later_voters::assert_give_way` | The same | One of several founders may start again if only a minority contradicted it, and must then stop for good. At first it had only to give no tip, which a tester judged weaker. [Any slow voter makes such a tie](bugs/earlier-voter-stops-on-a-tie.md) |
+| Python's `test_an_empty_proposal_does_not_win_…`, which was expected to fail | `server::chain::nor_does_an_empty_proposal` | The bug is fixed. It also checks the refusal's code |
+| `disks::flip_a_bit_in_the_largest_file` | The same | It flips the same bit in place, so that it can be used on a running server |
 
 ## Memory and publications
 

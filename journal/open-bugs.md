@@ -24,8 +24,8 @@ These are limits by design:
 
 These were only read, or seen once.
 
-- A hand-over does not ask whether the successor's layers have piled up.
-- A copy that advances keeps layers by the voters' room alone, so followers' disks may fill. The budgets for keys and files still pass it over.
+- A voter on which alone layers pile up can still be elected, and then refuses blocks until `admin hand-over`.
+- A copy that advances keeps layers by the voters' room alone, so followers' disks may fill.
 - A voter that has given up its full store still reports that it cannot write while it copies.
 - Validating a block that is not published took six times the memory of before, and lost ten forks, in one run.
 - Clients of 0.4.0 get an empty path for a misaligned batch, and cannot ask for the unchecked one.

@@ -22,4 +22,4 @@
 
 **Where its vote is needed, `removal-hands-over-to-mute-voter`.** With one of three voters dead, or in the middle of removing the leader of three, such a leader stayed, as the same tester showed. To stand aside did not help, since it votes for no shorter log. Voters that are caught up now fetch its entries, and give Raft the very requests that it fails to send. It logs nothing new meanwhile, and counts its own vote when it asks whether the others can go on. That also covers a leader whose open connections have failed too. The cost is a few seconds without blocks. A voter that is behind all of that leader's log still cannot replace it. The tests are `…_though_that_takes_its_own_vote`, which had been expected to fail, and `so_is_one_that_has_the_longer_log_and_no_connection_left`.
 
-That fix first counted a partition as failed tries even on an idle leader, and nothing ended those. Its next entry then counted as unsendable until it had arrived. Any answer that shows the whole log now ends them, as `a_leader_that_was_cut_off_while_idle_…` checks.
+That fix first [deposed sound leaders](healed-cut-deposes-leader-later.md).

@@ -6,4 +6,8 @@
 
 **Cause.** A server that waits makes `raft/`.
 
-**It stands.** `cli::one_off::a_voter_that_was_started_too_early_can_be_founded` is expected to fail.
+**Fix.** `found` deletes a `raft/` that has only a log without a record and the key for receipts, if there is nothing else of a store and the voters file shows no run. Such a directory says no more than an empty one. `restore` and `import` still refuse it.
+
+**Cost.** None.
+
+**Test.** `cli::one_off::a_voter_that_was_started_too_early_can_be_founded`, which had been expected to fail.

@@ -65,6 +65,7 @@ pub struct Stats {
 pub(crate) struct Counters {
     pub audits: AtomicU64,
     pub repairs: AtomicU64,
+    pub repairs_under_way: AtomicU64,
     pub scrubs: AtomicU64,
     pub blocks_adopted: AtomicU64,
     pub blocks_pulled: AtomicU64,

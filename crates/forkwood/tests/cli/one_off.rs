@@ -149,7 +149,6 @@ fn finality_that_has_stalled_is_warned_of() {
 }
 
 #[test]
-#[should_panic(expected = "must not be founded again")]
 fn a_voter_that_was_started_too_early_can_be_founded() {
     let (shell, addresses) = (Shell::new(), crate::support::free_addresses::<3>());
     shell.ok(&format!("init --dir c --voters {}", addresses.join(",")));

@@ -152,8 +152,18 @@ fn a_new_leader_lets_no_more_layers_pile_up() {
     });
 }
 
+#[test]
+fn the_leadership_does_not_go_to_the_one_voter_on_which_layers_pile_up() {
+    let shell = without_holders(3, &[2]);
+    let block = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];
+    shell.script(CLUSTER, &Vec::from_iter(block.iter().cloned().cycle().take(140)));
+    eventually("they pile up", || shell.read("c/node-2/log").contains("no blocks are taken"));
+    shell.ok(&format!("admin hand-over 1 {CLUSTER}"));
+    shell.fails(&format!("admin hand-over 2 {CLUSTER}"), &["too many layers"]);
+}
+
 /// Server 1 leads, and the voters in `tight` have no budget for layers outside the window.
-fn assert_a_pile_stops_commits(voters: u64, tight: &[u64], meanwhile: impl Fn(&Shell)) {
+fn without_holders(voters: u64, tight: &[u64]) -> Shell {
     let shell = Shell::with_cluster(&format!("--voters {voters} --parts 2 {GENESIS}"));
     shell.ok("cluster down --dir c");
     for path in tight.iter().map(|id| format!("c/node-{id}/server.toml")) {
@@ -166,7 +176,11 @@ fn assert_a_pile_stops_commits(voters: u64, tight: &[u64], meanwhile: impl Fn(&S
     shell.ok("cluster up --dir c");
     shell.ok(&format!("admin hand-over 1 {CLUSTER}"));
     (voters + 1..=2 * voters).for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
+    shell
+}
 
+fn assert_a_pile_stops_commits(voters: u64, tight: &[u64], meanwhile: impl Fn(&Shell)) {
+    let shell = without_holders(voters, tight);
     let block = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];
     let commit = || shell.script(CLUSTER, &block).remove(1);
     let offer = |blocks: usize| {

@@ -2,9 +2,9 @@
 
 use crate::{
     ReplicaConfig,
-    durable::log::{self, DAMAGED_LOG, Log, RECORDED},
+    durable::log::{self, DAMAGED_LOG, INTACT, Log, RECORDED},
 };
-use forkwood_disk::Disk;
+use forkwood_disk::{Disk, is_attached};
 use forkwood_store::{RAFT, RAFT_LOG as LOG};
 use parking_lot::Mutex;
 use std::{
@@ -13,8 +13,6 @@ use std::{
     sync::Arc,
 };
 
-/// An empty file. Without it, the voter knows that it has lost a log since it was last caught up.
-const INTACT: &str = "intact";
 /// What [`INTACT`] becomes when its log is set aside.
 const WAS_INTACT: &str = "damaged-log-was-intact";
 /// Random bytes, which never leave this voter.
@@ -49,7 +47,7 @@ impl Files {
     /// begin to, it takes the old one back if that reads again.
     pub fn open_log(&self) -> io::Result<Log> {
         let path = self.dir.join(LOG);
-        if !path.try_exists()? {
+        if !path.try_exists()? && !log::is_unreplaced(&self.dir)? {
             self.mark_lost()?;
         } else if self.may_take_log_back() {
             tracing::warn!("the log that was set aside reads again; taking it back");
@@ -100,11 +98,21 @@ impl Files {
         self.disk.sync_dir(&self.dir)
     }
 
+    /// Whether a voter has done nothing here but wait for its peers. It blocks.
+    pub fn are_unused(&self) -> io::Result<bool> {
+        let is_made_at_a_start = |name: &String| [LOG, RECEIPT_KEY].contains(&name.as_str());
+        Ok(!is_attached(&self.dir)
+            && !is_attached(&self.dir.join(LOG))
+            && log::is_blank(&self.dir)?
+            && self.disk.list(&self.dir)?.iter().all(is_made_at_a_start))
+    }
+
     pub fn is_intact(&self) -> bool {
         self.dir.join(INTACT).exists()
     }
 
     pub fn mark_intact(&self) -> io::Result<()> {
+        self.disk.remove_all(&self.dir.join(WAS_INTACT))?;
         self.disk.write_atomic(&self.dir.join(INTACT), &[])
     }
 

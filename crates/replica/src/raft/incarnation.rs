@@ -243,7 +243,8 @@ impl Incarnation {
         let leaving = node.progress.lock().leaving;
         let (can_write, room) = (node.trouble().is_none() && !node.hangs(), node.room());
         let (job_time, pile) = (node.job_time(), node.pile());
-        let is_damaged = node.damage().is_some();
+        let is_repairing = node.applier.store().is_ok_and(|store| store.is_repairing());
+        let is_damaged = is_repairing || node.damage().is_some();
         let is_willing = !leaving && !self.deliveries.lock().has_just_stood_aside();
         let fit = caught_up && is_willing && can_write && node.in_touch();
         let cannot_send = self.cannot_send(node);

@@ -9,7 +9,7 @@ use crate::{
     raft::{Files, voters_file},
     schema::position::Position,
 };
-use forkwood_store::{Contents, Holder, NoPeers, Options, Store, Work};
+use forkwood_store::{Contents, Holder, NoPeers, Options, RAFT, Store, Work};
 use forkwood_trees::{Code, Error, Genesis, Result};
 
 /// Creates a founding server's data. It blocks. A store that is there already is kept, and must be
@@ -42,7 +42,13 @@ pub fn found_with(
     let (dir, mut options) = (&config.data_dir, config.store.clone());
     let claim = options.claim(dir)?;
     let is_resumed = claim.resume(Work::Found, "")?;
-    let found = claim.inspect()?;
+    let mut found = claim.inspect()?;
+    // It was started too early.
+    if found.contents == Contents::Remains(vec![RAFT]) && Files::new(config).are_unused()? {
+        check_has_not_run(config)?;
+        claim.disk.remove_all(&dir.join(RAFT))?;
+        found = claim.inspect()?;
+    }
     if found.is_a_servers() && !is_resumed {
         return Err(refusal(
             config,

@@ -384,3 +384,21 @@ async fn a_log_with_an_unreadable_sector_is_replaced_at_a_start_and_purged_while
     cluster.start_all(1..=3).await;
     cluster.assert_all_at(&header).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_was_set_aside_counts_though_a_crash_came_before_the_next_was_made() {
+    let (cluster, id) = (Cluster::of(1).await, ServerId(1));
+    let (header, dir) = (cluster.commit(id).await, cluster.data_dir(id));
+    cluster.shut_down(id).await;
+    let sound = std::fs::read(dir.join("raft/log/000000000000")).unwrap();
+    flip_a_bit_in_the_largest_file(&dir.join("raft/log"));
+    cluster.start(id).await;
+    cluster.until_says(id, "no majority of the voters has its log").await;
+    cluster.shut_down(id).await;
+    std::fs::remove_dir_all(dir.join("raft/log")).unwrap();
+    assert!(verify_log(&dir).is_err(), "it passes for a voter without a log");
+
+    std::fs::write(dir.join("raft/damaged-log/000000000000"), sound).unwrap();
+    cluster.start(id).await;
+    assert_eq!(cluster.commit(id).await.parent, header.number);
+}

@@ -39,6 +39,12 @@ impl Store {
         self.inner.damage_to_chain().or_else(unrepaired).or_else(lost_file)
     }
 
+    /// Whether something has failed a check, and awaits or is under repair.
+    pub fn is_repairing(&self) -> bool {
+        let waiting = self.inner.forest.base.damage.lock();
+        !waiting.is_empty() || self.inner.counters.repairs_under_way.load(Relaxed) > 0
+    }
+
     /// Why only a copy can help this store, if that is so. It may yet pass by itself.
     pub fn needs_copy(&self) -> Option<NeedsCopy> {
         let inner = &self.inner;
@@ -71,6 +77,7 @@ impl Inner {
         let peers = donors.as_ref().map(|(link, donors)| (*link, donors));
         while open.load(Relaxed) && !base.damage.lock().is_empty() {
             let no_fold = self.pruning.lock();
+            self.counters.repairs_under_way.fetch_add(1, Relaxed);
             let outcome =
                 self.with_disk_state(|it| Repair::new(it, &self.layer_files, peers).round());
             drop(no_fold);
@@ -80,6 +87,7 @@ impl Inner {
             }
             let before =
                 std::mem::replace(&mut *self.failures.unrepaired.lock(), outcome.failure.clone());
+            self.counters.repairs_under_way.fetch_sub(1, Relaxed);
             if let Some(failure) = outcome.failure {
                 if before.is_none() {
                     tracing::error!(error = %failure.error(), "damage could not be repaired, and will be tried again");

@@ -25,7 +25,7 @@ use openraft::{
     type_config::TypeConfigExt,
 };
 use parking_lot::{Mutex, MutexGuard};
-pub use place::{DAMAGED_LOG, RECORDED, is_unreplaced, place_in};
+pub use place::{DAMAGED_LOG, INTACT, RECORDED, is_blank, is_unreplaced, place_in};
 pub use segments::verify;
 use segments::{Progress, Segments};
 use std::{

@@ -12,6 +12,9 @@ use std::{
 pub const RECORDED: &str = "recorded";
 /// In [`RAFT`]. The last log that could not be read.
 pub const DAMAGED_LOG: &str = "damaged-log";
+/// An empty file in [`RAFT`]. Without it, the voter knows that it has lost a log since it was last
+/// caught up.
+pub const INTACT: &str = "intact";
 
 /// `None` unless the directory is a voter's, or if an operator has moved the log out to give it up.
 /// A volume that is not mounted passes for neither. A log that was set aside counts until its
@@ -23,7 +26,7 @@ pub fn place_in(data_dir: &Path) -> io::Result<Option<PathBuf>> {
     let bare = match names_in(&log)? {
         _ if own.is_empty() => raft,
         Some(segments) if segments.is_empty() && own.iter().any(|name| name == RECORDED) => log,
-        Some(_) if is_unreplaced(&raft)? => return Ok(Some(raft.join(DAMAGED_LOG))),
+        _ if is_unreplaced(&raft)? => return Ok(Some(raft.join(DAMAGED_LOG))),
         segments => return Ok(segments.map(|_| log)),
     };
     Err(io::Error::other(format!(
@@ -35,11 +38,14 @@ pub fn place_in(data_dir: &Path) -> io::Result<Option<PathBuf>> {
 
 /// Whether a log was set aside in `raft`, and nothing has been logged since. It blocks.
 pub fn is_unreplaced(raft: &Path) -> io::Result<bool> {
+    let has = |name| raft.join(name).try_exists();
+    Ok(has(DAMAGED_LOG)? && !has(INTACT)? && is_blank(raft)?)
+}
+
+/// Whether `raft` has no log, or one without any record. It blocks.
+pub fn is_blank(raft: &Path) -> io::Result<bool> {
     let next = raft.join(RAFT_LOG);
-    if !raft.join(DAMAGED_LOG).try_exists()? {
-        return Ok(false);
-    }
-    let Some(names) = names_in(&next)? else { return Ok(false) };
+    let names = names_in(&next)?.unwrap_or_default();
     names.iter().try_fold(true, |all, name| Ok(all && Journal::is_blank(&next.join(name))?))
 }
 

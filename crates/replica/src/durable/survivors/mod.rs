@@ -25,7 +25,7 @@ use crate::{
     },
 };
 use forkwood_control::Map;
-use forkwood_store::{ChainSummary, Command, NoPeers, RAFT, RAFT_LOG, Store};
+use forkwood_store::{ChainSummary, Command, NoPeers, Store};
 use forkwood_trees::{BlockNumber, Code, Result};
 use itertools::Itertools;
 use replay::{Replay, offers_a_block};
@@ -122,7 +122,7 @@ impl Survivors {
         };
         let (from, to) = (end(&self.all[backup]).last, end(&self.all[self.furthest]).last);
         // A log that is damaged has been refused already, so this one has only been purged.
-        let log_in = |dir: &&Path| Unapplied::read(&dir.join(RAFT).join(RAFT_LOG), from?).ok();
+        let log_in = |dir: &&Path| Unapplied::read(&log::place_in(dir).ok()??, from?).ok();
         let logs = Vec::from_iter(dirs.iter().filter(|_| from < to).filter_map(log_in));
         // What an earlier restore has renumbered is as much in doubt as it was then.
         let certain = self.all.iter().map(end).filter(|it| it.registry.renumbered.is_none());

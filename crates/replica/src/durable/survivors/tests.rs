@@ -4,6 +4,7 @@ use crate::schema::consensus::{Action, Leadership, LogId, Submission};
 use crate::schema::held_heads::HeldHead;
 use forkwood_disk::Disk;
 use forkwood_store::{Candidate, Options, Setting};
+use forkwood_store::{RAFT, RAFT_LOG};
 use forkwood_trees::{
     AttemptId, ChainVersion, Field, HeadHold, Height, Op, ServerId, TreeId, Write,
 };

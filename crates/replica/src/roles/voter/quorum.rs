@@ -188,7 +188,19 @@ impl<'a> Roll<'a> {
                 Err(format!("server {leader} would have to lead, and {why}"))
             })?;
         }
+        if self.would_refuse_blocks(leader) {
+            return Err(format!("server {leader} has too many layers to fold"));
+        }
         lack_at_most(self.allowed_shortfall(), self.next(), Task::Blocks, "take blocks")
+    }
+
+    /// A leader with a pile takes no blocks, though a majority would. That may still beat the present one.
+    fn would_refuse_blocks(&self, successor: ServerId) -> bool {
+        let standing = |id| self.reports.get(&id).map(|it| &it.standing);
+        matches!(self.change, Change::HandOver(_))
+            && standing(successor).is_some_and(|it| it.pile.is_some())
+            && standing(self.me).is_none_or(|it| it.fit && it.pile.is_none())
+            && self.allowed_shortfall() == 0
     }
 
     /// How many voters blocks may lack afterwards: as many as now, unless the change only gives up
