@@ -89,6 +89,7 @@ Compilers and tests shared the 32 cores, at a load of 70 to 450 and 207 on avera
 
 The memory rose in steps. Each server stayed near 880 MiB from block 1,000 to 7,000, rose to 1,080 by block 9,000, stayed there until 13,000, and ended at 1,160. Both rises came at about times when the load passed 300, though an earlier such time caused none.
 That looks more like memory which is kept after a backlog than like a leak for each block, but it was not traced. Neither failure was fixed, and the soak needs a run on a quiet machine.
+A later run passed, and [a heap profile](bugs/soak-memory-grows.md) shows the memory levelling off.
 
 ## Review of the tests that were changed after they failed
 

@@ -9,7 +9,6 @@ None of these loses data or gives a wrong answer in plain use, and none has a te
 | Bug | What is known |
 |---|---|
 | neighbours-miss-every-slot | Beside bulk writers, [the large run](large-run.md) missed 20 of 20 slots. [Their rounds did hold up others'](bugs/neighbours-miss-every-slot.md), which is fixed. Whether that load now fits is not known |
-| soak-memory-grows | A server [still grew](chaos.md) at the soak's end, and nobody has traced it |
 | validators-stalled | It [did not recur](bugs/known-2-validators-stalled.md) on 48 servers |
 | slot-is-missed-at-scale, lost-holder-costs-slots, slots-wait-for-slow-servers, read-between-reverts-hashes, other-speed-targets | Missed targets of speed, which the manual's page on performance has |
 | socket-lacks-init | No program that sends that request could be had |

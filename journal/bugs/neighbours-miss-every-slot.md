@@ -29,3 +29,33 @@
 | The replica's `peer::links::tests::no_large_round_is_ahead_of_a_small_one_on_its_connection` | 8 | 0 |
 | Its `peer::frames::tests::on_one_core_other_work_does_not_wait_for_all_of_a_callers_large_rounds` | 8 | 1 |
 | The transfer crate's `spread::batcher::tests::a_round_does_not_wait_for_all_that_another_client_has_queued` | 256 | 2 |
+
+## On one machine
+
+One fork server on three cores, one holder on a fourth and the clients on a fifth, with over 4 million leaves in memory. Release builds of 8fd8ce3d without and with the fix took turns, three times each.
+The second did not yet open its new connection ahead of need. **Compilers shared those cores,** so only large differences count.
+
+A Python client that looks up 30 keys at a time, alone and beside two that loop inserts of 40,000 nullifiers, at a load of 43 to 60:
+
+| ms | Before | After |
+|---|---|---|
+| Alone, p50 | 0.9; 1.7; 1.3 | 1.6; 1.4; 2.3 |
+| Beside them, p50 | 5.2; 10.3; 9.7 | 3.4; 2.2; 4.3 |
+| Beside them, p99 | 21; 26; 31 | 12; 8; 14 |
+| Bulk inserts done | 59; 54; 47 | 50; 73; 41 |
+
+`bench` with one builder, three validators and full blocks, for six slots of 3 s. The neighbours were two bulk writers, abandoned forks, a history reader and racing commits. Reorgs were on, but none fell in a measured slot.
+All used 0.9 to 1.1 of the five cores alone, and 2.2 to 2.8 with the neighbours. The load was 48 to 103.
+
+| ms | Before | After |
+|---|---|---|
+| Slot p50, alone | 1,603; 1,769 | 1,546; 1,330 |
+| With the neighbours | 1,923; 2,404 | 1,847; 1,592 |
+| The proposer's wait for the holder, alone | 254; 285 | 268; 252 |
+| With the neighbours | 417; 676 | 456; 316 |
+
+So one pair shows no gain in that wait. A third pair, on a 2 s clock, says nothing: the load fell from 184 to 71 during it. Its slots took 2,223 and 3,268 ms before, and 2,486 and 1,862 after.
+
+Transfers use large rounds themselves, so they would pay for the yields. Their slots took 1,893, 2,263 and 3,155 ms before, and 1,545, 1,963 and 2,147 after. Every one missed its clock of 1.2 s, at a load of 57 to 151, so that only rules out a large cost.
+
+**The large run was not repeated, and may still miss.** Its servers used 125 of their 411 cores on average, which says nothing of the peaks on single machines. It took 6.4 s without neighbours, and a late slot delays the next.
