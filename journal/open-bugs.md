@@ -36,3 +36,4 @@ These were only read, or seen once.
 - Without `first-holders.toml`, `found` accepts an import under a kept authority.
 - `admin revoke` at a terminal does not ask if its errors go to a pipe.
 - `issue server` leaves a second authority out of the new server's `ca.pem`.
+- An archive that has just become a voter lacks layers that holders may need, until the floor reaches its fold. No removal of the other voters waits for that.

@@ -13,3 +13,5 @@
 **Cost.** It keeps layers for as long as the other voters, and the floor waits for it as for them. One that has just been promoted lends no state until the floor has reached its fold.
 
 **Test.** `cli::archive::an_archive_that_is_the_only_voter_fills_holders_and_new_servers`.
+
+**A sibling.** `export --data` or `run --data` on such a stopped voter still folded past the floor. They now fold no cluster's state, and that test ends by showing it.

@@ -189,7 +189,7 @@ impl Fork {
 /// Opens a whole state for writing. A cluster's folds nothing, since holders may need its layers.
 fn open_to_finish(dir: &Path, is_replicated: bool) -> Result<Store> {
     let floor = is_replicated.then(<_>::default);
-    let store = Store::open(dir, Options { floor, ..Options::default() })?;
+    let store = Store::open(dir, Options { floor, votes: is_replicated, ..Options::default() })?;
     if Store::have_every_leaf(std::slice::from_ref(&store)) {
         return Ok(store);
     }

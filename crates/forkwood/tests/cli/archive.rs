@@ -1,6 +1,7 @@
 //! An archive follower answers at blocks that the others have pruned, and clients find it unasked.
 
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
+use forkwood_access::target::{Target, connect};
 use serde_json::{Value, json};
 
 /// Reads of every kind at each of the blocks, a fork of each, and its changes.
@@ -260,6 +261,19 @@ fn an_archive_that_is_the_only_voter_fills_holders_and_new_servers() {
     let at_the_tip =
         |of| shell.script(of, &[json!({"op": "fork", "name": "f"}), read.clone()]).pop();
     assert_eq!(at_the_tip(cluster), at_the_tip("--data plain-0-6"));
-    servers.iter_mut().for_each(|server| assert!(server.wait().unwrap().success()));
+
+    shell.ok(&format!("admin set lease_ms=300000 {cluster}"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _within = runtime.enter();
+    let client = runtime.block_on(connect(&shell.path("new/client.toml"))).unwrap();
+    let _holds_the_floor = runtime.block_on(client.on(1).fork(None)).unwrap();
+    shell.commit_blocks(cluster, 21..=24);
+    // The holder stops before the pin ends.
+    servers.iter_mut().rev().for_each(|server| assert!(server.wait().unwrap().success()));
+    let read = Target::unchanged(&shell.path("new/node-1/data")).unwrap();
+    let Target::Embedded { store, .. } = read else { unreachable!() };
+    runtime.block_on(store.prune()).unwrap();
+    drop(store);
+    shell.sh("new/node-1/data/layers", "test $(ls | grep -c '^[0-9]') -ge 4");
     shell.ok("verify --data new/node-1/data");
 }
