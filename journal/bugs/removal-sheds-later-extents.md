@@ -8,7 +8,7 @@
 
 **Fix.** A holder that has reported one does not retire while no copy of that extent can be read. `--drop-copies` gives it up.
 
-**Not covered.** A holder that has never reported its extents to the new cluster.
+**What stands.** The check reads the last heartbeat. An independent model tester showed that holders which the present leader has not heard still go without `--drop-copies`. Their files stay. No fix has been tried, and it has no test.
 
 **Cost.** None.
 
