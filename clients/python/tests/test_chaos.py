@@ -19,6 +19,8 @@ def test_forks_views_and_cancelled_commits_tell_the_truth_under_faults(tmp_path)
     run = "--leaves 2000 --slot-ms 200 --seconds 8 --faults kill,drop-replies,break-connections"
     guest = ["--guest", sys.executable, Path(__file__).with_name("chaos_guest.py")]
     words = ["--json", "--dir", tmp_path / "cluster", *shape.split(), *run.split(), *guest]
-    report = json.loads(subprocess.run([FORKWOOD, "chaos", *words], stdout=subprocess.PIPE).stdout)
+    done = subprocess.run([FORKWOOD, "chaos", *words], stdout=subprocess.PIPE)
+    report = json.loads(done.stdout)
+    assert done.returncode == (1 if report["violations"] else 0)
     assert [it for it in report["violations"] if not AS_UNDER_A_FAULT.match(it["what"])] == []
     assert report["faults"]

@@ -185,7 +185,7 @@ async fn ask_for_too_much(cluster: &Cluster, count: usize) -> Vec<(Reader, SlowF
     readers.iter_mut().for_each(|(_, fork)| fork.ask());
     until(async || {
         let [run, waiting] = monitor.gauges(["reads", "memory_waiters"]).await;
-        run + waiting >= count as u64
+        waiting > 0 && run + waiting >= count as u64
     })
     .await;
     readers
