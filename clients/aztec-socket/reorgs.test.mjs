@@ -200,6 +200,19 @@ describe('reorgs', { concurrency: 4 }, () => {
     assert.match(await forkwood('status', '--cluster', cluster.configPath), /^2 +2 .*\/node$/m);
   });
 
+  // A known issue. A fix would refuse the clone's block, like the copy's above.
+  test('expected to fail: nor does a clone of its disk', async (context) => {
+    const { client, dir, start, rivals } = await rigFor(context);
+    const [node, [a, b]] = [await start('node'), await rivals()];
+    await poll(node, a);
+    await node.stop();
+    // Unlike a copy, a clone has the original's inodes. A real one would need root to mount it.
+    fs.renameSync(`${dir}/node`, `${dir}/clone`);
+    fs.cpSync(`${dir}/clone`, `${dir}/node`, { recursive: true });
+    await poll(await start('clone'), b);
+    assert.equal((await client.tip()).metadata.toString('hex', 0, 32), b[1].hash);
+  });
+
   test('a change that cannot be saved is refused, and has no effect', async (context) => {
     const { dir, start, build, rivals } = await rigFor(context, { isEmbedded: true });
     const [node, [a]] = [await start('node'), await rivals()];

@@ -12,4 +12,6 @@
 
 **Test.** `so do two that start together` in the adapter's `reorgs.test.ts`. The socket's race has no test in the project.
 
+**It stands** for a clone of a stopped socket. `expected to fail: nor does a clone of its disk`, in the socket's `reorgs.test.mjs`, shows the original's block being replaced. To mount a real clone needs root, so the test renames the directory, which keeps its inodes, and leaves a copy at the old path. A renamed directory is meant to keep its hold, so a fix needs a sign of identity that is not on the disk, and the test must then give the clone its own.
+
 **Cost.** None.

@@ -420,6 +420,35 @@ describe('reorgs', { concurrency: 4 }, () => {
     assert.equal((await client.heldHeads()).length, 2);
   });
 
+  // A known issue. With its fix, no late hold is logged.
+  test('expected to fail: the late hold of a dead run bars no reorg of the next', async (context) => {
+    const { client, start, extend } = await rigFor(context);
+    const a = await extend([], 2);
+    const b = await extend(a.slice(0, 1), 2);
+    const filler = await start();
+    await poll(filler, a);
+    await filler.stop();
+    // The leaps are random, so each round has an even chance.
+    for (let round = 0; round < 40; round++) {
+      const dead = await start('node');
+      const stalled: Parameters<typeof client.holdHead>[0][] = [];
+      dead.client.holdHead = async (hold) => {
+        if (hold.seq === 0) return client.holdHead(hold);
+        stalled.push(hold);
+        throw new Error('killed');
+      };
+      await assert.rejects(dead.height(), /killed/);
+      await dead.stop();
+      const next = await start('node');
+      await poll(next, a);
+      const late = stalled[0] ?? assert.fail();
+      if ((await client.holdHead(late)).seq === late.seq)
+        return assert.rejects(poll(next, b), { code: 'stale_base', message: /waits for "node"/ });
+      await next.stop();
+    }
+    assert.fail('the known issue is gone');
+  });
+
   test('a hold outlasts a long pause of the leader', async (context) => {
     const { cluster, client, start, extend } = await rigFor(context);
     const node = await start();

@@ -333,3 +333,25 @@ async fn every_server_reads_a_published_proposal_whose_base_has_left_the_window(
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the mirror serves a lost proposal")]
+async fn a_proposal_that_was_lost_before_the_log_listed_it_is_lost_on_a_mirror_too() {
+    let mut cluster = Cluster::of(1).await;
+    let (validator, _tap, _serving) = mirror_of(&cluster).await;
+    // In any one round, a heartbeat may have the proposal listed before the restart.
+    for _ in 0..20 {
+        let builder = cluster.admin().await;
+        let id = builder.fork(None).await.unwrap().seal().await.unwrap().id;
+        builder.publish_proposal(id).await.unwrap();
+        until(async || validator.proposal(id).await.is_ok()).await;
+        cluster.stop(1).await;
+        cluster.start(1);
+        let is_lost =
+            async || builder.proposal(id).await.is_err_and(|it| it.code == Code::ForkNotFound);
+        until(is_lost).await;
+        let block = builder.fork(None).await.unwrap().commit(Vec::new()).await.unwrap();
+        until(async || validator.tip().await.is_ok_and(|tip| tip == block)).await;
+        assert!(validator.proposal(id).await.is_err(), "the mirror serves a lost proposal");
+    }
+}
