@@ -8,7 +8,7 @@
 
 **Fix.** A holder that has reported one does not retire while no copy of that extent can be read. `--drop-copies` gives it up.
 
-**What stands.** The check reads the last heartbeat. An independent model tester showed that holders which the present leader has not heard still go without `--drop-copies`. Their files stay. No fix has been tried, and it has no test.
+**Sibling.** [A holder that the leader had never heard](removal-sheds-stopped-holders-later-extents.md) still passed for empty.
 
 **Cost.** None.
 

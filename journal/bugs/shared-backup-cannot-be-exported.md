@@ -12,4 +12,4 @@
 
 **Test.** `cli::inventories::a_backup_in_shares_is_exported` compares the files with an export from the cluster.
 
-**What stands.** An independent model tester saw `export` fail with "its holder has folded past this server" on shares that were written while blocks were committed. No fix has been tried, and it has no test.
+**What stands.** It [fails on shares that were written while blocks were committed](shares-cannot-be-exported.md).

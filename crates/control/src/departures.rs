@@ -91,6 +91,16 @@ impl Situation<'_> {
                 Vec::from_iter(after.keys())
             ));
         }
+        // The map does not list extents of a later block, so only a report rules them out.
+        if report.is_none() && self.map.is_spread() {
+            let mut needed = self.extents_at(self.map.floor.fold_to).into_iter();
+            if let Some(extent) = needed.find(|&it| self.ready(it).next().is_none()) {
+                return self.refuse(format!(
+                    "no copy of {extent} can be read, and server {holder} has not said whether it \
+                     has one; start it, or give up what it has with --drop-copies"
+                ));
+            }
+        }
         Ok(())
     }
 

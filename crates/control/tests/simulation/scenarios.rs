@@ -365,3 +365,17 @@ fn holders_that_return_just_after_they_were_given_up_get_their_extents_back() {
     assert_eq!((world.health().width, world.most_in_a_zone()), (4, 1));
     assert!(world.fetched() <= given_up / 10, "{} of {given_up} were fetched", world.fetched());
 }
+
+#[test]
+fn a_holder_with_the_only_later_extents_does_not_retire_though_the_leader_has_never_heard_it() {
+    let mut world = World::new(Layout::roomy(3, 1), 0);
+    let (id, survivor) = (first_in_use(&world), (world.map.clone(), world.chain.clone()));
+    world.run(HOUR);
+    world.restore(survivor.0.clone(), survivor.1);
+    // They have joined under an earlier leader, and the map lists none of their extents.
+    world.map.holders = survivor.0.holders;
+    world.heartbeats = <_>::default();
+    world.heartbeats.tick(MINUTE);
+    let refusal = world.situation().check_may_retire(id).expect_err("it may retire");
+    assert!(refusal.message.contains("--drop-copies"), "{refusal}");
+}

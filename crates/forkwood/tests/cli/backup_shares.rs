@@ -155,3 +155,20 @@ fn a_restored_voter_that_kept_no_layers_may_be_named_beside_its_backup() {
     let _servers = found_and_serve(&shell, "new", 1..=2);
     assert_eq!(answers(&shell, NEW), answers(&shell, CLUSTER));
 }
+
+#[test]
+#[should_panic(expected = "its holder has folded past this server")]
+fn shares_of_different_blocks_are_exported() {
+    let shell = Shell::with_cluster("--voters 1 --leaves 500 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=5);
+    let mut early = [1, 2].map(|share| Running::start(&shell, &writer("b", share, 3)));
+    let manifest = || std::fs::read_to_string(shell.path("b/share-2-of-3/share.json"));
+    eventually("share 2 is written", || manifest().is_ok_and(|it| it.contains("round")));
+    shell.commit_blocks(CLUSTER, 6..=20);
+    shell.ok(&writer("b", 3, 3));
+    early.iter_mut().map(Running::end).for_each(|it| assert!(it.0, "{it:?}"));
+    shell.ok("verify --data b");
+    shell.ok(&format!("export {CLUSTER} --to live"));
+    shell.ok("export --data b --to leaves");
+    shell.sh("", "diff -r live leaves");
+}
