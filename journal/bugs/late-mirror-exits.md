@@ -1,13 +1,19 @@
-# A mirror that is behind every log exits
+# A mirror that was behind every log exited
 
 **Found by** an independent model that read the manual. Rank 2.
 
-**How it shows.** The mirror exits, and told its owner to empty a sound directory, which gives up all that it has proved.
+**How it showed.** The mirror exited, and told its owner to empty a sound directory, which gives up all that it has proved.
 
-**Fix, in part.** It exits only once [every voter's log is too short](mirror-exits-at-one-short-log.md), and says to move the directory aside.
+**A first step.** It exits only once [every voter's log is too short](mirror-exits-at-one-short-log.md), and says to move the directory aside.
 
-**What stands.** An archive could give the missing blocks' writes. But a mirror also needs the rewinds, verdicts and members of the purged entries, which only a copy of the state has. It would have to take such a copy and then prove each block between the two states. That was not built. To copy again unproved would let a cluster make a mirror accept any state.
+**Cause.** A mirror also needs the rewinds, verdicts and members of the purged entries, which only a copy of the state has. To copy again unproved would let a cluster make a mirror accept any state.
 
-**Tests.** In `cli::mirror`, `a_mirror_that_the_log_has_left_behind_stops_until_it_gets_a_new_directory` replaces `…_until_its_owner_empties_it`, with only the advice changed. `…_catches_up_from_an_archive` is expected to fail.
+**Fix.** If the cluster has an archive, the mirror copies the state beside its own. The copy is installed only if it has all the old headers, keeps the finalized block, and each new block's witness replays from its parent's roots to its own (`copy/succession.rs`, `running/missed_blocks.rs`). A crash before that leaves the old store, and a short disk never gives it up.
 
-**Cost.** Such a mirror serves nothing until its owner acts.
+**Rejected.** Having archives keep the whole log, which would store every block's writes a second time and help no present cluster. Passing over dropped blocks, whose headers and events a mirror would then show unproved.
+
+**Tests.** `cli::mirror::a_mirror_that_the_log_has_left_behind_catches_up_from_an_archive`, `…_stops_at_a_missed_block_that_no_archive_proves`, and the store's `state_copy::a_proved_copy_replaces_only_…`. None has an archive that sends a false witness. The verifier's own tests have those.
+
+**Cost.** A whole copy, on disk beside the old state, and a witness for each missed block. The mirror serves nothing meanwhile, and a restart proves them again. Such a copy does not count in `copied_bytes`, by which `chaos` sees what a mirror took on trust.
+
+**Limits.** It still exits without an archive, even if the window has the blocks. So it does if it missed a block that was dropped and has left the window, or one too large for a witness.

@@ -71,8 +71,9 @@ pub use forkwood_state::verify::Verified;
 #[doc(hidden)]
 pub use forkwood_state::{base, keys, layer, record};
 pub use forkwood_transfer::copy::{
-    Shortfall, abandon_copy, back_up_chain, back_up_state, copy_archive, copy_orders, copy_state,
-    finish_copy, is_being_copied, lacks_archive, make_room_for_copy, repair_store,
+    Shortfall, abandon_copy, back_up_chain, back_up_state, copy_archive, copy_orders,
+    copy_proved_state, copy_state, finish_copy, is_being_copied, lacks_archive, make_room_for_copy,
+    repair_store,
 };
 pub use forkwood_transfer::peers;
 pub use forkwood_transfer::spread::Route;

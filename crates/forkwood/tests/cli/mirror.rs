@@ -118,7 +118,6 @@ fn left_behind(options: &str) -> (Shell, String) {
 }
 
 #[test]
-#[should_panic(expected = "the mirror has stopped")]
 fn a_mirror_that_the_log_has_left_behind_catches_up_from_an_archive() {
     let (shell, dir) = left_behind("--voters 1 --archives 1");
     let mut mirror = [shell.serve(&dir)];
@@ -126,6 +125,8 @@ fn a_mirror_that_the_log_has_left_behind_catches_up_from_an_archive() {
         assert!(mirror[0].try_wait().unwrap().is_none(), "the mirror has stopped");
         status(&shell)["ready"] == true
     });
+    shell.commit_blocks(CLUSTER, 9001..=9002);
+    assert_eq!(roots(&shell, MIRROR), roots(&shell, CLUSTER));
 }
 
 #[test]
@@ -154,4 +155,24 @@ fn a_first_copy_is_not_overtaken_by_a_short_log() {
     }
     until_ready(&shell);
     assert_eq!(roots(&shell, MIRROR), roots(&shell, CLUSTER));
+}
+
+#[test]
+fn a_mirror_stops_at_a_missed_block_that_no_archive_proves() {
+    let (shell, dir) = left_behind("--voters 1 --archives 1 --history-blocks 2");
+    let voter = &shell.json(&format!("status {CLUSTER} --json"))["servers"][0];
+    shell.ok(&format!("rewind --to {} --yes {CLUSTER}", voter["tip"].as_u64().unwrap() - 1));
+    shell.commit_blocks(CLUSTER, 9001..=9008);
+    eventually("the archive has caught up", || {
+        let servers = &shell.json(&format!("status {CLUSTER} --json"))["servers"];
+        servers[0]["tip"] == servers[1]["tip"]
+    });
+    // The second start must not find the copy in place.
+    for _ in 0..2 {
+        std::fs::remove_file(shell.path(&dir).join("log")).unwrap();
+        let mut mirror = [shell.serve(&dir)];
+        eventually("it has stopped", || mirror[0].try_wait().unwrap().is_some());
+        let log = shell.read(&format!("{dir}/log"));
+        assert!(log.contains("no archive proves block"), "{log}");
+    }
 }

@@ -21,13 +21,13 @@ use crate::{
 use bytes::Bytes;
 use forkwood_proto::{proto::forkwood_client::ForkwoodClient, wire};
 use forkwood_store::Store;
-use forkwood_trees::{Code, ProposalId, Result, ServerId};
+use forkwood_trees::{Code, Error, ProposalId, Result, ServerId};
 use futures::future::join_all;
 use prost::Message;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tonic::metadata::BinaryMetadataValue;
+use tonic::{metadata::BinaryMetadataValue, transport::Channel};
 
 const PUBLICATIONS_POLL: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -136,18 +136,31 @@ async fn hide_unless_it_won(store: &Store, entry: &mut Entry) -> Result<()> {
 
 /// See [`crate::Replica::have_denied`].
 pub async fn ask_as_reader(node: &Host, id: ProposalId) -> Result<()> {
-    let (channel, _) = node.links.channel(relay::choose(node)?, Lane::Control)?;
-    let mut request = tonic::Request::new(id.into());
-    let cluster = BinaryMetadataValue::from_bytes(node.config.cluster.as_bytes());
-    request.metadata_mut().insert_bin(wire::CLUSTER_HEADER, cluster);
-    let found = ForkwoodClient::new(channel).get_proposal(request).await;
-    found.map(drop).map_err(|status| {
-        wire::from_status(&status).unwrap_or_else(|| Code::Unavailable.because(status.message()))
-    })
+    let (mut client, request) =
+        call_as_reader(node, relay::choose(node)?, Lane::Control, id.into())?;
+    client.get_proposal(request).await.map(drop).map_err(error_in)
 }
 
-/// On a mirror: whether every voter says that its log lacks the next entry. A mirror cannot copy the
-/// state instead, so it gains nothing by giving up on one that is silent.
+/// What it takes to make one of the clients' calls on a member.
+pub fn call_as_reader<T>(
+    node: &Node,
+    to: ServerId,
+    lane: Lane,
+    request: T,
+) -> Result<(ForkwoodClient<Channel>, tonic::Request<T>)> {
+    let (channel, _) = node.links.channel(to, lane)?;
+    let mut request = tonic::Request::new(request);
+    let cluster = BinaryMetadataValue::from_bytes(node.config.cluster.as_bytes());
+    request.metadata_mut().insert_bin(wire::CLUSTER_HEADER, cluster);
+    Ok((ForkwoodClient::new(channel), request))
+}
+
+pub fn error_in(status: tonic::Status) -> Error {
+    wire::from_status(&status).unwrap_or_else(|| Code::Unavailable.because(status.message()))
+}
+
+/// On a mirror: whether every voter says that its log lacks the next entry. A mirror may be unable
+/// to copy the state instead, so it does not give up on one that is silent.
 pub async fn is_left_behind(node: &Node) -> bool {
     learn_members(node, relay::upstream(node)).await;
     let position = node.applier.position();

@@ -6,17 +6,17 @@ use crate::{
     peer::{Health, LOG_HOLD, Lane, Request},
     roles::mirror,
     running::{
-        outgrown,
+        missed_blocks, outgrown,
         store_peers::{StorePeers, open_store},
     },
     state::node::{Node, blocking},
     upkeep::{learning::learn_members, relay},
 };
 use forkwood_store::{
-    NeedsCopy, OpenError, Options, Store, abandon_copy, copy_state, is_being_copied,
-    make_room_for_copy, repair_store,
+    NeedsCopy, OpenError, Options, Store, abandon_copy, copy_proved_state, copy_state,
+    is_being_copied, make_room_for_copy, repair_store,
 };
-use forkwood_trees::{Code, Error, Result, ServerId};
+use forkwood_trees::{Code, Error, Genesis, Result, ServerId};
 use futures::future::join_all;
 use itertools::Itertools;
 use std::{
@@ -104,10 +104,11 @@ pub async fn run(node: Arc<Node>, shut: Shut) {
         if has_store && !copier.may_replace() {
             if is_overdue {
                 return node.halt(no_second_copy(cause(need.as_ref())));
-            } else if mirror::is_left_behind(&node).await {
+            } else if !mirror::is_left_behind(&node).await {
+                continue;
+            } else if missed_blocks::archives(&node).is_empty() {
                 return node.halt(no_second_copy(cause(None)));
             }
-            continue;
         }
         if has_store && last_failure.is_none() {
             let outgrown =
@@ -194,6 +195,7 @@ struct Copier {
     shut: Shut,
     /// When a try last ended that had found a donor.
     had_donor_at: Instant,
+    /// Whether this process has taken a state on trust.
     has_copied: bool,
     full_since: Option<Instant>,
     /// The old store is to go before the copy begins, for one with at least this many entries.
@@ -273,10 +275,26 @@ impl Copier {
         let migrates = config.migration.is_some() && config.holder.is_some();
         let top_only = node.roster.is_spread(&node.applier.position());
         let options = Options { top_only, migrates, ..config.store.clone() };
-        let copied = copy_state(&config.data_dir, &options, peers, donor, fetched).await;
+        let is_on_trust = self.shut != Shut::Sound || self.may_replace();
+        let copied = if is_on_trust {
+            copy_state(&config.data_dir, &options, peers, donor, fetched).await
+        } else {
+            let node = node.clone();
+            let prove = move |genesis: &Genesis, blocks| {
+                missed_blocks::prove(node.clone(), genesis.clone().into(), blocks)
+            };
+            copy_proved_state(&config.data_dir, &options, (peers, donor), prove).await
+        };
         self.had_donor_at = Instant::now();
+        if let (false, Err(Error { code: Code::StaleBase, message })) = (is_on_trust, &copied) {
+            abandon_unfinished_copy(&node).await;
+            return Err(CopyError::Misfit(no_second_copy(&format!(
+                "{}, and {message}",
+                cause(None)
+            ))));
+        }
         copied?;
-        self.has_copied = true;
+        self.has_copied |= is_on_trust;
         self.open().await?;
         self.failed_donors.clear();
         tracing::info!(donor = donor.0, applied = node.applier.applied(), "copied the state");

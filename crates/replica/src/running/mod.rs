@@ -4,6 +4,7 @@
 pub mod copy;
 pub mod founding;
 pub mod lifecycle;
+mod missed_blocks;
 mod outgrown;
 pub mod replica;
 pub mod service;

@@ -46,7 +46,7 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("fetched_extent_bytes", Counter, "fetched_extent_bytes", "Bytes received for extents that it takes"),
     ("repairs", Counter, "repairs", "Damaged records, layers and indexes that were replaced"),
     ("peer_bytes_sent", Counter, "peer_sent_bytes", "Payload sent to other servers"),
-    ("copied_bytes", Counter, "copied_bytes", "Payload received for copies of the state"),
+    ("copied_bytes", Counter, "copied_bytes", "Payload received for copies of the state, but not for one that a mirror proves"),
     ("pruned_pins", Gauge, "pruned_pins", "Pruned blocks that forks still keep"),
     ("proposals", Gauge, "proposals", "Proposals that it holds and that are not committed"),
     ("layers", Gauge, "layers", "Blocks that are not folded into the base"),

@@ -4,8 +4,8 @@ use crate::history::{History, applied, falsify_first_note, flip, options, quick_
 use crate::net::{Hook, Net, eventually};
 use forkwood_disk::Simulator;
 use forkwood_store::peers::Lane;
-use forkwood_store::{Options, Store, back_up_state, copy_state, finish_copy};
-use forkwood_trees::{Code, Field, Result, ServerId};
+use forkwood_store::{Options, Store, back_up_state, copy_proved_state, copy_state, finish_copy};
+use forkwood_trees::{Code, Field, Genesis, Header, Result, ServerId, TreeId, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -361,4 +361,42 @@ async fn a_copy_starts_afresh_if_its_donor_never_gets_the_blocks_of_its_pieces()
     donors.copy(dir.path(), &options, 1).await.unwrap();
     donors.check(dir.path()).await;
     donors.net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proved_copy_replaces_only_its_own_chain_s_store_and_only_once_each_new_block_has_passed()
+{
+    let (net, dirs) = (Net::default(), [(); 3].map(|()| tempdir().unwrap()));
+    let with_blocks = async |dir: &Path, notes: &[u64]| {
+        Store::create(dir, &<_>::default(), 2, &quick_options(dir), &|_| ()).unwrap();
+        let store = Store::open(dir, quick_options(dir)).unwrap();
+        for note in notes {
+            let mut fork = store.fork(None).unwrap();
+            fork.run_one(Write::default().with(TreeId::NOTES, [Field::from(*note)])).await.unwrap();
+            store.commit(&mut fork, Vec::new()).await.unwrap();
+        }
+        store
+    };
+    let [donor, behind, astray] = dirs.each_ref().map(TempDir::path);
+    net.join(ServerId(1), &with_blocks(donor, &Vec::from_iter(1..=20)).await);
+    drop((with_blocks(behind, &[1, 2]).await, with_blocks(astray, &[1, 7]).await));
+    let copy = async |dir: &Path, false_block: u64| {
+        let (asked, proved) = std::sync::mpsc::channel();
+        let prove = move |_: &Genesis, blocks: Vec<[Arc<Header>; 2]>| {
+            std::future::ready(blocks.iter().try_for_each(|[parent, block]| {
+                assert_eq!(parent.number, block.parent);
+                asked.send(block.number.0).unwrap();
+                (block.number.0 != false_block).then_some(()).ok_or(Code::Corrupt.because("false"))
+            }))
+        };
+        let from = (net.peers_of(ServerId(2)), ServerId(1));
+        let copied = copy_proved_state(dir, &quick_options(dir), from, prove).await;
+        finish_copy(dir, &quick_options(dir)).unwrap();
+        let tip = Store::open(dir, quick_options(dir)).unwrap().tip().number.0;
+        (copied.err().map(|it| it.code), Vec::from_iter(proved.try_iter()), tip)
+    };
+    assert_eq!(copy(astray, 0).await, (Some(Code::StaleBase), vec![], 2));
+    assert_eq!(copy(behind, 15).await, (Some(Code::Corrupt), Vec::from_iter(3..=15), 2));
+    assert_eq!(copy(behind, 0).await, (None, Vec::from_iter(3..=20), 20));
+    net.dissolve().await;
 }

@@ -15,6 +15,7 @@ mod part;
 mod room;
 mod staging;
 mod state;
+mod succession;
 mod window;
 
 pub use archive::{ArchiveCopy, Offer, copy_archive, lacks_archive};
@@ -26,7 +27,7 @@ pub use staging::{
     abandon_copy, finish_copy, is_being_copied, make_room_for_copy, read_progress, save_progress,
 };
 pub use state::restore;
-pub use state::{back_up_chain, back_up_state, copy_state};
+pub use state::{back_up_chain, back_up_state, copy_proved_state, copy_state};
 
 pub(crate) const CHUNK_BYTES: usize = 1 << 20;
 

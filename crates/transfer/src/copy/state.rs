@@ -1,6 +1,7 @@
 //! Copying a whole store: its base, then the layers and the chain, and then checking it.
 
 use super::staging::{Staging, read_progress, save_progress};
+use super::succession::{self, Prove};
 use super::window::Borrower;
 use super::{CHUNK_BYTES, PartCopy, PartProgress, Shortfall, Workers};
 use crate::donors::Donors;
@@ -21,7 +22,7 @@ use forkwood_state::offline::OfflineStore;
 use forkwood_state::options::Options;
 use forkwood_state::piece::Proved;
 use forkwood_state::record::read_sealed;
-use forkwood_trees::{BlockNumber, Code, Genesis, Result, ServerId, TreeId, TreeState};
+use forkwood_trees::{BlockNumber, Code, Genesis, Header, Result, ServerId, TreeId, TreeState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
@@ -60,6 +61,8 @@ struct Progress {
 enum Purpose<'a> {
     /// It gets no leaves if other servers have them, and keeps any parts of a strided base.
     Join,
+    /// See [`copy_proved_state`].
+    Proved(Prove<'a>),
     /// The copy ends with the chain that the donor has during this call, whatever an earlier one
     /// left.
     Backup,
@@ -71,7 +74,7 @@ enum Purpose<'a> {
 
 impl Purpose<'_> {
     fn is_join(self) -> bool {
-        matches!(self, Self::Join)
+        matches!(self, Self::Join | Self::Proved(_))
     }
 }
 
@@ -92,6 +95,23 @@ pub async fn copy_state(
 ) -> Result<ChainSummary> {
     let (dir, options) = (dir.to_owned(), options.clone());
     with_link(peers, move |link| copy(&dir, &options, link, donor, &fetched, Purpose::Join)).await
+}
+
+/// [`copy_state`] that takes no block on trust. The old store stays, however full the disk, until
+/// `prove` has passed each block that it lacks, which comes after its parent. It is `stale_base` if
+/// the copy's chain does not go on from the old one.
+pub async fn copy_proved_state<F: Future<Output = Result<()>> + Send + 'static>(
+    dir: &Path,
+    options: &Options,
+    (peers, donor): (Arc<dyn Peers>, ServerId),
+    prove: impl Fn(&Genesis, Vec<[Arc<Header>; 2]>) -> F + Send + 'static,
+) -> Result<ChainSummary> {
+    let (dir, options) = (dir.to_owned(), options.clone());
+    let copied = with_link(peers, move |link| {
+        let prove = |genesis: &_, blocks| link.wait(prove(genesis, blocks));
+        copy(&dir, &options, link, donor, &|_| (), Purpose::Proved(&prove))
+    });
+    copied.await
 }
 
 /// [`copy_state`] for a copy that must have all that the donor had when this call began.
@@ -170,9 +190,11 @@ fn copy(
         options,
         may_lack_leaves: match purpose {
             Purpose::Join => !options.archive && !options.mirror && !Archive::exists(dir)?,
+            Purpose::Proved(_) => false,
             Purpose::Backup | Purpose::Restore | Purpose::Chain(_) => options.top_only,
         },
         needs_orders: !purpose.is_join() || options.archive || Archive::exists(dir)?,
+        must_keep_old_store: matches!(purpose, Purpose::Proved(_)),
         staging,
         borrower: Borrower { link, donor, session, fetched },
         donors: Donors::new(link, Some(donor), fetched),
@@ -192,6 +214,7 @@ struct StateCopy<'a> {
     may_lack_leaves: bool,
     /// Whether the copy is to give its blocks' witnesses after the peers have pruned them.
     needs_orders: bool,
+    must_keep_old_store: bool,
     staging: Staging<'a>,
     borrower: Borrower<'a>,
     donors: Donors<'a>,
@@ -216,8 +239,22 @@ impl StateCopy<'_> {
         };
         let (layers, summary) = self.check_and_fold(progress)?;
         self.borrower.end_session();
+        if let Purpose::Proved(prove) = purpose {
+            let open = |paths| OfflineStore::open_at(&self.options.disk.reader(), paths);
+            let (old, new) = (open(&self.staging.old)?, open(&self.staging.new)?);
+            succession::check(&old.chain.read(), &new.chain.read(), prove)?;
+        }
         self.staging.install(&layers)?;
         Ok(summary)
+    }
+
+    fn give_up_old_store(&self) -> Result<()> {
+        if self.must_keep_old_store {
+            return Err(
+                Code::Storage.because("the disk must hold two states until the new one is proved")
+            );
+        }
+        self.staging.give_up_old_store()
     }
 
     fn takes_only_top(&self, is_on_holders: bool) -> bool {
@@ -385,7 +422,7 @@ impl StateCopy<'_> {
         let genesis = progress.borrow().genesis.clone();
         // There is no chain here yet, so the roots are compared with it at the end.
         let roots = Mutex::new(progress.borrow().roots.clone());
-        let may_donor_stay = matches!(purpose, Purpose::Join | Purpose::Restore);
+        let may_donor_stay = purpose.is_join() || matches!(purpose, Purpose::Restore);
         let is_usable = |proved: &Proved| {
             let key = (proved.block, proved.piece.tree);
             // After an override another peer may have lost blocks, and the donor get no further
@@ -400,7 +437,7 @@ impl StateCopy<'_> {
             donors: &self.donors,
             workers: &Workers::at_full_speed()?,
             is_usable: &is_usable,
-            give_up_old: &|| self.staging.give_up_old_store(),
+            give_up_old: &|| self.give_up_old_store(),
         };
         let dirs = |part: &PartProgress| {
             [&self.staging.new, &self.staging.old]
@@ -452,7 +489,7 @@ impl StateCopy<'_> {
     fn make_room(&self, bytes: u64) -> Result<()> {
         let (disk, Staging { old, new, .. }) = (&self.options.disk, &self.staging);
         if disk.free_bytes(&new.base)?.min(disk.free_bytes(&new.layers)?) < bytes {
-            self.staging.give_up_old_store()?;
+            self.give_up_old_store()?;
             disk.list(&new.base)?
                 .iter()
                 .try_for_each(|name| disk.remove_all(&old.base.join(name)))?;
