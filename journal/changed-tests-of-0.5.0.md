@@ -55,6 +55,7 @@ Independent model testers, who wrote none of the changes, read each change of a 
 | The set-up of four tests in `frozen.rs` | It waits until every request has run or is in line. It waited for a length of the line that [could pass unseen](bugs/burst-of-requests-breaks-streams.md) |
 | `publishing::only_what_a_committer_has_published_…` | It also looks for shared memory among the kept work, where a published copy now counts |
 | `publications_that_come_at_once_…` | Moved to `room.rs`, with the same sizes |
+| `a_mirror_that_the_log_has_left_behind_catches_up_…` | No longer expected to fail. It also compares the roots |
 | `rivals_of_one_identity_each_keep_their_witness` | No longer expected to fail |
 | Python's `test_every_server_reads_a_published_proposal_…` | The same. Each server now catches up after each block |
 

@@ -34,6 +34,8 @@ exited for good. A large state would do the same with the default log, since its
 and may repeat its copy until it has been ready once. The first try at that shared the followers' note of a copy, which also keeps the floor from passing overdue pins. A mirror
 now has a note of its own, which only the log reads.
 
+**Later,** a mirror learned to [prove a second copy](bugs/late-mirror-exits.md) from an archive's witnesses.
+
 **Identities.** The cluster's revocations are names, and the owner's clients have names from another authority. Had the mirror enforced the log's, revoking the cluster's `alice` would have shut out the owner's.
 The cluster's limits are left out likewise, or the operator could set the owner's memory.
 

@@ -15,6 +15,9 @@ None of these loses data or gives a wrong answer in plain use, and none has a te
 
 These are limits by design:
 
+- Each identity that validates a block which is not published [holds a copy of its own](readers-secrets.md#cost), since sharing would confirm a guess.
+- A branch of an unpublished seal needs a new fork on that seal's server, which a drain refuses.
+- A verifying view [reads by index](bugs/verifying-view-refuses-valid-block.md) only what its witness has, since a list names keys.
 - cut-off-server-serves-revoked: a server that is cut off [goes on serving what it has](revocation-in-the-log.md), since a limit would stop reads without a leader.
 - secret-proposal-lands-for-another: only its maker gets [a final verdict](bugs/secret-proposal-lands-after-lost.md) on a secret proposal.
 - stuck-node-blocks-reorgs: a stuck Aztec node [looks like one that is cut off](holds-in-the-log.md), whose blocks must stay. A new leader no longer waits.
@@ -26,9 +29,7 @@ These were only read, or seen once.
 - A voter on which alone layers pile up can still be elected, and then refuses blocks until `admin hand-over`.
 - A copy that advances keeps layers by the voters' room alone, so followers' disks may fill.
 - A voter that has given up its full store still reports that it cannot write while it copies.
-- Validating a block that is not published took six times the memory of before, and lost ten forks, in one run.
 - Clients of 0.4.0 get an empty path for a misaligned batch, and cannot ask for the unchecked one.
-- A verifying view lacks reads by index. A drain ends a branch of an unpublished seal.
 - `verify` passes flipped bits in `raft/recorded`, `raft/receipt-key` and a backup's JSON files, and on a spread voter in one record of the top and in a key index's manifest. None of 256 flips passed in a leaf, a layer, an order, `chain` or the log.
 - One failed read of its crowns leaves a kept holder failing `verify` until its next fold.
 - A whole base that 0.4.0 left unread beside a copied top is not used again. Unread parts that are folded further than that top are used only from a start after the top has passed them. The files stay until the holders have every extent.
