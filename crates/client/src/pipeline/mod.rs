@@ -203,6 +203,7 @@ impl Pipeline {
         proposal: Option<Proposal>,
     ) -> Handle {
         let link = seat.0.clone();
+        link.is_draining.store(false, Relaxed);
         let (sender, jobs) = mpsc::unbounded_channel();
         let attempts = Attempts::default();
         let (refusals, patience) = (Refusals::default(), Arc::<Patience>::default());
