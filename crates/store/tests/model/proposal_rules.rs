@@ -140,7 +140,7 @@ async fn a_published_proposal_outlives_its_server_and_a_secret_one_does_not() {
     net.leave(ServerId(1)).await;
     let fork = fork_as(worlds[3].store(), published, committer("next")).await.unwrap();
     Pair { fork, state }.read_all().await;
-    assert_eq!(look(worlds[1].store(), secret).await, Some(Code::ForkNotFound));
+    assert_eq!(look(worlds[3].store(), secret).await, Some(Code::ForkNotFound));
     net.dissolve().await;
 }
 
