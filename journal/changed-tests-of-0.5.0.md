@@ -63,10 +63,10 @@ Independent model testers, who wrote none of the changes, read each change of a 
 
 Every test with load now also has [rivals with equal roots, and more witnesses](chaos.md#three-things-that-it-could-not-see), whose writes are checked. In runs with long faults, some rolled-back holders are left further behind, and cannot call.
 No check, limit or seed was taken away. This note is by the change's author.
-| `migration::one_copy_may_be_dead` | Not judged yet. It removes its dead follower before the same questions, since that [may be an archive](bugs/unlisted-archive-is-not-missed.md) | Kept |
-| `failing_disk::whichever_call_of_a_fold_fails_…`, `survivors::tests::the_newest_log_…`, and six expected failures about archives, backups and events | Not judged yet. The first has lost an excuse, the second asserts more, and the others are plain tests that assert the right answers | Kept |
-| `outlived_stores::a_copy_of_the_state_needs_no_room_…` | Not judged yet. It failed once on a busy machine, as it read keys while the old span was still being indexed. It now waits for that | Kept |
-| The store's listing of an archive's spans | Not judged yet. It leaves out the new file `first-order-N` | Kept |
+| `migration::one_copy_may_be_dead` | It removes its dead follower before the same questions, since that [may be an archive](bugs/unlisted-archive-is-not-missed.md) | Kept |
+| `failing_disk::whichever_call_of_a_fold_fails_…`, `survivors::tests::the_newest_log_…`, and six expected failures about archives, backups and events | The first has lost an excuse, the second asserts more, and the others are plain tests that assert the right answers | Kept |
+| `outlived_stores::a_copy_of_the_state_needs_no_room_…` | It failed once on a busy machine, as it read keys while the old span was still being indexed. It now waits for that | Kept |
+| The store's listing of an archive's spans | It leaves out the new file `first-order-N` | Kept |
 
 Python's `test_chaos.py` is new, and was narrowed once. With six of it on two cores, five failed on `no_needless_errors`, as the starved voters lost their leader. It now accepts the five errors that a fault can cause at any time, and judges all else.
 `forkwood chaos --guest` itself, and the Rust tests of `chaos`, still judge those errors too.
@@ -78,3 +78,5 @@ Python's `test_chaos.py` is new, and was narrowed once. With six of it on two co
 | `frozen::ask_for_too_much` | Its new wait no longer showed that memory was full | It also demands a request in line |
 | Python's `test_chaos` | It excuses needless errors, and ignored the exit code | It checks that code. The excuse stays, since it has no cores of its own |
 | The script of second-process-votes-on-stale-survey | Its set-up needs a commit by a voter that dies before the second round | A copy kills that voter after the commit. It passes, and on 0.2.0 it still shows block 2 acknowledged twice. Nobody else has read it |
+
+Of the changes about archives, a tester found three a little looser: `one_copy_may_be_dead`, that of `outlived_stores`, and Python's test of events. No promise had lost its test. Nobody else has read the last change of `later_voters::assert_give_way`, or those of the late mirror's tests.

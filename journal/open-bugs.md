@@ -37,4 +37,9 @@ These were only read, or seen once.
 - Without `first-holders.toml`, `found` accepts an import under a kept authority.
 - `admin revoke` at a terminal does not ask if its errors go to a pipe.
 - `issue server` leaves a second authority out of the new server's `ca.pem`.
+- A lost Python view answered `keep` with `no_checkpoint`, in two testers' records.
+- With `--keep-going`, a script's `publish` on a lost fork says `outcome_unknown` without need.
+- `admin remove` may say `storage` after it has taken effect. That of a stopped holder was twice seen to wait, just after a change of leader.
+- Holders of 0.4.0 start on data that 0.5.0 has used.
+- A holder's `Files::has` takes a failed look-up for an absent directory, also where it moves one.
 - An archive that has just become a voter lacks layers that holders may need, until the floor reaches its fold. No removal of the other voters waits for that.

@@ -59,3 +59,10 @@ Another cluster may have taken its port while it was stopped, but that is a gues
 | `large_blocks::the_leader_stays_…` | [A bug, and a wrong test](large-block-deposes-leader.md) |
 | `bench_runs::a_run_that_the_reference_cannot_check_fails` | [A bug](bench-waits-for-refused-validator.md) |
 | Python's `test_a_refused_commit_ends_no_proposal_of_a_mirror`, which is expected to fail | **The test was wrong.** It knew its bug by the words "given up". The mirror's next sweep, within 100 ms, forgets that reason, and the same refusal then says "is lost". It now takes either |
+| `cli::directories::reading` | [A bug](down-returns-before-the-end.md), by inference |
+| `gone_back::nor_does_it_if_that_leader_never_stopped` | [A bug](fallen-leaders-block-precedes-the-leap.md) |
+| `frozen::idle_clients_that_have_waited_…` | [A bug, and a wrong wait](burst-of-requests-breaks-streams.md) |
+
+Those last three failed in one run of CI, which kept the output of only one. So `.ci/run` now ends with each test's panic. It also runs the model and the installs after the tests, as their load came on top of a pool that has every core.
+
+To find more, we ran the replica's and the server's tests twice over on 12 shared cores, 328 of the command's with slow syncs on four, and the whole suite but for the model on 15. No test failed by chance, so the older ones above stay untraced.

@@ -83,6 +83,9 @@ impl Inner {
             faults.push(Code::Corrupt.because(format!("{} is missing", lost.extent)));
         }
         for extent in extents {
+            if let Err(error) = self.files.path(extent, Place::Home).try_exists() {
+                faults.push(Code::Storage.because(format!("{extent} cannot be read: {error}")));
+            }
             let Some(entry) = self.find_entry(extent, &crowns) else { continue };
             if let Standing::Unusable(error) = &entry.standing {
                 faults.push(error.clone());

@@ -230,6 +230,14 @@ fn a_holder_that_has_lost_an_extent_does_not_verify() {
     }
 }
 
+#[test]
+fn an_extent_that_cannot_be_looked_at_is_not_verified() {
+    let shell = Shell::with_cluster("--voters 1 --parts 2 --leaves 40000");
+    shell.ok("cluster down --dir c");
+    shell.sh("c/node-2/data/extents", "e=$(ls -d extent-* | head -1); rm -r $e; ln -s $e $e");
+    shell.fails("verify --data c/node-2/data", &["extent-", "cannot be read"]);
+}
+
 /// Server 2, as the command asks it once it has told the tip.
 struct Donor(Client);
 

@@ -273,3 +273,13 @@ fn a_backup_in_shares_is_exported() {
     shell.sh("", "diff -r live leaves && rm -r b/*2*2");
     shell.fails("export --data b --to short", &["share"]);
 }
+
+#[test]
+fn no_block_of_a_span_that_does_not_open_is_called_pruned() {
+    let shell = with_archives(1);
+    shell.ok("cluster down --dir c");
+    flip_last_bit(&shell, "c/node-2/data/archive/0/base/top/manifest");
+    shell.ok("cluster up --dir c");
+    let read = json!({"op": "leaf", "block": 3, "tree": "notes", "index": 0});
+    assert_eq!(shell.script(CLUSTER, &[read])[0]["error"], "unavailable");
+}

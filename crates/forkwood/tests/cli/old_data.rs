@@ -52,6 +52,16 @@ fn an_archive_that_the_log_has_never_listed_is_missed_while_it_is_down() {
 }
 
 #[test]
+fn so_it_is_if_its_disk_is_late_at_its_first_start() {
+    let (shell, mut servers) = without_its_archive();
+    shell.sh("archive/node-2", "mv data ../../unmounted");
+    servers.push(shell.serve("archive/node-2"));
+    eventually("it serves", || ready_servers(&shell, "client.toml") == 2);
+    shell.fails("backup --to b --cluster client.toml", &["--allow-missing-history"]);
+    shell.fails("admin remove 2 --cluster client.toml", &["--drop-history"]);
+}
+
+#[test]
 fn clients_miss_an_archive_that_the_log_has_never_listed() {
     let (shell, _voter) = without_its_archive();
     let question = &lines_of(FORMAT_2, "questions.jsonl")[1..2];

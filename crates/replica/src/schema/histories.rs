@@ -25,7 +25,16 @@ impl Declared {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Histories(BTreeMap<HistoryId, Stock>);
 
+/// Stands for a history from before release 0.5.0, until that says what it has.
+const UNTOLD: HistoryId = HistoryId(u64::MAX);
+
 impl Histories {
+    /// Of an archive that has logged no block, as those before release 0.4.0 did not.
+    pub fn untold() -> Self {
+        let blocks = BlockSet::since(BlockNumber::default());
+        Self([(UNTOLD, Stock { blocks, orders: BlockSet::default() })].into())
+    }
+
     /// Of an archive that has logged only its oldest block, as those of release 0.4.0 did.
     pub fn since(first: BlockNumber) -> Self {
         Self([(HistoryId::default(), Stock::of(BlockSet::since(first)))].into())
@@ -35,6 +44,9 @@ impl Histories {
     /// knows nothing of a range whose start it no longer shows, nor of another history.
     pub fn after(&self, Declared { history, tip, stock }: &Declared) -> Self {
         let (mut all, future) = (self.0.clone(), Stock::of(BlockSet::after(*tip)));
+        if *history == HistoryId::default() {
+            all.remove(&UNTOLD);
+        }
         let before = all.remove(history).unwrap_or_default();
         let is_hidden = |first: &BlockNumber| first <= tip && !stock.blocks.contains(*first);
         let blocks = BlockSet::from_iter(before.blocks.ranges().filter(|it| is_hidden(it.start())));
@@ -85,6 +97,14 @@ mod tests {
         let known = Histories::default().after(&declared(1, &[(3, 9)]));
         assert_eq!(known.after(&declared(1, &[(3, 50)])), known);
         assert_eq!(known.after(&declared(1, &[(3, 7)])), known);
+    }
+
+    #[test]
+    fn only_an_old_history_says_what_an_old_archive_had() {
+        let emptied = Histories::untold().after(&declared(2, &[(57, 60)]));
+        assert!(has(&emptied, 5));
+        let mounted = emptied.after(&declared(0, &[(20, 60)]));
+        assert!(!has(&mounted, 5) && has(&mounted, 20));
     }
 
     #[test]

@@ -6,6 +6,7 @@ use crate::{
         codec,
         consensus::{self, Action, Entry, LogId, Voters},
         goal::Goal,
+        histories::Histories,
         leaps,
         registry::Registry,
         voter_sets::VoterSets,
@@ -216,7 +217,12 @@ impl Position {
             }
             Some(&Action::Enlist { id, ref address, is_archive }) => {
                 next.followers.insert(id, address.clone());
-                next.registry.enlisted.insert(id);
+                let is_of_an_earlier_release = next.registry.enlisted.insert(id)
+                    && self.possible_archives().contains(&id)
+                    && !self.registry.named_archives.contains(&id);
+                if is_of_an_earlier_release && self.registry.histories_of(id).is_none() {
+                    next.registry.histories.insert(id, Histories::untold());
+                }
                 next.registry.named_archives.extend(is_archive.then_some(id));
                 next.archives.extend(is_archive.then_some(id));
                 Cow::Owned(Command::Nothing)

@@ -23,7 +23,7 @@ impl Archive {
             return Ok(id.map(HistoryId).unwrap_or_default());
         }
         files.try_for_each(|name| self.disk.remove(&self.dir.join(name)))?;
-        let id = rand::random_range(1..=u64::MAX);
+        let id = rand::random_range(1..u64::MAX);
         self.disk.create(&self.dir.join(format!("{ID}{id:016x}")))?;
         self.disk.sync_dir(&self.dir)?;
         Ok(HistoryId(id))

@@ -188,6 +188,11 @@ impl Inner {
                      without: mount its volume, or replace the archive if that is lost"
                 )));
             }
+            if archived.archive.unopened().first().is_some_and(|origin| *origin <= number) {
+                return Err(Code::Unavailable.because(format!(
+                    "block {number} may be in a span of this archive that is damaged"
+                )));
+            }
             let ranges = archived.archive.ranges(self.chain.read().tip().number);
             let ranges: Vec<_> =
                 ranges.iter().map(|it| format!("{} to {}", it.start(), it.end())).collect();
