@@ -80,3 +80,5 @@ Python's `test_chaos.py` is new, and was narrowed once. With six of it on two co
 | The script of second-process-votes-on-stale-survey | Its set-up needs a commit by a voter that dies before the second round | A copy kills that voter after the commit. It passes, and on 0.2.0 it still shows block 2 acknowledged twice. Nobody else has read it |
 
 Of the changes about archives, a tester found three a little looser: `one_copy_may_be_dead`, that of `outlived_stores`, and Python's test of events. No promise had lost its test. Nobody else has read the last change of `later_voters::assert_give_way`, or those of the late mirror's tests.
+
+The fault `set-limits` of `chaos` [waited for a change that needed the holders which it kept dead](bugs/failures-on-a-busy-machine.md#on-the-way-to-050). In that case alone they now return first.

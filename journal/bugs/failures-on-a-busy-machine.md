@@ -66,3 +66,6 @@ Another cluster may have taken its port while it was stopped, but that is a gues
 Those last three failed in one run of CI, which kept the output of only one. So `.ci/run` now ends with each test's panic. It also runs the model and the installs after the tests, as their load came on top of a pool that has every core.
 
 To find more, we ran the replica's and the server's tests twice over on 12 shared cores, 328 of the command's with slow syncs on four, and the whole suite but for the model on 15. No test failed by chance, so the older ones above stay untraced.
+
+`random_faults::limits_that_change_under_load_…` then failed in one run of CI. **The test was wrong.** Its fault had killed a voter and all three holders, and would start them only once `admin set` had returned. By the logs, the two other voters needed leaves to apply a block before that entry. Nothing promises progress with no copy of an extent.
+The fault has the same victims and checks, but where every copy is dead and the change has waited for 3 s, the holders now return first.

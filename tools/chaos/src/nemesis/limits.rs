@@ -4,6 +4,10 @@ use super::Nemesis;
 use anyhow::Result;
 use forkwood_trees::ServerId;
 use rand::{rngs::StdRng, seq::IndexedRandom};
+use std::{pin::pin, time::Duration};
+
+/// How long a change may wait while every copy of some extent is dead, before the holders return.
+const WITHOUT_COPIES: Duration = Duration::from_secs(3);
 
 /// Values at which the load must notice nothing.
 const CHOICES: [(&str, [&str; 3]); 7] = [
@@ -22,6 +26,9 @@ impl Nemesis<'_> {
         let (testbed, members) = (self.testbed, self.testbed.members());
         let mut absent = absent.to_vec();
         absent.retain(|id| members.voters.len() > 2 || !members.voters.contains(id));
+        let holds = |id: ServerId| testbed.zone_of(id).is_some();
+        let dead_holders = absent.iter().filter(|id| holds(**id)).count();
+        let may_lack_leaves = dead_holders > 0 && dead_holders >= testbed.copies().await?;
         for &id in &absent {
             testbed.cluster.kill(id).await?;
         }
@@ -31,7 +38,15 @@ impl Nemesis<'_> {
         };
         let values = Vec::from_iter(keys.into_iter().map(draw));
         (self.log)(&format!("limits: {values:?}"));
-        testbed.set_limits(&values).await?;
+        let mut change = pin!(testbed.set_limits(&values));
+        tokio::select! {
+            done = &mut change => done?,
+            // A block before it in the log may need their leaves, if only a dead server had run it.
+            () = tokio::time::sleep(WITHOUT_COPIES), if may_lack_leaves => {
+                absent.extract_if(.., |id| holds(*id)).try_for_each(|id| testbed.cluster.start(id))?;
+                change.await?;
+            }
+        }
         absent.iter().try_for_each(|&id| testbed.cluster.start(id))?;
         for id in members.fork_servers().into_iter().filter(|id| absent.contains(id)) {
             testbed.check_limits(&testbed.status_when(id, |status| status.ready).await?);
