@@ -82,3 +82,5 @@ Python's `test_chaos.py` is new, and was narrowed once. With six of it on two co
 Of the changes about archives, a tester found three a little looser: `one_copy_may_be_dead`, that of `outlived_stores`, and Python's test of events. No promise had lost its test. Nobody else has read the last change of `later_voters::assert_give_way`, or those of the late mirror's tests.
 
 The fault `set-limits` of `chaos` [waited for a change that needed the holders which it kept dead](bugs/failures-on-a-busy-machine.md#on-the-way-to-050). In that case alone they now return first.
+
+A further reader then checked that change, `assert_give_way`, the late mirror's tests and the copy of the second process's script, and found that each holds. `assert_give_way` has some slack: a founder that always tied at its first start would pass.

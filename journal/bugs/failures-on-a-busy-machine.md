@@ -69,3 +69,7 @@ To find more, we ran the replica's and the server's tests twice over on 12 share
 
 `random_faults::limits_that_change_under_load_…` then failed in one run of CI. **The test was wrong.** Its fault had killed a voter and all three holders, and would start them only once `admin set` had returned. By the logs, the two other voters needed leaves to apply a block before that entry. Nothing promises progress with no copy of an extent.
 The fault has the same victims and checks, but where every copy is dead and the change has waited for 3 s, the holders now return first.
+Another reader agreed, and named one loss: that fault would no longer show an `admin set` that always needed holders.
+
+TypeScript's "the end of an upload that is sent again…" failed once in CI: the client ended a connection that had carried both writes. **It is not traced,** and passed 14 of 14 runs by hand. The test pauses the server at the first answer, and expects the second write to be on its way still.
+In 2 of those runs the first answer took twice as long, as if Node.js had interleaved them. A ping that is answered just then would rightly end the allowance. That is a guess, so the test is unchanged.
