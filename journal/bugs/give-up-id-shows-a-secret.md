@@ -21,3 +21,5 @@ Asked beforehand, it also kept the proposal from ever being given up. And a sear
 | Log nothing the second time | Its maker's commit may still be on its way, or it may have been published since. The verdict would not be final |
 | Log an entry for every such question | Each repeat would take disk for good, need a leader, and use up the readers' ration |
 | Have the home remember the makers of ended secrets | It shows again once the home restarts or is silent |
+
+The list of known bugs calls what stands of this `log-length-shows-a-secret`.
