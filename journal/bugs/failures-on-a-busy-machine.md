@@ -71,5 +71,6 @@ To find more, we ran the replica's and the server's tests twice over on 12 share
 The fault has the same victims and checks, but where every copy is dead and the change has waited for 3 s, the holders now return first.
 Another reader agreed, and named one loss: that fault would no longer show an `admin set` that always needed holders.
 
-TypeScript's "the end of an upload that is sent again…" failed once in CI: the client ended a connection that had carried both writes. **It is not traced,** and passed 14 of 14 runs by hand. The test pauses the server at the first answer, and expects the second write to be on its way still.
-In 2 of those runs the first answer took twice as long, as if Node.js had interleaved them. A ping that is answered just then would rightly end the allowance. That is a guess, so the test is unchanged.
+TypeScript's "the end of an upload that is sent again…" failed once in CI: the client ended a connection that had carried both writes. **The test was wrong.** It paused the server at the first answer, and expected the second write to be on its way still.
+We ran 24 traced copies at once on four cores. In about two thirds Node.js interleaved the two equal writes, so they ended together. Then both were mostly answered before the pause, and the test checked nothing. One failed as in CI: a ping behind both writes was answered, and then the server was paused. No upload explained that silence, so the client rightly gave the connection up.
+The writes now differ by 64 kB, and the proxy holds back the upload's last bytes, in place of the slow link and the pause. So exactly one write is on its way, in any order, for the same 3.5 s. Under the same load 24 of 24 runs pass, and with [the fix](ts-upload-cut-near-its-end.md)'s allowance undone 6 of 6 fail. The Rust client has no such allowance.

@@ -116,22 +116,23 @@ test('a blocked event loop is not blamed on the server', async () => {
 test('the end of an upload that is sent again is given as much time as its start', async () => {
   await using network = await Network.before(cluster);
   const open = () => network.client.fork({ server: 1, block: 0 });
-  const forks = [await open(), await open()];
-  network.uplinkBytesPerMs = 250;
+  const [one, other] = [await open(), await open()];
   network.down = true;
   network.loseRequests();
-  // Together they are more than a stream's window, and each alone is less.
-  const notes = new Random('end').fields(8000);
-  const writes = forks.map((fork) => fork.write({ notes }));
-  const isUploading = () => network.uploadedBytes > 32 * notes.length;
+  // Together they are more than a stream's window, and each alone is less. They differ by several
+  // frames, so that one ends well before the other even if Node.js interleaves them.
+  const random = new Random('end');
+  const [more, fewer] = [random.fields(8000), random.fields(6000)];
+  const writes = [one.write({ notes: more }), other.write({ notes: fewer })];
+  const isUploading = () => network.uploadedBytes > 32 * more.length;
   await until(isUploading);
   await until(() => !isUploading());
+  const stalled = network.stallUploadAfter(32 * (more.length + fewer.length));
   network.down = false;
-  await Promise.race(writes);
-  // The other is allowed 2 s with the whole link, and 6 s with a third of it.
-  await cluster.signal(1, 'SIGSTOP');
+  const [deliver] = await Promise.all([stalled, Promise.race(writes)]);
+  // The last is allowed at most 2 s with the whole link, and at least 4.5 s with a third of it.
   await sleep(3500);
-  await cluster.signal(1, 'SIGCONT');
+  assert.ok(network.bytesOfClosed < 32 * fewer.length, `${network.bytesOfClosed}`);
+  deliver();
   await Promise.all(writes);
-  assert.ok(network.bytesOfClosed < 32 * notes.length, `${network.bytesOfClosed}`);
 });

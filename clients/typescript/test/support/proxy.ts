@@ -148,6 +148,32 @@ export class Network implements AsyncDisposable {
     });
   }
 
+  /**
+   * Lets each new connection send only its first `bytes`, and resolves once one has more on its way.
+   * The function that it gives delivers the rest.
+   */
+  stallUploadAfter(bytes: number): Promise<() => void> {
+    return new Promise((resolve) => {
+      this.#intercept = ({ client, server }) => {
+        const held: Buffer[] = [];
+        let roomBytes = bytes;
+        const deliver = () => {
+          roomBytes = Number.POSITIVE_INFINITY;
+          server.write(Buffer.concat(held));
+        };
+        client.unpipe(server).resume();
+        client.on('data', (chunk: Buffer) => {
+          const passing = Math.min(chunk.length, roomBytes);
+          roomBytes -= passing;
+          server.write(chunk.subarray(0, passing));
+          if (passing === chunk.length) return;
+          held.push(chunk.subarray(passing));
+          resolve(deliver);
+        });
+      };
+    });
+  }
+
   async [Symbol.asyncDispose](): Promise<void> {
     await this.client.close();
     this.cut();
