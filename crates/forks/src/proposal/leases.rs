@@ -16,6 +16,12 @@ use std::time::{Duration, Instant};
 /// An identity's next lease ends the one that it has left unused for longest.
 const MAX_LEASES_PER_OWNER: usize = 1024;
 
+/// How much longer than a lease a spare copy is kept. The uses that come within this time of its
+/// renewal then need not be passed on, so an ordinary slot sends no message for them.
+fn margin(lease_time: Duration) -> Duration {
+    lease_time / 4
+}
+
 /// A store's proposals and their leases. No lock is taken under another.
 #[derive(Default)]
 pub struct Proposals {
@@ -33,8 +39,10 @@ struct Lease {
     sealed: Arc<Sealed>,
     first_use: Instant,
     last_use: Instant,
-    /// The oldest use by its own client of which the spare copies' servers have not heard.
+    /// The last use by its own client, until [`Proposals::take_used`] has seen it.
     untold_use: Option<Instant>,
+    /// The last renewal by a peer, which lasts for a [`margin`] more than a lease.
+    peers_use: Option<Instant>,
 }
 
 /// One identity's hold on one proposal.
@@ -63,6 +71,22 @@ impl Sealed {
             (_, Some(parent)) => parent.describe().block,
             (view, None) => Some(view.block.header.number),
         }
+    }
+
+    /// This proposal or its newest published ancestor, if the spare copies of that might not last for
+    /// a lease after `used`. The caller must then renew them.
+    pub fn take_renewal(
+        self: &Arc<Self>,
+        used: Instant,
+        lease_time: Duration,
+    ) -> Option<Arc<Self>> {
+        let published = self.uncommitted().find(|it| it.is_published())?;
+        let mut renewed = published.spares_renewed.lock();
+        if used.saturating_duration_since(*renewed) < margin(lease_time) {
+            return None;
+        }
+        *renewed = Instant::now();
+        Some(published.clone())
     }
 }
 
@@ -98,23 +122,17 @@ impl Proposals {
         self.extend(sealed, owner, false);
     }
 
-    /// The published proposals that builders have used or built on since this last gave them, each
-    /// with its builder. Uses soon after a seal do not count, so that an ordinary slot gives none.
+    /// Each [renewal](Sealed::take_renewal) that builders' uses have made due, with its builder.
     pub fn take_used(&self, lease_time: Duration) -> Vec<(Arc<Sealed>, String)> {
         let mut used = Vec::new();
         for (owner, own) in self.leases.lock().iter_mut() {
             let Owner::Builder(builder) = owner else { continue };
-            for lease in own.values_mut() {
-                if lease.untold_use.take_if(|at| at.elapsed() >= lease_time / 8).is_some()
-                    && lease.last_use - lease.sealed.since >= lease_time / 4
-                {
-                    used.push((lease.sealed.clone(), builder.clone()));
-                }
+            for Lease { sealed, untold_use, .. } in own.values_mut() {
+                used.extend(untold_use.take().map(|at| (sealed.clone(), at, builder.clone())));
             }
         }
-        let published = |sealed: Arc<Sealed>| sealed.uncommitted().find(|it| it.is_published());
         used.into_iter()
-            .filter_map(|(sealed, builder)| Some((published(sealed)?, builder)))
+            .filter_map(|(it, at, builder)| Some((it.take_renewal(at, lease_time)?, builder)))
             .collect()
     }
 
@@ -126,10 +144,14 @@ impl Proposals {
         let mut ended = None;
         let mut leases = self.leases.lock();
         let own = leases.entry(owner.clone()).or_default();
-        let first_use = own.get(&sealed.id()).map_or(last_use, |lease| lease.first_use);
-        let untold_use = own.get(&sealed.id()).and_then(|lease| lease.untold_use);
-        let untold_use = untold_use.or(is_by_client.then_some(last_use));
-        own.insert(sealed.id(), Lease { sealed: sealed.clone(), first_use, last_use, untold_use });
+        let before = own.get(&sealed.id());
+        let first_use = before.map_or(last_use, |lease| lease.first_use);
+        let (untold_use, peers_use) = match is_by_client {
+            true => (Some(last_use), before.and_then(|lease| lease.peers_use)),
+            false => (before.and_then(|lease| lease.untold_use), Some(last_use)),
+        };
+        let lease = Lease { sealed: sealed.clone(), first_use, last_use, untold_use, peers_use };
+        own.insert(sealed.id(), lease);
         if own.len() > MAX_LEASES_PER_OWNER {
             let oldest = own.iter().min_by_key(|(_, lease)| lease.last_use).map(|(id, _)| *id);
             ended = oldest.and_then(|id| own.remove(&id));
@@ -191,8 +213,10 @@ impl Proposals {
         }
         // `all` outlives this, so nothing is freed under the lock.
         self.leases.lock().retain(|_, own| {
-            own.retain(|_, Lease { sealed, last_use, .. }| {
-                last_use.elapsed() <= lease_time
+            own.retain(|_, Lease { sealed, last_use, peers_use, .. }| {
+                let is_spare =
+                    peers_use.is_some_and(|at| at.elapsed() <= lease_time + margin(lease_time));
+                (is_spare || last_use.elapsed() <= lease_time)
                     && !sealed.is_committed()
                     && sealed.block.revoked().is_none()
             });

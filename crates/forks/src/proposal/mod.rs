@@ -43,7 +43,8 @@ pub struct Sealed {
     pub is_untrusted: bool,
     content: Arc<Content>,
     parent: Parent,
-    since: Instant,
+    /// Its spare copies, if it has any, were last asked for no earlier than this.
+    spares_renewed: Mutex<Instant>,
     /// The only identity that may use the proposal. `None` from when it is published.
     maker: Mutex<Option<Owner>>,
     /// Only on a mirror, where it then lives on under its forks.
@@ -85,7 +86,7 @@ impl Sealed {
             is_untrusted,
             content,
             parent: beneath.name(),
-            since: Instant::now(),
+            spares_renewed: Mutex::new(Instant::now()),
             maker: Mutex::new(maker),
             is_given_up: AtomicBool::new(false),
             layer: Mutex::default(),

@@ -97,25 +97,29 @@ async fn spare_copies_last_for_as_long_as_the_builder_renews_its_proposal() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the spare copies ended within a lease of the renewal")]
 async fn spare_copies_last_for_a_lease_after_a_single_renewal() {
+    // The first is not passed on, and the second is.
+    futures::future::join_all([20, 55].map(renew_once_and_stop_the_home)).await;
+}
+
+async fn renew_once_and_stop_the_home(after_percent_of_a_lease: u32) {
     const LEASE_MS: u64 = 20_000;
     let lease = Duration::from_millis(LEASE_MS);
-    // On a machine that stalls, the home may live to pass the renewal on.
-    for _ in 0..4 {
-        let limits = Limits { lease_ms: Some(LEASE_MS), ..<_>::default() };
-        let mut cluster = Cluster::with_limits(3, limits).await;
-        let client = cluster.admin().await;
-        let home = client.on(1);
-        let id = home.fork(None).await.unwrap().seal().await.unwrap().id;
-        until(async || home.publish_proposal(id).await.is_ok()).await;
-        tokio::time::sleep(lease / 5).await;
-        let renewed = tokio::time::Instant::now();
-        home.proposal(id).await.unwrap();
-        cluster.stop(1).await;
-        tokio::time::sleep_until(renewed + lease - lease / 40).await;
-        let copies =
-            counter(&client, 2, "proposals").await + counter(&client, 3, "proposals").await;
-        assert!(copies > 0, "the spare copies ended within a lease of the renewal");
+    let limits = Limits { lease_ms: Some(LEASE_MS), ..<_>::default() };
+    let mut cluster = Cluster::with_limits(3, limits).await;
+    let client = cluster.admin().await;
+    let home = client.on(1);
+    let id = home.fork(None).await.unwrap().seal().await.unwrap().id;
+    until(async || home.publish_proposal(id).await.is_ok()).await;
+    tokio::time::sleep(lease * after_percent_of_a_lease / 100).await;
+    let renewed = Instant::now();
+    home.proposal(id).await.unwrap();
+    cluster.stop(1).await;
+    let copies =
+        async || counter(&client, 2, "proposals").await + counter(&client, 3, "proposals").await;
+    while copies().await > 0 && renewed.elapsed() < lease {
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
+    assert!(renewed.elapsed() >= lease, "the spare copies ended within a lease of the renewal");
+    until(async || copies().await == 0).await;
 }

@@ -325,6 +325,7 @@ impl Inner {
         let found = self.search_for(id, owner, share).await?;
         if let Found::Sealed(sealed) = &found {
             self.proposals.renew(sealed, owner);
+            self.pass_on_use(sealed, owner).await;
         }
         Ok(found)
     }

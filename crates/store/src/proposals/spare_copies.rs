@@ -9,12 +9,14 @@ use forkwood_transfer::peers::{Link, Request};
 use forkwood_trees::{Code, ProposalId, Result, SPARE_COPIES, ServerId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 /// When no peer has answered for this long, more are asked. If there are no more, one copy will do.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// How long a call waits for the spare copies' renewal. A silent peer must not cost it a slot.
+const RENEWAL_PATIENCE: Duration = Duration::from_millis(250);
 /// How long a publish waits for its copies.
 const COPIES_TIMEOUT: Duration = Duration::from_secs(5);
 /// All links can break together, as when the servers' old certificates end. So while there is no
@@ -36,7 +38,19 @@ impl Inner {
         )))
     }
 
-    /// Passes builders' renewals on to the spare copies, which would otherwise last for one lease.
+    /// Passes a builder's call on to the spare copies before it is answered, if they need that. This
+    /// server may die right after its answer.
+    pub(crate) async fn pass_on_use(&self, sealed: &Arc<Sealed>, owner: &Owner) {
+        let options = &self.forest.options;
+        if let (Owner::Builder(builder), false) = (owner, options.mirror)
+            && let Some(published) = sealed.take_renewal(Instant::now(), options.budgets().lease)
+            && let Some(copying) = self.start_copying(&published, builder.clone())
+        {
+            let _it_goes_on = timeout(RENEWAL_PATIENCE, copying).await;
+        }
+    }
+
+    /// Does the same for the uses of builders' forks.
     pub(crate) fn renew_spare_copies(&self) {
         if !self.forest.options.mirror {
             for (sealed, builder) in self.proposals.take_used(self.forest.options.budgets().lease) {
