@@ -6,8 +6,10 @@
 
 **Cause.** The log never listed it, so `proposal_or_give_up` finds the loss certain, and answers a look without an entry. A mirror answers no [roll call](../who-has-a-proposal.md), so it keeps its copy for as long as that is used. Only a commit's refusal logs the loss.
 
-**It stands.** No fix was built. To log each such look would let readers write an entry for any unknown id. A mirror should ask the cluster again about each copy that the log does not list, which is a new mechanism.
+**Fix.** An unlisted proposal is called lost only by a roll call that ends after its last offer. So a copy notes how many roll calls had been answered when it was asked for. If a mirror has applied a later one, and the log does not list the proposal, the next call asks the keepers again. If none offers it, the mirror answers as if it had no copy. That question renews no lease in the cluster, and open forks go on.
 
-**Test.** `server::mirrors::a_proposal_that_was_lost_before_the_log_listed_it_…`, which is expected to fail. A heartbeat may list the proposal first, so it has up to 20 rounds.
+**Rejected.** To log each such look would let readers write an entry for any unknown id. To ask at every call would add a round trip to each validator's slot.
 
-**Cost.** A mirror's clients can go on building on a proposal that the cluster has lost.
+**Test.** `server::mirrors::a_proposal_that_was_lost_before_the_log_listed_it_…`. A heartbeat may list the proposal first, so it has 20 rounds.
+
+**Cost.** One round trip after a roll call, for a copy that is still not listed. A mirror that is cut off just then says `unavailable` for it.

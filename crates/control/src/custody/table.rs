@@ -88,6 +88,12 @@ impl Custody {
         self.progress.called
     }
 
+    /// The number of roll calls that have been answered, unless the proposal is listed. It may be
+    /// called lost with no entry of its own, but only by a roll call that ends after its last offer.
+    pub fn roll_calls_without(&self, id: ProposalId) -> Option<u64> {
+        self.row(id).is_none().then_some(self.progress.answered.0)
+    }
+
     /// The listed proposals, in the order of their ids.
     pub fn ids(&self) -> impl Iterator<Item = ProposalId> {
         self.listed().into_keys()

@@ -29,7 +29,7 @@ use forkwood_trees::{
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 use tokio::sync::OnceCell;
 
@@ -41,6 +41,8 @@ pub struct Sealed {
     pub block: Arc<TrailedBlock>,
     /// Whether its maker had no right to commit.
     pub is_untrusted: bool,
+    /// For a copy: so many roll calls had been answered before a peer last offered it.
+    pub offered_after: AtomicU64,
     content: Arc<Content>,
     parent: Parent,
     /// Its spare copies, if it has any, were last asked for no earlier than this.
@@ -84,6 +86,7 @@ impl Sealed {
         Arc::new(Self {
             block: Arc::new(TrailedBlock::of_proposal(block, content.clone())),
             is_untrusted,
+            offered_after: AtomicU64::new(0),
             content,
             parent: beneath.name(),
             spares_renewed: Mutex::new(Instant::now()),

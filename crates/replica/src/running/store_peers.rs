@@ -146,4 +146,8 @@ impl Peers for StorePeers {
         let asked = position.custody.whom_to_ask(id, &position.member_ids(), denials);
         asked.into_iter().filter(|&server| server != node.me.id).collect()
     }
+
+    fn roll_calls_without(&self, id: ProposalId) -> Option<u64> {
+        self.node.upgrade()?.applier.position().custody.roll_calls_without(id)
+    }
 }

@@ -335,7 +335,6 @@ async fn every_server_reads_a_published_proposal_whose_base_has_left_the_window(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the mirror serves a lost proposal")]
 async fn a_proposal_that_was_lost_before_the_log_listed_it_is_lost_on_a_mirror_too() {
     let mut cluster = Cluster::of(1).await;
     let (validator, _tap, _serving) = mirror_of(&cluster).await;
@@ -353,5 +352,6 @@ async fn a_proposal_that_was_lost_before_the_log_listed_it_is_lost_on_a_mirror_t
         let block = builder.fork(None).await.unwrap().commit(Vec::new()).await.unwrap();
         until(async || validator.tip().await.is_ok_and(|tip| tip == block)).await;
         assert!(validator.proposal(id).await.is_err(), "the mirror serves a lost proposal");
+        assert!(validator.fork_proposal(id).await.is_err(), "the mirror forks a lost proposal");
     }
 }

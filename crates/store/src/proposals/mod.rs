@@ -324,6 +324,7 @@ impl Inner {
     ) -> Fetched {
         let found = self.search_for(id, owner, share).await?;
         if let Found::Sealed(sealed) = &found {
+            self.check_is_still_offered(sealed).await?;
             self.proposals.renew(sealed, owner);
             self.pass_on_use(sealed, owner).await;
         }

@@ -118,6 +118,7 @@ impl Inner {
                 return self.unless_here(Absence::of(id)).await;
             };
             fetches_left -= 1;
+            let roll_calls = link.peers.roll_calls_without(id).unwrap_or(0);
             match ask_keepers(link, id).await {
                 Located::Published(holder, offered) => {
                     // A roll call must not miss a copy that is under way. One that was answered while
@@ -144,6 +145,10 @@ impl Inner {
                     let room = self.room_for_copy(&owner, offered.cost);
                     match self.copy_from(link, holder, offered, parent, room, &share).await {
                         Err(error) if error.code == Code::Unavailable && fetches_left > 0 => {}
+                        Ok(Found::Sealed(copy)) => {
+                            copy.offered_after.fetch_max(roll_calls, Relaxed);
+                            return Ok(Found::Sealed(copy));
+                        }
                         copied => return Ok(copied?),
                     }
                 }
@@ -154,6 +159,23 @@ impl Inner {
                 Located::Absent(absence) => return self.unless_here(absence).await,
             }
         }
+    }
+
+    /// A mirror answers no roll call, so one may find a proposal lost that it has. If the log never
+    /// listed that, no entry says so. So after each roll call it asks again about such a copy.
+    pub(crate) async fn check_is_still_offered(&self, copy: &Sealed) -> Result<(), Missing> {
+        if self.forest.options.mirror
+            && copy.is_published()
+            && let Some(link) = self.link.get()
+            && let Some(roll_calls) = link.peers.roll_calls_without(copy.id())
+            && roll_calls > copy.offered_after.load(Relaxed)
+        {
+            if let Located::Absent(absence) = ask_keepers(link, copy.id()).await {
+                return Err(Missing::Absent(absence));
+            }
+            copy.offered_after.fetch_max(roll_calls, Relaxed);
+        }
+        Ok(())
     }
 
     fn owe_word_of(&self, id: ProposalId) {

@@ -72,6 +72,11 @@ pub trait Peers: Send + Sync + 'static {
     fn keepers(&self, id: ProposalId, _denials: &Denials) -> Vec<ServerId> {
         self.ids().into_iter().filter(|&peer| id.may_be_from(peer)).collect()
     }
+
+    /// How many of the log's roll calls have been answered, unless it lists this proposal.
+    fn roll_calls_without(&self, _: ProposalId) -> Option<u64> {
+        None
+    }
 }
 
 /// What [`Peers::post`] does by default.
