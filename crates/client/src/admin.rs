@@ -7,6 +7,7 @@ use crate::{
     proto::{self, ClusterOverview, ServerRow},
     servers::{Link, Purpose},
     turns::{Failed, first_answer},
+    wire::verdict_or_unknown,
 };
 use bytes::Bytes;
 use forkwood_trees::{Code, Result};
@@ -99,23 +100,25 @@ impl Client {
     /// Moves a server's extents to others, and returns once it has none. `progress` is told how
     /// many are left. The move goes on if this is dropped, and to call it again does no harm.
     pub async fn retire(&self, id: u64, mut progress: impl FnMut(u64)) -> Result<()> {
-        let mut has_begun = false;
-        loop {
+        let holder_now = async || {
             let overview = self.leaders_overview().await?;
-            let Some(holder) = overview.server(id).and_then(|row| row.holder.as_ref()) else {
-                return Ok(());
-            };
-            if has_begun && !holder.retiring {
+            Result::<_>::Ok(overview.server(id).and_then(|row| row.holder.clone()))
+        };
+        let Some(mut holder) = holder_now().await? else { return Ok(()) };
+        self.administer(AdminCommand::Retire(id)).await?;
+        loop {
+            progress(holder.extents);
+            tokio::time::sleep(POLL_PAUSE).await;
+            let Some(now) = holder_now().await.map_err(verdict_or_unknown)? else { return Ok(()) };
+            holder = now;
+            if !holder.retiring {
                 let why = format!("the removal of server {id} has been cancelled");
                 return Err(Code::InvalidArgument.because(why));
             }
             // If the move is stuck for more than a moment, the refusal says why.
-            if !has_begun || holder.stranded > 0 {
-                self.administer(AdminCommand::Retire(id)).await?;
-                has_begun = true;
+            if holder.stranded > 0 {
+                self.administer(AdminCommand::Retire(id)).await.map_err(verdict_or_unknown)?;
             }
-            progress(holder.extents);
-            tokio::time::sleep(POLL_PAUSE).await;
         }
     }
 

@@ -6,6 +6,7 @@ use crate::{output, window};
 use anyhow::{Context, Result, ensure};
 use forkwood_access::progress;
 use forkwood_client::proto::{Losses, Replacement};
+use forkwood_client::wire::verdict_or_unknown;
 use forkwood_client::{AdminCommand, Client, Server};
 use forkwood_trees::{Code, Error};
 use std::collections::BTreeSet;
@@ -251,11 +252,19 @@ pub async fn take_out(
         client.retire(leaver, progress).await?;
     }
     let outcome = send_accepting(client, command, losses).await;
-    let error = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
-    if told.is_some() && error.is_some_and(|error| error.code == Code::InvalidArgument) {
-        send(client, AdminCommand::Reinstate(leaver)).await?;
+    if told.is_none() {
+        return outcome;
     }
-    outcome
+    let error = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
+    if error.is_some_and(|error| error.code == Code::InvalidArgument) {
+        send(client, AdminCommand::Reinstate(leaver)).await.map_err(after_a_change)?;
+    }
+    outcome.map_err(after_a_change)
+}
+
+/// Once one step of a command has taken effect, the failure of another must not say that none has.
+fn after_a_change(error: anyhow::Error) -> anyhow::Error {
+    error.downcast().map_or_else(|other| other, |error| verdict_or_unknown(error).into())
 }
 
 fn takes_forks(client: &Client, id: u64) -> bool {
@@ -285,11 +294,14 @@ async fn drain(client: &Client, id: u64, no_wait: bool, force: bool) -> Result<S
     send(&server, AdminCommand::Drain(true)).await?;
     // Of two drains at once, at least one now sees the other.
     if let Err(refusal) = prepare().await {
-        send(&server, AdminCommand::Drain(false)).await?;
+        send(&server, AdminCommand::Drain(false)).await.map_err(after_a_change)?;
         return Err(refusal);
     }
-    let forks =
-        if no_wait { server.status_of(id).await?.forks } else { drained(&server, id).await? };
+    let forks = match no_wait {
+        true => server.status_of(id).await.map(|status| status.forks).map_err(Into::into),
+        false => drained(&server, id).await,
+    };
+    let forks = forks.map_err(after_a_change)?;
     Ok(format!("Server {id} takes no new forks, and has {forks} left."))
 }
 

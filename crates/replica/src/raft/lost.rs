@@ -20,6 +20,7 @@ use crate::{
     },
     state::node::Node,
 };
+use forkwood_proto::wire::verdict_or_unknown;
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::future::{join_all, try_join_all};
 use openraft::{
@@ -46,7 +47,6 @@ pub async fn declare(
     runs: &BTreeSet<u64>,
     by: Option<&Credential>,
 ) -> Result<()> {
-    let refused = |why: String| Code::InvalidArgument.because(why);
     if lost.is_empty() {
         return Err(refused("no voter is named".into()));
     }
@@ -73,6 +73,17 @@ pub async fn declare(
     furthest.check_is_in(survey::last_kept(&first).or(longest)).map_err(refused)?;
 
     tracing::warn!(?lost, "an operator says that these voters are lost; fencing them off");
+    go_on_without(node, run, lost, &first, vote).await.map_err(verdict_or_unknown)
+}
+
+/// Whatever fails here, some of those that answered `first` may have taken its steps.
+async fn go_on_without(
+    node: &Node,
+    run: &Incarnation,
+    lost: &BTreeSet<ServerId>,
+    first: &Heard,
+    vote: Vote,
+) -> Result<()> {
     let fence_one = async |(id, standing): (&ServerId, &Standing)| {
         let request = Request::Fence { run: standing.run, vote };
         Result::Ok((*id, ask(node, *id, request, fence(node, run, standing.run, vote)).await?))
@@ -214,6 +225,10 @@ pub fn resume(run: &Incarnation, bound: u64, floor: Floor) -> Result<()> {
 
 fn check_is(run: &Incarnation, bound: u64) -> Result<()> {
     if run.id == bound { Ok(()) } else { Err(restarted()) }
+}
+
+fn refused(why: String) -> Error {
+    Code::InvalidArgument.because(why)
 }
 
 fn restarted() -> Error {

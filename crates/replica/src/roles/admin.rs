@@ -7,6 +7,7 @@ use crate::{
     roles::{identities, voter},
     schema::{consensus::Leadership, status::Order},
 };
+use forkwood_proto::wire::is_verdict;
 use forkwood_trees::{AttemptId, Code, Result, ServerId};
 use std::time::{Duration, Instant};
 
@@ -40,8 +41,9 @@ pub async fn run(
     let count = loop {
         let error = match send(node, order.clone()).await {
             Ok(count) => break count,
-            Err(error) if matches!(error.code, Code::Unavailable | Code::OutcomeUnknown) => error,
-            Err(error) => return Err(error),
+            Err(error) if is_verdict(error.code) => return Err(error),
+            // An earlier step may have taken effect, as a removal has before its revocation.
+            Err(error) => error,
         };
         if *give_up.get_or_insert_with(|| Instant::now() + LEADER_TIMEOUT) < Instant::now() {
             return Err(Code::OutcomeUnknown.because(error.message));

@@ -344,6 +344,7 @@ async fn nobody_goes_on_until_all_have_synced_the_fence() {
     disks[1].set_full(true);
     let refusal = cluster.declare(&[taker, full], &[dead]).await.unwrap_err();
     assert!(refusal.message.contains("server 2 cannot save its vote"), "{refusal}");
+    assert_eq!(refusal.code, Code::OutcomeUnknown, "the other voter has saved the fence");
     assert_eq!(cluster.status(taker).phase, Phase::Waiting);
 
     disks[1].set_full(false);

@@ -1,8 +1,11 @@
 //! A revoked identity changes nothing, whatever the server that it asks has heard.
 
-use crate::{disks::simulate, harness::Cluster};
+use crate::{
+    disks::simulate,
+    harness::{Cluster, HUNG_AFTER},
+};
 use forkwood_replica::{AdminCommand, Revocations};
-use forkwood_trees::{AttemptId, Result, ServerId};
+use forkwood_trees::{AttemptId, Code, Result, ServerId};
 
 async fn revoke(cluster: &Cluster, via: ServerId, by: &str, name: &str) -> Result<()> {
     let name = name.to_owned().try_into().unwrap();
@@ -63,4 +66,33 @@ async fn a_revoked_admin_declares_nobody_lost_though_no_waiting_voter_has_applie
         cluster.replica(down).on_behalf_of("thief").admin(AttemptId(1), command.clone()).await;
     assert_eq!(verdict, Err(Revocations::refusal("thief")));
     cluster.replica(down).on_behalf_of("admin").admin(AttemptId(2), command).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_is_not_refused_if_the_disk_fills_before_its_revocation() {
+    let cluster = Cluster::founded(1, 1, |config| config.name_in = Some(|_| String::new())).await;
+    let [leader, leaver] = [1, 2].map(ServerId);
+    let disk = simulate(&cluster, leader);
+    cluster.start_all(1..=2).await;
+    let (_fork, commit) = cluster.propose(leader, 5).await;
+    // The leader waits for a silent leaver between its two entries.
+    cluster.wire.cut(&[leader], &[leaver]);
+    let replica = cluster.replica(leader);
+    let remove = || replica.admin(AttemptId(1), AdminCommand::Remove { id: leaver });
+    let fill_the_disk = async {
+        cluster.until("it is out", || replica.members().iter().all(|it| it.id != leaver)).await;
+        disk.set_full(true);
+        let _the_leader_notices = replica.submit(commit.clone()).await;
+    };
+    let outcome = tokio::join!(remove(), fill_the_disk).0.map_err(|error| error.code);
+    assert!(matches!(outcome, Ok(()) | Err(Code::OutcomeUnknown)), "{outcome:?}");
+
+    disk.set_full(false);
+    let repeat = async {
+        while remove().await.is_err() {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::time::timeout(HUNG_AFTER, repeat).await.expect("no repeat finishes it");
+    assert!(cluster.config(leader).revocations.borrow().revoked.check("node-2").is_err());
 }
