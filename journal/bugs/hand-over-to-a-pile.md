@@ -9,3 +9,13 @@
 **Cost.** None.
 
 **Test.** `cli::spread::the_leadership_does_not_go_to_the_one_voter_on_which_layers_pile_up`.
+
+## A leader that has the only pile
+
+**Found by** a model, reading the above. A voter with a pile could still be elected, or get its pile while it led. It then refused every block until `admin hand-over`.
+
+**Fix.** A leader with a pile hands over to a voter without one, once those have been a majority for 1.5 s.
+
+**Cost.** Where piles grow on all voters at different rates, the leader may change once before blocks stop.
+
+**Test.** `cli::spread::a_leader_on_which_alone_layers_pile_up_hands_over`.

@@ -162,6 +162,15 @@ fn the_leadership_does_not_go_to_the_one_voter_on_which_layers_pile_up() {
     shell.fails(&format!("admin hand-over 2 {CLUSTER}"), &["too many layers"]);
 }
 
+#[test]
+fn a_leader_on_which_alone_layers_pile_up_hands_over() {
+    let (shell, options) = (without_holders(3, &[1]), format!("--keep-going {CLUSTER}"));
+    let block = [json!({"op": "fork", "name": "f"}), json!({"op": "commit", "fork": "f"})];
+    shell.script(&options, &Vec::from_iter(block.iter().cloned().cycle().take(140)));
+    eventually("they pile up", || shell.read("c/node-1/log").contains("no blocks are taken"));
+    eventually("blocks are taken", || shell.script(&options, &block)[1].get("error").is_none());
+}
+
 /// Server 1 leads, and the voters in `tight` have no budget for layers outside the window.
 fn without_holders(voters: u64, tight: &[u64]) -> Shell {
     let shell = Shell::with_cluster(&format!("--voters {voters} --parts 2 {GENESIS}"));

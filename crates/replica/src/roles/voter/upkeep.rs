@@ -10,7 +10,7 @@ use crate::{
         CLOSE_BEHIND_ENTRIES, Floor, Host, Incarnation, Raft, chosen, probe, stopped, tail,
         voters_file::{self, Recorded},
     },
-    schema::consensus::{LogId, has_a_tip},
+    schema::consensus::{LogId, are_majority, has_a_tip},
     state::node::blocking,
 };
 use forkwood_trees::{Code, Result, ServerId};
@@ -175,7 +175,7 @@ async fn keep_recording(node: &Host, run: &Incarnation) -> Result<()> {
 
 async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
     let (mut stuck_rounds, mut slow_rounds, mut to_pass_on) = (0, 0, None);
-    let mut refused_at = None;
+    let (mut piled_rounds, mut refused_at) = (0, None);
     loop {
         sleep(CHORES_EVERY).await;
         if run.log.is_damaged() {
@@ -192,6 +192,12 @@ async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
             // An error means that no other voter is better off.
             refused_at = hand_over(node).await.err().map(|_| node.applier.applied());
         }
+        let unburdened = if raft.is_leader() { without_its_pile(node, run) } else { Vec::new() };
+        piled_rounds = if unburdened.is_empty() { 0 } else { piled_rounds + 1 };
+        if piled_rounds > ROUNDS_BEFORE_HANDING_OVER {
+            let _ = hand_over_to(node, |id| unburdened.contains(&id)).await;
+            piled_rounds = 0;
+        }
         let mut quicker = if raft.is_leader() { much_quicker(node, run) } else { Vec::new() };
         slow_rounds = if quicker.is_empty() { 0 } else { slow_rounds + 1 };
         if slow_rounds == 1 {
@@ -206,6 +212,16 @@ async fn chores(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
             slow_rounds = 0;
         }
     }
+}
+
+/// The peers on which no layers pile up, if they do on this leader and those peers are a majority.
+/// This leader refuses every block, and one of them would not.
+fn without_its_pile(node: &Host, run: &Incarnation) -> Vec<ServerId> {
+    let (voters, has_pile) = (run.voters(node), node.pile().is_some());
+    let answers = run.answers.lock();
+    let is_free = |id: &ServerId| answers.get(id).is_some_and(|it| it.standing.pile.is_none());
+    let would_take_blocks = has_pile && are_majority(&voters, is_free);
+    voters.voter_ids().filter(|id| would_take_blocks && is_free(id)).collect()
 }
 
 /// The peers that are not slow, if this leader is or their stores are far ahead of its. Blocks do not
