@@ -63,6 +63,18 @@ impl Authority {
         Ok(Self { certificate_pem, issuer, disk: Disk::default() })
     }
 
+    /// Adds to each `ca.pem` that it issues the authorities that all of these `ca` files have. One that
+    /// any of them lacks may have been dropped for good.
+    pub fn trusting_those_in_all(mut self, ca_pems: &[String]) -> Self {
+        let has = |pem: &str, der: &CertificateDer| certificates_in(pem).any(|it| it.1 == *der);
+        for (text, der) in ca_pems.iter().take(1).flat_map(|pem| certificates_in(pem)) {
+            if ca_pems.iter().all(|pem| has(pem, &der)) && !has(&self.certificate_pem, &der) {
+                self.certificate_pem = format!("{}\n{text}\n", self.certificate_pem.trim_end());
+            }
+        }
+        self
+    }
+
     /// Writes `NAME.pem`, `NAME.key` and `ca.pem` into `dir`, and gives their paths within it.
     /// `hosts` are the names and IP addresses at which a peer is reached, and any URI of its own.
     /// Clients have none.
@@ -129,6 +141,12 @@ impl Authority {
         self.disk.rewrite(cert, text.as_bytes()).map_err(in_file(cert))?;
         Ok(identity)
     }
+}
+
+/// Each one both as text and decoded.
+fn certificates_in(pem: &str) -> impl Iterator<Item = (&str, CertificateDer<'static>)> {
+    let texts = pem.split_inclusive("-----END CERTIFICATE-----").map(str::trim);
+    texts.filter_map(|text| Some((text, CertificateDer::from_pem_slice(text.as_bytes()).ok()?)))
 }
 
 fn host(name: &GeneralName) -> Option<String> {

@@ -277,11 +277,23 @@ impl Layout {
         config.migration = None;
         adjust(&mut config)?;
         config.validate()?;
-        self.write_server(&self.authority()?, config)?;
+        self.write_server(&self.authority()?.trusting_those_in_all(&self.ca_pems()?), config)?;
         if holding.archive {
             self.add_first_archive(&member)?;
         }
         Ok(member)
+    }
+
+    /// The text of each server's `ca`, unless that file is only on its host.
+    fn ca_pems(&self) -> Result<Vec<String>> {
+        let mut pems = Vec::new();
+        for id in self.server_ids()? {
+            // Here, an absolute path may lead to another cluster's file.
+            if let Some(tls) = self.server_config(id)?.tls.filter(|it| it.ca.is_relative()) {
+                pems.extend(read_if_there(&self.server_dir(id).join(tls.ca))?);
+            }
+        }
+        Ok(pems)
     }
 
     /// An archive may be restored and founded with a new cluster. It must then agree with the other

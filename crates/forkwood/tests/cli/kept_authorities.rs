@@ -62,6 +62,18 @@ fn no_server_starts_with_a_certificate_that_its_peers_would_refuse() {
     }
 }
 
+#[test]
+fn a_new_server_trusts_the_authorities_that_all_the_others_do() {
+    let shell = Shell::new();
+    for dir in ["c", "second", "dropped"] {
+        shell.ok(&format!("init --dir {dir} {}", voters::<3>()));
+    }
+    shell.sh("c", "for id in 1 2 3; do cat ../second/ca.pem >> node-$id/ca.pem; done");
+    shell.sh("c", "cat ../dropped/ca.pem >> node-3/ca.pem");
+    shell.ok("issue server 127.0.0.1:1 --dir c");
+    assert_eq!(shell.read("c/node-4/ca.pem"), shell.read("c/node-1/ca.pem"));
+}
+
 /// Gives server 1 in `dir` a certificate of the user's own authority `name`, which it then trusts too.
 fn use_own_authority(shell: &Shell, dir: &str, name: &str) {
     let (mut params, key) =
