@@ -13,3 +13,11 @@
 **Cost.** A script that is run from a terminal stops to ask.
 
 **Test.** `cli::questions::a_revocation_a_removal_and_an_upgrade_ask_first_at_a_terminal`.
+
+## With errors in a pipe
+
+**Found by** an independent model tester, as a lead. `admin revoke bob 2>&1 | tee log` revoked without a question.
+
+**Fix.** These commands ask whenever their input is a terminal, and write the question to the terminal itself. The same test has both a pipe and a file.
+
+**Cost.** A script at a terminal now stops to ask even if it captures the errors.

@@ -8,7 +8,7 @@ use forkwood_cluster::layout::Holding;
 use forkwood_server::Role;
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
 use forkwood_trees::{ExtentLevel, Genesis, Seed};
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -122,11 +122,15 @@ pub struct Confirmation {
 impl Confirmation {
     /// Shows `consequence`, and succeeds only if the user then types `word` or gave `--yes`.
     pub fn ask(&self, consequence: &str, word: &str) -> Result<()> {
-        eprintln!("{consequence}");
+        self.ask_on(std::io::stderr(), consequence, word)
+    }
+
+    fn ask_on(&self, mut screen: impl Write, consequence: &str, word: &str) -> Result<()> {
+        writeln!(screen, "{consequence}")?;
         if self.yes {
             return Ok(());
         }
-        eprint!("Type {word:?} to go on: ");
+        write!(screen, "Type {word:?} to go on: ")?;
         let mut typed = String::new();
         std::io::stdin().read_line(&mut typed)?;
         if typed.trim() != word {
@@ -137,8 +141,14 @@ impl Confirmation {
 
     /// [`Self::ask`], but only of a person. Scripts have always run these commands without `--yes`.
     pub fn ask_at_a_terminal(&self, consequence: &str, word: &str) -> Result<()> {
-        let is_attended = std::io::stdin().is_terminal() && std::io::stderr().is_terminal();
-        if is_attended { self.ask(consequence, word) } else { Ok(()) }
+        if !std::io::stdin().is_terminal() {
+            return Ok(());
+        }
+        // Errors may go to a file or a pipe, where nobody would see the question.
+        match std::fs::File::options().write(true).open("/dev/tty") {
+            Ok(terminal) => self.ask_on(terminal, consequence, word),
+            Err(_) => self.ask(consequence, word),
+        }
     }
 }
 

@@ -21,6 +21,10 @@ fn a_revocation_a_removal_and_an_upgrade_ask_first_at_a_terminal() {
         let shown = at_a_terminal(&shell, command, "no");
         assert!(shown.contains("not confirmed"), "`{command}`: {shown}");
     }
+    for errors in ["2>&1 | cat", "2> errors"] {
+        let shown = at_a_terminal(&shell, &format!("{} {errors}", commands[0]), "no");
+        assert!(shown.contains("for good") && shown.contains("to go on"), "`{errors}`: {shown}");
+    }
     let revoked =
         || shell.json(&format!("status {CLUSTER} --json"))["servers"][0]["revoked"].take();
     assert_eq!(revoked(), serde_json::json!([]));
