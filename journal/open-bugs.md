@@ -26,7 +26,6 @@ These are limits by design:
 
 These were only read, or seen once.
 
-- A voter on which alone layers pile up can still be elected, and then refuses blocks until `admin hand-over`.
 - A copy that advances keeps layers by the voters' room alone, so followers' disks may fill.
 - A voter that has given up its full store still reports that it cannot write while it copies.
 - Clients of 0.4.0 get an empty path for a misaligned batch, and cannot ask for the unchecked one.
@@ -35,11 +34,9 @@ These were only read, or seen once.
 - A whole base that 0.4.0 left unread beside a copied top is not used again. Unread parts that are folded further than that top are used only from a start after the top has passed them. The files stay until the holders have every extent.
 - A config that names no cluster still takes the old one if the new one has revoked its identity, or if one host name leads to both.
 - Without `first-holders.toml`, `found` accepts an import under a kept authority.
-- `admin revoke` at a terminal does not ask if its errors go to a pipe.
-- `issue server` leaves a second authority out of the new server's `ca.pem`.
 - A lost Python view answered `keep` with `no_checkpoint`, in two testers' records.
 - With `--keep-going`, a script's `publish` on a lost fork says `outcome_unknown` without need.
-- `admin remove` may say `storage` after it has taken effect. That of a stopped holder was twice seen to wait, just after a change of leader.
+- `admin remove` of a stopped holder was twice seen to wait, just after a change of leader.
 - Holders of 0.4.0 start on data that 0.5.0 has used.
 - A holder's `Files::has` takes a failed look-up for an absent directory, also where it moves one.
 - An archive that has just become a voter lacks layers that holders may need, until the floor reaches its fold. No removal of the other voters waits for that.
