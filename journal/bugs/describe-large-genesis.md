@@ -15,3 +15,14 @@ With 2^20 leaves a server of 1 GiB now peaks near 700 MiB.
 
 **Wrong guess.** After the fix the tester's fork still waited 4.4 s. That was its own interpreter, decoding the 48 answers: from another process the slowest read took 0.17 s.
 In four later runs the tester's fork waited 3.2 to 4.9 s, and a second process's at the same time at most 0.03 s.
+
+## The script's own wait, under 0.5.0
+
+The script later failed its limit of 6 s, with waits of 7 to 11 s, and the runs above had never reached that limit. So a copy also read from a second process, on c0a5318a. Four copies on two cores provoked the failure.
+
+| Runs | The script's slowest read, s | The second process's, s |
+|---|---|---|
+| Three, with cores to spare | 3.8, 4.2, 1.3 | 0.027, 0.007, 0.004 |
+| Four at once, on two cores | 8.1, 8.8, 3.4, 9.8 | 0.24, 0.24, 0.31, 0.26 |
+
+The server answered throughout, and peaked at 270 MiB. The script is wrong to time a read in the interpreter that decodes the 48 answers. Its replacement applies the same 6 s to the second process.
