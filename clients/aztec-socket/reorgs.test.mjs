@@ -213,6 +213,26 @@ describe('reorgs', { concurrency: 4 }, () => {
     assert.equal((await client.tip()).metadata.toString('hex', 0, 32), b[1].hash);
   });
 
+  test('the late hold of a dead run bars no reorg of the next', async (context) => {
+    const { client, dir, start, rivals } = await rigFor(context);
+    const [earlier, [a, b]] = [await start('node'), await rivals()];
+    await poll(earlier, a);
+    await earlier.stop();
+    const [, digits] = fs
+      .readFileSync(`${dir}/.node.forkwood-hold.json`, 'utf8')
+      .match(/"id":(\d+)/);
+    const id = Buffer.from(BigInt(digits).toString(16).padStart(32, '0'), 'hex');
+    const { seq } = await client.holdHead({ id, seq: 0, name: '' });
+    assert.ok(seq > 0);
+    // What a run in between would have sent first, with the largest leap that it can draw.
+    const late = { id, seq: seq + 2 ** 33 - 1, head: 2, name: 'dead' };
+    const next = await start('node');
+    await poll(next, a);
+    assert.ok((await client.holdHead(late)).seq > late.seq);
+    await poll(next, b);
+    assert.equal(await next.hashAt(2), b[1].hash);
+  });
+
   test('a change that cannot be saved is refused, and has no effect', async (context) => {
     const { dir, start, build, rivals } = await rigFor(context, { isEmbedded: true });
     const [node, [a]] = [await start('node'), await rivals()];

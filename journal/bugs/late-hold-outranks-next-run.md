@@ -2,12 +2,16 @@
 
 **Found by** an independent model tester of [the random leap](cloned-sockets-share-a-hold.md), which caused it. Rank 3.
 
-**How it shows.** A named adapter's first hold stalls on its way, and arrives after the node was killed and restarted. The new run's reorg then waits for that hold, until finality or an operator's `rewind`. No block is dropped. The socket should do the same, by reading.
+**How it showed.** A named adapter's first hold stalled on its way, and arrived after the node was killed and restarted. The new run's reorg then waited for that hold, until finality or an operator's `rewind`. No block was dropped. The socket's hold could be outranked in the same way.
 
-**Cause.** Both runs leap from the same `seq`. Half of the time the dead run's leap is larger, so the live one takes a new id.
+**Cause.** Both runs leap from the same `seq`. Half of the time the dead run's leap is larger, so the live one took a new id.
 
-**It stands.** No fix was built. The leap should rise with the chain's version, which each start raises, and keep its random part below that. That is no small change: the adapter's `seq` must fit in 53 bits, and the socket's release of a cleared directory relies on the size of a leap. The leap is not undone, since the bug before it dropped blocks.
+**Fix.** In both connectors, a run leaps again as soon as its first hold is logged, by a constant that exceeds any first leap. The second request names the same head, so it releases nothing. It outranks a dead run's first request by that constant, and its second by the live run's first leap. Two runs that start together keep their order, so the lower still takes a new id. The socket notes the second request beside its directory, since the release of a cleared directory counts from the note.
 
-**Test.** `expected to fail: the late hold of a dead run …` in the adapter's `reorgs.test.ts`. It delivers the request itself, and has 40 even chances of the larger leap. The socket has no test.
+A leap that rises with the chain's version would not fit the adapter's 53 bits.
 
-**Cost.** That wait.
+**It stands** if the late hold arrives between the next run's question for the `seq` and its first hold. For the adapter that is one round trip, and for the socket the rest of its start. The run cannot tell that hold from a live twin's. It could leap over it, but would then move a hold that the twin relies on, so we left it.
+
+**Tests.** `the late hold of a dead run bars no reorg of the next`, in the adapter's `reorgs.test.ts` and the socket's `reorgs.test.mjs`. The adapter's was expected to fail until now. `expected to fail: nor does one that arrives just before its first` shows the rest.
+
+**Cost.** One more log entry at each start. An adapter's name now lasts for at least 4 million starts, and not 8.

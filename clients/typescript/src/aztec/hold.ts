@@ -17,6 +17,11 @@ const REPEAT_MS = 2000;
 const RELEASE_TIMEOUT_MS = 10_000;
 /** More requests than an earlier run can have had on their way. */
 const SEQ_LEAP = 2 ** 20;
+/**
+ * A run leaps again once its first request is logged, further than any first leap. An earlier run's
+ * first request may still be on its way, and has leapt from the same `seq`.
+ */
+const SECOND_SEQ_LEAP = 1024 * SEQ_LEAP;
 const ID_BYTES = 16;
 /** A server keeps no more. */
 const NAME_LENGTH = 128;
@@ -96,7 +101,7 @@ export class Hold {
       // Such a request only asks.
       const { seq } = await this.client.holdHead(this.#wanted);
       // Two runs that start together must not tie, or neither would notice the other.
-      const leap = randomInt(SEQ_LEAP, 1024 * SEQ_LEAP);
+      const leap = randomInt(SEQ_LEAP, SECOND_SEQ_LEAP);
       this.#wanted = { ...this.#wanted, seq: Math.max(seq, this.#wanted.seq) + leap, head };
     } else if (this.#wanted.head !== head) {
       this.#wanted = { ...this.#wanted, seq: this.#wanted.seq + 1, head, name: this.name };
@@ -119,8 +124,11 @@ export class Hold {
       this.#wanted = { ...sent, id: randomBytes(ID_BYTES) };
       return this.#send();
     }
+    const isFirst = !this.#logged;
     this.#logged = sent;
-    return marks;
+    if (!isFirst) return marks;
+    this.#wanted = { ...sent, seq: sent.seq + SECOND_SEQ_LEAP };
+    return this.#send();
   }
 
   /** Repeats the hold, and gives the version that the node's next change must name. */

@@ -420,16 +420,15 @@ describe('reorgs', { concurrency: 4 }, () => {
     assert.equal((await client.heldHeads()).length, 2);
   });
 
-  // A known issue. With its fix, no late hold is logged.
-  test('expected to fail: the late hold of a dead run bars no reorg of the next', async (context) => {
+  /** Two rival chains, and runs of one node that die with their first hold on its way. */
+  async function rigForLateHolds(context: TestContext) {
     const { client, start, extend } = await rigFor(context);
     const a = await extend([], 2);
     const b = await extend(a.slice(0, 1), 2);
     const filler = await start();
     await poll(filler, a);
     await filler.stop();
-    // The leaps are random, so each round has an even chance.
-    for (let round = 0; round < 40; round++) {
+    const holdOfDeadRun = async () => {
       const dead = await start('node');
       const stalled: Parameters<typeof client.holdHead>[0][] = [];
       dead.client.holdHead = async (hold) => {
@@ -439,9 +438,35 @@ describe('reorgs', { concurrency: 4 }, () => {
       };
       await assert.rejects(dead.height(), /killed/);
       await dead.stop();
+      return stalled[0] ?? assert.fail();
+    };
+    return { client, start, a, b, holdOfDeadRun };
+  }
+
+  test('the late hold of a dead run bars no reorg of the next', async (context) => {
+    const { client, start, a, b, holdOfDeadRun } = await rigForLateHolds(context);
+    // The first leaps are random, so the dead run's is the larger in half of the rounds.
+    for (let round = 0; round < 20; round++) {
+      const late = await holdOfDeadRun();
       const next = await start('node');
       await poll(next, a);
-      const late = stalled[0] ?? assert.fail();
+      assert.ok((await client.holdHead(late)).seq > late.seq);
+      await poll(next, b);
+      await next.stop();
+    }
+  });
+
+  // A known issue. With its fix, the next run keeps the name's id.
+  test('expected to fail: nor does one that arrives just before its first', async (context) => {
+    const { client, start, a, b, holdOfDeadRun } = await rigForLateHolds(context);
+    for (let round = 0; round < 40; round++) {
+      const late = await holdOfDeadRun();
+      const next = await start('node');
+      next.client.holdHead = async (hold) => {
+        if (hold.seq > 0) await client.holdHead(late);
+        return client.holdHead(hold);
+      };
+      await poll(next, a);
       if ((await client.holdHead(late)).seq === late.seq)
         return assert.rejects(poll(next, b), { code: 'stale_base', message: /waits for "node"/ });
       await next.stop();

@@ -21,6 +21,9 @@ const REPEAT_PERIOD: Duration = Duration::from_secs(2);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// More requests than a run can make.
 const SEQ_LEAP: u64 = 1 << 32;
+/// A run leaps again once its first request is logged, further than any first leap. An earlier
+/// run's first request may still be on its way, and has leapt from the same `seq`.
+const SECOND_SEQ_LEAP: u64 = 2 * SEQ_LEAP;
 
 pub struct Hold {
     client: Client,
@@ -76,7 +79,7 @@ impl Hold {
             marks => marks?.seq,
         };
         // Two runs that start together must not tie, or neither would notice the other.
-        let leap = rand::random_range(SEQ_LEAP..2 * SEQ_LEAP);
+        let leap = rand::random_range(SEQ_LEAP..SECOND_SEQ_LEAP);
         let state = Mutex::new(State {
             wanted: HeadHold { id, seq: seq.saturating_add(leap), head: Some(head) },
             logged: None,
@@ -129,8 +132,10 @@ impl Hold {
             if state.wanted == sent && marks.seq > sent.seq {
                 tracing::warn!("another process has moved this node's hold, so it takes a new one");
                 state.wanted.id = self.files.draw()?;
-            } else if state.wanted == sent {
-                state.logged = Some(sent);
+            } else if state.wanted == sent && state.logged.replace(sent).is_none() {
+                state.wanted.seq = sent.seq.saturating_add(SECOND_SEQ_LEAP);
+                state.noted = None;
+                continue;
             }
             if state.wanted.id == sent.id {
                 return Ok(marks.version);

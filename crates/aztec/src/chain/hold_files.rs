@@ -28,7 +28,7 @@ pub struct HoldFiles {
 #[derive(Serialize, Deserialize)]
 struct Note {
     place: (String, u64),
-    /// The first request of the last run at that place.
+    /// The first request since the last leap of a run at that place.
     first: HeadHold,
 }
 
@@ -65,7 +65,7 @@ impl HoldFiles {
         matches!(self.id_file.try_exists(), Ok(false))
     }
 
-    /// The first request of the last run that held a block from this place.
+    /// The first request since the last leap of a run that held a block from this place.
     pub fn noted(&self) -> Option<HeadHold> {
         let note: Note = serde_json::from_slice(&std::fs::read(&self.note_file).ok()?).ok()?;
         (note.place == self.place).then_some(note.first)
