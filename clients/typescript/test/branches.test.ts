@@ -229,8 +229,8 @@ test('a view whose fork is lost gives no branch that lacks its later writes', as
   network.cut();
   await assert.rejects(view.trees.insertSequential(SET, [field(5000)]), { code: 'fork_not_found' });
   network.down = false;
-  view.put(MAP, field(4000), field(7));
-  await assert.rejects(view.branch().commit(), { code: 'fork_not_found' });
+  assert.throws(() => view.put(MAP, field(4000), field(8)), { code: 'fork_not_found' });
+  assert.throws(() => view.branch(), { code: 'fork_not_found' });
 });
 
 test('bad depths, a false header and a closed view are refused', async () => {

@@ -80,6 +80,11 @@ export class Writer {
     clearTimeout(this.#nextRenewal);
   }
 
+  /** A view that has said that it is lost answers nothing by itself. */
+  #failIfLost(told: unknown): void {
+    if (hasCode(told, 'fork_not_found') && !this.#mayHaveWon) this.fail(told);
+  }
+
   /** Brings the fork to the view's state, without waiting. */
   flush(): void {
     this.#send(this.overlay.takeClosings());
@@ -188,6 +193,7 @@ export class Writer {
       // A write that failed says more than the call behind it.
       await written;
       this.checkSound();
+      this.#failIfLost(error);
       throw error;
     }
   }
@@ -209,10 +215,15 @@ export class Writer {
 
   async #behind<T>(written: Promise<unknown>, call: (fork: Fork) => Promise<T>): Promise<T> {
     this.branch?.wake();
+    let failure: unknown;
     try {
       return await call(this.fork);
+    } catch (error) {
+      failure = error;
+      throw error;
     } finally {
       await written;
+      this.#failIfLost(failure);
       this.checkSound();
     }
   }
@@ -258,6 +269,7 @@ export class Writer {
       if (this.fork.inDoubt) throw error;
       // A write that failed says more than the commit behind it.
       await this.drain();
+      this.#failIfLost(error);
       throw error;
     }
   }

@@ -178,17 +178,21 @@ pub(crate) struct Call {
 
 impl Call {
     /// Queues a message without waiting. A failure shows at the next `receive`.
-    pub fn send(&mut self, message: Bytes) {
-        let _ = self.outbox.send_data(message, false);
+    /// False if the call had ended, so that none of the message can have left.
+    pub fn send(&mut self, message: Bytes) -> bool {
+        self.outbox.send_data(message, false).is_ok()
     }
 
     /// Like [`Self::send`], for a call's only unanswered message. If other calls are waiting too,
     /// their messages may share a write, so it is left to the connection's task.
-    pub fn send_alone(&mut self, message: Bytes) {
+    pub fn send_alone(&mut self, message: Bytes) -> bool {
         if self.connection.watch.has_waiting_calls() {
             return self.send(message);
         }
-        self.connection.driver.write_at_once(|| _ = self.outbox.send_data(message, false));
+        let mut is_taken = false;
+        let send = || is_taken = self.outbox.send_data(message, false).is_ok();
+        self.connection.driver.write_at_once(send);
+        is_taken
     }
 
     pub fn finish_sending(&mut self) {

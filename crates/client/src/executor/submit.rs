@@ -83,6 +83,7 @@ impl ExecutorView {
     fn keep_doubt_in(&self, published: &mut Result<Answer>) {
         let has_failed = self.check_sound().is_err();
         let may_be_published = &mut self.0.local.lock().may_be_published;
+        *may_be_published |= self.writer().is_ok_and(Writer::was_lost_in_publish);
         match published {
             Ok(_) => *may_be_published = false,
             Err(Error { code: Code::OutcomeUnknown, .. }) => *may_be_published = true,

@@ -85,6 +85,8 @@ struct Unanswered {
     /// Far fewer, if its writes went as digests.
     sent_bytes: usize,
     sent: Instant,
+    /// False while every stream that it was given to had already ended.
+    may_have_left: bool,
     /// Each with the number of answers that it takes.
     replies: SmallVec<[(usize, Reply); 1]>,
     interest: Option<Interest>,
@@ -101,6 +103,7 @@ impl Unanswered {
             bytes,
             sent_bytes: 0,
             sent,
+            may_have_left: false,
             replies,
             interest: None,
             publish_acked: None,
@@ -380,6 +383,11 @@ impl Pipeline {
     }
 
     async fn send(&mut self, at: usize) {
+        let is_taken = self.give_to_stream(at).await;
+        self.unanswered[at].may_have_left |= is_taken;
+    }
+
+    async fn give_to_stream(&mut self, at: usize) -> bool {
         let seq = self.acked + 1 + at as u64;
         if let Some(acked) = self.unanswered[at].publish_acked {
             let publish = Some(proto::Empty {});

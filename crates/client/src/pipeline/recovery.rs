@@ -141,12 +141,12 @@ impl Pipeline {
         drop((self.seat, self.call));
         self.patience.note_loss();
         let End::Lost(lost) = end else { return };
-        let mut sent_ops = unanswered.iter().flat_map(|request| request.ops.iter());
+        let sent = unanswered.iter().filter(|request| request.may_have_left);
+        let mut sent_ops = sent.flat_map(|request| request.ops.iter());
         let may_be_published = sent_ops.any(|op| matches!(op, Op::Publish));
-        let later = |op: &Op| Err(publish::after_loss(op, &lost, may_be_published));
+        let answer = |op: &Op| Err(publish::after_loss(op, &lost, may_be_published));
         for request in unanswered {
-            let mut answers =
-                request.ops.iter().map(|op| Err(publish::after_loss(op, &lost, true)));
+            let mut answers = request.ops.iter().map(answer);
             for (count, reply) in request.replies {
                 drop(reply.send(Vec::from_iter(answers.by_ref().take(count)).into()));
             }
@@ -161,10 +161,10 @@ impl Pipeline {
             };
             match job {
                 Some(Job::Ops { ops, reply, .. }) => {
-                    drop(reply.send(Vec::from_iter(ops.iter().map(later)).into()))
+                    drop(reply.send(Vec::from_iter(ops.iter().map(answer)).into()))
                 }
                 Some(Job::Publish { reply, .. }) => {
-                    drop(reply.send(vec![later(&Op::Publish)].into()))
+                    drop(reply.send(vec![answer(&Op::Publish)].into()))
                 }
                 Some(Job::Renew(reply)) => drop(reply.send(vec![Err(lost.clone())].into())),
                 Some(Job::Seal(seal)) => drop(seal.reply.send(Err(lost.clone()).into())),

@@ -328,6 +328,10 @@ impl ReplayableFork {
         self.loss.is_some()
     }
 
+    pub(crate) fn may_be_published(&self) -> bool {
+        self.may_be_published
+    }
+
     /// The commit that has ended `outcome_unknown`, until a repeat has learned its verdict.
     pub(crate) fn attempt_in_doubt(&self) -> Option<AttemptId> {
         matches!(self.standing, Standing::InDoubt).then(|| self.fork.attempt())

@@ -202,7 +202,20 @@ impl Task {
         {
             return refusal;
         }
-        self.fork.commit_on(terms).await.into()
+        let verdict = self.fork.commit_on(terms).await;
+        self.fail_if_lost(&verdict);
+        verdict.into()
+    }
+
+    /// A view that has said that it is lost answers nothing by itself. But only the fork can give
+    /// the verdict on a commit that may have won.
+    fn fail_if_lost<T>(&self, told: &Result<T>) {
+        if let Err(lost @ Error { code: Code::ForkNotFound, .. }) = told
+            && !self.fork.may_have_won()
+        {
+            self.progress.was_lost_in_publish.store(self.fork.may_be_published(), Relaxed);
+            _ = self.progress.failure.set(lost.clone());
+        }
     }
 
     async fn answer(&mut self, misses: Unanswered) {
@@ -220,6 +233,7 @@ impl Task {
             return misses.refuse(failure);
         }
         let answers = self.submit_with_retries(misses.reads(), None).await;
+        answers.iter().for_each(|answer| self.fail_if_lost(answer));
         misses.answer(answers);
     }
 
@@ -252,6 +266,7 @@ impl Task {
         }
         let sealed = self.fork.seal_unless_sent(sent).await;
         self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
+        self.fail_if_lost(&sealed);
         match &sealed {
             Ok(proposal) => {
                 *self.progress.proposal.lock() = Some(proposal.clone());
@@ -313,6 +328,7 @@ impl Task {
                 }
             }
             if let Some(reply) = reply {
+                given.iter().for_each(|answer| self.fail_if_lost(answer));
                 _ = reply.send(match refusal {
                     _ if tells_of_all => self.progress.refusals.report_all(given),
                     Some(refusal) => self.progress.refusals.report(refusal, given),
