@@ -34,8 +34,6 @@ These were only read, or seen once.
 - A whole base that 0.4.0 left unread beside a copied top is not used again. Unread parts that are folded further than that top are used only from a start after the top has passed them. The files stay until the holders have every extent.
 - A config that names no cluster still takes the old one if the new one has revoked its identity, or if one host name leads to both.
 - Without `first-holders.toml`, `found` accepts an import under a kept authority.
-- A lost Python view answered `keep` with `no_checkpoint`, in two testers' records.
-- With `--keep-going`, a script's `publish` on a lost fork says `outcome_unknown` without need.
 - `admin remove` of a stopped holder was twice seen to wait, just after a change of leader.
 - Holders of 0.4.0 start on data that 0.5.0 has used.
 - A holder's `Files::has` takes a failed look-up for an absent directory, also where it moves one.
