@@ -64,3 +64,6 @@ These were only read, or seen once.
 - Holders of 0.4.0 start on data that 0.5.0 has used.
 - A holder's `Files::has` takes a failed look-up for an absent directory, also where it moves one.
 - An archive that has just become a voter lacks layers that holders may need, until the floor reaches its fold. No removal of the other voters waits for that.
+- `cli::witnesses::an_archive_that_could_not_save_new_orders_…` failed once in the full checks of aee2e88f: `admin remove` let an archive go whose twin could save no witness. Whether the test or the product is at fault is not known.
+- `Store::open` on a stopped voter with a history may fold past the floor.
+- Extents twice stayed short after their holders had started under passing read errors.
