@@ -1,13 +1,15 @@
 //! `forkwood witness` saves a block's witness, and checks it with no server.
 
 use crate::followed_backup::{NEW, Running, until_covered};
-use crate::last_copies::until_archived;
+use crate::last_copies::{until_archived, until_status};
 use crate::restoring_holders::{found_and_serve, init, restore};
 use crate::support::{CLUSTER, Shell, eventually};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{BlockNumber, WitnessOf};
 use forkwood_witness::Replay;
 use serde_json::{Value, json};
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
 
 fn commit(shell: &Shell, n: u64) -> Value {
     let [key, other] = [n, n + 1000].map(|n| format!("{:#x}", 0x1000 + n));
@@ -113,6 +115,23 @@ fn an_archive_that_could_not_save_new_orders_does_not_vouch_for_them() {
     eventually("its first round has ended", has_all);
     break_orders(&shell);
     shell.commit_blocks(CLUSTER, 1..=8);
+    assert_archive_2_stays_until_orders_are_mended(&shell);
+}
+
+#[test]
+fn nor_does_a_voter_that_has_yet_to_fold_their_blocks() {
+    let shell = Shell::with_cluster("--voters 1 --archives 2 --history-blocks 2");
+    let mut client = shell.command(&format!("run {CLUSTER}"));
+    let mut client = Running(client.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
+    writeln!(client.0.stdin.as_ref().unwrap(), "{}", json!({"op": "fork", "name": "f"})).unwrap();
+    let mut answers = BufReader::new(client.0.stdout.take().unwrap()).lines();
+    assert!(answers.next().unwrap().unwrap().contains("base"));
+    shell.commit_blocks(CLUSTER, 1..=8);
+    until_status(&shell, 3, "folded", json!(7));
+    shell.kill("c/node-3/pid");
+    break_orders(&shell);
+    let _other = Running(shell.serve("c/node-3"));
+    assert!(shell.path("c/node-1/data/orders/1").exists());
     assert_archive_2_stays_until_orders_are_mended(&shell);
 }
 

@@ -31,8 +31,10 @@ pub async fn check(
         }
     }
     let (answer, others) = tokio::join!(ask(leaver), join_all(staying.into_iter().map(ask)));
-    // One that does not answer is not counted on.
-    let kept: Stock = others.iter().flatten().map(|it| &it.sound).chain([&window]).sum();
+    // One that does not answer is not counted on. Nor is what any but an archive has from before
+    // the window, since its next fold deletes that.
+    let archives = others.iter().flatten().filter(|it| it.history.is_some());
+    let kept: Stock = archives.map(|it| &it.sound).chain([&window]).sum();
 
     let mut lost = may_have(&position, leaver, &answer).beyond(&kept);
     if let Ok(shown) = &answer {
