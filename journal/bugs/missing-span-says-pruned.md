@@ -1,15 +1,19 @@
-# An archive that lacks one of its spans calls those blocks pruned, verifies, and is restored in silence
+# An archive that lacked one of its spans called those blocks pruned, verified, and was restored in silence
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
+**Found by** an independent model tester.
 
-**Rank** 1 (false success). **Takes** one fault: one of two span directories is absent, as after a cut copy, an fsck, or the manual's "move the numbered directories".
+**How it showed.** One of two span directories was absent, as after a copy that was cut short. Its blocks were `block_pruned`, `verify` called the directory sound, and `restore` said "verified" with no word of them. So it did for a survivor that had last run without its volume. Only `backup` and `admin remove` missed them.
 
-**Promises** AR1, AR2, OP11; CHANGELOG: "`backup` and `restore` ... now fail, or name what they leave out".
+**Cause.** Those two went by what the log lists. Reads left out the log's entry for the archive's own history, and `verify` and `restore` never looked at the stamp.
 
-**What came** (4 of 4 reads, with either span). Block 5 is `block_pruned`, while `backup` rightly says that the cluster has blocks 0 to 12. `verify` calls the directory sound. Without the earlier span, `restore --from VOTER ARCHIVE` says "verified", with no word of them. The control's damaged span gives `unavailable` and two refusals.
+**Rule.** There is one account of what a server may have, `Position::may_have`, and all five go by it. A block that it lists and the store lacks is `unavailable`, and fails `verify`. It also fails the restore of a history, unless another source has it or `--allow-missing-history` is given. Any other restore names it.
 
-**Cause** (read). The log keeps the range as hidden (`Histories::after`). But `remember_histories` skips the archive's own id, and `recorded::read` gives nothing for a server's data, though its stamp has `registry.histories`. 0be91c2b covers only a span that fails to open.
+| Not chosen | Why |
+|---|---|
+| A list of the spans in the history's directory | It goes with the volume, and a copy that was cut short may lack it too |
+| `restore` only names the blocks | A script sees success, and the operator may then wipe the disk that has them |
+| `restore` has no option | A span that is lost for good would bar every restore from that archive |
 
-**Rule.** Reads, `verify` and `restore` go by what the log lists, as removals and backups do.
+**What stands.** A history is believed about where a range ends, since a replaced store leaves a true gap there. So a later span that directly continues an earlier one is not missed, nor is the end of a history that was put back from an old copy.
 
-**Sibling** (read). A survivor that last ran without its volume is restored in the same silence.
+**Test.** `inventories::an_archive_that_lacks_a_span_or_its_volume_says_so`.

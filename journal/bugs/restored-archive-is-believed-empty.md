@@ -1,15 +1,19 @@
-# A restored archive whose volume is late at its first start is believed to have no old blocks
+# A restored archive whose volume was late at its first start was believed to have no old blocks
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
+**Found by** an independent model tester.
 
-**Rank** 1. **Takes** one ordinary fault: after `restore` and `found`, the archive's first `serve` meets an empty mount point.
+**How it showed.** After `restore` and `found`, the archive's first `serve` met an empty mount point. Block 5 was `block_pruned`, `backup` said "verified" without blocks 0 to 16, and `admin remove` let the only archive go without `--drop-history`.
 
-**Promises** OP34, AR2, OP9; recovery.md: "An empty mount point in place of the whole directory ... An archive's old blocks are `unavailable` meanwhile."
+**Cause.** The founders logged the archive but no history, and "may have every block" held only until it had told of any history. The new, empty one did.
 
-**What came** (2 of 2). Block 5 is `block_pruned`. `backup` says "verified" without blocks 0 to 16. `admin remove` lets the only archive go without `--drop-history`. The control, in which it has started once with its volume, gets `unavailable` and two refusals.
+**Rule.** No history ends the doubt about another. The founders log `ExpectHistory`, which gives the archive a history that may have every block, as an archive of 0.2.0 has. `found` gives the restored history the id 0, and only that id ends the doubt. The entry also counts if the archive was quicker, and has enlisted already.
 
-**Cause** (read). `ExpectArchive` (position.rs) logs no history, and "may have every block" holds only while `histories_of(id)` is `None`. The first `Archived`, of the new empty history, ends that. 0be91c2b mends this for upgraded archives, and excludes those in `named_archives`.
+| Not chosen | Why |
+|---|---|
+| The founders log the restored history's id and ranges | They are restored on other hosts, perhaps from sources without the history |
+| Change what `ExpectArchive` does | A server that replays a log of 0.5.0 would doubt for ever what the others believe |
+| End the doubt only once a history has every block | One that began at a later block never would |
 
-**Rule.** No declaration of one history may end the doubt about another. `Histories::untold()` alone would never end here, since a restored history has a random id: mark a history that `restore` or `found` made, and let only such a one end it.
+**Cost.** An archive that is issued before the founding, and then started empty, cannot be told from one whose volume is late. It must be restored and founded, or issued after the founding.
 
-**Siblings** (read). A voter with a history from 0.3.0 never enlists, so gets no `untold`.
+**Tests.** `restoring_from_several::so_it_is_until_it_has_run_with_the_history_that_it_was_founded_with`, and for both orders of the entries `histories::a_first_history_is_expected_whether_or_not_another_has_spoken`.

@@ -52,6 +52,7 @@ fn actions() {
     let declared = Declared { history: HistoryId(3), tip: first, stock };
     assert_stored_as(Action::Archived { id: ServerId(4), declared }, "0904030901090a00");
     assert_stored_as(Action::ExpectArchive { id: ServerId(4), address: "d".into() }, "0d040164");
+    assert_stored_as(Action::ExpectHistory { id: ServerId(4), address: "d".into() }, "0e040164");
 }
 
 #[test]

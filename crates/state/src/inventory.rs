@@ -146,7 +146,8 @@ impl<'a> std::iter::Sum<&'a Self> for Stock {
     }
 }
 
-/// A random name that a history gets when it is begun. It is 0 if a release before 0.5.0 began it.
+/// A random name that a history gets when it is begun. It is 0 if the log may not have seen that: a
+/// release before 0.5.0 began it, or its server was founded with it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HistoryId(pub u64);
 

@@ -137,7 +137,7 @@ pub(crate) struct Inner {
     synced_final: AtomicU64,
     pub sessions: CopySessions,
     pub archived: Option<archiving::Archived>,
-    /// The blocks that may be in a history which the server now runs without.
+    /// The blocks that the server may have on any volume, mounted or not.
     archived_elsewhere: Mutex<BlockSet>,
     blocks: RwLock<Blocks>,
     tip: watch::Sender<Arc<Header>>,

@@ -1,9 +1,10 @@
 //! `forkwood verify`.
 
 use crate::{output, recorded, share::Share, shares};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use forkwood_access::{progress, stopped::reading};
 use forkwood_replica::backup::{LoggedBlocks, is_followed};
+use forkwood_replica::missing_history;
 use forkwood_store::{Contents, EXTENTS, Holder, Inspected, Store, Verified, VerifiedHolder};
 use indicatif::HumanCount;
 use std::path::{Path, PathBuf};
@@ -43,6 +44,7 @@ impl Args {
         forkwood_replica::verify_log(&share.data_dir)
             .with_context(|| format!("{dir} does not verify"))?;
         recorded::check(&share.data_dir).await.with_context(|| format!("{dir} does not verify"))?;
+        check_history(&share.data_dir).await.with_context(|| format!("{dir} does not verify"))?;
         let logged = logged(&share.data_dir).with_context(|| format!("{dir} does not verify"))?;
         let Verified { tip, base_leaves, layers, parts_held, parts, archived } = verified;
         output::line(format_args!(
@@ -85,6 +87,20 @@ fn verify_shares(dir: &Path, all: &[PathBuf]) -> Result<()> {
         all.len()
     ))?;
     logged.map_or(Ok(()), output::line)
+}
+
+/// Fails if a server lacks old blocks that its cluster counts on it for.
+async fn check_history(dir: &Path) -> Result<()> {
+    if Store::needs_upgrade(dir) || !Inspected::of(dir)?.is_a_servers() {
+        return Ok(());
+    }
+    let lacked = missing_history(dir, &Store::open_as_donor(dir, reading())?).await?;
+    ensure!(
+        lacked.is_empty(),
+        "it lacks {lacked}, which its history has had; put back the volume or the span that has \
+         them, or replace the archive if that is lost"
+    );
+    Ok(())
 }
 
 /// Reads the log of a backup that has one, and gives what to say of it.

@@ -204,14 +204,53 @@ fn a_server_fetches_the_windows_witnesses_and_the_last_that_has_them_stays_until
     assert_eq!(witnessed_blocks(&shell, "c/node-1/data"), [1, 2, 3]);
 }
 
-#[test]
-fn a_backup_that_has_lost_a_span_or_a_witness_is_not_verified() {
+/// Its archive has blocks 0 to 7, and 15 to 16.
+fn with_two_spans() -> Shell {
     let shell = with_archives(1);
     shell.kill("c/node-2/pid");
     shell.sh("c/node-2", "cp -rL data/archive . && rm -r data && mkdir data && mv archive data/");
     shell.commit_blocks(CLUSTER, 9..=16);
     until_status(&shell, 1, "folded", json!(15));
     shell.ok("cluster up --dir c");
+    shell
+}
+
+#[test]
+fn an_archive_that_lacks_a_span_or_its_volume_says_so() {
+    let shell = with_two_spans();
+    shell.commit_blocks(CLUSTER, 17..=20);
+    until_status(&shell, 2, "folded", json!(19));
+    shell.ok("cluster down --dir c");
+    shell.sh("c", "cp -a node-2 ../sound");
+    shell.ok("verify --data sound/data");
+    let error_at =
+        |block| shell.script(CLUSTER, &[json!({"op": "roots", "block": block})])[0]["error"].take();
+    let losses = [
+        ("data/archive/0", 3, "blocks 0 to 7"),
+        ("data/archive/15", 16, "blocks 15 to 18"),
+        ("data history-of-*", 3, "blocks 0 to 7, 15 to 18"),
+    ];
+    for (lost, block, words) in losses {
+        shell.sh(
+            "",
+            &format!("rm -r c/node-2 && cp -a sound c/node-2 && cd c/node-2 && rm -rf {lost}"),
+        );
+        shell.ok("cluster up --dir c");
+        assert_eq!([error_at(block), error_at(10)], ["unavailable", "block_pruned"], "{lost}");
+        shell.ok("cluster down --dir c");
+        shell.fails("verify --data c/node-2/data", &[words]);
+        let restore = "restore --from c/node-1/data c/node-2/data";
+        shell.fails(&format!("{restore} --data d"), &[words, "--allow-missing-history"]);
+        let said = shell.ok(&format!("{restore} --data d --allow-missing-history"));
+        assert!(said.contains(&format!("It leaves out the archives' {words}.")), "{said}");
+        assert!(!shell.ok(&format!("{restore} sound/data --data e")).contains("leaves out"));
+        shell.sh("", "rm -r d e");
+    }
+}
+
+#[test]
+fn a_backup_that_has_lost_a_span_or_a_witness_is_not_verified() {
+    let shell = with_two_spans();
     shell.ok(&format!("backup {CLUSTER} --to b"));
     shell.ok("verify --data b");
     let losses =

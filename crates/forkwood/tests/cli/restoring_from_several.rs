@@ -169,9 +169,13 @@ fn a_source_whose_chain_cannot_be_looked_at_is_not_left_out() {
 
 /// A restored cluster whose archive 2 has never started, and its voter.
 fn restored_with_an_archive() -> (Shell, Running) {
-    let (shell, [voter, archive]) =
-        (Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2"), free_addresses());
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
     shell.commit_blocks(CLUSTER, 1..=6);
+    restored_from(shell)
+}
+
+fn restored_from(shell: Shell) -> (Shell, Running) {
+    let [voter, archive] = free_addresses();
     shell.ok(&format!("backup {CLUSTER} --to b"));
     shell.ok(&format!("init --dir new --voters {voter}"));
     shell.ok(&format!("issue server {archive} --archive --offline --dir new"));
@@ -204,6 +208,35 @@ fn a_restored_archive_is_missed_before_its_first_start() {
     eventually("both serve", || ready_servers(&shell, "new/client.toml") == 2);
     assert_eq!(error_at_block_1(&shell), Value::Null);
     assert!(shell.ok(&format!("backup {NEW} --to later")).contains("its history from block 0"));
+}
+
+#[test]
+fn so_it_is_until_it_has_run_with_the_history_that_it_was_founded_with() {
+    let shell = Shell::with_cluster("--voters 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    until_status(&shell, 1, "folded", json!(2));
+    shell.ok("cluster add --dir c --archive");
+    shell.commit_blocks(CLUSTER, 4..=8);
+    let (shell, _voter) = restored_from(shell);
+    let error_at =
+        |block| shell.script(NEW, &[json!({"op": "roots", "block": block})])[0]["error"].take();
+    let serve_the_archive = || {
+        let archive = Running(shell.serve("new/node-2"));
+        eventually("both serve", || ready_servers(&shell, "new/client.toml") == 2);
+        archive
+    };
+    shell.sh("new/node-2", "mkdir volume && mv data history-of-* volume");
+    let archive = serve_the_archive();
+    assert_eq!(error_at(4), "unavailable");
+    shell.fails(&format!("backup {NEW} --to later"), &["--allow-missing-history"]);
+    shell.fails(&format!("admin remove 2 {NEW}"), &["--drop-history"]);
+    drop(archive);
+
+    // That history alone can say that it never had the first blocks.
+    shell.sh("new/node-2", "rm -r data history-of-* && mv volume/* .");
+    let _archive = serve_the_archive();
+    assert_eq!([error_at(1), error_at(4)], [json!("block_pruned"), Value::Null]);
+    assert!(shell.ok(&format!("backup {NEW} --to later")).contains("its history from block 2"));
 }
 
 #[test]

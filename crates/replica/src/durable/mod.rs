@@ -8,6 +8,7 @@ mod effect;
 pub mod first_archives;
 pub mod held_blocks;
 pub mod log;
+pub mod missing_history;
 pub mod pace;
 pub mod recent;
 pub mod succession;

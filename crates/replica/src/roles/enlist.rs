@@ -78,7 +78,7 @@ pub async fn name_first_archives(node: &Host) {
     while let Some(Member { id, address, .. }) =
         node.applier.position().unnamed_archives(&node.config).pop()
     {
-        if submit(node, Action::ExpectArchive { id, address }).await.is_err() {
+        if submit(node, Action::ExpectHistory { id, address }).await.is_err() {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
@@ -105,7 +105,10 @@ pub async fn declare_archive(node: &Host) {
 /// An archive gets older blocks from others while it runs.
 pub async fn keep_archive_declared(node: Arc<Host>) {
     loop {
-        tokio::time::sleep(DECLARE_EVERY).await;
+        // A founder may expect another history of it at any time, and reads must know at once.
+        let known = node.applier.position().registry.histories_of(node.me.id);
+        let changed = node.applier.until(|it| it.registry.histories_of(node.me.id) != known);
+        let _or_it_is_due = tokio::time::timeout(DECLARE_EVERY, changed).await;
         if node.progress.lock().current {
             declare_archive(&node).await;
         }
@@ -118,14 +121,20 @@ async fn news_of_archive(node: &Host) -> Option<Action> {
         return None;
     }
     let is_archive = store.is_archive();
-    store.remember_histories(position.registry.histories_of(id).unwrap_or_default().blocks());
-    if position.archives.contains(&id) != is_archive {
-        // A store that was copied onto an empty mount point cannot say that the history has gone.
-        let knows = is_archive || node.config.data_dir.join(ENDED_HISTORY).exists();
-        return knows.then_some(Action::SetArchive { id, is_archive });
+    let shown = if is_archive { store.inventory().await.ok() } else { None };
+    store.expect_blocks(position.may_have(id, shown.as_ref()).blocks);
+    // A store that was copied onto an empty mount point cannot say that the history has gone.
+    let has_ended = || node.config.data_dir.join(ENDED_HISTORY).exists();
+    let is_listed = position.archives.contains(&id);
+    if position.is_unheard_voter(id) {
+        let is_archive = is_archive || (is_listed || node.began_empty) && !has_ended();
+        return Some(Action::SetArchive { id, is_archive });
+    }
+    if is_listed != is_archive {
+        return (is_archive || has_ended()).then_some(Action::SetArchive { id, is_archive });
     }
     // Until it can tell, the log goes on saying what it said.
-    let declared = Declared::of(is_archive.then(|| store.inventory())?.await.ok()?)?;
+    let declared = Declared::of(shown?)?;
     let known = position.registry.histories.get(&id);
     let is_news = known.is_none_or(|known| known.after(&declared) != *known);
     is_news.then_some(Action::Archived { id, declared })

@@ -115,6 +115,7 @@ pub fn found_with(
         first_archives::save(config)?;
     }
     drop(store);
+    history.iter().try_for_each(|place| place.mark_as_first(&claim.disk))?;
     history.iter().try_for_each(|place| place.take_over(&claim.disk))?;
     if role == Role::Voter {
         Files::new(config).found()?;

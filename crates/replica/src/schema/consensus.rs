@@ -82,8 +82,14 @@ pub enum Action {
         address: String,
         is_archive: bool,
     },
-    /// A founder names an archive that was restored with it, and may not have started yet.
+    /// Only in logs that release 0.5.0 wrote. It is `ExpectHistory` without the history.
     ExpectArchive {
+        id: ServerId,
+        address: String,
+    },
+    /// A founder names an archive that was restored with it, and may not have started yet. It may
+    /// have any block, until it runs with the history that it was founded with.
+    ExpectHistory {
         id: ServerId,
         address: String,
     },
@@ -112,6 +118,7 @@ impl Action {
             Self::AddFollower { .. }
             | Self::Enlist { .. }
             | Self::ExpectArchive { .. }
+            | Self::ExpectHistory { .. }
             | Self::RemoveFollower { .. }
             | Self::SetArchive { .. }
             | Self::ArchivedFrom { .. }

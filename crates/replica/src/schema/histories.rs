@@ -25,7 +25,7 @@ impl Declared {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Histories(BTreeMap<HistoryId, Stock>);
 
-/// Stands for a history from before release 0.5.0, until that says what it has.
+/// Stands for a history that the log has not seen begin, until that one says what it has.
 const UNTOLD: HistoryId = HistoryId(u64::MAX);
 
 impl Histories {
@@ -40,14 +40,18 @@ impl Histories {
         Self([(HistoryId::default(), Stock::of(BlockSet::since(first)))].into())
     }
 
+    /// Adds the history that the server was founded with, unless that has said what it has.
+    pub fn expect_first(&mut self) {
+        if !self.0.contains_key(&HistoryId::default()) {
+            self.0.insert(UNTOLD, Stock::of(BlockSet::since(BlockNumber::default())));
+        }
+    }
+
     /// A history knows best where its own ranges end, and which of their orders it has lost. It
     /// knows nothing of a range whose start it no longer shows, nor of another history.
     pub fn after(&self, Declared { history, tip, stock }: &Declared) -> Self {
-        let (mut all, future) = (self.0.clone(), Stock::of(BlockSet::after(*tip)));
-        if *history == HistoryId::default() {
-            all.remove(&UNTOLD);
-        }
-        let before = all.remove(history).unwrap_or_default();
+        let (mut all, future) = (self.other_than(*history), Stock::of(BlockSet::after(*tip)));
+        let before = self.0.get(history).cloned().unwrap_or_default();
         let is_hidden = |first: &BlockNumber| first <= tip && !stock.blocks.contains(*first);
         let blocks = BlockSet::from_iter(before.blocks.ranges().filter(|it| is_hidden(it.start())));
         let hidden = Stock { orders: before.orders.within(&blocks), blocks };
@@ -59,8 +63,9 @@ impl Histories {
         Self(all)
     }
 
-    pub fn blocks(&self) -> impl Iterator<Item = (HistoryId, BlockSet)> {
-        self.0.iter().map(|(id, stock)| (*id, stock.blocks.clone()))
+    fn other_than(&self, history: HistoryId) -> BTreeMap<HistoryId, Stock> {
+        let is_it = |id| id == history || id == UNTOLD && history == HistoryId::default();
+        self.0.clone().into_iter().filter(|(id, _)| !is_it(*id)).collect()
     }
 
     /// All that the server may have, on any volume.
@@ -72,7 +77,7 @@ impl Histories {
     pub fn stock_beside(&self, declared: &Declared) -> Stock {
         let (mut all, future) = (self.after(declared), Stock::of(BlockSet::after(declared.tip)));
         // Its store may be far behind another history's.
-        all.0.extend(self.0.clone().into_iter().filter(|(id, _)| *id != declared.history));
+        all.0.extend(self.other_than(declared.history));
         all.0.entry(declared.history).and_modify(|present| *present = present.without(&future));
         all.stock()
     }
@@ -105,6 +110,20 @@ mod tests {
         assert!(has(&emptied, 5));
         let mounted = emptied.after(&declared(0, &[(20, 60)]));
         assert!(!has(&mounted, 5) && has(&mounted, 20));
+    }
+
+    #[test]
+    fn a_first_history_is_expected_whether_or_not_another_has_spoken() {
+        let (first, other) = (declared(0, &[(20, 60)]), declared(2, &[(57, 60)]));
+        let expecting = |mut known: Histories| {
+            known.expect_first();
+            known
+        };
+        let none = Histories::default();
+        for known in [expecting(none.clone()).after(&other), expecting(none.after(&other))] {
+            assert!(has(&known, 5) && !has(&known.after(&first), 5));
+        }
+        assert!(!has(&expecting(none.after(&first)), 5));
     }
 
     #[test]

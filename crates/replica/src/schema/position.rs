@@ -6,14 +6,14 @@ use crate::{
         codec,
         consensus::{self, Action, Entry, LogId, Voters},
         goal::Goal,
-        histories::Histories,
+        histories::{Declared, Histories},
         leaps,
         registry::Registry,
         voter_sets::VoterSets,
     },
 };
 use forkwood_control::{Custody, Limit, Map};
-use forkwood_store::{BlockSet, Command, Floor, Setting, Store};
+use forkwood_store::{BlockSet, Command, Floor, Inventory, Setting, Stock, Store};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
@@ -206,6 +206,7 @@ impl Position {
     /// changes the members under an attempt that has a verdict already.
     pub fn after<'a>(&self, entry: &'a Entry, is_repeat: bool) -> (Self, Cow<'a, Command>) {
         let mut next = Self { last: Some(entry.log_id), ..self.clone() };
+        next.registry.unheard_voters = self.unheard_voters();
         if let Some(voters) = consensus::voters(entry) {
             next.set_voters(voters);
         }
@@ -228,9 +229,14 @@ impl Position {
                 Cow::Owned(Command::Nothing)
             }
             Some(&Action::ExpectArchive { id, ref address }) => {
-                if next.registry.named_archives.insert(id) && !self.member_ids().contains(&id) {
-                    next.followers.insert(id, address.clone());
-                    next.archives.insert(id);
+                next.expect_archive(id, address);
+                Cow::Owned(Command::Nothing)
+            }
+            Some(&Action::ExpectHistory { id, ref address }) => {
+                next.expect_archive(id, address);
+                // It may have been first, and have told of a history on an empty mount point.
+                if next.registry.expected_histories.insert(id) {
+                    next.registry.histories.entry(id).or_default().expect_first();
                 }
                 Cow::Owned(Command::Nothing)
             }
@@ -239,6 +245,7 @@ impl Position {
                 Cow::Owned(Command::Nothing)
             }
             Some(&Action::SetArchive { id, is_archive }) => {
+                next.registry.unheard_voters.iter_mut().for_each(|all| _ = all.remove(&id));
                 next.archives.remove(&id);
                 next.archives.extend(is_archive.then_some(id));
                 Cow::Owned(Command::Nothing)
@@ -318,6 +325,9 @@ impl Position {
         next.followers.retain(|id, _| next.voters.get_node(id).is_none());
         next.archives
             .retain(|id| next.followers.contains_key(id) || next.voters.get_node(id).is_some());
+        if let Some(unheard) = &mut next.registry.unheard_voters {
+            unheard.retain(|id| next.voters.get_node(id).is_some());
+        }
         next.registry.enlisted.retain(|id| next.followers.contains_key(id));
         next.registry.archived_from.retain(|id, _| next.archives.contains(id));
         next.registry.histories.retain(|id, _| next.archives.contains(id));
@@ -327,6 +337,13 @@ impl Position {
     /// How far the block numbers leap at the next entry.
     pub fn numbers_skipped_by(&self, next: LogId) -> u64 {
         leaps::numbers_between(self.last, next)
+    }
+
+    fn expect_archive(&mut self, id: ServerId, address: &str) {
+        if self.registry.named_archives.insert(id) && !self.member_ids().contains(&id) {
+            self.followers.insert(id, address.into());
+            self.archives.insert(id);
+        }
     }
 
     fn set_voters(&mut self, voters: Voters) {
@@ -396,22 +413,51 @@ impl Position {
         (!lacked.is_empty()).then_some(lacked)
     }
 
-    /// The archives that this server was founded with, and that the log has yet to name.
+    /// The archives that this server was founded with, and that the log has yet to expect.
     pub fn unnamed_archives(&self, config: &ReplicaConfig) -> Vec<Member> {
         let mut first = config.first_holders.archives.clone();
-        first.retain(|id, _| !self.registry.named_archives.contains(id));
+        first.retain(|id, _| !self.registry.expected_histories.contains(id));
         first
             .into_iter()
             .map(|(id, address)| Member { id, address, role: Role::Follower })
             .collect()
     }
 
-    /// The archives, and the followers that have yet to say that they are none. One that holds
+    /// The voters that have yet to say whether they keep a history. `None` unless the voters were
+    /// last changed by a release that kept no sets of them, under which an archive may have become
+    /// a voter with no word in the log.
+    fn unheard_voters(&self) -> Option<BTreeSet<ServerId>> {
+        let is_old = self.registry.voter_sets.is_empty() && self.membership() > 0;
+        let all = || self.voters.nodes().map(|(id, _)| *id).collect();
+        self.registry.unheard_voters.clone().or_else(|| is_old.then(all))
+    }
+
+    pub fn is_unheard_voter(&self, id: ServerId) -> bool {
+        self.unheard_voters().is_some_and(|all| all.contains(&id))
+    }
+
+    /// The archives, and the members that have yet to say that they are none. A follower that holds
     /// extents has run a release in which an archive says so.
     pub fn possible_archives(&self) -> BTreeSet<ServerId> {
         let unknown = self.followers.keys().filter(|id| !self.registry.enlisted.contains(id));
         let unknown = unknown.filter(|id| !self.map.holders.contains_key(id));
-        unknown.chain(&self.archives).copied().collect()
+        let voters = self.unheard_voters().into_iter().flatten();
+        unknown.chain(&self.archives).copied().chain(voters).collect()
+    }
+
+    /// All that a server may have in its histories, on any volume: by the log, and by what it has
+    /// `shown` just now. Reads, removals, backups, restores and `verify` all go by this.
+    pub fn may_have(&self, id: ServerId, shown: Option<&Inventory>) -> Stock {
+        // A voter that has replayed the old change of voters never learns that it is doubted.
+        let is_believed = shown.is_some() && self.is_unheard_voter(id);
+        let is_doubted =
+            self.archives.contains(&id) || !is_believed && self.possible_archives().contains(&id);
+        match (self.registry.histories_of(id), shown.cloned().and_then(Declared::of)) {
+            (known, Some(declared)) => known.unwrap_or_default().stock_beside(&declared),
+            (Some(known), None) => known.stock(),
+            (None, None) if is_doubted => Stock::of(BlockSet::since(BlockNumber::default())),
+            (None, None) => Stock::default(),
+        }
     }
 
     /// Whether `id` is a holder or a removed one, and no fork server.

@@ -30,6 +30,12 @@ pub struct Registry {
     /// Every archive that has enlisted or been expected, so that none is expected after its removal.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub named_archives: BTreeSet<ServerId>,
+    /// Every archive whose restored history has been expected, so that none is expected twice.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub expected_histories: BTreeSet<ServerId>,
+    /// See `Position::unheard_voters`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unheard_voters: Option<BTreeSet<ServerId>>,
     /// The blocks that a restore has given other numbers than the log knows them by.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub renumbered: Option<Renumbered>,

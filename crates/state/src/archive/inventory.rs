@@ -23,10 +23,19 @@ impl Archive {
             return Ok(id.map(HistoryId).unwrap_or_default());
         }
         files.try_for_each(|name| self.disk.remove(&self.dir.join(name)))?;
-        let id = rand::random_range(1..u64::MAX);
-        self.disk.create(&self.dir.join(format!("{ID}{id:016x}")))?;
+        let id = HistoryId(rand::random_range(1..u64::MAX));
+        self.disk.create(&self.dir.join(id_file(id)))?;
         self.disk.sync_dir(&self.dir)?;
-        Ok(HistoryId(id))
+        Ok(id)
+    }
+
+    /// Gives the history in this data directory the id of one that is older than its cluster's log.
+    pub(crate) fn mark_as_first(disk: &Disk, data_dir: &Path) -> Result<()> {
+        let (dir, first) = (data_dir.join(ARCHIVE), id_file(HistoryId::default()));
+        for name in disk.list(&dir)?.iter().filter(|it| it.starts_with(ID) && **it != first) {
+            disk.rename(&dir.join(name), &dir.join(&first))?;
+        }
+        Ok(disk.sync_dir(&dir)?)
     }
 
     /// Whether the data directory has a history that was begun before release 0.5.0.
@@ -76,6 +85,10 @@ impl Archive {
         inventory.possible.blocks = unopened.chain(unread).chain(self.ranges(tip)).collect();
         inventory.history = Some(self.id);
     }
+}
+
+fn id_file(HistoryId(id): HistoryId) -> String {
+    format!("{ID}{id:016x}")
 }
 
 fn first_order_in(history: &Path) -> Result<Option<BlockNumber>> {

@@ -95,6 +95,11 @@ impl HistoryPlace {
         Ok(())
     }
 
+    /// Marks the history as the one that its server is founded with, which the other founders expect.
+    pub fn mark_as_first(&self, disk: &Disk) -> Result<()> {
+        Archive::mark_as_first(disk, &self.data_dir)
+    }
+
     /// Whether this server has had a history here, which nobody has deleted.
     pub fn is_used(&self) -> Result<bool> {
         Ok(!entries(&self.path)?.is_empty())

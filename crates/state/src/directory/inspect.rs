@@ -356,6 +356,11 @@ impl Inspected {
         self.names.iter().any(|it| it == name)
     }
 
+    /// The server that keeps its state here. Those of 0.2.0 and earlier left no word of it.
+    pub fn server_id(&self) -> Option<ServerId> {
+        self.server_marker()?.rsplit('-').next()?.parse().ok().map(ServerId)
+    }
+
     fn server_marker(&self) -> Option<&String> {
         self.names.iter().find(|name| name.starts_with(SERVER_MARKER))
     }

@@ -11,7 +11,7 @@ use forkwood_forks::trail::TrailedBlock;
 use forkwood_state::archive::{Archive, ArchiveSummary, Held, Keys, Span, Suspects};
 use forkwood_state::chain::Chain;
 use forkwood_state::directory::ENDED_HISTORY;
-use forkwood_state::inventory::{BlockSet, HistoryId};
+use forkwood_state::inventory::BlockSet;
 use forkwood_state::layer::Layer;
 use forkwood_transfer::repair::pull_layer;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, TreeId};
@@ -112,13 +112,10 @@ impl Store {
         self.inner.archived.is_some()
     }
 
-    /// Tells a store what each history has that its server has run with. It calls no block pruned
-    /// that is in another than its present one, whose volume may only be late.
-    pub fn remember_histories(&self, all: impl Iterator<Item = (HistoryId, BlockSet)>) {
-        let own = self.inner.archived.as_ref().map(|archived| archived.archive.id());
-        let others = all.filter(|(id, _)| Some(*id) != own);
-        *self.inner.archived_elsewhere.lock() =
-            others.fold(<_>::default(), |sum, (_, it)| it.with(&sum));
+    /// Tells a store which blocks its server may have on any volume. It calls none of them pruned,
+    /// since a volume or a span that it lacks may only be late.
+    pub fn expect_blocks(&self, blocks: BlockSet) {
+        *self.inner.archived_elsewhere.lock() = blocks;
     }
 
     /// What the store's archive has, if it keeps one.
@@ -182,15 +179,15 @@ impl Inner {
             ));
         }
         if archived.archive.reader_of(number).is_none() {
-            if is_elsewhere() {
-                return Err(Code::Unavailable.because(format!(
-                    "block {number} may be in a history that this archive has had, and now runs \
-                     without: mount its volume, or replace the archive if that is lost"
-                )));
-            }
             if archived.archive.unopened().first().is_some_and(|origin| *origin <= number) {
                 return Err(Code::Unavailable.because(format!(
                     "block {number} may be in a span of this archive that is damaged"
+                )));
+            }
+            if is_elsewhere() {
+                return Err(Code::Unavailable.because(format!(
+                    "block {number} may be in a history or a span that this archive has had, and \
+                     now runs without: put that back, or replace the archive if it is lost"
                 )));
             }
             let ranges = archived.archive.ranges(self.chain.read().tip().number);

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use forkwood_access::progress;
 use forkwood_access::stopped::check_has_history;
 use forkwood_control::{Map, Settings};
-use forkwood_replica::{Doubts, Survivors, backup::is_followed, revoked_on};
+use forkwood_replica::{Doubts, Survivors, backup::is_followed, missing_history, revoked_on};
 use forkwood_store::{
     BlockSet, ChainSummary, Floor, Holder, Inspected, Options, RAFT, RAFT_LOG, Shortfall, Stock,
     Store, SurvivingLeaves, restore_state,
@@ -49,6 +49,8 @@ pub struct Donors {
     shortfall: Shortfall,
     /// What the backups among the sources had when they were finished.
     recorded: Stock,
+    /// The old blocks that the servers among the sources have had, and now lack.
+    lacked: BlockSet,
 }
 
 impl Donors {
@@ -80,6 +82,10 @@ impl Donors {
         kept: Option<&Holder>,
         scratch: &Path,
     ) -> Result<Self> {
+        let mut lacked = BlockSet::default();
+        for (dir, store) in dirs.iter().zip(&stores) {
+            lacked = lacked.with(&missing_history(dir, store).await?);
+        }
         let busy = progress::spinner("Reading logs");
         let stamps = Vec::from_iter(dirs.iter().copied().zip(stores.iter().map(Store::stamp)));
         let mut survivors = Survivors::read(&stamps)?;
@@ -145,6 +151,7 @@ impl Donors {
             scratch: scratch.into(),
             shortfall: Shortfall::default(),
             recorded: recorded.iter().sum(),
+            lacked,
         })
     }
 
@@ -250,6 +257,14 @@ impl Donors {
             self.advance(&self.scratch.join("whole"), &Options::default(), keeps_holders).await?;
         }
         self.advance(dir, options, keeps_holders).await
+    }
+
+    /// The old blocks that a source has had, and that none has now.
+    pub async fn lost_history(&self) -> Result<BlockSet> {
+        let histories = self.stores.iter().filter_map(Store::archive);
+        let shown = BlockSet::from_iter(histories.flat_map(|history| history.blocks));
+        let blocks = self.lacked.without(&shown);
+        Ok(self.furthest().canonical_among(Stock { blocks, ..Stock::default() }).await?.blocks)
     }
 
     /// What the copy that was made with `options` lacks. It fails if a source has some of that,

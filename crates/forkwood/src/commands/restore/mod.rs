@@ -6,7 +6,7 @@ mod source;
 mod target;
 
 use crate::left_out::WitnessesArg;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use donors::Donors;
 use forkwood_replica::KeptExtents;
 use forkwood_store::{Claim, Contents, EXTENTS, Holder, Options, Stock, Store, Work};
@@ -33,6 +33,16 @@ pub struct Args {
     /// Later revocations are kept [default: all there is]
     #[arg(long, value_name = "N")]
     block: Option<u64>,
+    #[command(flatten)]
+    allowed: Allowed,
+}
+
+/// What the operator does without.
+#[derive(Clone, Copy, clap::Args)]
+struct Allowed {
+    /// Succeed without the old blocks that a surviving archive has had, and that no source has now
+    #[arg(long)]
+    allow_missing_history: bool,
     #[command(flatten)]
     witnesses: WitnessesArg,
 }
@@ -73,7 +83,7 @@ impl Args {
         let is_a_source =
             own.is_some() && self.from.iter().any(|dir| dir.canonicalize().ok() == own);
         let kept = (kept, is_a_source);
-        let restored = restore(&sources, block, &target, &claim, kept, self.witnesses).await;
+        let restored = restore(&sources, block, &target, &claim, kept, self.allowed).await;
         if restored.is_err() {
             clear(&claim)?;
         }
@@ -93,7 +103,7 @@ async fn restore(
     target: &Target,
     claim: &Claim,
     (kept, is_a_source): (Option<Holder>, bool),
-    witnesses: WitnessesArg,
+    allowed: Allowed,
 ) -> Result<Report> {
     target.history_place()?.iter().try_for_each(|place| place.check_may_take_over())?;
     let scratch = claim.scratch()?;
@@ -124,8 +134,15 @@ async fn restore(
         if target.options.archive {
             donors.add_logged_histories().await?;
         }
+        let lost = donors.lost_history().await?;
+        ensure!(
+            lost.is_empty() || !target.options.archive || allowed.allow_missing_history,
+            "--from lacks {lost}, which an archive among them has had; put back the volume or the \
+             span that has them, or go on without them with --allow-missing-history"
+        );
         donors.copy_to(&target.dir, &target.options, keeps_holders).await?;
-        left_out = donors.left_out(&target.options, witnesses)?;
+        left_out = donors.left_out(&target.options, allowed.witnesses)?;
+        left_out.blocks = left_out.blocks.with(&lost);
     } else if has_share && donors.is_behind() {
         let top = Options { top_only: true, ..Options::default() };
         donors.copy_to(&scratch.path().join("chain"), &top, keeps_holders).await?;

@@ -1,6 +1,5 @@
 //! The old blocks and the witnesses that servers may have, which no removal may shed and no backup may lack unasked.
 
-use crate::schema::{histories::Declared, position::Position};
 use crate::{Losses, state::node::Node};
 use forkwood_store::peers::{Lane, READS_TIMEOUT, Request, decode, encode};
 use forkwood_store::{BlockSet, Inventory, Stock, Store};
@@ -17,7 +16,7 @@ pub async fn check(
     let position = node.applier.position();
     // A follower may have been given a history since it last said so.
     let may_archive =
-        position.followers.contains_key(&leaver) || position.archives.contains(&leaver);
+        position.followers.contains_key(&leaver) || position.possible_archives().contains(&leaver);
     if accepted.history || position.only_holds(leaver) {
         return Ok(());
     }
@@ -36,7 +35,7 @@ pub async fn check(
     let archives = others.iter().flatten().filter(|it| it.history.is_some());
     let kept: Stock = archives.map(|it| &it.sound).chain([&window]).sum();
 
-    let mut lost = may_have(&position, leaver, &answer).beyond(&kept);
+    let mut lost = position.may_have(leaver, answer.as_ref().ok()).beyond(&kept);
     if let Ok(shown) = &answer {
         let only_there = lacking(&window, others.iter().flatten()).within(&shown.possible.orders);
         lost.orders.extend(only_there.ranges());
@@ -65,7 +64,7 @@ pub async fn archived(node: &Node) -> Result<Stock> {
     node.applier.reach(node.read_index.count().await).await;
     node.applier.until(|position| position.unnamed_archives(&node.config).is_empty()).await;
     let (store, position) = (node.applier.store()?, &node.applier.position());
-    let ask = async |id| may_have(position, id, &inventory_of(node, id).await);
+    let ask = async |id| position.may_have(id, inventory_of(node, id).await.as_ref().ok());
     let window = window_of(&store);
     let all: Stock = join_all(position.possible_archives().into_iter().map(ask)).await.iter().sum();
     store.canonical_among(all.beyond(&window)).await
@@ -82,18 +81,6 @@ fn lacking<'a>(window: &Stock, stores: impl Iterator<Item = &'a Inventory>) -> B
         left.without(&store.sound.orders).without(&BlockSet::after(store.tip))
     };
     stores.fold(window.orders.clone(), without)
-}
-
-/// By what the log remembers, and what the server has answered.
-fn may_have(position: &Position, id: ServerId, answer: &Result<Inventory>) -> Stock {
-    match (position.registry.histories_of(id), answer.clone().ok().and_then(Declared::of)) {
-        (known, Some(declared)) => known.unwrap_or_default().stock_beside(&declared),
-        (Some(known), None) => known.stock(),
-        (None, None) if position.possible_archives().contains(&id) => {
-            Stock::of(BlockSet::since(<_>::default()))
-        }
-        (None, None) => Stock::default(),
-    }
 }
 
 async fn inventory_of(node: &Node, id: ServerId) -> Result<Inventory> {
