@@ -200,8 +200,7 @@ describe('reorgs', { concurrency: 4 }, () => {
     assert.match(await forkwood('status', '--cluster', cluster.configPath), /^2 +2 .*\/node$/m);
   });
 
-  // A known issue. A fix would refuse the clone's block, like the copy's above.
-  test('expected to fail: nor does a clone of its disk', async (context) => {
+  test('nor does a clone of its disk, and the node goes on with its hold', async (context) => {
     const { client, dir, start, rivals } = await rigFor(context);
     const [node, [a, b]] = [await start('node'), await rivals()];
     await poll(node, a);
@@ -209,7 +208,27 @@ describe('reorgs', { concurrency: 4 }, () => {
     // Unlike a copy, a clone has the original's inodes. A real one would need root to mount it.
     fs.renameSync(`${dir}/node`, `${dir}/clone`);
     fs.cpSync(`${dir}/clone`, `${dir}/node`, { recursive: true });
-    await poll(await start('clone'), b);
+    const clone = await start('clone');
+    await assert.rejects(poll(clone, b), /holds block 2.*\/node" of/);
+    await clone.stop();
+    assert.equal((await client.tip()).metadata.toString('hex', 0, 32), a[1].hash);
+
+    // The original has its inodes back, and its files from before the clone ran.
+    fs.cpSync(`${dir}/node`, `${dir}/clone`, { recursive: true });
+    fs.rmSync(`${dir}/node`, { recursive: true });
+    fs.renameSync(`${dir}/clone`, `${dir}/node`);
+    await poll(await start('node'), b);
+    assert.equal((await client.tip()).metadata.toString('hex', 0, 32), b[1].hash);
+  });
+
+  // A known issue. With the host's name too, the clone's start is the node's own restart.
+  test('expected to fail: nor does a clone of its whole machine', async (context) => {
+    const { client, dir, start, rivals } = await rigFor(context);
+    const [node, [a, b]] = [await start('node'), await rivals()];
+    await poll(node, a);
+    await node.stop();
+    fs.cpSync(`${dir}/node`, `${dir}/original`, { recursive: true });
+    await poll(await start('node'), b);
     assert.equal((await client.tip()).metadata.toString('hex', 0, 32), b[1].hash);
   });
 

@@ -1,7 +1,7 @@
 //! What a node tells the cluster that it shares: the head that it holds, and which of its changes
 //! are void. The adapter does the same.
 //!
-//! The hold belongs to the data directory, so it lasts while the node is stopped.
+//! The hold belongs to the data directory at its host and path, so it lasts while the node is stopped.
 //!
 //! Each rewind and commit names the chain's version, so it cannot land behind any other commit.
 //! The node raises the version when it starts or stops, and after it has missed a verdict.
@@ -63,7 +63,7 @@ impl Hold {
         head: BlockNumber,
     ) -> anyhow::Result<Arc<Self>> {
         let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
-        let name = format!("{}:{}", host.trim(), dir.display());
+        let name = format!("{}:{}", host.trim(), dir.canonicalize()?.display());
         let files = HoldFiles::of(disk, dir, &name)?;
         let id = files.read_or_draw()?;
         if let Some(former) = files.noted().filter(|former| former.id != id) {

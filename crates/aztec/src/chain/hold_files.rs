@@ -2,6 +2,9 @@
 //!
 //! The id is in the data directory. Aztec clears a state by deleting that after the socket has
 //! stopped, so a note beside the directory lets the next run release the hold.
+//!
+//! An id is good only where it was drawn. A directory that has moved looks like a clone, whose
+//! original still needs the hold, so it draws another and leaves that one alone.
 
 use anyhow::Context;
 use forkwood_disk::Disk;
@@ -26,6 +29,13 @@ pub struct HoldFiles {
 }
 
 #[derive(Serialize, Deserialize)]
+struct SavedId {
+    drawn: u128,
+    /// The node's host and path. A clone of a disk has every file and inode, and only these differ.
+    name: String,
+}
+
+#[derive(Serialize, Deserialize)]
 struct Note {
     place: (String, u64),
     /// The first request since the last leap of a run at that place.
@@ -47,17 +57,39 @@ impl HoldFiles {
     }
 
     pub fn read_or_draw(&self) -> anyhow::Result<u128> {
-        let read = || match self.disk.read(&self.id_file) {
-            Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(self.draw()?),
-            read => Ok(serde_json::from_slice::<u128>(&read?)? ^ self.inode),
+        let own = self.read().with_context(|| self.id_file.display().to_string())?;
+        Ok(own.map_or_else(|| self.draw(), Ok)?)
+    }
+
+    /// The saved id, if it was drawn here.
+    fn read(&self) -> anyhow::Result<Option<u128>> {
+        let json = match self.disk.read(&self.id_file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read?,
         };
-        read().with_context(|| self.id_file.display().to_string())
+        // Up to 0.5.0 only the note had the name.
+        if let Ok(drawn) = serde_json::from_slice::<u128>(&json) {
+            let is_own = self.noted().is_some_and(|noted| noted.id == drawn ^ self.inode);
+            return Ok(is_own.then(|| self.save(drawn)).transpose()?);
+        }
+        let SavedId { drawn, name } = serde_json::from_slice(&json)?;
+        if name != self.place.0 {
+            tracing::warn!(
+                "this directory was {name}, whose hold stays; this node takes a new one"
+            );
+            return Ok(None);
+        }
+        Ok(Some(drawn ^ self.inode))
     }
 
     pub fn draw(&self) -> Result<u128> {
-        let drawn: u128 = rand::random();
-        let write = || self.disk.write_atomic(&self.id_file, drawn.to_string().as_bytes());
-        tokio::task::block_in_place(write)?;
+        self.save(rand::random())
+    }
+
+    fn save(&self, drawn: u128) -> Result<u128> {
+        let saved = SavedId { drawn, name: self.place.0.clone() };
+        let json = serde_json::to_vec(&saved).expect("it has only plain fields");
+        tokio::task::block_in_place(|| self.disk.write_atomic(&self.id_file, &json))?;
         Ok(drawn ^ self.inode)
     }
 
@@ -78,6 +110,50 @@ impl HoldFiles {
         if let Err(error) = std::fs::write(&self.note_file, json) {
             let file = self.note_file.display();
             tracing::warn!("cannot write {file}, so a hold outlasts its directory: {error}");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use forkwood_trees::BlockNumber;
+
+    fn on(host: &str, parent: &Path) -> HoldFiles {
+        let dir = parent.join("node");
+        std::fs::create_dir_all(&dir).unwrap();
+        HoldFiles::of(Disk::default(), &dir, &format!("{host}:/data/node")).unwrap()
+    }
+
+    fn note(files: &HoldFiles, id: u128) {
+        files.note(HeadHold { id, seq: 1, head: Some(BlockNumber(1)) });
+    }
+
+    #[test]
+    fn the_same_files_on_another_host_neither_take_nor_release_the_hold() {
+        let disk = tempfile::tempdir().unwrap();
+        let [original, clone] = ["a", "b"].map(|host| on(host, disk.path()));
+        let id = original.read_or_draw().unwrap();
+        note(&original, id);
+        assert_eq!(original.read_or_draw().unwrap(), id);
+        let its_own = clone.read_or_draw().unwrap();
+        assert_ne!(its_own, id);
+        assert_eq!((clone.read_or_draw().unwrap(), clone.noted()), (its_own, None));
+    }
+
+    #[test]
+    fn an_id_of_an_earlier_release_is_kept_only_where_its_note_was_written() {
+        for (host, is_kept) in [("a", true), ("b", false)] {
+            let disk = tempfile::tempdir().unwrap();
+            let earlier = on("a", disk.path());
+            let id = u128::MAX ^ earlier.inode;
+            std::fs::write(&earlier.id_file, u128::MAX.to_string()).unwrap();
+            note(&earlier, id);
+            let upgraded = on(host, disk.path());
+            let first = upgraded.read_or_draw().unwrap();
+            assert_eq!(first == id, is_kept);
+            std::fs::remove_file(&earlier.note_file).unwrap();
+            assert_eq!(upgraded.read_or_draw().unwrap(), first);
         }
     }
 }
