@@ -10,7 +10,7 @@ pub fn add(id: u64) -> AdminCommand {
     AdminCommand::AddVoter { id: ServerId(id), address: member(ServerId(id), Role::Voter).address }
 }
 
-fn replace(old: u64, new: u64) -> AdminCommand {
+pub fn replace(old: u64, new: u64) -> AdminCommand {
     AdminCommand::ReplaceVoter { old: ServerId(old), new: member(ServerId(new), Role::Voter) }
 }
 

@@ -1,7 +1,7 @@
 //! Earlier voters that have come back as whole machines give way once they hear of later ones.
 
 use crate::former_voters::{
-    add, grown_with_founders_put_back, ids, put_snapshots_back, put_voters_files_back,
+    add, grown_with_founders_put_back, ids, put_snapshots_back, put_voters_files_back, replace,
     take_snapshots,
 };
 use crate::harness::{Cluster, member};
@@ -209,4 +209,22 @@ async fn founders_that_hear_of_nothing_later_give_no_old_tip() {
     let (cluster, tip) = with_a_second_chain(1, 3).await;
     let given = cluster.replica(FIRST).current().await.map(|store| store.tip());
     assert!(given.is_err() || given == Ok(tip), "they lead a second chain");
+}
+
+/// The same with no growth and no earlier release, so no limit on changes would help.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a second chain")]
+async fn nor_does_a_voter_that_was_replaced() {
+    let (cluster, successor) = (Cluster::of(1).await, ServerId(2));
+    // This also waits until it serves from just those files, as it must after a power cut.
+    take_snapshots(&cluster, &[FIRST]).await;
+    cluster.start(successor).await;
+    cluster.admin(FIRST, replace(1, 2)).await.unwrap();
+    put_snapshots_back(&cluster, &[FIRST]).await;
+    put_voters_files_back(&cluster, &[FIRST]);
+    let tip = cluster.commit(successor).await;
+    cluster.wire.cut(&[FIRST], &[successor]);
+    cluster.start_all([FIRST]).await;
+    let given = cluster.replica(FIRST).current().await.map(|store| store.tip());
+    assert!(given.is_err() || given == Ok(tip), "it leads a second chain");
 }
