@@ -6,7 +6,7 @@
 
 **Cause.** Those two went by what the log lists. Reads left out the log's entry for the archive's own history, and `verify` and `restore` never looked at the stamp.
 
-**Rule.** There is one account of what a server may have, `Position::may_have`, and all five go by it. A block that it lists and the store lacks is `unavailable`, and fails `verify`. It also fails the restore of a history, unless another source has it or `--allow-missing-history` is given. Any other restore names it.
+**Rule.** There is one account of what a server may have, `Position::may_have`, and all five go by it. A block that it lists and the store lacks is `unavailable`, and fails `verify`. It also fails the restore of a history, unless another source has it or `--allow-missing-history` is given. Any other restore names it, as one from voters alone names all that the archives have.
 
 | Not chosen | Why |
 |---|---|

@@ -1,19 +1,18 @@
-# A voter's history from 0.2.0 or 0.3.0 is not missed after the upgrade
+# A voter's history from 0.2.0 or 0.3.0 was not missed after the upgrade
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
+**Found by** an independent model tester.
 
-**Rank** 1, narrow. **Takes** an archive that became a voter under the old release, and one ordinary fault over the upgrade.
+**How it showed.** The only archive had become a voter under the old release. From 0.2.0, with that voter down over the upgrade, block 5 was `block_pruned`, and `admin remove` shed the only history. From 0.3.0, with its disk late, block 5 was `block_pruned`.
 
-**Promises** OP34, AR2.
+**Cause.** The log of 0.2.0 has no word of archives, and only followers were suspected. That of 0.3.0 names the archive but no blocks, which removals took for "any block" and reads for "none".
 
-**What came** (2 of 2 each).
-- From 0.2.0, with that voter down (and `admin lost`): block 5 is `block_pruned`, and `admin remove` sheds the only history without `--drop-history`. The backup failed, but only for witnesses.
-- `--030`, with its disk late: block 5 is `block_pruned`. The backup and the removal are rightly refused.
+**Rule.** Reads go by [the same account](missing-span-says-pruned.md) as removals. And if the voters were last changed by a release before 0.4.0, each may have a history until it has said otherwise. One that starts with no store cannot say so, and is listed as an archive that runs without its volume.
 
-In the controls it has started once under 0.5.0, which gives `unavailable` and two refusals.
+| Not chosen | Why |
+|---|---|
+| Doubt every voter that has not spoken under this release | Every cluster that is upgraded beside a dead voter would lose its backups, until `--drop-history` |
+| A line in the changelog | It would leave a wrong answer as the default |
 
-**Cause** (read). `possible_archives` suspects only followers, and `Histories::untold` comes only with `Enlist`, which no voter sends.
+**What stands.** A cluster that has changed its voters again under 0.4.0 or 0.5.0, while that voter never ran, doubts nobody. Nor is a founder doubted that a `restore` of 0.2.0 gave a history, though every founder then has the same.
 
-**Rule.** Every member that has not spoken under 0.5.0 may have a history. That would burden each dead voter, so a line in the changelog may be the better cure. Those of 0.4.0 and 0.5.0 name only followers; that of 0.3.0 says to start an archive once.
-
-**Sibling** (not tried). Voters that an old `restore` gave a history.
+**Test.** `old_data::a_voter_that_was_an_archive_is_missed_while_it_is_down_or_its_disk_is_late`, on data that both releases wrote.

@@ -25,7 +25,7 @@ mod fuzz;
 mod golden;
 
 pub use durable::backup;
-pub use durable::missing_history::missing_history;
+pub use durable::missing_history::{MissingHistory, missing_history};
 pub use durable::survivors::{Doubts, Survivors};
 pub use peer::{ENTRY_BYTES_HEADER, PeerService, RPC_MARK};
 pub use raft::verify_log;

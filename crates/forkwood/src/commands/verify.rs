@@ -94,7 +94,7 @@ async fn check_history(dir: &Path) -> Result<()> {
     if Store::needs_upgrade(dir) || !Inspected::of(dir)?.is_a_servers() {
         return Ok(());
     }
-    let lacked = missing_history(dir, &Store::open_as_donor(dir, reading())?).await?;
+    let lacked = missing_history(dir, &Store::open_as_donor(dir, reading())?).await?.own;
     ensure!(
         lacked.is_empty(),
         "it lacks {lacked}, which its history has had; put back the volume or the span that has \

@@ -223,6 +223,8 @@ fn an_archive_that_lacks_a_span_or_its_volume_says_so() {
     shell.ok("cluster down --dir c");
     shell.sh("c", "cp -a node-2 ../sound");
     shell.ok("verify --data sound/data");
+    let said = shell.ok("restore --from c/node-1/data --data voters");
+    assert!(said.contains("It leaves out the archives' blocks 0 to 7, 15 to 18."), "{said}");
     let error_at =
         |block| shell.script(CLUSTER, &[json!({"op": "roots", "block": block})])[0]["error"].take();
     let losses = [

@@ -1,5 +1,6 @@
 //! The data directories that released versions wrote still verify, read and serve.
 
+use crate::followed_backup::Running;
 use crate::restoring_holders::{found_and_serve, init, restore};
 use crate::support::{Shell, eventually, free_addresses, give_up_roots_access};
 use forkwood_disk::Moment;
@@ -69,6 +70,47 @@ fn clients_miss_an_archive_that_the_log_has_never_listed() {
     assert_eq!(shell.script("--cluster hasty.toml", question)[0]["error"], "unavailable");
     shell.ok("admin remove 2 --drop-history --cluster client.toml");
     assert_eq!(shell.script("--cluster client.toml", question)[0]["error"], "block_pruned");
+}
+
+/// `fixtures/make-promoted` says what voter 4 has.
+#[test]
+fn a_voter_that_was_an_archive_is_missed_while_it_is_down_or_its_disk_is_late() {
+    for (release, is_down) in [(FORMAT_2, true), (FORMAT_2, false), (WITH_TIES, false)] {
+        let shell = unpack_file(release, "promoted.tar.xz", &[]);
+        let dirs = [1, 2, 3, 4].map(|id| format!("promoted/node-{id}"));
+        let addresses = free_addresses::<4>();
+        move_to_addresses(&shell, &dirs, &addresses);
+        shell.write("client.toml", format!("servers = {addresses:?}\nretry_ms = 3000"));
+        let cluster = "--cluster client.toml";
+        let serve = |dir: &String| Running(shell.serve(dir));
+        let until_ready =
+            |count| eventually("they serve", || ready_servers(&shell, "client.toml") == count);
+        let error_at = |block| {
+            shell.script(cluster, &[json!({"op": "roots", "block": block})])[0]["error"].take()
+        };
+
+        shell.sh(&dirs[3], "mv data ../../unmounted");
+        let mut others = Vec::from_iter(dirs[..3].iter().map(serve));
+        let keeper = (!is_down).then(|| serve(&dirs[3]));
+        if is_down {
+            let lost = format!("admin lost 4 --yes {cluster}");
+            eventually("they go on", || shell.output(&lost, b"").status.success());
+        }
+        until_ready(3 + keeper.iter().len());
+        assert_eq!(error_at(1), "unavailable");
+        shell.fails(&format!("backup --to b {cluster}"), &["--allow-missing-history"]);
+        shell.fails(&format!("admin remove 4 {cluster}"), &["old blocks", "--drop-history"]);
+        drop(keeper);
+
+        shell.sh(&dirs[3], "rm -rf data && mv ../../unmounted data");
+        let _keeper = serve(&dirs[3]);
+        until_ready(4);
+        assert_eq!(error_at(1), Value::Null);
+        // The others have said that they have none, so a dead one may go.
+        drop(others.pop());
+        let remove = format!("admin remove 3 {cluster}");
+        eventually("it may go", || shell.output(&remove, b"").status.success());
+    }
 }
 
 #[test]

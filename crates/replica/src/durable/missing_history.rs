@@ -1,22 +1,35 @@
-//! What a stopped server lacks of the old blocks that its cluster's log lists for it.
+//! What a stopped server lacks of the old blocks that its cluster's log lists.
 
 use crate::schema::position::Position;
 use forkwood_store::{BlockSet, ENDED_HISTORY, Inspected, Stock, Store};
 use forkwood_trees::Result;
 use std::path::Path;
 
-/// The old blocks that the server of `dir` has had, and that `store`, which is opened from there,
-/// lacks. Nothing for a backup.
-pub async fn missing_history(dir: &Path, store: &Store) -> Result<BlockSet> {
+#[derive(Default)]
+pub struct MissingHistory {
+    /// The old blocks that the server has had, and lacks.
+    pub own: BlockSet,
+    /// Those that the other archives may have.
+    pub of_others: BlockSet,
+}
+
+/// `store` is opened from `dir`. A backup misses nothing, since it has a record of its own.
+pub async fn missing_history(dir: &Path, store: &Store) -> Result<MissingHistory> {
     let (id, stamp) = (Inspected::of(dir)?.server_id(), store.stamp());
-    let Some(id) = id.filter(|_| !stamp.is_empty()) else { return Ok(BlockSet::default()) };
+    let Some(id) = id.filter(|_| !stamp.is_empty()) else { return Ok(MissingHistory::default()) };
     let position = Position::from_stamp(&stamp)?;
-    if !position.archives.contains(&id) || dir.join(ENDED_HISTORY).try_exists()? {
-        return Ok(BlockSet::default());
-    }
-    let shown = store.inventory().await?;
-    let had = position.may_have(id, Some(&shown)).blocks;
     let window = BlockSet::since(store.chain().oldest.number);
-    let blocks = had.without(&shown.possible.blocks).without(&window);
-    Ok(store.canonical_among(Stock { blocks, ..Stock::default() }).await?.blocks)
+    let old = async |blocks: BlockSet| {
+        let stock = Stock { blocks: blocks.without(&window), ..Stock::default() };
+        store.canonical_among(stock).await.map(|it| it.blocks)
+    };
+    let mut own = BlockSet::default();
+    if position.archives.contains(&id) && !dir.join(ENDED_HISTORY).try_exists()? {
+        let shown = store.inventory().await?;
+        own = position.may_have(id, Some(&shown)).blocks.without(&shown.possible.blocks);
+    }
+    let others = position.archives.iter().filter(|other| **other != id);
+    let of_others =
+        others.fold(Stock::default(), |all, it| all.with(&position.may_have(*it, None)));
+    Ok(MissingHistory { own: old(own).await?, of_others: old(of_others.blocks).await? })
 }

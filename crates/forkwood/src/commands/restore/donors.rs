@@ -51,6 +51,8 @@ pub struct Donors {
     recorded: Stock,
     /// The old blocks that the servers among the sources have had, and now lack.
     lacked: BlockSet,
+    /// Those that their cluster's other archives may have.
+    elsewhere: BlockSet,
 }
 
 impl Donors {
@@ -82,9 +84,11 @@ impl Donors {
         kept: Option<&Holder>,
         scratch: &Path,
     ) -> Result<Self> {
-        let mut lacked = BlockSet::default();
+        let (mut lacked, mut elsewhere) = <(BlockSet, BlockSet)>::default();
         for (dir, store) in dirs.iter().zip(&stores) {
-            lacked = lacked.with(&missing_history(dir, store).await?);
+            let missing = missing_history(dir, store).await?;
+            lacked.extend(missing.own.ranges());
+            elsewhere.extend(missing.of_others.ranges());
         }
         let busy = progress::spinner("Reading logs");
         let stamps = Vec::from_iter(dirs.iter().copied().zip(stores.iter().map(Store::stamp)));
@@ -152,6 +156,7 @@ impl Donors {
             shortfall: Shortfall::default(),
             recorded: recorded.iter().sum(),
             lacked,
+            elsewhere,
         })
     }
 
@@ -275,7 +280,7 @@ impl Donors {
         if !options.archive || !self.stores.iter().any(Store::is_archive) {
             let histories = self.stores.iter().filter_map(Store::archive);
             blocks = BlockSet::from_iter(histories.flat_map(|history| history.blocks));
-            blocks = blocks.without(&BlockSet::since(oldest));
+            blocks = blocks.with(&self.elsewhere).without(&BlockSet::since(oldest));
             // A log may have moved the window on since the copy.
             left.lacking = left.lacking.within(&BlockSet::after(oldest));
         }
