@@ -1,14 +1,15 @@
-# `admin drain --force` of a holder succeeds and marks nothing
+# `admin drain --force` of a holder succeeded and marked nothing
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
-**Rank 2.** Plain use. A sibling of drain-of-paused-holder-is-forgotten.
+**Found by** an independent model tester. A sibling of [the paused holder's drain](drain-of-paused-holder-is-forgotten.md).
 
-**Promise.** OP35: a drain is refused if the chain would halt, "counting those that are draining already"; `--force` only "skips that check".
+**How it showed.** With three holders and three copies, `drain 2 --force` succeeded, and then so did a plain `drain 3`. With both stopped, the chain halted.
 
-**What came.** Three holders, three copies. `drain 2 --force` exits 0, and `status` shows nobody draining. A plain `drain 3` then says "Server 3 can be stopped". With both stopped, each extent has one of the two holders that the chain needs. 2 of 2. Without `--force` the second drain is refused.
+**Cause.** For a server that only holds, `PrepareStop` is both the check and the mark, and `--force` skipped the request.
 
-**Cause (read).** In `commands/admin.rs`, `drain` skips `PrepareStop` under `--force`, and returns at once for a server that only holds. But `PrepareStop` is both the check and the mark.
+**Rule.** `--force` skips the check and never the mark. It sends `PrepareStop` with the loss of copies accepted, and fails if the holder does not take the mark. The planner reads the same mark, so it too knows of the stop.
 
-**Rule.** `--force` skips the check and never the mark; say so if the mark could not be delivered.
+**Not chosen.** To skip every server's check by that field. A fork server takes its mark directly, with no leader, and needs no such request.
 
-**Siblings (not run).** The planner does not know of that stop either, so it may release a surplus copy for that holder's.
+**Cost.** A forced drain of a holder needs a leader and the holder's answer.
+
+**Test.** `cli::draining::a_holder_that_is_drained_by_force_counts_as_stopped`.

@@ -1,15 +1,17 @@
-# Kept holders whose disks are late are removed with the only leaves
+# Kept holders whose disks were late were removed with the only leaves
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
+**Found by** an independent model tester of [the fix for stopped holders](removal-sheds-stopped-holders-later-extents.md). Rank 1.
 
-**Rank** 1 by the promise, but remote. **Takes** several faults: a restore from a survivor that lagged, and holders that start on empty mount points. Their files stay.
+**How it showed.** A cluster was restored from a survivor that lagged, so the kept holders' extents were of a later block. The holders started on empty mount points, and `admin remove` let all three go without `--drop-copies`.
 
-**Promises** OP32, OP34.
+**Cause.** An empty report was believed, so a holder that answered from an empty directory was protected less than a silent one.
 
-**What came** (2 of 2). With every extent unreadable, `admin remove` let all three holders go without `--drop-copies`. With their disks, each is refused. One late holder beside two mounted ones also went (once).
+**Rule.** While a needed extent of a spread base has no copy that can be read, no server retires or is removed without `--drop-copies`, whatever it reports. This replaces the rule for silent holders.
 
-**Cause** (read). c1352d80 refuses only if `report.is_none()`. An empty report is believed, so a holder that answers from an empty directory is protected less than a silent one.
+**Siblings.** It also covers a later extent that a failed read has made `Unusable`, a voter or follower that also holds and has never joined the map, and an archive, whose whole base may be the last one. The last two never retire, so the removal checks as well.
 
-**Rule.** While a needed extent has no readable copy, no kept holder retires without `--drop-copies`, whatever it reports.
+**Not chosen.** To tell an empty disk from a late one. A holder cannot, from its directory alone.
 
-**Sibling** (read). A later extent that is `Unusable` after a failed read does not count as `Foreign`.
+**Cost.** While all holders of some extent are down, even a server that has nothing needs `--drop-copies`.
+
+**Tests.** `simulation::scenarios::nor_if_it_answers_from_an_empty_mount_point` and `cli::last_copies::no_server_goes_unasked_while_an_extent_cannot_be_read`.

@@ -1,4 +1,4 @@
-//! Whether the operator may stop or retire a server that has leaves.
+//! Whether the operator may stop or retire a server that has leaves or layers.
 
 use crate::entry::Entry;
 use crate::heartbeat::Have;
@@ -91,17 +91,50 @@ impl Situation<'_> {
                 Vec::from_iter(after.keys())
             ));
         }
-        // The map does not list extents of a later block, so only a report rules them out.
-        if report.is_none() && self.map.is_spread() {
-            let mut needed = self.extents_at(self.map.floor.fold_to).into_iter();
-            if let Some(extent) = needed.find(|&it| self.ready(it).next().is_none()) {
-                return self.refuse(format!(
-                    "no copy of {extent} can be read, and server {holder} has not said whether it \
-                     has one; start it, or give up what it has with --drop-copies"
-                ));
-            }
+        self.check_all_can_be_read(holder)
+    }
+
+    /// Refuses to let any server go while an extent has no copy that can be read. The map does not
+    /// list extents of a later block, and a report cannot show what is on a disk that is not mounted.
+    pub fn check_all_can_be_read(self, leaver: ServerId) -> Result<()> {
+        if !self.map.is_spread() || self.map.has_removed(leaver) {
+            return Ok(());
         }
-        Ok(())
+        let mut needed = self.extents_at(self.map.floor.fold_to).into_iter();
+        let Some(extent) = needed.find(|&it| self.ready(it).next().is_none()) else {
+            return Ok(());
+        };
+        self.refuse(format!(
+            "no copy of {extent} can be read, and server {leaver} may have one, perhaps on a disk \
+             that is not mounted; start the holders with their disks, or give up what it has with \
+             --drop-copies"
+        ))
+    }
+
+    /// Refuses to let a voter go unless most of the `next` voters have the layers that the holders
+    /// have yet to fold. If it `may_shed` a copy, that must only not be the last one that answers.
+    pub fn check_layers_outlast(
+        self,
+        leaver: ServerId,
+        next: &BTreeSet<ServerId>,
+        may_shed: bool,
+    ) -> Result<()> {
+        let has_layers = |id| Some(!self.heartbeats.fresh(id)?.fork_server?.lacks_layers);
+        let needed = match has_layers(leaver) {
+            Some(false) => 0,
+            known if may_shed => usize::from(known.is_some()),
+            _ => next.len() / 2 + 1,
+        };
+        let lacking = Vec::from_iter(next.iter().filter(|&&id| has_layers(id) != Some(true)));
+        if !self.map.is_spread() || next.len() - lacking.len() >= needed {
+            return Ok(());
+        }
+        self.refuse(format!(
+            "servers {lacking:?} are not known to have the layers after block {}, which the holders \
+             need, so server {leaver} must stay; start them, or if one was an archive, repeat this \
+             once `status` shows server {leaver} or another voter folded as far",
+            self.map.floor.drop_to
+        ))
     }
 
     /// For each retiring holder that has any, how many of its extents it will never be rid of.

@@ -28,10 +28,15 @@ impl Store {
     /// With `None` a whole base goes by its own pins again. An archive does unless it votes.
     pub fn set_floor(&self, floor: Option<Floor>) {
         let base = &self.inner.forest.base;
-        if (!self.is_archive() || self.inner.forest.options.votes) && base.floor() != floor {
+        if self.obeys_floors() && base.floor() != floor {
             base.set_floor(floor);
             self.inner.end_overdue_pins();
         }
+    }
+
+    /// Whether [`Store::set_floor`] binds it. An archive without a vote folds by itself.
+    pub fn obeys_floors(&self) -> bool {
+        !self.is_archive() || self.inner.forest.options.votes
     }
 
     /// Says who serves which extents. For each extent, a read asks the first of these holders that

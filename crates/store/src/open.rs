@@ -8,7 +8,7 @@ use forkwood_forks::block::Block;
 use forkwood_forks::forest::Forest;
 use forkwood_forks::trail::TrailedBlock;
 use forkwood_state::archive::{Archive, outside_runtime};
-use forkwood_state::base::Cut;
+use forkwood_state::base::{Cut, Floor};
 use forkwood_state::chain::{Chain, Event, check_history};
 use forkwood_state::chain_log::ChainLog;
 use forkwood_state::directory::{
@@ -167,7 +167,9 @@ impl Store {
             true => base.read_from(reader.clone()),
             false => base.check_is_complete(is_archive)?,
         }
-        base.set_floor(floor);
+        // Only a server knows which of its layers the holders need, so no other opener folds any.
+        let is_visited = options.floor.is_none() && !options.mirror && found.is_a_servers();
+        base.set_floor(floor.or(is_visited.then(Floor::default)));
         found.mark_history(&options.disk, Archive::exists(dir)?)?;
         let archived = is_archive.then(|| {
             if !base.searches_alone() {

@@ -61,7 +61,7 @@ impl Target {
         } else if is_writable(dir) && (found.is_a_servers() || !is_replicated) {
             // It may have crashed, and then has to finish what it was doing.
             drop(claim);
-            (open_to_finish(dir, is_replicated)?, None)
+            (Store::open(dir, Options::default())?, None)
         } else {
             (Store::open(dir, reading)?, None)
         };
@@ -184,16 +184,4 @@ impl Fork {
             Self::Cluster(fork) => fork.close().await,
         }
     }
-}
-
-/// Opens a whole state for writing. A cluster's folds nothing, since holders may need its layers.
-fn open_to_finish(dir: &Path, is_replicated: bool) -> Result<Store> {
-    let floor = is_replicated.then(<_>::default);
-    let store = Store::open(dir, Options { floor, votes: is_replicated, ..Options::default() })?;
-    if Store::have_every_leaf(std::slice::from_ref(&store)) {
-        return Ok(store);
-    }
-    drop(store);
-    // This says what it lacks.
-    Store::open(dir, Options::default())
 }

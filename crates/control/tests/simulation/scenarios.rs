@@ -2,7 +2,9 @@
 
 use crate::chain::BUDGET;
 use crate::world::{BILLION, GB, HOUR, Layout, MINUTE, World};
-use forkwood_control::{Capacity, Entry, Floor, Have, Setting, Settings, Warning, deal};
+use forkwood_control::{
+    Capacity, Entry, Floor, Have, Heartbeat, HolderReport, Setting, Settings, Warning, deal,
+};
 use forkwood_trees::{BlockNumber, ServerId};
 use std::collections::BTreeSet;
 
@@ -376,6 +378,28 @@ fn a_holder_with_the_only_later_extents_does_not_retire_though_the_leader_has_ne
     world.map.holders = survivor.0.holders;
     world.heartbeats = <_>::default();
     world.heartbeats.tick(MINUTE);
+    let refusal = world.situation().check_may_retire(id).expect_err("it may retire");
+    assert!(refusal.message.contains("--drop-copies"), "{refusal}");
+}
+
+#[test]
+fn nor_if_it_answers_from_an_empty_mount_point() {
+    let mut world = World::new(Layout::roomy(3, 1), 0);
+    let (id, survivor) = (first_in_use(&world), (world.map.clone(), world.chain.clone()));
+    world.run(HOUR);
+    world.restore(survivor.0.clone(), survivor.1);
+    world.map.holders = survivor.0.holders;
+    world.heartbeats = <_>::default();
+    world.heartbeats.tick(MINUTE);
+    let report = HolderReport {
+        site: world.map.holders[&id].site.clone(),
+        version: world.map.version,
+        capacity: Capacity { disk_bytes: 1 << 40, extents: 1000 },
+        stalled_ms: 0,
+        is_draining: false,
+        extents: <_>::default(),
+    };
+    world.heartbeats.hear(id, Heartbeat { fork_server: None, holder: Some(report) });
     let refusal = world.situation().check_may_retire(id).expect_err("it may retire");
     assert!(refusal.message.contains("--drop-copies"), "{refusal}");
 }

@@ -277,14 +277,20 @@ async fn drain(client: &Client, id: u64, no_wait: bool, force: bool) -> Result<S
     // Until the holders have taken the base over, any fork server may have parts of it.
     let may_have_parts = overview.spread.iter().any(|it| it.floor.unwrap_or_default().quorum == 0);
     let prepare = async || {
-        if force || !row.voter && row.holder.is_none() && !may_have_parts {
+        let needs_check = !force && (row.voter || row.holder.is_some() || may_have_parts);
+        // A server that only holds gets its mark from the leader.
+        if !needs_check && !row.only_holds {
             return Ok(());
         }
         let prepared = async {
             client.leaders_overview().await?;
-            send(client, AdminCommand::PrepareStop(id)).await
+            let losses = Losses { copies: force, history: false };
+            send_accepting(client, AdminCommand::PrepareStop(id), losses).await
         };
-        prepared.await.with_context(|| format!("server {id} must not stop (--force overrides)"))
+        prepared.await.with_context(|| match force {
+            true => format!("server {id} is not marked, so other drains may still count on it"),
+            false => format!("server {id} must not stop (--force overrides)"),
+        })
     };
     prepare().await?;
     if row.only_holds {

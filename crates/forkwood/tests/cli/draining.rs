@@ -43,3 +43,17 @@ async fn a_drain_outwaits_an_abandoned_fork_with_a_long_lease() {
     let _abandoned = client.on(2).fork(None).await.unwrap();
     shell.ok(&format!("admin drain 2 {CLUSTER}"));
 }
+
+#[test]
+fn a_holder_that_is_drained_by_force_counts_as_stopped() {
+    let shell = Shell::with_cluster("--voters 1 --holders 3 --leaves 20000");
+    shell.until_spread_over(2..=4);
+    let admin = |command: &str| format!("admin {command} {CLUSTER}");
+    shell.ok(&admin("drain 2 --force"));
+    shell.fails(&admin("drain 3"), &["1 of the 2 copies"]);
+    shell.ok(&admin("drain 3 --force"));
+    shell.ok(&admin("undrain 2"));
+    shell.fails(&admin("drain 2"), &["1 of the 2 copies"]);
+    shell.kill("c/node-4/pid");
+    shell.fails(&admin("drain 4 --force"), &["server 4 does not answer"]);
+}

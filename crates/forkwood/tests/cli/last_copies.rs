@@ -2,6 +2,7 @@
 
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use serde_json::{Value, json};
+use std::process::Child;
 
 pub fn until_status(shell: &Shell, id: u64, key: &str, value: Value) {
     eventually(&format!("server {id} has {key} = {value}"), || {
@@ -117,16 +118,63 @@ fn an_archive_that_runs_without_its_volume_is_not_taken_for_an_empty_one() {
     archive.wait().unwrap();
 }
 
+/// Starts a stopped archive as a voter that has yet to be added, and gives its address.
+fn serve_as_voter(shell: &Shell, dir: &str) -> (Child, String) {
+    let path = shell.path(dir).join("server.toml");
+    let config = std::fs::read_to_string(&path).unwrap().replace("archive = true\n", "");
+    let config = config.replace("takes_clients = false\n", "");
+    std::fs::write(&path, config.replace("\"follower\"", "\"voter\"")).unwrap();
+    let config = forkwood_server::ServerConfig::read_upgraded(&path).unwrap();
+    let voter = shell.serve(dir);
+    eventually("it has started", || shell.read(&format!("{dir}/log")).contains("listening"));
+    (voter, config.member().unwrap().address.to_string())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_former_archive_replaces_a_voter_only_once_the_holders_have_folded_as_far() {
+    let shell = Shell::with_cluster("--voters 1 --holders 3 --leaves 20000 --history-blocks 2");
+    shell.until_spread_over(2..=4);
+    shell.ok("cluster add --dir c --archive");
+    shell.ok(&format!("admin set lease_ms=300000 {CLUSTER}"));
+    let client = forkwood_access::target::connect(&shell.path("c/client.toml")).await.unwrap();
+    let holds_the_floor = client.on(1).fork(None).await.unwrap();
+    shell.commit_blocks(CLUSTER, 1..=12);
+    until_status(&shell, 5, "folded", json!(11));
+    shell.kill("c/node-5/pid");
+    let (mut voter, address) = serve_as_voter(&shell, "c/node-5");
+    let replace = format!("admin replace-voter 1 5 {address} {CLUSTER}");
+    for option in ["", "--drop-copies"] {
+        shell.fails(&format!("{replace} {option}"), &["servers [5]", "layers"]);
+    }
+
+    holds_the_floor.close().await;
+    until_status(&shell, 1, "folded", json!(11));
+    shell.ok(&replace);
+    voter.wait().unwrap();
+}
+
+#[test]
+fn no_server_goes_unasked_while_an_extent_cannot_be_read() {
+    let shell = Shell::with_cluster("--voters 1 --followers 1 --holders 3 --leaves 20000");
+    shell.until_spread_over(3..=5);
+    shell.ok("cluster add --dir c --holder");
+    (2..=5).for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
+    eventually("the extents are unreadable", || {
+        let status = shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
+        let status: Value = serde_json::from_slice(&status).unwrap_or_default();
+        status["extents"]["unreadable"].as_u64() > Some(0)
+    });
+    for id in [2, 6] {
+        shell.fails(&format!("admin remove {id} {CLUSTER}"), &["can be read", "--drop-copies"]);
+    }
+    shell.ok(&format!("admin remove 2 --drop-copies {CLUSTER}"));
+}
+
 #[test]
 fn an_archive_that_has_become_a_voter_keeps_its_history_too() {
     let shell = killed_archive(3);
-    let path = shell.path("c/node-4/server.toml");
-    let config = std::fs::read_to_string(&path).unwrap().replace("archive = true\n", "");
-    std::fs::write(&path, config.replace("\"follower\"", "\"voter\"")).unwrap();
-    let config = forkwood_server::ServerConfig::read_upgraded(&path).unwrap();
-    let mut voter = shell.serve("c/node-4");
-    eventually("it has started", || shell.read("c/node-4/log").contains("listening"));
-    shell.ok(&format!("admin add-voter 4 {} {CLUSTER}", config.member().unwrap().address));
+    let (mut voter, address) = serve_as_voter(&shell, "c/node-4");
+    shell.ok(&format!("admin add-voter 4 {address} {CLUSTER}"));
     shell.fails(&format!("admin remove 4 {CLUSTER}"), &["has old blocks", "block 0"]);
     voter.wait().unwrap();
 }

@@ -37,7 +37,7 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
         let store = Store::open_if_sound(&config.data_dir, options)?;
         let position = Position::of(&store, &config).map_err(OpenError::Refused)?;
         // Once the state is spread, the blocks after the floor are saved only as those layers.
-        let needs_layers = floor.is_some() && position.map.is_spread();
+        let needs_layers = floor.is_some() && position.map.is_spread() && !store.is_archive();
         if let Some(lacked) = position.lacked_layers(&store).filter(|_| needs_layers) {
             return Err(OpenError::Damaged(Code::Corrupt.because(format!(
                 "this state lacks the layers of {lacked}, which the holders need. It may have come \

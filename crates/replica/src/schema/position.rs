@@ -406,10 +406,13 @@ impl Position {
         obeys.then_some(Floor { fold_to: self.map.floor.fold_to, drop_to: self.map.floor.drop_to })
     }
 
-    /// The layers that the floor keeps, and that this store has folded away. An archive's state has.
+    /// The layers that the floor keeps, and that this store has folded away, as an archive's state
+    /// has. One that folds by itself is about to lack them all.
     pub fn lacked_layers(&self, store: &Store) -> Option<BlockSet> {
-        let floor = self.floor_for(store).filter(|_| !store.is_archive())?;
-        let lacked = BlockSet::after(floor.drop_to).without(&BlockSet::after(store.folded()));
+        let mut lacked = BlockSet::after(self.floor_for(store)?.drop_to);
+        if store.obeys_floors() {
+            lacked = lacked.without(&BlockSet::after(store.folded()));
+        }
         (!lacked.is_empty()).then_some(lacked)
     }
 

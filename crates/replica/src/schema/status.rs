@@ -75,7 +75,8 @@ pub enum AdminCommand {
     Lost { voters: BTreeSet<ServerId>, runs: BTreeSet<u64> },
     /// Changes the settings, or retires or reinstates a holder.
     ChangeMap(Entry),
-    /// Fails if the chain would halt without this server. One that only holds is then draining.
+    /// Fails if the chain would halt without this server. One that only holds is then draining, and
+    /// is not refused if the loss of its copies is accepted.
     PrepareStop { id: ServerId },
     /// Ends the draining of a server that only holds.
     CancelStop { id: ServerId },

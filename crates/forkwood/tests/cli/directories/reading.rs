@@ -21,8 +21,14 @@ async fn a_voter_keeps_its_holders_layers_and_starts_without_them_until_it_is_sp
     assert!(layer.exists(), "reading has folded it");
     drop(store);
 
+    let store = Store::open(&data, Options::default()).unwrap();
+    store.prune().await.unwrap();
+    assert!(layer.exists(), "the library has folded it");
+
     // As release 0.4.0 did.
-    Store::open(&data, Options::default()).unwrap().prune().await.unwrap();
+    store.set_floor(None);
+    store.prune().await.unwrap();
+    drop(store);
     assert!(!layer.exists());
     shell.ok("cluster up --dir c");
     shell.commit_blocks(CLUSTER, 7..=7);

@@ -79,7 +79,9 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
         }
         AdminCommand::PrepareStop { id } => {
             let _turn = run.change_turn.lock().await;
-            until_allowed(node, &run, || departures::check_may_stop(node, &run, id)).await?;
+            if !(order.accepted.copies && node.applier.position().only_holds(id)) {
+                until_allowed(node, &run, || departures::check_may_stop(node, &run, id)).await?;
+            }
             return departures::mark(node, id, attempt, true).await.map(|()| 0);
         }
         AdminCommand::CancelStop { id } => {
@@ -321,6 +323,9 @@ async fn check(
     }
     let next = voters_after(&position, change)?;
     departures::check_may_become(node, run, &next).await?;
+    if let Some(leaver) = change.remove.filter(|&id| position.is_voter(id)) {
+        departures::check_layers(node, leaver, next.clone(), accepted).await?;
+    }
     check_witnesses(node, run, &next).await
 }
 

@@ -47,9 +47,12 @@ pub async fn check_entry(node: &Node, entry: Entry, accepted: Losses) -> Result<
     .await?
 }
 
-/// Fails if the leaver has parts or extents, unless their loss is accepted and the chain can go on.
+/// Fails if the leaver may have parts or extents, unless their loss is accepted and the chain can go on.
 pub async fn check_is_emptied(node: &Node, leaver: ServerId, accepted: Losses) -> Result<()> {
     check_parts(node, leaver, accepted.copies).await?;
+    if !accepted.copies {
+        consider(node, move |now| now.check_all_can_be_read(leaver)).await??;
+    }
     if !node.applier.position().map.counts_on(leaver) {
         return Ok(());
     }
@@ -63,6 +66,16 @@ pub async fn check_is_emptied(node: &Node, leaver: ServerId, accepted: Losses) -
     let map = node.applier.position().map.clone();
     let retiring = map.holders.iter().filter(|(_, it)| it.is_retiring).map(|(&id, _)| id).collect();
     check_holder_may_stop(node, leaver, retiring).await
+}
+
+/// Fails if the holders' layers would not be safe with the `next` voters, who lack the leaver.
+pub async fn check_layers(
+    node: &Node,
+    leaver: ServerId,
+    next: BTreeSet<ServerId>,
+    accepted: Losses,
+) -> Result<()> {
+    consider(node, move |now| now.check_layers_outlast(leaver, &next, accepted.copies)).await?
 }
 
 /// Fails if the chain would halt with these voters. Those that are draining count as stopped.
