@@ -1,13 +1,13 @@
-# A server that also holds never takes orders after a restart, if a later voter leads
+# A server that also holds took no orders after a restart, if a later voter led
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
+**Found by** an independent model tester, on c0a5318a.
 
-**Rank 2. Plain use:** `init --parts N`, a voter added or replaced, that voter leads, and another server restarts. Breaks SV2, SV7, SP16.
+**How it showed.** With `--parts`, a voter was added and led, and another server restarted. That one logged "the leader's orders could not be taken: server 7: no address is known" every second. Its extents counted as short, and after a rolling restart the floor stood still.
 
-**What came.** The restarted server is `ready`, but logs "the leader's orders could not be taken: server 7: no address is known" every second. Its holder reports nothing and counts as DOWN. After a rolling restart or a power cut, all extents are short, some `unreadable`, the floor stands still, layers pile up, and `status` tells the operator to add disk. (Read, not shown: commits then end at the layers' budget.) First seen in a soak after `replace-voter` and a kill of all.
+**Cause.** The holder's side asks the leader for the roster through links of its own. After a start those know only the config's members, and learn the others from that very roster.
 
-**Cause (log and reading).** `control/obeying.rs::beat` calls `beating::obey(holder, leader, ..)`, which asks the leader for the roster through the *holder's* links. After a start those know only the config's members, and learn others only from that very roster.
+**Rule.** Before it passes a briefing on, the fork server tells its holder every member's address. That covers the charter of an emptied server too.
 
-**Rule.** Both roles of a server share one address book; or the holder takes roster and charter from its own fork server.
+**Option not chosen.** To take the roster from its own fork server fails while that is still copying the state, and has none.
 
-**Suspected siblings.** An emptied combined server (`Charter`); one that reaches the leader only through a relay; `ToLeader::Folded`.
+**Test.** `cli::readiness::a_server_that_also_holds_takes_orders_from_a_leader_that_its_config_lacks`.

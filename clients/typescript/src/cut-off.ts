@@ -29,7 +29,8 @@ async function whyCutOff(link: Link, elsewhere: Elsewhere): Promise<string | und
   // The server waits 5 s for a leader before it refuses, so a shorter break loses no fork.
   const refusal = await link.unary('Tip', [], proto.Header).catch((error) => error);
   if (!(refusal instanceof ForkwoodError) || kindOf(refusal) !== 'unavailable') return undefined;
-  if ((await link.unary('Status', [], proto.ServerStatus)).ready) return undefined;
+  const status = await link.unary('Status', [], proto.ServerStatus);
+  if (status.ready || status.catchingUp) return undefined;
   await elsewhere.tip({ others: { except: link.server.id } });
   return refusal.reason;
 }

@@ -27,7 +27,7 @@ test('a commit on a server that is cut off gets its verdict from the others', as
   const fork = await client.fork({ server: 2 });
   peers.down = true;
   peers.cut();
-  await until(async () => !(await client.status(2)).ready);
+  await until(() => client.status(2).then((it) => !it.ready && !it.catchingUp));
   await assert.rejects(fork.commit(), { code: 'fork_not_found', message: /cut off/ });
   await assert.rejects(client.outcome(fork.attempt), { code: 'not_committed' });
 });
@@ -54,7 +54,7 @@ test('a client whose first server is cut off learns of new servers from the othe
   await using client = await cluster.connect({ prefer: Object.keys(peers.via)[1] });
   peers.down = true;
   peers.cut();
-  await until(async () => !(await client.status(2)).ready);
+  await until(() => client.status(2).then((it) => !it.ready && !it.catchingUp));
   await forkwood('cluster', 'add', '--dir', cluster.dir);
   // While it follows the tip, it asks every 2 s.
   const tips = client.watchTip();

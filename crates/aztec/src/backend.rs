@@ -99,7 +99,7 @@ impl Backend {
         let Target::Cluster(client) = &self.target else { return Ok(()) };
         let kept = retrying(|| async {
             let ready = client.status().await.into_iter().filter_map(|(_, status)| status.ok());
-            let kept = ready.filter(|it| it.ready).map(|it| it.history_blocks).max();
+            let kept = ready.filter(|it| it.serves()).map(|it| it.history_blocks).max();
             kept.ok_or_else(|| Code::Unavailable.because("no server is ready"))
         });
         let kept = kept.await?;

@@ -34,11 +34,13 @@ mod plan;
 
 mod custody;
 mod departures;
+mod dues;
 mod first_holders;
 mod health;
 
 pub use chain::{Chain, leaf_bytes};
 pub use custody::{Custody, CustodyEntry, Fate, Inventory, Roll, RollCall, RollFacts};
+pub use dues::{Dues, Standing};
 pub use entry::{Change, Entry};
 pub use first_holders::FirstHolders;
 pub use health::{ExtentCounts, ExtentState, Health, Warning, ZoneHealth};

@@ -43,6 +43,11 @@ impl ServerStatus {
         }
     }
 
+    /// Whether it answers for what it has. It need not have all that it should.
+    pub fn serves(&self) -> bool {
+        self.ready || self.catching_up
+    }
+
     /// Sets each one's `lag` behind the furthest of them.
     pub fn fill_in_lags(all: Vec<&mut Self>) {
         let furthest = all.iter().map(|status| status.applied_entries).max().unwrap_or(0);

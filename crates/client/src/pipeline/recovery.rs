@@ -194,7 +194,7 @@ pub(super) async fn until_cut_off(client: &Client, link: &Link) -> Error {
         if let Err(Failed { error: refusal, kind: FailureKind::Refused(Code::Unavailable), .. }) =
             Box::pin(own_server.send::<proto::Header>("Tip", &proto::Empty {})).await
             && let Ok(status) = Box::pin(client.status_of(link.server.id)).await
-            && !status.ready
+            && !status.serves()
             && Box::pin(first_answer(others, Purpose::Call, Duration::ZERO, tip)).await.is_ok()
         {
             link.health.penalise(Penalty::Long);

@@ -67,7 +67,8 @@ async fn once_spread(client: &Client, limits: &[Limit]) -> ClusterOverview {
     let start = Instant::now();
     loop {
         let overview = client.overview().await;
-        let is_awaited = |row| lags(&overview, row, limits) && row.status.iter().any(|it| it.ready);
+        let is_awaited =
+            |row| lags(&overview, row, limits) && row.status.iter().any(|it| it.serves());
         if !overview.servers.iter().any(is_awaited) || start.elapsed() > SPREAD_TIMEOUT {
             return overview;
         }

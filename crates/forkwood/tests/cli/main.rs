@@ -35,6 +35,7 @@ mod old_data;
 mod one_off;
 mod operating_holders;
 mod questions;
+mod readiness;
 mod restored_voter;
 mod restoring_from_several;
 mod restoring_holders;

@@ -32,7 +32,7 @@ async fn leave_behind(rig: &Rig) -> Result<()> {
 
 async fn until_ranges(rig: &Rig, id: ServerId, firsts: impl Fn(&[u64]) -> bool) -> Result<()> {
     let has_them = |status: &forkwood_client::ServerStatus| {
-        status.ready && firsts(&Vec::from_iter(status.archived.iter().map(|range| range.first)))
+        status.serves() && firsts(&Vec::from_iter(status.archived.iter().map(|range| range.first)))
     };
     rig.status_when(id, has_them).await.map(drop)
 }

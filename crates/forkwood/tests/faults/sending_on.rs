@@ -115,7 +115,7 @@ async fn a_commit_on_a_server_that_is_cut_off_gets_its_verdict_from_the_others()
     let client = rig.probe.client().clone();
     let fork = eventually(async || client.on(4).fork(None).await).await?;
     rig.network.partition(&[ServerId(4)]);
-    rig.status_when(ServerId(4), |status| !status.ready).await?;
+    rig.status_when(ServerId(4), |status| !status.serves()).await?;
     assert_eq!(fork.commit(vec![]).await.unwrap_err().code, Code::ForkNotFound);
     assert_eq!(client.outcome(fork.attempt()).await.unwrap_err().code, Code::NotCommitted);
     rig.discard();

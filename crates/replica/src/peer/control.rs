@@ -1,7 +1,7 @@
 //! What servers ask the leader about each other. Any fork server passes it on.
 
 use crate::schema::consensus::LogId;
-use forkwood_control::{Heartbeat, Inventory, Orders, RollCall, Silence};
+use forkwood_control::{Dues, Heartbeat, Inventory, Orders, RollCall, Silence};
 use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -29,13 +29,15 @@ pub enum ToLeader {
     Overview,
 }
 
-/// What a holder's heartbeat carries for the operator. No decision rests on it.
+/// What a holder's heartbeat carries besides its report. No plan rests on it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct HolderFigures {
     /// A `ServerStatus` in protobuf.
     pub status: bytes::Bytes,
     /// The disk that each extent takes, with its share of the indexes.
     pub extent_bytes: Vec<(ExtentId, u64)>,
+    /// It is not ready until a voter has called it back.
+    pub awaits_call: bool,
 }
 
 /// The reply to a heartbeat.
@@ -50,8 +52,11 @@ pub struct Briefing {
     pub called: RollCall,
     /// For a holder: the fork servers that it should ask last.
     pub unwell: BTreeSet<ServerId>,
+    /// For a fork server that also holds: no voter can call it.
+    pub is_unreached: bool,
     /// For a holder that is in the map, as are the rest.
     pub orders: Option<Orders>,
+    pub dues: Dues,
     /// The other holders of its extents, with their addresses.
     pub twins: BTreeMap<ServerId, String>,
     /// Changes when it should ask for the roster again.

@@ -111,6 +111,8 @@ pub enum Request {
     Status,
     /// Tells a server that only holds whether it is about to be stopped: `()`.
     Drain { attempt: AttemptId, is_draining: bool },
+    /// Shows a holder that its advertised address leads to it: `()`.
+    CallBack,
     /// Whether the receiver can call this holder: `bool`.
     Reaches { id: ServerId, address: String },
     /// From a mirror, waiting briefly for the first: the id and announcement of each publication

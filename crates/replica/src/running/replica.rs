@@ -10,7 +10,7 @@ use crate::{
         control::{obeying::ask_leader, overview},
         held_heads,
         holder::Holding,
-        mirror, revoke, submit,
+        lacked_history, mirror, revoke, submit,
     },
     running::{lifecycle, service::Roles},
     schema::{consensus::Action, leaps, position::Position},
@@ -402,6 +402,21 @@ impl Replica {
     /// That of its other role, if it has both, as of its last heartbeat.
     pub fn holder_status(&self) -> Option<ServerStatus> {
         Some(self.owner.holding.lock().as_ref()?.0.last_status.lock().clone())
+    }
+
+    /// Why its other role is not ready, if it has both and is still a holder.
+    pub fn holders_lack(&self) -> Option<String> {
+        let holding = self.owner.holding.lock();
+        let status = holding.as_ref()?.0.last_status.lock();
+        // The server itself knows sooner whether it drains.
+        let is_sound = status.ready || status.draining && status.waiting_for.is_empty();
+        let is_excused = is_sound || self.map().removed.contains(&self.node.me.id);
+        (!is_excused).then(|| status.waiting_for.clone())
+    }
+
+    /// What this archive has yet to copy from others, in words.
+    pub async fn lacked_history(&self) -> Result<Option<String>> {
+        lacked_history::describe(&self.node).await
     }
 
     /// Says where the status comes from that the leader asks this server for.

@@ -70,6 +70,7 @@ impl Answerer for Roles {
                     _ => error,
                 }),
             },
+            (Request::CallBack, _) => self.holder.clone().answer(from, Request::CallBack).await,
             (Request::Furthest, _) => {
                 Ok(codec::encode(&furthest(&self.host).max(self.holder.furthest())).into())
             }
@@ -127,6 +128,7 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             return Box::pin(control::leading::answer(node, question, leader_only)).await;
         }
         Request::Status => return control::overview::own_status(node).await,
+        Request::CallBack => return Err(Code::InvalidArgument.because("it is no holder")),
         Request::Drain { .. } => {
             return Err(Code::InvalidArgument.because("a fork server is drained by its client"));
         }

@@ -68,6 +68,13 @@ impl Histories {
         self.0.clone().into_iter().filter(|(id, _)| !is_it(*id)).collect()
     }
 
+    /// What it may have in the history that it runs with, which alone goes on after the `tip`.
+    pub fn present(&self, tip: BlockNumber) -> Stock {
+        let future = BlockSet::after(tip);
+        let told = self.0.iter().filter(|(id, _)| **id != UNTOLD).map(|(_, it)| it);
+        told.filter(|it| !it.blocks.within(&future).is_empty()).sum()
+    }
+
     /// All that the server may have, on any volume.
     pub fn stock(&self) -> Stock {
         self.0.values().sum()

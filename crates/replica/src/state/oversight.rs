@@ -41,6 +41,8 @@ impl Oversight {
         self.heartbeats.take_over();
         self.silence = Silence::default();
         self.roll = Roll::default();
+        // Those of an earlier term would tell a holder of dues that are long out of date.
+        self.briefings.clear();
     }
 
     pub fn is_being_copied(&self) -> bool {
@@ -80,6 +82,8 @@ struct Caller {
     address: String,
     /// Whether it has sent a heartbeat since it was last called. The dead are left alone.
     is_heard: bool,
+    /// Whether that heartbeat asked for a call.
+    awaits_call: bool,
     /// In a row.
     missed_calls: u32,
     /// While a release waits for it: whether it has taken a call since.
@@ -98,8 +102,14 @@ impl Callers {
         let known = self.all.get(&id).filter(|it| it.address == address);
         let missed_calls = known.map_or(at_first, |it| it.missed_calls);
         let (address, has_answered) = (address.into(), known.and_then(|it| it.has_answered));
-        self.all.insert(id, Caller { address, is_heard: true, missed_calls, has_answered });
+        let (is_heard, awaits_call) = (true, false);
+        self.all.insert(id, Caller { address, is_heard, awaits_call, missed_calls, has_answered });
         !self.is_unreached(id)
+    }
+
+    /// Has a holder that was just heard called in the next round.
+    pub fn hurry(&mut self, id: ServerId) {
+        self.all.entry(id).and_modify(|it| it.awaits_call = true);
     }
 
     pub fn is_unreached(&self, id: ServerId) -> bool {
@@ -120,7 +130,7 @@ impl Callers {
         self.round += 1;
         let mut due = Vec::new();
         for (turn, (&id, it)) in (self.round..).zip(&mut self.all) {
-            let is_pressing = it.missed_calls > 0 || it.has_answered.is_some();
+            let is_pressing = it.awaits_call || it.missed_calls > 0 || it.has_answered.is_some();
             if (is_pressing || turn % rounds == 0) && std::mem::take(&mut it.is_heard) {
                 due.push((id, it.address.clone()));
             }

@@ -14,10 +14,7 @@ pub(crate) use listener::Listener;
 use crate::state::node::Node;
 use history::History;
 use listener::{Page, Pages};
-use std::{sync::Arc, time::Duration};
-
-/// How long a server may take to prove that it is caught up.
-const READY_TIMEOUT: Duration = Duration::from_millis(900);
+use std::sync::Arc;
 
 /// A fork server's.
 pub(crate) struct Monitor {
@@ -48,13 +45,10 @@ impl Pages for Monitor {
         })
     }
 
-    /// The phase tells only after a while that a server is cut off, so it must also get through
-    /// the barrier that a fork of the tip does.
     async fn check_ready(&self) -> Result<(), String> {
-        self.node.status().check_ready()?;
-        match tokio::time::timeout(READY_TIMEOUT, self.node.replica.current()).await {
-            Ok(store) => store.map(drop).map_err(|error| error.message),
-            Err(_) => Err("cannot confirm the tip with a majority".into()),
+        if self.node.takes_forks() {
+            self.node.check_tip().await;
         }
+        self.node.status().check_ready()
     }
 }

@@ -18,7 +18,7 @@ pub(crate) fn report_load(node: &Node) {
     node.replica.report_load(LoadReport {
         cores: if takes_clients && !is_closed { node.forks.load.cores as u32 } else { 0 },
         is_local_only: takes_clients && is_closed,
-        is_ready: node.is_ready(),
+        is_ready: node.takes_forks(),
         is_voter: node.replica.status().role == forkwood_replica::Role::Voter,
         copy: node.replica.own_copy(),
         regulars: node.forks.rebalancing.regulars() as u32,

@@ -136,6 +136,7 @@ async fn run(
     node.spawn(crate::running::reclaiming::run(node.clone()));
     node.spawn(crate::running::load_reports::run(node.clone(), probe));
     node.spawn(crate::state::catching_up::run(node.clone()));
+    node.spawn_on(&node.control, crate::state::readiness::run(node.clone()));
     node.spawn(listener.run(router));
     node.spawn_on(&node.control, monitor.run(monitor::Monitor::start(node.clone()), tasks));
     let (id, address) = (node.config.id, &node.config.member()?.address);

@@ -26,7 +26,8 @@ pub(crate) async fn run(node: Arc<Node>, health: HealthReporter) {
             node.lag.note(Instant::now());
         }
         let is_ready = node.is_ready();
-        if reported.replace(is_ready) != Some(is_ready) {
+        let now = (is_ready, node.takes_forks());
+        if reported.replace(now) != Some(now) {
             crate::running::load_reports::report_load(&node);
             let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
             for service in ["", ForkwoodServer::<Service>::NAME] {

@@ -4,6 +4,7 @@ pub mod catching_up;
 pub mod forks;
 pub mod limiting;
 pub mod node;
+pub mod readiness;
 pub mod status;
 pub mod tasks;
 pub mod witness_cache;

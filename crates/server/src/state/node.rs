@@ -5,7 +5,10 @@ use crate::{
     admission::{Account, Admission, Holder},
     gauges::{lag::Lag, memory::Memory, ration::Ration, stats::Counters, stats::Timings},
     settings::credentials::Identity,
-    state::{forks::Forks, limiting::Limiter, tasks::Tasks, witness_cache::WitnessCache},
+    state::{
+        forks::Forks, limiting::Limiter, readiness::Findings, tasks::Tasks,
+        witness_cache::WitnessCache,
+    },
     transport::{
         gate::Gate,
         stream::Decoder,
@@ -51,6 +54,7 @@ pub(crate) struct Node {
     /// The operators' commands that have set `draining`, so that a late copy of one does not.
     pub drains: Mutex<HashSet<AttemptId>>,
     pub lag: Lag,
+    pub findings: Findings,
     /// These two are as in a [`forkwood_replica::LoadReport`].
     pub probe_us: AtomicU32,
     pub slow_by_us: AtomicU32,
@@ -103,6 +107,7 @@ impl Node {
             draining: AtomicBool::new(false),
             drains: Mutex::default(),
             lag: Lag::default(),
+            findings: Findings::new(&config),
             probe_us: 0.into(),
             slow_by_us: 0.into(),
             readers_entries: Ration::default(),

@@ -8,7 +8,7 @@ use crate::{
 use forkwood_disk::hung_read;
 use forkwood_proto::proto::{BlockRange, ServerStatus};
 use forkwood_proto::wire::Traffic;
-use forkwood_replica::{Phase, ReplicaStatus, StatusSource};
+use forkwood_replica::{ReplicaStatus, StatusSource};
 use forkwood_store::{ArchiveSummary, Store};
 use forkwood_trees::{BlockNumber, Code, Error};
 use rustix::time::{ClockId, clock_gettime};
@@ -47,14 +47,6 @@ pub(crate) fn of_process(
 }
 
 impl Node {
-    pub fn is_ready(&self) -> bool {
-        self.can_serve() && !self.draining.load(Relaxed)
-    }
-
-    pub fn can_serve(&self) -> bool {
-        hung_read().is_none() && self.replica.status().phase == Phase::Serving
-    }
-
     /// Lets the leader ask for [`Self::status`]. The pointer is weak, as this owns the replica.
     pub fn share_status(self: &Arc<Self>) {
         let node = Arc::downgrade(self);
@@ -68,6 +60,7 @@ impl Node {
         pins.extend(self.proposal_leases().iter().map(|lease| lease.base.number));
         let leads = replica.leader == Some(replica.id);
         let counters = self.own_counters(&replica);
+        let (takes_forks, lack) = (self.takes_forks(), self.lack());
         let mut status = ServerStatus {
             id: replica.id.0,
             role: match (replica.is_member, leads) {
@@ -76,7 +69,8 @@ impl Node {
                 (true, true) => "leader".into(),
                 (true, false) => replica.role.to_string(),
             },
-            ready: self.is_ready(),
+            ready: takes_forks && lack.is_none(),
+            catching_up: takes_forks && lack.is_some(),
             waiting_for: hung_read().unwrap_or(replica.reason),
             joining: replica.is_joining,
             leader: replica.leader.map(|id| id.0),
@@ -106,6 +100,10 @@ impl Node {
         }
         if let Some(holder) = self.replica.holder_status() {
             add_holder(&mut status, holder);
+        }
+        if let Some(lack) = lack.filter(|_| takes_forks) {
+            let fault = Some(status.waiting_for).filter(|it| !it.is_empty());
+            status.waiting_for = fault.map_or(lack.clone(), |fault| format!("{lack}; {fault}"));
         }
         if let (Some(limits), true) = (&status.limits, status.waiting_for.is_empty()) {
             status.waiting_for = limits.misfit.clone();
@@ -149,7 +147,7 @@ fn add_holder(status: &mut ServerStatus, holder: ServerStatus) {
     for (name, count) in holder.counters {
         *status.counters.entry(name).or_default() += count;
     }
-    // A holder that is not ready has only just started, or lacks a leader as the fork server does.
+    // Why it is not ready is the server's `lack`.
     if status.waiting_for.is_empty() && holder.ready {
         status.waiting_for = holder.waiting_for;
     }

@@ -179,10 +179,10 @@ async fn reads_leave_a_server_that_is_cut_off_from_the_holders() {
     let config = cluster.client_config("a", Access::Reader);
     let config = ClientConfig { prefer: Some(other), liveness_ms: 1000, ..config };
     let client = Client::connect(&config).await.unwrap();
-    let is_ready = async || client.status_of(2).await.map(|status| status.ready);
-    until(async || is_ready().await == Ok(true)).await;
+    let serves = async || client.status_of(2).await.map(|status| status.serves());
+    until(async || serves().await == Ok(true)).await;
     link.isolate();
-    until(async || is_ready().await == Ok(false)).await;
+    until(async || serves().await == Ok(false)).await;
     // It may be cut off for as long as the client's liveness.
     tokio::time::sleep(Duration::from_millis(1500)).await;
     let read = Read::LowLeaf { tree: TreeId::NULLIFIERS, key: Field::from_noise(7) };
@@ -195,7 +195,7 @@ async fn a_cut_off_server_of_a_spread_base_sends_on_no_read_that_it_can_answer()
     let mut cluster = Cluster::configured(1, 1, spread).await;
     let client = watchful_client(&cluster).await;
     cluster.stop(1).await;
-    until(async || client.status_of(2).await.is_ok_and(|status| !status.ready)).await;
+    until(async || client.status_of(2).await.is_ok_and(|status| !status.serves())).await;
     tokio::time::sleep(Duration::from_millis(1500)).await;
     let values = |count| {
         let keys = (0..count).map(Field::from_noise).collect();

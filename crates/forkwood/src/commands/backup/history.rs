@@ -49,7 +49,7 @@ impl Choice {
         let mut ready = Vec::new();
         if self.server.is_none() {
             let statuses = client.status().await.into_iter().flat_map(|(_, status)| status);
-            ready.extend(statuses.filter(|status| status.ready));
+            ready.extend(statuses.filter(|status| status.serves()));
         }
         ready.sort_by_key(|it| {
             let archived: u64 = it.archived.iter().map(|it| it.last - it.first + 1).sum();

@@ -28,7 +28,7 @@ pub async fn run(node: &Node) {
 /// `address` is for a holder that the map does not have yet.
 pub async fn reaches(node: &Node, id: ServerId, address: &str) -> bool {
     node.links.learn_address(id, address);
-    let ping = timeout(PING_TIMEOUT, node.links.ask(id, &Request::Ping));
+    let ping = timeout(PING_TIMEOUT, node.links.ask(id, &Request::CallBack));
     id == node.me.id || matches!(ping.await, Ok(Ok(_)))
 }
 

@@ -86,6 +86,7 @@ async fn brief(node: &Node) -> Result<()> {
 fn briefings(now: Situation, roster_digest: [u8; 32]) -> BTreeMap<ServerId, Briefing> {
     let briefing = |orders| Briefing { orders: Some(orders), roster_digest, ..Briefing::default() };
     let mut all = BTreeMap::from_iter(now.orders().into_iter().map(|(id, it)| (id, briefing(it))));
+    now.dues().into_iter().for_each(|(id, dues)| all.entry(id).or_default().dues = dues);
     for (extent, holding) in now.map.all_holdings() {
         let twins = &mut all.entry(holding.holder).or_default().twins;
         for twin in now.map.holdings(extent).iter().filter(|it| it.holder != holding.holder) {
@@ -161,6 +162,10 @@ fn hear(
     let mut oversight = node.oversight.lock();
     let unreached =
         heartbeat.holder.take_if(|it| !oversight.callers.hear(from, &it.site.address, is_new));
+    if figures.as_ref().is_some_and(|it| it.awaits_call) {
+        oversight.callers.hurry(from);
+    }
+    let is_unreached = unreached.is_some();
     if let (Some(report), None) = (unreached, heartbeat.fork_server) {
         let address = report.site.address;
         return Err(
@@ -170,6 +175,7 @@ fn hear(
     oversight.figures.extend(figures.map(|it| (from, it)));
     let mut briefing = oversight.briefings.get(&from).cloned().unwrap_or_default();
     (briefing.leader, briefing.called) = (node.me.id, position.custody.called());
+    briefing.is_unreached = is_unreached;
     briefing.applied = node.applier.position().last;
     if inventory.is_some_and(|inventory| oversight.roll.hear(from, *inventory)) {
         node.roll_has_news.notify_one();

@@ -14,7 +14,11 @@ use forkwood_store::FloorNeeds;
 use forkwood_trees::{Result, ServerId};
 use futures::FutureExt;
 use serde::de::DeserializeOwned;
-use std::{collections::BTreeSet, pin::pin, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -94,7 +98,7 @@ async fn beat(
         called = briefing.called;
         let (leader, now) = (briefing.leader, briefing.silence.after(&silent.borrow()));
         if let Some(holder) = holder
-            && let Err(error) = beating::obey(holder, leader, briefing).await
+            && let Err(error) = obey_as_holder(node, holder, briefing).await
         {
             tracing::info!(%error, "the leader's orders could not be taken");
         }
@@ -110,6 +114,17 @@ async fn beat(
             oversight.heartbeats.take_over();
         }
     }
+}
+
+/// A holder's own links know only the config's members until it has asked the leader for the rest.
+async fn obey_as_holder(node: &Node, holder: &Arc<HolderNode>, briefing: Briefing) -> Result<()> {
+    let leader = briefing.leader;
+    let members = node.roster.members(&node.applier.position(), &node.config);
+    members.iter().for_each(|it| holder.links.learn_address(it.id, &it.address));
+    if leader == node.me.id || briefing.is_unreached {
+        holder.is_called.store(leader == node.me.id, Relaxed);
+    }
+    beating::obey(holder, leader, briefing).await
 }
 
 fn report(node: &Node, routed: Version) -> Result<ForkServerReport> {

@@ -39,6 +39,9 @@ pub async fn run(node: Arc<HolderNode>) {
             tracing::warn!(%error, "the leader does not take this holder's heartbeat");
         }
         last_failure = failure.map(|it| it.code);
+        if last_failure == Some(Code::InvalidArgument) {
+            node.is_called.store(false, Relaxed);
+        }
         sleep(if last_failure.is_some() { HEARTBEAT_PERIOD / 4 } else { HEARTBEAT_PERIOD }).await;
     }
 }
@@ -97,7 +100,7 @@ async fn beat(node: &Arc<HolderNode>, via: ServerId) -> Result<()> {
 
 /// Takes in the reply to a heartbeat. Whatever else it needs, it asks of the server `via`.
 pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> Result<()> {
-    let Briefing { leader, applied, orders, twins, roster_digest, unwell, .. } = briefing;
+    let Briefing { leader, applied, orders, dues, twins, roster_digest, unwell, .. } = briefing;
     *node.unwell.lock() = unwell;
     *node.leader.lock() = Some(leader);
     node.is_unlisted.store(orders.is_none() && node.orders.borrow().is_none(), Relaxed);
@@ -128,6 +131,7 @@ pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> 
     }
     *node.seen.lock() = applied;
     take(node, orders);
+    node.dues.lock().0 = dues;
     *node.briefed.lock() = Some(Instant::now());
     save_revocations(node).await
 }

@@ -9,7 +9,7 @@ use crate::{
     state::roster::HeardRoster,
 };
 use bytes::Bytes;
-use forkwood_control::Orders;
+use forkwood_control::{Dues, Orders, Standing};
 use forkwood_proto::proto::ServerStatus;
 use forkwood_store::{
     Holder,
@@ -61,6 +61,10 @@ pub struct HolderNode {
     pub seen: Mutex<Option<LogId>>,
     /// When a leader last gave it orders.
     pub briefed: Mutex<Option<Instant>>,
+    /// What it must have to be ready, as of then.
+    pub dues: Mutex<(Dues, Standing)>,
+    /// Whether a voter has reached this very process, and the leader has not complained since.
+    pub is_called: AtomicBool,
     pub drains: Mutex<Drains>,
     /// That of its last heartbeat.
     pub last_status: Mutex<ServerStatus>,
@@ -92,7 +96,12 @@ impl HolderNode {
             orders: watch::Sender::default(),
             seen: Mutex::default(),
             briefed: Mutex::default(),
-            last_status: Mutex::default(),
+            dues: Mutex::default(),
+            is_called: AtomicBool::default(),
+            last_status: Mutex::new(ServerStatus {
+                waiting_for: "it has yet to report its extents".into(),
+                ..ServerStatus::default()
+            }),
             drains: Mutex::default(),
             is_unlisted: AtomicBool::default(),
             folding: Mutex::default(),

@@ -9,7 +9,7 @@ use crate::{
 use bytes::Bytes;
 use forkwood_trees::{Code, Result, ServerId};
 use prost::Message;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tokio_util::sync::CancellationToken;
 
 #[tonic::async_trait]
@@ -26,6 +26,10 @@ impl Answerer for HolderNode {
         match request {
             Request::Store(request) => self.store()?.answer(request).await,
             Request::Ping => Ok(Bytes::new()),
+            Request::CallBack => {
+                self.is_called.store(true, Relaxed);
+                Ok(Bytes::new())
+            }
             Request::Furthest => Ok(codec::encode(&self.furthest()).into()),
             Request::Hail { address } => {
                 self.links.learn_address(from, &address);

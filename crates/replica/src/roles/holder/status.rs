@@ -1,10 +1,11 @@
 //! What a holder tells the operator of itself.
 
-use super::node::HolderNode;
+use super::{duties::have, node::HolderNode};
 use crate::peer::{HEARTBEAT_PERIOD, HolderFigures};
 use forkwood_proto::proto::ServerStatus;
 use forkwood_store::{Condition, ExtentReport, Holder, HolderStats};
 use prost::Message;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// It is no longer ready when the leader has taken none of this many heartbeats.
 const MISSED_BEATS: u32 = 5;
@@ -37,8 +38,17 @@ fn status_with(node: &HolderNode, Contents { extents, stats }: &Contents) -> Ser
         .or_else(|| {
             let is_in_doubt = extents.iter().any(|it| it.condition == Condition::Unconfirmed);
             is_in_doubt.then(|| "it has yet to check its extents against the chain".into())
+        })
+        .or_else(|| {
+            let uncalled = || format!("no voter has reached it at {} yet", node.own.site.address);
+            (!node.is_called.load(Relaxed)).then(uncalled)
         });
+    let lack = {
+        let (dues, standing) = &mut *node.dues.lock();
+        standing.lack(dues, &extents.iter().map(|it| (it.extent, have(it))).collect())
+    };
     let draining = node.drains.lock().is_draining;
+    let serves = obstacle.is_none() && !draining;
     let disk_bytes = extents.iter().map(|it| it.bytes).sum::<u64>() + stats.index_bytes;
     let served = extents.iter().filter(|it| it.condition == Condition::Serving);
     let counters = [
@@ -58,8 +68,12 @@ fn status_with(node: &HolderNode, Contents { extents, stats }: &Contents) -> Ser
     ServerStatus {
         id: node.config.id.0,
         role: "holder".into(),
-        ready: obstacle.is_none() && !draining,
-        waiting_for: obstacle.or_else(|| extents.iter().find_map(fault)).unwrap_or_default(),
+        ready: serves && lack.is_none(),
+        catching_up: serves && lack.is_some(),
+        waiting_for: obstacle
+            .or(lack)
+            .or_else(|| extents.iter().find_map(fault))
+            .unwrap_or_default(),
         draining,
         folded: served.map(|it| it.block.0).min().unwrap_or(0),
         disk_bytes,
@@ -77,7 +91,11 @@ pub fn figures(node: &HolderNode, contents: &Contents) -> HolderFigures {
     let sizes = served.map(|it| (it.extent, (it.bytes as f64 * with_index) as u64));
     let status = status_with(node, contents);
     node.last_status.lock().clone_from(&status);
-    HolderFigures { status: status.encode_to_vec().into(), extent_bytes: sizes.collect() }
+    HolderFigures {
+        status: status.encode_to_vec().into(),
+        extent_bytes: sizes.collect(),
+        awaits_call: !node.is_called.load(Relaxed),
+    }
 }
 
 fn fault(ExtentReport { extent, condition, damage, .. }: &ExtentReport) -> Option<String> {

@@ -144,7 +144,7 @@ async fn check_holder_may_stop(
 
 async fn unready(node: &Node, ids: Vec<ServerId>) -> BTreeSet<ServerId> {
     let mut all = statuses(node, ids).await;
-    all.retain(|_, status| !status.as_ref().is_ok_and(|it| it.ready));
+    all.retain(|_, status| !status.as_ref().is_ok_and(|it| it.serves()));
     all.into_keys().collect()
 }
 

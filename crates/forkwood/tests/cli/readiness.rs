@@ -1,0 +1,219 @@
+//! A server says that it is ready only once the next one may lose its disk.
+
+use crate::last_copies::until_status;
+use crate::spread::answers;
+use crate::support::{CLUSTER, Shell, eventually, free_addresses, http_get};
+use serde_json::{Value, json};
+use std::process::Child;
+
+const LEAVES: &str = "--leaves 60000 --history-blocks 2";
+
+fn row(shell: &Shell, id: u64) -> Value {
+    let status = shell.status();
+    let mut servers = status["servers"].as_array().into_iter().flatten();
+    servers.find(|it| it["id"] == id).cloned().unwrap_or_default()
+}
+
+/// A server that was started by hand.
+struct Run {
+    id: u64,
+    child: Child,
+    monitor: String,
+}
+
+impl Run {
+    /// Its monitor gets a known port, so that it can be probed from the first moment.
+    fn start(shell: &Shell, id: u64) -> Self {
+        let (file, [monitor]) = (format!("c/node-{id}/server.toml"), free_addresses());
+        let mut config: toml::Table = shell.read(&file).parse().unwrap();
+        config.insert("monitor".into(), monitor.clone().into());
+        shell.write(&file, config.to_string());
+        let child = shell.serve(&format!("c/node-{id}"));
+        eventually("it listens", || std::net::TcpStream::connect(&monitor).is_ok());
+        Self { id, child, monitor }
+    }
+
+    fn again(shell: &Shell, id: u64) -> Self {
+        shell.kill(&format!("c/node-{id}/pid"));
+        Self::start(shell, id)
+    }
+
+    fn emptied(shell: &Shell, id: u64) -> Self {
+        shell.kill(&format!("c/node-{id}/pid"));
+        shell.sh(&format!("c/node-{id}"), "rm -rf data history-of-*");
+        Self::start(shell, id)
+    }
+
+    fn is_ready(&self) -> bool {
+        http_get(&self.monitor, "/ready").contains(" 200 ")
+    }
+
+    fn metric_says_ready(&self) -> bool {
+        let metrics = http_get(&self.monitor, "/metrics");
+        metrics
+            .lines()
+            .find(|it| it.starts_with("forkwood_ready"))
+            .and_then(|it| it.rsplit(' ').next()?.parse::<f64>().ok())
+            .unwrap()
+            == 1.0
+    }
+
+    #[track_caller]
+    fn until_ready(&self, shell: &Shell) {
+        eventually("its probe passes", || self.is_ready());
+        until_status(shell, self.id, "ready", json!(true));
+        eventually("its metric agrees", || self.metric_says_ready());
+    }
+
+    /// Fails if the probe passes before it gives this reason.
+    #[track_caller]
+    fn until_unready_for(&self, reason: &str) {
+        eventually("its probe gives the reason", || {
+            let page = http_get(&self.monitor, "/ready");
+            assert!(page.contains(" 503 "), "{page}");
+            page.contains(reason)
+        });
+        assert!(!self.metric_says_ready());
+    }
+
+    #[track_caller]
+    fn until_shown_to_lack(&self, shell: &Shell, reason: &str) {
+        self.until_unready_for(reason);
+        eventually("the status gives the reason", || {
+            let row = row(shell, self.id);
+            row["ready"] == false
+                && row["waiting_for"].as_str().is_some_and(|it| it.contains(reason))
+        });
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        let _or_it_was_killed = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+/// The probe's first word is the only thing that each step waits for.
+fn replace_each_disk(shell: &Shell, ids: &[u64]) -> Vec<Run> {
+    let replace = |&id| {
+        let had = shell.extents_in(&format!("c/node-{id}"));
+        let run = Run::emptied(shell, id);
+        eventually("its probe passes", || run.is_ready());
+        assert_eq!(shell.extents_in(&format!("c/node-{id}")) > 0, had > 0);
+        run
+    };
+    ids.iter().map(replace).collect()
+}
+
+#[test]
+fn a_rollout_that_replaces_every_disk_loses_nothing() {
+    let shell = Shell::with_cluster(&format!("{LEAVES} --holders 3"));
+    shell.commit_blocks(CLUSTER, 1..=4);
+    let before = answers(&shell, CLUSTER);
+    let _runs = replace_each_disk(&shell, &[4, 5, 6, 1, 2, 3]);
+    assert_eq!(answers(&shell, CLUSTER), before);
+}
+
+#[test]
+fn nor_does_one_of_servers_that_take_forks_and_hold() {
+    let shell = Shell::with_cluster(&format!("{LEAVES} --parts 2"));
+    shell.commit_blocks(CLUSTER, 1..=4);
+    let before = answers(&shell, CLUSTER);
+    let _runs = replace_each_disk(&shell, &[4, 5, 6, 1, 2, 3]);
+    assert_eq!(answers(&shell, CLUSTER), before);
+}
+
+#[test]
+fn a_holder_needs_no_twin_unless_only_a_twin_has_its_extents() {
+    let shell = Shell::with_cluster(&format!("{LEAVES} --voters 1 --holders 3"));
+    let before = answers(&shell, CLUSTER);
+    shell.ok("cluster down --dir c");
+    let (voter, holder) = (Run::start(&shell, 1), Run::start(&shell, 2));
+    [&voter, &holder].into_iter().for_each(|run| run.until_ready(&shell));
+
+    let emptied = Run::emptied(&shell, 2);
+    emptied.until_shown_to_lack(&shell, "has yet to fetch");
+    let _twin = Run::start(&shell, 3);
+    emptied.until_ready(&shell);
+    shell.kill("c/node-3/pid");
+    assert_eq!(answers(&shell, CLUSTER), before);
+}
+
+#[test]
+fn an_extent_that_is_lost_everywhere_keeps_no_holder_unready() {
+    let shell = Shell::with_cluster(&format!("{LEAVES} --voters 1 --holders 1 --copies 1"));
+    Run::emptied(&shell, 2).until_ready(&shell);
+}
+
+#[test]
+fn a_server_that_lacks_its_extents_still_takes_forks() {
+    let shell = Shell::with_cluster(&format!("{LEAVES} --voters 1 --holders 1 --copies 1"));
+    shell.ok("cluster add --dir c --zone 2");
+    shell.ok(&format!("admin set copies=2 {CLUSTER}"));
+    shell.until_spread_over(2..=3);
+    shell.kill("c/node-2/pid");
+    let both = Run::emptied(&shell, 3);
+    both.until_shown_to_lack(&shell, "has yet to fetch");
+    let mut config: toml::Table = shell.read("c/client.toml").parse().unwrap();
+    config["servers"] = vec![row(&shell, 3)["address"].as_str().unwrap()].into();
+    shell.write("c/one.toml", config.to_string());
+    let opened = shell.script("--cluster c/one.toml", &[json!({"op": "fork", "name": "f"})]);
+    assert!(opened[0].get("error").is_none(), "{opened:?}");
+    assert_eq!(row(&shell, 3)["catching_up"], true);
+}
+
+#[test]
+fn a_holder_is_not_ready_while_its_address_leads_elsewhere() {
+    let shell = Shell::with_cluster(&format!("{LEAVES} --voters 1 --holders 1 --copies 1"));
+    let (file, [elsewhere]) = ("c/node-2/server.toml", free_addresses());
+    let config = shell.read(file);
+    shell.write(file, format!("listen = \"{elsewhere}\"\n{config}"));
+    Run::again(&shell, 2).until_unready_for("no voter has reached it");
+    shell.write(file, config);
+    Run::start(&shell, 2).until_ready(&shell);
+}
+
+#[test]
+fn an_emptied_archive_is_not_ready_until_it_has_the_others_history() {
+    let shell = Shell::with_cluster("--voters 1 --archives 2 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    (1..=3).for_each(|id| until_status(&shell, id, "folded", json!(5)));
+    let roots = || shell.script(CLUSTER, &[json!({"op": "roots", "block": 1})]);
+    let before = roots();
+    shell.kill("c/node-3/pid");
+    let emptied = Run::emptied(&shell, 2);
+    emptied.until_shown_to_lack(&shell, "such as block 0");
+    let _other = Run::start(&shell, 3);
+    eventually("its probe passes", || emptied.is_ready());
+    let _runs = replace_each_disk(&shell, &[3]);
+    drop(emptied);
+    assert_eq!(roots(), before);
+}
+
+#[test]
+fn the_metric_does_not_call_a_server_ready_that_has_just_failed_its_probe() {
+    let shell = Shell::with_cluster("--voters 3");
+    let run = Run::again(&shell, 3);
+    run.until_ready(&shell);
+    shell.sh("c", "kill -STOP $(cat node-1/pid) $(cat node-2/pid)");
+    let said = (run.is_ready(), run.metric_says_ready());
+    shell.sh("c", "kill -CONT $(cat node-1/pid) $(cat node-2/pid)");
+    assert_eq!(said, (false, false));
+    run.until_ready(&shell);
+}
+
+#[test]
+fn a_server_that_also_holds_takes_orders_from_a_leader_that_its_config_lacks() {
+    let shell = Shell::with_cluster(&format!("{LEAVES} --parts 2"));
+    let [address] = free_addresses();
+    shell.ok(&format!("issue server {address} --voter --dir c"));
+    let _later = Run::start(&shell, 7);
+    shell.ok(&format!("admin add-voter 7 {address} {CLUSTER}"));
+    shell.ok(&format!("admin hand-over 7 {CLUSTER}"));
+    for run in [Run::again(&shell, 1), Run::emptied(&shell, 4)] {
+        run.until_ready(&shell);
+        eventually("it holds", || {
+            row(&shell, run.id)["counters"]["held_extents"].as_u64() > Some(0)
+        });
+    }
+}
