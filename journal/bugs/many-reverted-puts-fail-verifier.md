@@ -1,13 +1,13 @@
-# A Rust or Python verifying view refuses a valid block that reverts over 4,096 blind puts
+# A Rust or Python verifying view refused a valid block that reverts over 4,096 blind puts
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
+**Found by** an independent model tester.
 
-Rank 3. Plain use. WI5.
+**How it showed.** A transaction did `checkpoint`, 4,097 `put`s of slots that it had not read, and `revert`. With the builder's own key list, a verifying view gave `unavailable`, and no roots. TypeScript's had no such limit, so validators of two languages disagreed on one block.
 
-A transaction does `checkpoint`, 4,097 `put`s of slots that it has not read, and `revert`. With the builder's own key list, `verifying_view` gives `unavailable: the witness lacks key ...`, and no roots. Every time; 4,000 pass (`--control`). The manual names no such limit, and a key list may have 262,144 keys.
+**Cause.** A verifier holds back the writes that its witness cannot take, until they are reverted. Each read searched them all, so there was a cap, which no builder knew of.
 
-**Cause (read).** `MAX_HELD_WRITES = 4096` in `crates/witness/src/state.rs`. The builder lists reverted blind puts only if a fork's op came between. The count is of writes, and one slot that is put 4,097 times does it too (run once). TypeScript's `VerifyingView` has no such limit (read), so validators of two languages would disagree on one block.
+**Rule.** Whatever a builder leaves out of its list, every verifier can hold back. `HeldWrites` has an index and no cap. Only the validator's own calls make it grow.
 
-**Rule.** Whatever a builder leaves out of its list, every verifier must be able to hold back: index the held writes and drop the cap, or list the keys past it.
+**Option not chosen.** To list the keys past the cap. That would make reverted keys public, and every builder would have to count as the verifier does.
 
-Sibling of `verifying-view-refuses-valid-block`.
+**Test.** `verifying_view::a_block_may_revert_any_number_of_blind_puts`.

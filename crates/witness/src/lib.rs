@@ -27,6 +27,7 @@
 #![warn(missing_docs)]
 
 mod format;
+mod held;
 mod insert;
 mod nodes;
 mod replay;

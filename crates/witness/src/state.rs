@@ -1,14 +1,12 @@
 //! The state that a witness proves, as something to read and write like a fork.
 
 use crate::format::{MAX_MEMORY_BYTES, Parts, bad};
+use crate::held::HeldWrites;
 use crate::tree::{Mark, Tree};
 use forkwood_trees::{
     Answer, Code, Entry, Error, Field, Genesis, Item, LowLeaf, Multiproof, Op, Read, Result,
 };
 use forkwood_trees::{TreeId, TreeSpec, TreeState};
-
-/// Each read searches them all.
-const MAX_HELD_WRITES: usize = 4096;
 
 /// The part of a block's parent that a witness proves, with whatever has been written on top.
 ///
@@ -18,18 +16,7 @@ const MAX_HELD_WRITES: usize = 4096;
 pub struct PartialState {
     trees: Vec<Tree>,
     checkpoints: Vec<Vec<Mark>>,
-    /// Oldest first.
-    held: Vec<Held>,
-}
-
-/// A write that cannot be applied, and that a revert may yet undo.
-#[derive(Clone)]
-struct Held {
-    /// It is undone with the checkpoint of this depth.
-    depth: usize,
-    tree: TreeId,
-    item: Item,
-    refusal: Error,
+    held: HeldWrites,
 }
 
 impl PartialState {
@@ -57,7 +44,7 @@ impl PartialState {
         }
         let tree = |at: usize| Tree::verify(claim.trees[at].clone(), parent[at], parts.proof(at)?);
         let trees = (0..parent.len()).map(tree).collect::<Result<_>>()?;
-        Ok(Self { trees, checkpoints: Vec::new(), held: Vec::new() })
+        Ok(Self { trees, checkpoints: Vec::new(), held: HeldWrites::default() })
     }
 
     /// The trees that it was checked as, without their content at genesis.
@@ -71,8 +58,8 @@ impl PartialState {
     #[inline]
     pub fn get(&self, tree: TreeId, key: Field) -> Result<Option<Field>> {
         let own = self.indexed(tree)?;
-        if let Some(held) = self.held.iter().rfind(|it| (it.tree, it.item.key) == (tree, key)) {
-            return Ok(Some(held.item.value));
+        if let Some(value) = self.held.value(tree, key) {
+            return Ok(Some(value));
         }
         let entry = own.entry(key)?;
         Ok(entry.present.then_some(entry.leaf.value))
@@ -85,12 +72,12 @@ impl PartialState {
     /// roots or an op's answer would depend on it.
     #[inline]
     pub fn write(&mut self, tree: TreeId, item: Item) -> Result<()> {
-        let (depth, may_hold) = (self.checkpoints.len(), self.held.len() < MAX_HELD_WRITES);
+        let depth = self.checkpoints.len();
         let own = self.tree_mut(tree)?;
         match own.write(&[item]) {
             Ok(()) if depth == 0 => own.forget_marks(),
-            Err(refusal) if depth > 0 && may_hold && refusal.code != Code::InvalidArgument => {
-                self.held.push(Held { depth, tree, item, refusal });
+            Err(refusal) if depth > 0 && refusal.code != Code::InvalidArgument => {
+                self.held.hold(depth, tree, item, refusal);
             }
             written => written?,
         }
@@ -112,7 +99,7 @@ impl PartialState {
     pub fn revert(&mut self) -> Result<u32> {
         let marks = self.checkpoints.pop().ok_or_else(no_checkpoint)?;
         self.trees.iter_mut().zip(marks).for_each(|(tree, mark)| tree.go_back(mark));
-        self.held.retain(|held| held.depth <= self.checkpoints.len());
+        self.held.revert_to(self.checkpoints.len());
         Ok(self.checkpoints.len() as u32)
     }
 
@@ -120,20 +107,16 @@ impl PartialState {
     pub fn keep(&mut self) -> Result<u32> {
         let depth = self.checkpoints.len().checked_sub(1).ok_or_else(no_checkpoint)?;
         if depth == 0 {
-            self.check_none_is_held()?;
+            self.held.check_empty()?;
         }
         self.checkpoints.pop();
-        self.held.iter_mut().for_each(|held| held.depth = held.depth.min(depth));
+        self.held.keep_to(depth);
         Ok(depth as u32)
     }
 
     /// Hashes what has been written, and gives every tree's root and size.
     pub fn roots(&mut self) -> Result<Vec<TreeState>> {
-        self.check_none_is_held().map(|()| self.trees.iter_mut().map(Tree::state).collect())
-    }
-
-    fn check_none_is_held(&self) -> Result<()> {
-        self.held.first().map_or(Ok(()), |held| Err(held.refusal.clone()))
+        self.held.check_empty().map(|()| self.trees.iter_mut().map(Tree::state).collect())
     }
 
     /// Runs a fork's operations in order, and gives one result for each. The paths of all its
@@ -150,7 +133,7 @@ impl PartialState {
 
     fn run_one(&mut self, op: &Op) -> Result<Answer> {
         if !matches!(op, Op::Checkpoint | Op::Revert | Op::Keep | Op::Read(Read::Values { .. })) {
-            self.check_none_is_held()?;
+            self.held.check_empty()?;
         }
         match op {
             Op::Read(read) => self.read(read),
