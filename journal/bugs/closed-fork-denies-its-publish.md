@@ -1,13 +1,19 @@
-# Python denies a publish that has happened, once the error has left `with`
+# Python denied a publish that had happened, once the error had left `with`
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
+**Found by** an independent model tester.
 
-Rank 3. One server's crash. calls.md: "a repeat on a lost fork says the same"; clients.md: "A lost fork's publish never gets a verdict"; PY2.
+**How it showed.** A fork's publish landed, and its server died before the answer arrived. The `OutcomeUnknownError` left the `with` block, and its handler made the same call again. That said `fork_not_found`, though another identity had fetched the witness.
 
-A fork's publish lands, and its server dies before the answer arrives. The `OutcomeUnknownError` leaves the `with` block, and its handler makes the same call again. That says `fork_not_found`, though another identity has fetched the witness with the block's writes. 2 of 2. With the handler inside `with` (`--control`) it says `outcome_unknown`.
+**Cause.** What is left of a closed object in Python kept only its commits' fate. Looking for siblings gave two more. A publish whose call was cancelled left no doubt, in Rust too, since a doubt was noted only as an answer passed. And TypeScript denied a publish that succeeded while its fork was being closed. Rust had three flags for this, one in each layer, and TypeScript two.
 
-**Cause (read).** `Remains` in `crates/python/src/open.rs` keeps only the commits' fate. `publish` goes through `Open::with`, which gives "it was closed". TypeScript keeps the doubt after `close` (read).
+**Rule.** A publish is in doubt from its *call* until its caller has another answer than `outcome_unknown`, or a later one succeeds. Behind a doubt a publish fails only as `outcome_unknown`, unless it is refused for its content and the fork goes on. A closed fork takes a success for a doubt too, since the timeout that closed it may have hidden that. One type, `Publishes`, holds the rule in Rust and Python, and one in TypeScript. It replaces the flags.
 
-**Rule.** A closed object keeps every doubt that it had.
+**Options not chosen.**
 
-**Siblings.** `View.publish` and `ReplayableFork.publish` have the same code. It crosses `closed-fork-denies-its-block` with `repeated-publish-denies-itself`.
+- To keep the doubt after every success, also on a fork that is merely lost. Its caller has heard of that success, and `fork_not_found` is what tells it to rebuild.
+- To answer a closed fork's repeat with success. Its witness may be gone by then.
+- To have a client remember each `publish_proposal` that is in doubt. There `fork_not_found` is about the proposal: no server has it, so the builder must build again. That answer does not say that nobody has seen it.
+
+**Tests.** Five cases under "Publishing" in `crates/client/tests/call-rules.txt`, from "nor is it once the fork is closed" on.
+
+**Cost.** A cancelled publish that was in fact refused leaves a doubt as well.

@@ -1,15 +1,13 @@
-# A Rust or Python dry run puts its keys into the builder's public list
+# A Rust or Python dry run put its keys into the builder's public list
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
+**Found by** an independent model tester.
 
-Rank 3 (a leak of keys, with no values). Plain use. SEC8's intent; `keys_read`: "the keys that real reads have needed"; a dry run is on "a scratch copy".
+**How it showed.** A builder dry-ran three candidates, and executed one. If `execute` called `write` under a checkpoint, `values` or `low_leaf`, then `publish_keys()` listed the keys of all three. So validators learned the accounts of transactions that were left out.
 
-A builder dry-runs candidates 500, 600 and 700, and executes only 500. If `execute` calls `write` under a checkpoint, `publish_keys()` gives `[500, 600, 700, 500, 600, 700]`. So validators learn the accounts of transactions that were left out. Every time. With `put` (`--control`) it gives `[500]`.
+**Cause.** A dry run's view shares its reader with the real one, for the cache. The reader also has the key list, and `submit` noted keys there in any mode.
 
-**Cause (read).** The scratch view shares `BaseReader`, and `route` in `executor/submit.rs` calls `note_keys_of`, `note_keys_asked` and the new `note_revertible_keys` in `Mode::Dry` too. TypeScript's scratch notes nothing.
+**Rule.** Only a real view reaches the list, through `lister`. So a dry run's view notes no key, and its own `keys_read` and `publish_keys` are empty. The latter used to send the real view's keys to the servers. TypeScript's scratch state has no call that notes a key, and needed no change.
 
-Each key also comes twice: once through `uncached`, and once when it is cached. That halves the room: see `list-has-keys-twice`.
+**Option not chosen.** A reader of its own for each pass. It would share the cache behind a lock, which every later read of the view would then take.
 
-**Rule.** Nothing in `Mode::Dry` notes a key, and a key is listed once.
-
-**Siblings.** `values`, `low_leaf` and `find` in a dry run; a `put` before any `write`.
+**Test.** `verifying_view::a_dry_run_lists_no_key_whatever_it_calls`.

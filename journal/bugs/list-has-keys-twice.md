@@ -1,13 +1,13 @@
-# A Rust or Python key list fills up with duplicates, and verifying views then refuse a valid block
+# A Rust or Python key list filled up with duplicates, and verifying views then refused a valid block
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
+**Found by** an independent model tester.
 
-Rank 3. Plain use and default settings, but a large block. WI5, WI10; CL12 ("a dry run changes no answer").
+**How it showed.** A block read 140,000 slots, each with `values` and then with `get`. Its list had 262,144 entries, of which about half differed. The last reads were cut off, and a verifying view with that list said `unavailable`.
 
-A builder dry-runs and then executes a block that reads 140,000 slots, and `write`s 135,000 of them under checkpoints. `keys_read()` has 262,144 entries, of which 135,000 differ. The last 5,000 real reads are cut off in silence, and a verifying view with that list says `unavailable`. 2 of 2. Without the dry run (`--control`) the list has the 140,000 keys, and the block verifies.
+**Cause.** A key was listed once before its value was cached, once in each generation of the cache, and again by each branch. Every entry counted against the bound.
 
-**Cause (read).** `Cache::note_answered` lists a key that is not cached through `uncached`. Once its value is cached, `Generation::read` lists it again. Both take from `KeysRead::room`.
+**Rule.** `KeysRead` gives each key once, and its bound counts different keys, as TypeScript's `Set` does. The cache's own set of uncached keys is gone.
 
-**Rule.** The bound counts distinct keys, as TypeScript's `Set` does.
+**Option not chosen.** A set that every first read goes through. That adds a look-up to an executor's hottest path, and each branch would have to copy it. So keys are still pushed on a list. Repeats are taken out when it is read, or has reached twice the bound, and only if it has had more than one source. Neither way was timed.
 
-**Siblings (read).** With no dry run: `values` or `low_leaf` of a key and then its `get`; a branch, whose `uncached` starts empty. So a fix of `dry-run-lists-its-keys` alone passes this script and leaves those.
+**Test.** `verifying_view::a_list_has_each_key_once_so_its_bound_counts_different_keys`. The cache's own test now expects its one key once.

@@ -154,6 +154,10 @@ class Run:
             case ["busy_until", *call, "->", result]:
                 while await self.call(call) != result:
                     await self.call(["size"])
+            case ["past", usual, *call, "->", result]:
+                while (given := await self.call(call)) == usual:
+                    pass
+                assert given == result, words
             case ["within", ms, *call, "->", result]:
                 assert await asyncio.wait_for(self.call(call), int(ms) / 1000) == result, words
             case ["during", ms, *call, "->", result]:
@@ -249,10 +253,10 @@ async def run_case(cluster, kind, steps, settings):
 def test_case(kind, steps):
     settings = {words[1]: int(words[2]) for words in steps if words[0] == "with"}
     with running() as cluster:
-        if lease_ms := settings.pop("lease_ms", None):
+        for name in settings.keys() & {"lease_ms", "pin_deadline_ms"}:
+            limits = f"[limits]\n{name} = {settings.pop(name)}"
             cluster.down()
             for path in cluster.directory.glob("node-*/server.toml"):
-                limits = f"[limits]\nlease_ms = {lease_ms}"
                 path.write_text(path.read_text().replace("[limits]", limits))
             cluster.up()
         asyncio.run(run_case(cluster, kind, steps, settings))

@@ -6,6 +6,7 @@ import { FIELD_BYTES, type Field, orZero, pack, unpack } from './field.js';
 import type * as proto from './generated/forkwood.js';
 import type { Genesis } from './genesis.js';
 import { entries, invalid, list, options, whole } from './input.js';
+import { Publishes } from './publishes.js';
 import type { Dormant } from './replay/dormant.js';
 import { type Answer, type Op, PendingOp, Publish, Renewal } from './request.js';
 import type {
@@ -49,8 +50,7 @@ export class Fork extends View implements AsyncDisposable {
   /** @internal */
   lastChange: Change | undefined;
   #isRenewing = false;
-  /** A publish has ended `outcome_unknown`, and none has succeeded since. */
-  #mayBePublished = false;
+  readonly #publishes = new Publishes();
 
   /** @internal */
   constructor(
@@ -210,17 +210,12 @@ export class Fork extends View implements AsyncDisposable {
    * Like a commit, it is refused behind a refusal that you have yet to hear. After `outcome_unknown`
    * the fork may be published.
    */
-  async publish(): Promise<void> {
-    const publish = new Publish(this.#trusted());
-    this.submit(publish);
-    try {
+  publish(): Promise<void> {
+    return this.#publishes.call(async () => {
+      const publish = new Publish(this.#trusted());
+      this.submit(publish);
       await publish.promise;
-      this.#mayBePublished = false;
-    } catch (error) {
-      if (hasCode(error, 'outcome_unknown')) this.#mayBePublished = true;
-      if (!this.#mayBePublished || !hasCode(error, 'fork_not_found')) throw error;
-      throw new ForkwoodError('outcome_unknown', error.reason);
-    }
+    });
   }
 
   /**
@@ -288,6 +283,7 @@ export class Fork extends View implements AsyncDisposable {
 
   /** Lets go of the fork once the operations already submitted have run. It never fails. */
   close(): Promise<void> {
+    this.#publishes.isClosed = true;
     return this.#channel.close();
   }
 

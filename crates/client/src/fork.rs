@@ -2,7 +2,7 @@
 
 use crate::requests::cut_into_requests;
 use crate::{
-    Fate,
+    Fate, Publishes,
     pipeline::{Commit, Handle, Job, Seal},
     refusals::Report,
     wire::CommitTerms,
@@ -77,6 +77,11 @@ impl Fork {
         self.0.interest.in_answer(async { replied.await.map_err(|_| stopped_in_doubt()) })
     }
 
+    /// The record of its publishes, for a wrapper that takes calls after [`close`](Self::close).
+    pub fn publishes(&self) -> Publishes {
+        self.0.publishes.clone()
+    }
+
     /// Submits any number of operations, and gives one result for each.
     pub fn submit(&self, ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send + use<> {
         self.send_ops(ops, true)
@@ -102,7 +107,7 @@ impl Fork {
             (count, replied)
         };
         let is_publish = |op: &Op| matches!(op, Op::Publish);
-        let publishes = ops.iter().any(is_publish);
+        let (publishes, calls) = (ops.iter().any(is_publish), self.0.publishes.call(&ops));
         let mut parts = SmallVec::<[_; 1]>::new();
         while let Some(at) = ops.iter().position(is_publish).filter(|_| heeds_refusals) {
             if at > 0 {
@@ -128,6 +133,7 @@ impl Fork {
             for answers in reports.into_iter().map(Report::deliver) {
                 if all.is_empty() { all = answers } else { all.extend(answers) }
             }
+            calls.end(&mut all, || false);
             all
         })
     }

@@ -48,7 +48,7 @@ impl Fork {
     }
 
     fn publish(&self, py: Python) -> Returned {
-        self.context.wait(py, self.fork.with(RustFork::publish).map_err(raise)?)
+        self.context.wait(py, self.fork.publishing(RustFork::publish).map_err(raise)?)
     }
 
     fn keep_alive(&self, py: Python) -> Returned {

@@ -1,8 +1,8 @@
-//! A fork or a view until it is closed, and what is left of its commits afterwards.
+//! A fork or a view until it is closed, and what is left of its commits and publishes afterwards.
 //!
 //! An exception closes the object as it leaves `with`, just when its handler needs the outcome.
 
-use forkwood_client::{Client, Fate};
+use forkwood_client::{Client, Fate, Publishes};
 use forkwood_trees::{AttemptId, Code, Error, Header, Result};
 use futures::future::{BoxFuture, FutureExt, Shared, ready};
 use parking_lot::RwLock;
@@ -15,6 +15,7 @@ pub trait Closable {
     /// The id that its getter is to give once it is closed.
     fn attempt(&self) -> Option<AttemptId>;
     fn fate(&self) -> Later<Result<Fate>>;
+    fn publishes(&self) -> Publishes;
     /// The future tells when its server has let go of it.
     fn close(self) -> Option<Later<()>>;
 }
@@ -29,6 +30,7 @@ pub struct Open<T> {
 pub struct Remains {
     pub attempt: Option<AttemptId>,
     fate: Shared<Later<Result<Fate>>>,
+    publishes: Publishes,
 }
 
 impl<T: Closable> Open<T> {
@@ -42,6 +44,10 @@ impl<T: Closable> Open<T> {
 
     pub fn unless_closed<U>(&self, call: impl FnOnce(&T) -> U) -> Result<U, Remains> {
         self.state.read().as_ref().map(call).map_err(Remains::clone)
+    }
+
+    pub fn publishing<U>(&self, publish: impl FnOnce(&T) -> U) -> Result<U> {
+        self.unless_closed(publish).map_err(|it| it.publishes.answer_once_closed(closed()))
     }
 
     pub fn committing<U>(&self, commit: impl FnOnce(&T) -> U) -> Result<U, Remains> {
@@ -62,7 +68,7 @@ impl<T: Closable> Open<T> {
             // The fork stays open until the answer is taken.
             runtime.spawn(fate.clone());
         }
-        let remains = Remains { attempt: inner.attempt(), fate };
+        let remains = Remains { attempt: inner.attempt(), fate, publishes: inner.publishes() };
         std::mem::replace(&mut *state, Err(remains)).ok()?.close()
     }
 }

@@ -1,6 +1,7 @@
 //! What only a replayable fork has.
 
 use crate::context::{Context, IntoPython, Returned};
+use crate::errors::raise;
 use crate::open::Open;
 use crate::state::{Writable, Writer};
 use crate::turns::InTurns;
@@ -55,7 +56,8 @@ impl ReplayableFork {
     }
 
     fn publish(&self, py: Python) -> Returned {
-        self.run(py, Op::Publish)
+        let turn = self.fork.publishing(InTurns::turn).flatten().map_err(raise)?;
+        self.context.wait(py, turn.run(Op::Publish))
     }
 
     fn keep_alive(&self, py: Python) -> Returned {

@@ -5,7 +5,7 @@ use crate::context::{Context, IntoPython, Returned};
 use crate::errors::raise;
 use crate::open::{Closable, Later, Open};
 use crate::turns::{InTurns, only};
-use forkwood_client::{Client, ExecutorView, Fate, Fork};
+use forkwood_client::{Client, ExecutorView, Fate, Fork, Publishes};
 use forkwood_trees::{AttemptId, Field, Header, LeafIndex, Op, Parent, Read, Result, WitnessKind};
 use futures::future::{FutureExt, OptionFuture, ready};
 use pyo3::prelude::*;
@@ -20,6 +20,10 @@ impl Closable for Fork {
         self.fate().boxed()
     }
 
+    fn publishes(&self) -> Publishes {
+        self.publishes()
+    }
+
     fn close(self) -> Option<Later<()>> {
         Some(self.close().boxed())
     }
@@ -32,6 +36,10 @@ impl Closable for ExecutorView {
 
     fn fate(&self) -> Later<Result<Fate>> {
         self.fate().boxed()
+    }
+
+    fn publishes(&self) -> Publishes {
+        self.publishes()
     }
 
     fn close(self) -> Option<Later<()>> {

@@ -6,26 +6,29 @@
 use crate::context::Provisional;
 use crate::errors::raise;
 use crate::open::{Closable, Later, Open};
-use forkwood_client::{Fate, ReplayableFork};
+use forkwood_client::{Fate, Publishes, ReplayableFork};
 use forkwood_trees::{Answer, AttemptId, Code, ExpectedRoots, Header, Op, Proposal, Result};
 use futures::future::{BoxFuture, FutureExt};
 use pyo3::PyResult;
 use std::{ops::Deref, sync::Arc};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-pub struct InTurns(Arc<Mutex<ReplayableFork>>);
+pub struct InTurns {
+    fork: Arc<Mutex<ReplayableFork>>,
+    publishes: Publishes,
+}
 
 /// Lasts until the future of its call has ended or is dropped.
 pub struct Turn(OwnedMutexGuard<ReplayableFork>);
 
 impl InTurns {
     pub fn new(fork: ReplayableFork) -> Self {
-        Self(Arc::new(Mutex::new(fork)))
+        Self { publishes: fork.publishes(), fork: Arc::new(Mutex::new(fork)) }
     }
 
     pub fn turn(&self) -> Result<Turn> {
         let why = "a replayable fork takes one call at a time: wait for the last one first";
-        self.0.clone().try_lock_owned().map(Turn).map_err(|_| Code::InvalidArgument.because(why))
+        self.fork.clone().try_lock_owned().map(Turn).map_err(|_| Code::InvalidArgument.because(why))
     }
 }
 
@@ -43,13 +46,17 @@ impl Closable for InTurns {
     fn fate(&self) -> Later<Result<Fate>> {
         match self.turn() {
             Ok(fork) => fork.fate().boxed(),
-            Err(_is_busy) => self.0.clone().lock_owned().then(|fork| fork.fate()).boxed(),
+            Err(_is_busy) => self.fork.clone().lock_owned().then(|fork| fork.fate()).boxed(),
         }
+    }
+
+    fn publishes(&self) -> Publishes {
+        self.publishes.clone()
     }
 
     /// During a call it gives nothing, and the fork closes at the end of that.
     fn close(self) -> Option<Later<()>> {
-        Arc::into_inner(self.0).map(|fork| fork.into_inner().close().boxed())
+        Arc::into_inner(self.fork).map(|fork| fork.into_inner().close().boxed())
     }
 }
 

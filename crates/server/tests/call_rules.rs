@@ -123,7 +123,9 @@ impl Run {
     async fn start(kind: &str, settings: &HashMap<&str, u64>) -> Self {
         let setting = |name, default| settings.get(name).copied().unwrap_or(default);
         let lease_ms = settings.get("lease_ms").copied();
-        let cluster = Cluster::with_limits(3, Limits { lease_ms, ..Limits::default() }).await;
+        let pin_deadline_ms = settings.get("pin_deadline_ms").copied();
+        let limits = Limits { lease_ms, pin_deadline_ms, ..Limits::default() };
+        let cluster = Cluster::with_limits(3, limits).await;
         let mut config = cluster.client_config("admin", Access::Admin);
         config.prefer = Some(config.servers[HOME as usize - 1].clone());
         config.liveness_ms = setting("liveness_ms", 10_000);
@@ -309,6 +311,13 @@ impl Run {
             ["until", call @ .., "->", result] => {
                 until(async || self.call_alone(call).await == *result).await;
             }
+            ["past", usual, call @ .., "->", result] => loop {
+                let given = self.call_alone(call).await;
+                if given != *usual {
+                    assert_eq!(given, *result, "{call:?}");
+                    break;
+                }
+            },
             ["busy_until", call @ .., "->", result] => {
                 until(async || {
                     self.call_alone(&["size"]).await;

@@ -5,6 +5,7 @@ import { LONGEST_TIMER_MS } from '../config.js';
 import { ForkwoodError, hasCode } from '../errors.js';
 import type { Fork } from '../fork.js';
 import { invalid } from '../input.js';
+import { Publishes } from '../publishes.js';
 import type { Dormant } from '../replay/dormant.js';
 import type { ExpectedRoots, Header } from '../types.js';
 import { isOutOfReach } from './base.js';
@@ -26,8 +27,7 @@ export class Writer {
   #nextRenewal: NodeJS.Timeout | undefined;
   /** The commits that have won, or have yet to be answered. */
   #commits = 0;
-  /** A publish has ended `outcome_unknown`, and none has succeeded since. */
-  #mayBePublished = false;
+  readonly #publishes = new Publishes();
 
   constructor(
     readonly fork: Fork,
@@ -199,18 +199,9 @@ export class Writer {
   }
 
   /** `act` for a publish. A view that has failed does not deny one that may have happened. */
-  async publish<T>(call: (fork: Fork) => Promise<T>): Promise<T> {
-    try {
-      const published = await this.act(call);
-      this.#mayBePublished = false;
-      return published;
-    } catch (error) {
-      if (hasCode(error, 'outcome_unknown')) this.#mayBePublished = true;
-      else if (this.#mayBePublished && this.#failure) {
-        throw new ForkwoodError('outcome_unknown', this.#failure.reason);
-      }
-      throw error;
-    }
+  publish<T>(call: (fork: Fork) => Promise<T>): Promise<T> {
+    const hasFailed = () => this.#failure !== undefined;
+    return this.#publishes.call(() => this.act(call), hasFailed);
   }
 
   async #behind<T>(written: Promise<unknown>, call: (fork: Fork) => Promise<T>): Promise<T> {
@@ -276,6 +267,7 @@ export class Writer {
 
   async close(): Promise<void> {
     const closed = new ForkwoodError('fork_not_found', 'the view is closed');
+    this.#publishes.isClosed = true;
     if (this.isDormant) this.fail(closed);
     this.#sendStandingReads();
     await this.fork.close();

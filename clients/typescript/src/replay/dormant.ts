@@ -86,8 +86,8 @@ export class Dormant extends Opening {
   }
 }
 
-/** A fork never denies its base. */
+/** A fork never denies its base, and one that has ended must not ask to be tried later. */
 function asLoss(why: Error): never {
-  if (!hasCode(why, 'block_pruned')) throw why;
-  throw new ForkwoodError('fork_not_found', `its base is gone: ${why.message}`);
+  if (!hasCode(why, 'block_pruned', 'unavailable', 'overloaded')) throw why;
+  throw new ForkwoodError('fork_not_found', `its fork did not open: ${why.message}`);
 }

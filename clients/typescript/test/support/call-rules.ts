@@ -177,7 +177,11 @@ class Run {
       await until(async () => (await this.#call(words.slice(1))) === result);
     else if (first === 'busy_until')
       while ((await this.#call(words.slice(1))) !== result) await this.#call(['size']);
-    else if (first === 'during') {
+    else if (first === 'past') {
+      let given = second;
+      while (given === second) given = await this.#call(words.slice(2));
+      assert.equal(given, result, line);
+    } else if (first === 'during') {
       for (let waited = 0; waited < Number(second); waited += 100) {
         assert.equal(await this.#call(words.slice(2)), result, line);
         await sleep(100);
@@ -259,8 +263,10 @@ async function runCase(kind: string, steps: string[]): Promise<void> {
     return line === undefined ? undefined : Number(line.split(' ')[2]);
   };
   await using cluster = await LocalCluster.start();
-  const leaseMs = setting('lease_ms');
-  if (leaseMs) await cluster.limit([1, 2, HOME], { lease_ms: leaseMs });
+  for (const name of ['lease_ms', 'pin_deadline_ms']) {
+    const value = setting(name);
+    if (value) await cluster.limit([1, 2, HOME], { [name]: value });
+  }
   await using other = await cluster.connect({ retryMs: 30_000 });
   await using network = await Network.before(cluster, {
     prefer: other.servers[HOME - 1]?.address,

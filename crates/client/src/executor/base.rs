@@ -259,11 +259,10 @@ impl BaseReader {
         let refused = state.seals.iter().rev().take_while(|(seal, _)| seal.get() == Some(&None));
         let earlier =
             state.seals[state.seals.len() - refused.count()..].iter().map(|(_, keys)| keys);
-        let all = earlier.chain([&state.cache.keys_read]).flat_map(KeysRead::iter);
-        by_tree(all.take(self.cached_keys))
+        by_tree(state.cache.keys_read.after(&Vec::from_iter(earlier)))
     }
 
-    /// Lists keys on which an answer of the fork depends, since a witness must have them too.
+    /// Counts keys as read, though their values may never come here.
     pub fn note_needed(&self, tree: TreeId, keys: impl IntoIterator<Item = Field>) {
         if self.kind(tree).is_ok_and(TreeKind::is_indexed) {
             let cache = &mut self.state.lock().cache;

@@ -3,7 +3,7 @@
 //! Branches share the values. Each has its own notes, so its key list tells nothing of the others.
 
 use super::generation::{Generation, Trail};
-use super::index::{Key, KeySet};
+use super::index::Key;
 use super::keys_read::KeysRead;
 use forkwood_trees::{Field, TreeId, Values};
 use parking_lot::RwLock;
@@ -14,10 +14,7 @@ pub(super) struct Cache {
     values: Holder,
     /// By the parity of a generation's serial.
     trails: [Trail; 2],
-    /// A key that was read in two generations comes twice.
     pub keys_read: KeysRead,
-    /// Those of them whose values never came here.
-    uncached: KeySet,
 }
 
 /// The base's values, in two generations: when the young one is full, the old one is dropped. A hit
@@ -41,7 +38,6 @@ impl Cache {
             values: Holder::Own(Generations::default()),
             trails: <_>::default(),
             keys_read: KeysRead::new(generation_keys),
-            uncached: KeySet::default(),
         }
     }
 
@@ -56,7 +52,6 @@ impl Cache {
             values: Holder::Shared(shared),
             trails: self.trails.clone(),
             keys_read: self.keys_read.share(),
-            uncached: KeySet::default(),
             ..*self
         }
     }
@@ -100,9 +95,8 @@ impl Cache {
 
     /// Counts a miss as read, once it has its answer.
     pub fn note_answered(&mut self, key: Key) {
-        let has_room = self.uncached.keys.len() < self.generation_keys;
-        if self.read(&key).is_none() && has_room && self.uncached.add(key) {
-            self.keys_read.note(key.tree, key.field);
+        if self.read(&key).is_none() {
+            self.keys_read.note(&key);
         }
     }
 
@@ -116,7 +110,7 @@ impl Cache {
         let Holder::Own(values) = &mut self.values else { unreachable!("it was made its own") };
         values.young.stop_following();
         values.old.stop_following();
-        (self.trails, self.uncached) = <_>::default();
+        self.trails = <_>::default();
         self.keys_read = KeysRead::new(self.generation_keys);
     }
 
@@ -188,6 +182,5 @@ fn it_keeps_the_keys_in_use_and_no_more_than_twice_its_size() {
     assert_eq!(cache.peek(&key(1)), None);
     assert!((991..999).all(|n| cache.peek(&key(n)) == Some(Some(Field::from(n)))));
     assert_eq!(cache.peek(&Key::new(TreeId(2), Field::ZERO)), None);
-    assert!(cache.keys_read.iter().count() > 0);
-    assert!(cache.keys_read.iter().all(|key| key == (TreeId(1), Field::ZERO)));
+    assert_eq!(Vec::from_iter(cache.keys_read.after(&[])), [(TreeId(1), Field::ZERO)]);
 }

@@ -70,7 +70,7 @@ impl Generation {
         }
         let first = self.first_positions[position as usize];
         if !std::mem::replace(&mut trail.was_read[first as usize], true) {
-            read.note(key.tree, key.field);
+            read.note_new_in(self.serial, key);
         }
         Some(value)
     }

@@ -3,10 +3,10 @@
 //! A list is asked for on the fork, since the servers that take validators' forks are the ones that
 //! have its answer. While the fork is still opening, it is asked for on such a server.
 
-use super::ExecutorView;
 use super::base::BaseReader;
 use super::lists::{KEYS_PER_READ, TreeKeys};
 use super::writer::Writer;
+use super::{ExecutorView, Mode};
 use crate::{requests::cut_into_requests, servers::Purpose, turns::Turn, wire};
 use forkwood_trees::{Field, KeysDigest, Op, Parent, Read, SharedKeys, TreeId};
 use serde::{Deserialize, Serialize};
@@ -29,9 +29,10 @@ impl KeyList {
 }
 
 impl ExecutorView {
-    /// The keys that real reads have needed from the base, for a proposal to carry.
+    /// The keys that real reads have needed from the base, for a proposal to carry. The view of a
+    /// dry run has none.
     pub fn keys_read(&self) -> KeyList {
-        KeyList(self.0.base.keys_read())
+        KeyList(self.lister().map(BaseReader::keys_read).unwrap_or_default())
     }
 
     /// [`keys_read`](Self::keys_read) for a proposer, whose keys are no secret any more. It also
@@ -60,6 +61,18 @@ impl ExecutorView {
             }
             writer.note_wait();
         }
+    }
+
+    /// Lists keys on which an answer of the fork depends, since a witness must have them too.
+    pub(super) fn note_needed(&self, tree: TreeId, keys: impl IntoIterator<Item = Field>) {
+        if let Some(base) = self.lister() {
+            base.note_needed(tree, keys);
+        }
+    }
+
+    /// A dry run shares its view's reader, but neither adds to that one's list nor shows it.
+    fn lister(&self) -> Option<&BaseReader> {
+        matches!(self.0.mode, Mode::Real { .. }).then_some(&self.0.base)
     }
 }
 

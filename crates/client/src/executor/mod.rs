@@ -25,7 +25,7 @@ mod writer;
 pub use base::Fetches;
 pub use key_list::KeyList;
 
-use crate::{Client, Fate, ReplayableFork};
+use crate::{Client, Fate, Publishes, ReplayableFork};
 use base::BaseReader;
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{
@@ -80,13 +80,12 @@ struct Inner {
     /// Whatever is handed to the writer under this lock keeps the order of the view's calls.
     local: Mutex<Local>,
     mode: Mode,
+    publishes: Publishes,
 }
 
 struct Local {
     overlay: Overlay,
     commits_called: u64,
-    /// A publish has ended `outcome_unknown`, and none has succeeded since.
-    may_be_published: bool,
 }
 
 /// Where a `get` has its value from.
@@ -170,8 +169,8 @@ impl ExecutorView {
     }
 
     fn new(base: Arc<BaseReader>, overlay: Overlay, mode: Mode) -> Self {
-        let local = Mutex::new(Local { overlay, commits_called: 0, may_be_published: false });
-        Self(Arc::new(Inner { base, local, mode }))
+        let local = Mutex::new(Local { overlay, commits_called: 0 });
+        Self(Arc::new(Inner { base, local, mode, publishes: Publishes::default() }))
     }
 
     /// The block that the view was forked from, or the newest committed one under its first
@@ -306,7 +305,7 @@ impl ExecutorView {
             let mut answers = answers.into_iter();
             answers.next().expect("each op has a result")?;
             answers.next().expect("each op has a result").and_then(roots_in).map_err(|error| {
-                view.0.local.lock().may_be_published = true;
+                view.0.publishes.note_doubt();
                 Code::OutcomeUnknown.because(format!("it is published, but its roots gave {error}"))
             })
         })
@@ -353,6 +352,11 @@ impl ExecutorView {
             Ok(writer) => writer.fate().left_future(),
             Err(_has_no_fork) => ready(Ok(Fate::Uncommitted)).right_future(),
         }
+    }
+
+    /// Like [`crate::Fork::publishes`].
+    pub fn publishes(&self) -> Publishes {
+        self.0.publishes.clone()
     }
 
     /// What the reads have cost so far.

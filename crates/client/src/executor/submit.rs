@@ -38,7 +38,7 @@ impl ExecutorView {
     ) -> impl Future<Output = Vec<Result<Answer>>> + Send + use<> {
         let mut sources = Vec::with_capacity(ops.len());
         let ends_with_roots = matches!(ops.last(), Some(Op::Read(Read::Roots)));
-        let publishes = Vec::from_iter((0..ops.len()).filter(|at| matches!(ops[*at], Op::Publish)));
+        let publishes = self.0.publishes.call(&ops);
         let mut local = self.0.local.lock();
         let (mut awaited, mut asked_at, mut refusal) = (Vec::new(), Vec::new(), None);
         for op in ops {
@@ -74,21 +74,8 @@ impl ExecutorView {
             let answers = OptionFuture::from(asked).await.unwrap_or_default();
             refused.into_iter().for_each(Report::deliver);
             let mut given = view.merge(sources, answers.into_iter().zip(asked_at), wants_roots);
-            publishes.into_iter().for_each(|at| view.keep_doubt_in(&mut given[at]));
+            publishes.end(&mut given, || view.check_sound().is_err());
             given
-        }
-    }
-
-    /// A view that has failed does not deny a publish that may have happened.
-    fn keep_doubt_in(&self, published: &mut Result<Answer>) {
-        let has_failed = self.check_sound().is_err();
-        let may_be_published = &mut self.0.local.lock().may_be_published;
-        *may_be_published |= self.writer().is_ok_and(Writer::was_lost_in_publish);
-        match published {
-            Ok(_) => *may_be_published = false,
-            Err(Error { code: Code::OutcomeUnknown, .. }) => *may_be_published = true,
-            Err(error) if has_failed && *may_be_published => error.code = Code::OutcomeUnknown,
-            Err(_) => {}
         }
     }
 
@@ -206,24 +193,24 @@ impl ExecutorView {
 
     fn note_keys_asked(&self, read: &Read) {
         match read {
-            Read::LowLeaf { tree, key } => self.0.base.note_needed(*tree, [*key]),
+            Read::LowLeaf { tree, key } => self.note_needed(*tree, [*key]),
             Read::Find { tree, values: keys, .. }
             | Read::Get { tree, keys, .. }
             | Read::Multiproof { tree, keys }
-            | Read::Values { tree, keys } => self.0.base.note_needed(*tree, keys.iter().copied()),
+            | Read::Values { tree, keys } => self.note_needed(*tree, keys.iter().copied()),
             _ => {}
         }
     }
 
     /// Comes before an op that a verifying view can run only once it has applied every earlier write.
     fn note_revertible_keys(&self, overlay: &mut Overlay) {
-        overlay.take_revertible_keys().for_each(|(tree, key)| self.0.base.note_needed(tree, [key]));
+        overlay.take_revertible_keys().for_each(|(tree, key)| self.note_needed(tree, [key]));
     }
 
     fn note_keys_of(&self, write: &Write) {
         for (tree, items) in &write.trees {
             let filled = items.iter().filter(|item| !item.is_empty());
-            self.0.base.note_needed(*tree, filled.map(|item| item.key));
+            self.note_needed(*tree, filled.map(|item| item.key));
         }
     }
 

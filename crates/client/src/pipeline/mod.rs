@@ -9,7 +9,7 @@ mod seal;
 pub(crate) use seal::Seal;
 
 use crate::{
-    Client, Fate,
+    Client, Fate, Publishes,
     attempts::{Attempt, Attempts},
     client::SERVER_LIST_LIFE,
     connection::{Call, Failure},
@@ -153,6 +153,7 @@ pub(crate) struct Handle {
     pub link: Arc<Link>,
     pub attempts: Attempts,
     pub refusals: Refusals,
+    pub publishes: Publishes,
     pub patience: Arc<Patience>,
     pub jobs: mpsc::UnboundedSender<Job>,
     pub interest: Interest,
@@ -237,7 +238,8 @@ impl Pipeline {
         };
         let (interest, unwanted) = Interest::new();
         tokio::spawn(Running(Some(pipeline)).run(unwanted));
-        Handle { id, base, proposal, link, attempts, refusals, patience, jobs: sender, interest }
+        let (publishes, jobs) = (Publishes::default(), sender);
+        Handle { id, base, proposal, link, attempts, refusals, publishes, patience, jobs, interest }
     }
 
     async fn serve(&mut self) -> End {
@@ -437,6 +439,7 @@ impl Pipeline {
     async fn take(&mut self, message: bytes::Bytes) -> Result<Option<End>, Failure> {
         let bytes = message.len();
         self.note_time(&message);
+        self.patience.note_answer();
         self.seat.0.is_draining.store(Response::decode_draining(&message) == Ok(true), Relaxed);
         let response = wire::off_thread_if_large(bytes, move || Response::decode(&message)).await;
         let Response { seq, body } = response.map_err(Failure::Refused)?;

@@ -19,9 +19,13 @@ impl Patience {
         self.is_wanted.store(true, Relaxed);
     }
 
-    /// Whether the fork has failed reads, and has not been given up.
+    /// Whether the fork has failed reads, and has since been neither answered nor given up.
     pub fn has_outlasted(&self) -> bool {
         self.has_outlasted.load(Relaxed)
+    }
+
+    pub(super) fn note_answer(&self) {
+        self.has_outlasted.store(false, Relaxed);
     }
 
     pub(super) fn note_loss(&self) {

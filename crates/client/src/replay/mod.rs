@@ -11,7 +11,7 @@ pub(crate) use recipe::Recipe;
 pub(crate) use seal::SealAhead;
 
 use crate::{
-    Client, Fate, Fork,
+    Client, Fate, Fork, Publishes,
     pipeline::{became, publish},
 };
 use forkwood_proto::wire::CommitTerms;
@@ -56,8 +56,7 @@ pub struct ReplayableFork {
     last_change: Option<Undo>,
     /// Its caller was last told `outcome_unknown`, and is owed that attempt's verdict.
     is_owed: bool,
-    /// A publish has ended `outcome_unknown`, and none has succeeded since.
-    may_be_published: bool,
+    publishes: Publishes,
     rebuilds_when_lost: bool,
     rebuilds: u64,
 }
@@ -109,7 +108,7 @@ impl ReplayableFork {
             is_changing: false,
             last_change: None,
             is_owed: false,
-            may_be_published: false,
+            publishes: Publishes::default(),
             rebuilds_when_lost: false,
             rebuilds: 0,
         }
@@ -185,8 +184,13 @@ impl ReplayableFork {
     /// An [`Op::Match`] always misses, since a rebuild needs the writes. Until its next seal the
     /// fork then names long runs of writes by their digests itself.
     pub fn submit(&mut self, mut ops: Vec<Op>) -> impl Future<Output = Vec<Result<Answer>>> + Send {
+        let publishes = self.publishes.call(&ops);
         let matches = self.set_matches_aside(&mut ops);
-        self.submit_unless_sent(ops, None).map(move |answers| matches.refuse_in(answers))
+        self.submit_unless_sent(ops, None).map(move |answers| {
+            let mut answers = matches.refuse_in(answers);
+            publishes.end(&mut answers, || false);
+            answers
+        })
     }
 
     /// Sends the ops of a later call now. Make those calls in the same order, with no other between
@@ -247,16 +251,10 @@ impl ReplayableFork {
             // A commit may have won, so no second fork may exist.
             (Ok(()), _) => self.fork.submit(ops.to_vec()).await,
         };
-        for (op, answer) in ops.iter().zip(&mut answers) {
-            match &*answer {
+        for (op, answer) in ops.iter().zip(&answers) {
+            match answer {
                 Err(error) if op.is_change() && !error.code.is_about_content() => self.lose(error),
                 answer => self.note_if_lost(answer),
-            }
-            if let Err(lost @ Error { code: Code::ForkNotFound, .. }) = answer {
-                *lost = publish::after_loss(op, lost, self.may_be_published);
-            }
-            if matches!(op, Op::Publish) && (answer.is_ok() || is_unknown(answer)) {
-                self.may_be_published = answer.is_err();
             }
         }
         // A fork of a proposal may have been rebuilt on a later block.
@@ -328,8 +326,9 @@ impl ReplayableFork {
         self.loss.is_some()
     }
 
-    pub(crate) fn may_be_published(&self) -> bool {
-        self.may_be_published
+    /// Like [`Fork::publishes`].
+    pub fn publishes(&self) -> Publishes {
+        self.publishes.clone()
     }
 
     /// The commit that has ended `outcome_unknown`, until a repeat has learned its verdict.

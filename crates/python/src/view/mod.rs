@@ -117,7 +117,8 @@ impl View {
     }
 
     fn publish(&self, py: Python) -> Returned {
-        self.context.wait(py, self.with(ExecutorView::publish)?.map_ok(ByTree))
+        let published = self.view.publishing(ExecutorView::publish).map_err(raise)?;
+        self.context.wait(py, published.map_ok(ByTree))
     }
 
     #[getter]

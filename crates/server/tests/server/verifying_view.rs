@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use forkwood_client::proto::forkwood_server::{Forkwood, ForkwoodServer};
-use forkwood_client::{Client, ClientConfig, ExecutorView, KeyList, proto};
+use forkwood_client::{Client, ClientConfig, ExecutorView, KeyList, ViewOptions, proto};
 use forkwood_server::credentials::Access;
 use forkwood_trees::*;
 use forkwood_witness::{PartialState, Replay};
@@ -196,6 +196,31 @@ async fn a_server_that_lies_about_one_value_one_absence_or_one_root_is_caught() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_dry_run_lists_no_key_whatever_it_calls() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.client("a", Access::Committer).await;
+    let builder = ExecutorView::open(&client, None).await.unwrap();
+    builder.get(MAP, key(0)).await.unwrap();
+    let try_out = async |view: ExecutorView, n: &u64| {
+        let (tree, slot) = (MAP, key(*n));
+        view.checkpoint().and(view.put(MAP, key(100 + n), slot)).unwrap();
+        let ops = vec![
+            Write::default().with(MAP, [Item { key: slot, value: slot }]).into(),
+            Write::default().with(SET, [slot]).into(),
+            Read::LowLeaf { tree, key: slot }.into(),
+            Read::Values { tree, keys: vec![slot] }.into(),
+            Read::Get { tree, keys: vec![slot], paths: true }.into(),
+            Read::Find { tree, values: vec![slot], from: LeafIndex(0) }.into(),
+        ];
+        view.submit(ops).await;
+        _ = (view.get(MAP, key(200 + n)).await, view.tree_state(SET).await);
+        assert_eq!(view.publish_keys(), KeyList::default());
+    };
+    builder.dry_run(&[1, 2, 3], try_out).await.unwrap();
+    assert_eq!(builder.keys_read(), KeyList(vec![(MAP, [key(0)].into())]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn any_op_may_follow_a_blind_put_that_is_reverted() {
     let cluster = Cluster::of(1).await;
     let client = cluster.client("a", Access::Committer).await;
@@ -236,4 +261,52 @@ async fn any_op_may_follow_a_blind_put_that_is_reverted() {
         assert_eq!(execute(&view).await, Ok(answers));
         assert_eq!(view.roots().await, Ok(trees));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_has_each_key_once_so_its_bound_counts_different_keys() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.client("a", Access::Committer).await;
+    let base = fill(&client).await;
+    let options = ViewOptions { cached_keys: 20, ..<_>::default() };
+    let mut view = ExecutorView::at(&client, base, options).unwrap();
+    for n in 0..20 {
+        // Each key is listed before its value is cached, after that, and again by a branch.
+        for slot in (0..=n).map(key) {
+            let read = || vec![Read::Values { tree: MAP, keys: vec![slot] }.into()];
+            view.submit(read()).await.remove(0).unwrap();
+            view = view.branch().unwrap();
+            view.submit(read()).await.remove(0).unwrap();
+            view.get(MAP, slot).await.unwrap();
+        }
+        // These turn the cache over.
+        let others = Vec::from_iter((0..15).map(|other| key(1000 + 15 * n + other)));
+        view.dry_run(&others, |view, slot| view.get(MAP, *slot)).await.unwrap();
+        assert_eq!(view.keys_read(), KeyList(vec![(MAP, (0..=n).map(key).collect())]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_may_revert_any_number_of_blind_puts() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.client("a", Access::Committer).await;
+    let base = fill(&client).await;
+    let execute = async |view: &ExecutorView| {
+        view.checkpoint()?;
+        (0..20_000).try_for_each(|n| view.put(MAP, key(n), key(1)))?;
+        let mut seen = Vec::new();
+        for (value, end) in [(2, ExecutorView::keep as fn(&_) -> _), (3, ExecutorView::revert)] {
+            view.checkpoint().and(view.put(MAP, key(5), key(value))).and(end(view))?;
+            seen.push(view.get(MAP, key(5)).await?);
+        }
+        view.revert().and(view.append(TreeId::NOTES, key(1)))?;
+        Ok::<_, Error>((seen, view.roots().await?))
+    };
+    let builder = ExecutorView::open(&client, None).await.unwrap();
+    let built = execute(&builder).await.unwrap();
+    let (keys, trees) = (builder.keys_read(), builder.publish().await.unwrap());
+    assert_eq!((keys.key_count(), &built.0), (0, &vec![Some(key(2)); 2]));
+    let view = ExecutorView::open_verifying(&client, base, trees, &keys).await.unwrap();
+    assert_eq!(execute(&view).await, Ok(built));
+    assert_eq!(view.get(MAP, key(5)).await.unwrap_err().code, Code::Unavailable);
 }

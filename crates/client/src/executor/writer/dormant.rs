@@ -3,7 +3,7 @@
 use super::job::{Job, Ops, Progress, Queue};
 use super::task::open_within;
 use crate::{Fate, ReplayableFork, replay::Recipe};
-use forkwood_trees::{Op, Result};
+use forkwood_trees::{Code, Op, Result};
 use std::time::Duration;
 use tokio::sync::oneshot;
 
@@ -30,7 +30,13 @@ impl Dormant<'_> {
                 break;
             }
         }
-        open_within(self.retry_timeout, || empty.open()).await
+        // This ends the branch, so its calls must not ask to be tried later.
+        open_within(self.retry_timeout, || empty.open()).await.map_err(|why| match why.code {
+            Code::Unavailable | Code::Overloaded => {
+                Code::ForkNotFound.because(format!("its fork did not open: {why}"))
+            }
+            _ => why,
+        })
     }
 
     /// Gives the job back if it needs the fork now.

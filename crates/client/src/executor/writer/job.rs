@@ -20,8 +20,6 @@ pub(super) struct Progress {
     pub is_open: AtomicBool,
     /// Why the fork lacks a change that the view has, or the loss that a caller was told of.
     pub failure: OnceLock<Error>,
-    /// The fork was lost with a publish in doubt, whose caller may not have waited for that.
-    pub was_lost_in_publish: AtomicBool,
     /// The refusals of the changes that a caller waits for.
     pub refusals: Refusals,
     pub rebuilds: AtomicU64,

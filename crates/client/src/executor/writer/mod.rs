@@ -152,10 +152,6 @@ impl Writer {
         }
     }
 
-    pub fn was_lost_in_publish(&self) -> bool {
-        self.progress.was_lost_in_publish.load(Relaxed)
-    }
-
     pub fn is_open(&self) -> bool {
         self.progress.is_open.load(Relaxed)
     }

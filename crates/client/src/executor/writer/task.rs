@@ -213,7 +213,6 @@ impl Task {
         if let Err(lost @ Error { code: Code::ForkNotFound, .. }) = told
             && !self.fork.may_have_won()
         {
-            self.progress.was_lost_in_publish.store(self.fork.may_be_published(), Relaxed);
             _ = self.progress.failure.set(lost.clone());
         }
     }
