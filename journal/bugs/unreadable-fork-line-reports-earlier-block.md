@@ -1,13 +1,15 @@
-# A script's commit still reports the block before it, if the `fork` line between has a mistake
+# A script's commit reported the block before it, if the `fork` line between had a mistake
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
+**Found by** an independent model tester. A sibling of [script-reports-earlier-block](script-reports-earlier-block.md).
 
-Rank 1 by its kind (false success), but it takes a lost majority and a slip. OP24; scripts.md: "A commit ... is no repeat ... after a refused `fork` of that name".
+**How it showed.** A commit of `f` ended `outcome_unknown`. The driver forked `f` again at that answer's `block`, which is `null`, so the line was refused, and its write too. Its commit answered with the first block, which lacks that write. A line that is not JSON, or has a misspelt op or name, did the same.
 
-A commit of `f` ends `outcome_unknown`. The driver forks `f` again at that answer's `block`, which is `null`, so the line is refused. Its write is refused too. Its commit answers `{"block":1}`, which is the first block and lacks that write. Every time. With a well-formed `fork` line (`--control`) it is `outcome_unknown`.
+**Cause.** Two lists said what had gone wrong with a fork. The commit of a frozen fork ignored the list of refused changes, and read its own, to which only a well-formed `fork` line added.
 
-**Cause (read).** `script/session.rs`: only `open` calls `note_renamed`. An unreadable line goes through `note_refusal(MeantFor::NewFork)`, and `Commit` ignores `refusals.check` on a frozen fork.
+**Rule.** There is one list. A commit behind a refused change never gives a block: it is `invalid_argument`, or `outcome_unknown` if the fork is frozen. A `fork` that the store refuses counts too, if a frozen fork that was lost still has the name. That last case was found by reading, and has no test.
 
-**Rule.** Without `--keep-going`, any refusal that is noted against a frozen fork from a `fork` line, or from one that may be such a line, ends its repeats.
+**Not chosen.** Counting only lines that may have been a `fork`. If that line is missing, or names another fork by a slip, all that shows is the refused write.
 
-**Siblings.** A line that is not JSON, or has a misspelt op or name. Sibling of `script-reports-earlier-block`.
+**Test.** `cli::lasting_clients::a_commit_behind_any_refusal_is_no_repeat_of_a_frozen_fork_s`.
+
+**Cost.** A driver that writes to a frozen fork, and then wants its verdict, needs `--keep-going`. With that option the driver has read each refusal, and any commit with the same `roots` is a repeat.

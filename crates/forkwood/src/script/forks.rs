@@ -15,14 +15,8 @@ pub struct Forks(Arc<Mutex<HashMap<String, Named>>>);
 
 struct Named {
     fork: Arc<Fork>,
-    frozen: Option<Frozen>,
-}
-
-/// A commit whose outcome is unknown.
-struct Frozen {
-    roots: ExpectedRoots,
-    /// A line that has since tried to give the name to a new fork.
-    renamed_at: Option<u64>,
+    /// The roots that its commit named, while the outcome of that is unknown.
+    frozen: Option<ExpectedRoots>,
 }
 
 impl Forks {
@@ -61,22 +55,11 @@ impl Forks {
         }
     }
 
-    /// The lines after this one are meant for another fork.
-    pub fn note_renamed(&self, name: &str, line: u64) {
-        if let Some(Named { frozen: Some(frozen), .. }) = self.0.lock().get_mut(name) {
-            frozen.renamed_at.get_or_insert(line);
-        }
-    }
-
     /// A frozen fork gives its first commit's verdict, which must not pass for another block's.
     pub fn check_is_a_repeat(&self, name: &str, roots: &ExpectedRoots) -> Result<()> {
         match self.0.lock().get(name).and_then(|named| named.frozen.as_ref()) {
-            Some(frozen) if frozen.roots != *roots => Err(Code::InvalidArgument
+            Some(first) if first != roots => Err(Code::InvalidArgument
                 .because("the fork has a commit of unknown outcome, which named other \"roots\"")),
-            Some(Frozen { renamed_at: Some(line), .. }) => Err(Code::OutcomeUnknown.because(format!(
-                "the fork's earlier commit may have won, and this one may be meant for the fork that \
-                 line {line} could not make. To repeat the earlier one, give --keep-going"
-            ))),
             _ => Ok(()),
         }
     }
@@ -87,7 +70,7 @@ impl Forks {
         match (verdict, forks.get_mut(name)) {
             (Err(error), Some(named)) => {
                 let is_unknown = error.code == Code::OutcomeUnknown;
-                named.frozen = is_unknown.then_some(Frozen { roots, renamed_at: None });
+                named.frozen = is_unknown.then_some(roots);
             }
             _ => drop(forks.remove(name)),
         }

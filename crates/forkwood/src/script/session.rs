@@ -12,7 +12,7 @@ use super::reply::{Changes, Reply, tree_shown};
 use super::request::{Control, MeantFor, Request, Unreadable};
 use anyhow::bail;
 use forkwood_access::target::{Fork, Target};
-use forkwood_trees::{Answer, BlockNumber, Error, Genesis, Op, Read, Result, TreeId};
+use forkwood_trees::{Answer, BlockNumber, Code, Error, Genesis, Op, Read, Result, TreeId};
 use futures::future::{FutureExt, ready};
 use std::iter::Peekable;
 use std::sync::Arc;
@@ -159,11 +159,14 @@ impl Session {
         fork: impl Future<Output = Result<Fork>>,
     ) -> Result<BlockNumber> {
         let free = self.forks.check_free(&name).await;
-        if free.is_err() && !self.refusals.keep_going {
-            self.forks.note_renamed(&name, line);
-        }
         free.inspect_err(|taken| self.refusals.note(&name, line, taken))?;
-        let fork = fork.await.inspect_err(|_| self.refusals.note_unmade(&name))?;
+        let fork = fork.await.inspect_err(|error| {
+            self.refusals.note_unmade(&name);
+            // A frozen fork that was lost keeps the name until another has it.
+            if self.forks.check_not_frozen(&name).is_err() {
+                self.refusals.note(&name, line, error);
+            }
+        })?;
         let base = fork.base().number;
         self.refusals.forget(&name);
         self.forks.insert(name, fork);
@@ -185,11 +188,16 @@ impl Session {
             }
             Commit { fork, roots } => {
                 let whole = self.refusals.check(&fork, line).await;
-                // A frozen fork may be a block already, and then a refusal would be untrue.
-                if self.forks.check_not_frozen(&fork).is_ok() {
-                    whole?;
-                }
                 self.forks.check_is_a_repeat(&fork, &roots)?;
+                // A frozen fork may be a block already, so a refusal would be untrue. Its verdict
+                // would be too, if this line is meant for another block.
+                whole.map_err(|held_back| match self.forks.check_not_frozen(&fork) {
+                    Ok(()) => held_back,
+                    Err(_) => Code::OutcomeUnknown.because(format!(
+                        "an earlier commit may have won, and {}",
+                        held_back.message
+                    )),
+                })?;
                 let verdict = self.forks.get(&fork)?.commit(roots.clone()).await;
                 self.forks.note_verdict(&fork, roots, &verdict);
                 Ok(Reply::tip(&verdict?))

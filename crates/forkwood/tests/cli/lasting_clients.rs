@@ -144,3 +144,37 @@ async fn a_frozen_fork_s_block_does_not_pass_for_the_next_one_of_its_name() {
     assert_eq!(ask(fork)["error"], "invalid_argument");
     assert_eq!(ask(commit)["error"], "outcome_unknown");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_behind_any_refusal_is_no_repeat_of_a_frozen_fork_s() {
+    let slips = [
+        json!({"op": "fork", "name": "f", "block": null}),
+        json!({"op": "frok", "name": "f"}),
+        json!({"op": "fork", "nmae": "f"}),
+        json!("no object"),
+        // All that shows of a `fork` line that is missing, or that has a misspelt name.
+        json!({"op": "write", "fork": "f", "leaves": {"notes": ["0x1"]}}),
+    ];
+    let shell = Shell::with_cluster("");
+    let address = connect(&shell).await.servers()[0].address.clone();
+    let commit = json!({"op": "commit", "fork": "f"});
+    // The last script makes no slip.
+    let mut scripts = Vec::from_iter((0..=slips.len()).map(|_| script_on(&shell, &address)));
+    for ask in &mut scripts {
+        assert_eq!(ask(json!({"op": "fork", "name": "f"}))["base"], 0);
+    }
+    shell.kill("c/node-2/pid");
+    shell.kill("c/node-3/pid");
+    std::thread::scope(|threads| {
+        for ask in &mut scripts {
+            threads.spawn(|| assert_eq!(ask(commit.clone())["error"], "outcome_unknown"));
+        }
+    });
+    shell.ok("cluster up --dir c");
+    for (ask, slip) in scripts.iter_mut().zip(slips) {
+        assert!(ask(slip.clone())["error"].is_string(), "{slip}");
+        assert_eq!(ask(commit.clone())["error"], "outcome_unknown", "{slip}");
+    }
+    let verdict = scripts.last_mut().unwrap()(commit);
+    assert!(verdict["block"] == 1 || verdict["error"] == "stale_base", "{verdict}");
+}
