@@ -282,3 +282,11 @@ def test_events_pass_a_dropped_block_while_the_archive_is_down():
         tip = client.fork().commit()
         last = next(event for event in events if event.block == tip)
         assert last.changes == client.changes(tip.number)
+
+
+def test_a_put_that_would_pass_for_padding_is_refused(client):
+    view = client.view()
+    view.put(MAP, 0, 5)
+    with pytest.raises(forkwood.InvalidArgumentError):
+        view.put(MAP, 0, 0)
+    assert view.get(MAP, 0) == 5

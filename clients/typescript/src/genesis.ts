@@ -18,7 +18,7 @@ export class Genesis {
   }
 
   /** @internal */
-  static described({ trees, genesisToml }: proto.Description): Genesis {
+  static described({ trees, genesisToml, refusesPadding }: proto.Description): Genesis {
     const specs = parse(genesisToml, { integersAsBigInt: true }).trees as Record<
       string,
       bigint | undefined
@@ -31,6 +31,7 @@ export class Genesis {
         height,
         ...(nodeSeparator !== undefined && { nodeSeparator }),
         ...(leafSeparator !== undefined && { leafSeparator }),
+        ...(refusesPadding && KINDS[kind] !== 'append_only' && { refusesPadding }),
       };
     });
     return new Genesis(described);

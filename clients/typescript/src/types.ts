@@ -11,6 +11,8 @@ export type Leaves = Readonly<Record<string, readonly Item[]>>;
 
 export interface Tree extends TreeSpec {
   readonly name: string;
+  /** An indexed tree has this if its genesis lacks `aztec_padding`. It refuses the empty item. */
+  readonly refusesPadding?: boolean;
 }
 
 export interface TreeState {

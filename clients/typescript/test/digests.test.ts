@@ -25,7 +25,6 @@ function execute(view: ExecutorView, keys: Buffer[]): void {
     view.append('notes', field(0));
     view.put('public_data', field(200 + (key[31] as number)), key);
   }
-  view.put('public_data', field(0), field(0));
 }
 
 test("the digests are those of the protocol's manual", async () => {

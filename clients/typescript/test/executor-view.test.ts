@@ -57,7 +57,10 @@ async function compare(
     () => Promise.all([get(), get(), get()]),
     () => {
       const [slot, value] = [key(), field(random.below(3))];
-      view.put('public_data', slot, value);
+      const put = () => view.put('public_data', slot, value);
+      if ([slot, value].every((it) => it.equals(field(0))))
+        assert.throws(put, { code: 'invalid_argument' });
+      else put();
       return plain.write({ public_data: [[slot, value]] });
     },
     async () => {

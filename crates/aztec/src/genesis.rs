@@ -58,6 +58,7 @@ const NULLIFIERS_OF_6: [&str; 6] = [
 /// Whether a state with the genesis `has` serves a node that implies `wanted`.
 pub fn is_same(has: &Genesis, wanted: &Genesis) -> bool {
     has.seed.is_none()
+        && has.aztec_padding
         && has.trees.len() == wanted.trees.len()
         && wanted.trees.iter().all(|tree| has.trees.contains(tree))
 }

@@ -94,7 +94,10 @@ impl Client {
             dialer,
             protocol_revision: AtomicU32::default(),
             lease_ms: DEFAULT_LEASE_MS.into(),
-            genesis: Genesis::from_toml(&described.genesis_toml)?,
+            genesis: Genesis::from_shared_toml(
+                &described.genesis_toml,
+                !described.refuses_padding,
+            )?,
             links: RwLock::default(),
             list_age: Mutex::new((Instant::now(), list_life)),
             builds: AtomicBool::new(true),

@@ -81,8 +81,10 @@ impl GenesisArgs {
     pub fn check(&self, existing: &Genesis) -> Result<()> {
         if let Some(given) = self.given()? {
             let (has, asked) = (&existing.name, &given.name);
-            let same = given.trees == existing.trees;
-            ensure!(same, "this state has the trees of {has:?}, not those asked for ({asked:?})");
+            ensure!(
+                existing.serves(&given),
+                "this state has the trees and padding of {has:?}, not those asked for ({asked:?})"
+            );
         }
         Ok(())
     }

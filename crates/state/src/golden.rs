@@ -81,7 +81,14 @@ fn the_founding_event_and_its_genesis() {
         leaves: vec![Item { key, value }],
     };
     let seed = Some(Seed { seed: 6, leaves: 7 });
-    let genesis = Box::new(Genesis { name: "g".into(), trees: vec![tree], seed });
+    for (seed, aztec_padding, stored) in
+        [(None, true, "00"), (None, false, "0200"), (seed, false, "02010607")]
+    {
+        let bare = Genesis { name: "g".into(), trees: vec![], seed, aztec_padding };
+        assert_stored_as(bare, &format!("016700{stored}"));
+    }
+    let genesis =
+        Box::new(Genesis { name: "g".into(), trees: vec![tree], seed, aztec_padding: true });
     let (trees, stored_trees) = trees();
     assert_stored_as(
         Event::Founded { genesis, trees, history_blocks: 8 },

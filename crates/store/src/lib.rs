@@ -184,12 +184,15 @@ impl Store {
         &self.inner.forest.genesis
     }
 
-    /// [`Genesis::to_toml`], made once and shared.
+    /// [`Genesis::to_shared_toml`], made once and shared.
     pub async fn genesis_toml(&self) -> Bytes {
         let forest = &self.inner.forest;
         let start = || {
             let forest = forest.clone();
-            Background::start(None, sched::off_thread(move || forest.genesis.to_toml().into()))
+            Background::start(
+                None,
+                sched::off_thread(move || forest.genesis.to_shared_toml().into()),
+            )
         };
         self.inner.genesis_toml.get_or_init(start).wait().await
     }

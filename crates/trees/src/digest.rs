@@ -58,6 +58,7 @@ impl Extend<Item> for StepsHasher {
 /// Follows a fork's changes, to give the [`Op::Match`] that stands for its next writes.
 pub struct ForkHasher {
     kinds: Vec<TreeKind>,
+    aztec_padding: bool,
     trees: Vec<StepsHasher>,
     checkpoints: Vec<Vec<StepsHasher>>,
 }
@@ -67,7 +68,12 @@ impl ForkHasher {
     pub fn new(genesis: &Genesis, base: &[TreeState]) -> Self {
         let trees = base.iter().zip(0..).map(|(it, tree)| StepsHasher::new(TreeId(tree), *it));
         let kinds = genesis.trees.iter().map(|spec| spec.kind).collect();
-        Self { kinds, trees: trees.collect(), checkpoints: Vec::new() }
+        Self {
+            kinds,
+            aztec_padding: genesis.aztec_padding,
+            trees: trees.collect(),
+            checkpoints: Vec::new(),
+        }
     }
 
     /// Takes an op that has succeeded on the fork. For a match, give the writes that it stood for.
@@ -90,8 +96,13 @@ impl ForkHasher {
     /// The match for `writes`, if they came next. `None` if one is refused whatever the fork holds.
     pub fn match_for<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) -> Option<Op> {
         let mut trees = self.trees.clone();
+        let is_refused = |(tree, items): &(TreeId, Vec<Item>)| {
+            let refuses_padding =
+                |tree: TreeId| !self.aztec_padding && self.kinds[tree.at()].is_indexed();
+            tree.at() >= self.trees.len() || refuses_padding(*tree) && items.contains(&Item::EMPTY)
+        };
         for write in writes {
-            if write.trees.iter().any(|(tree, _)| tree.at() >= trees.len()) {
+            if write.trees.iter().any(is_refused) {
                 return None;
             }
             take_write(&self.kinds, &mut trees, write);

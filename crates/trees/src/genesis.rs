@@ -11,8 +11,7 @@ const MAX_TREES: usize = 16;
 const LEAF_TEXT_BYTES: usize = 170;
 
 /// The trees of a state and their content at block 0. A state keeps its genesis for good.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Genesis {
     /// A label for people, such as the name of a built-in profile.
     pub name: String,
@@ -20,6 +19,8 @@ pub struct Genesis {
     pub trees: Vec<TreeSpec>,
     /// Generated leaves that block 0 holds after the prefill, for tests and benchmarks.
     pub seed: Option<Seed>,
+    /// Whether the indexed trees take the empty item for padding. If not, they refuse it.
+    pub aztec_padding: bool,
 }
 
 /// A request for generated leaves at block 0. [`crate::seed`] defines them.
@@ -105,10 +106,26 @@ impl Genesis {
 
     /// The text of a genesis file, which [`Genesis::from_toml`] reads back.
     pub fn to_toml(&self) -> String {
+        self.toml_with(self.stated_padding())
+    }
+
+    /// The same without `aztec_padding`, which clients before 0.6.0 would refuse to parse. Whoever
+    /// sends this text sends that beside it.
+    pub fn to_shared_toml(&self) -> String {
+        self.toml_with(None)
+    }
+
+    /// Reads [`Genesis::to_shared_toml`] back.
+    pub fn from_shared_toml(text: &str, aztec_padding: bool) -> Result<Self> {
+        Ok(Self { aztec_padding, ..Self::from_toml(text)? })
+    }
+
+    fn toml_with(&self, aztec_padding: Option<bool>) -> String {
         // A table at a time, since the library takes over a kilobyte for each until it is done.
         let leaves: usize = self.trees.iter().map(|tree| tree.leaves.len()).sum();
         let mut text = String::with_capacity(4096 + leaves * LEAF_TEXT_BYTES);
         text += &setting("name", &self.name);
+        text.extend(aztec_padding.map(|pads| setting("aztec_padding", &pads)));
         for tree in &self.trees {
             let (first, others) = tree.leaves.split_at(tree.leaves.len().min(1));
             let head = TreeSpec { name: tree.name.clone(), leaves: first.to_vec(), ..*tree };
@@ -135,6 +152,12 @@ impl Genesis {
                 Err(BadSetting { key: format!("trees.{id}"), why: why(fault) })
             })
         })
+    }
+
+    /// Whether a state with this genesis serves whoever has `asked` for that one. The file that
+    /// made a state before 0.6.0 asks for no padding, and its state has it all the same.
+    pub fn serves(&self, asked: &Self) -> bool {
+        self.trees == asked.trees && (self.aztec_padding || !asked.aztec_padding)
     }
 
     /// The trees with their ids, in genesis order.

@@ -13,6 +13,7 @@ mod expected_roots;
 mod extent;
 mod field;
 mod genesis;
+mod genesis_form;
 mod get;
 mod hasher;
 mod hold;

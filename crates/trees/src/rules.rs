@@ -1,10 +1,40 @@
 //! The rules of writing to a tree, which the store and the verifier of witnesses both follow.
 
-use crate::{Code, Field, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec, WitnessKind};
+use crate::{Code, Field, Genesis, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec, WitnessKind};
 use std::cmp::Reverse;
 
 /// The most items in one insert. The answer to this many is already about 180 MB.
 pub const MAX_INSERT_ITEMS: usize = 1 << 16;
+
+impl Genesis {
+    /// Refuses the empty item in an indexed tree, unless this genesis takes it for padding. No step
+    /// can store it.
+    #[inline]
+    pub fn check_padding(&self, tree: &TreeSpec, items: &[Item]) -> Result<()> {
+        if self.aztec_padding || !tree.kind.is_indexed() || !items.iter().any(Item::is_empty) {
+            return Ok(());
+        }
+        let why = match tree.kind {
+            TreeKind::IndexedMap => "slot 0 cannot be set to 0",
+            _ => "key 0 is always there, and cannot be added",
+        };
+        Err(Code::InvalidArgument.because(format!(
+            "{}: {why}. That item is padding, which needs `aztec_padding = true` in the genesis",
+            tree.name
+        )))
+    }
+
+    /// The same for a call that writes one item. A map skips padding, so whoever sets one slot
+    /// cannot mean that, whatever the genesis.
+    #[inline]
+    pub fn check_single(&self, tree: &TreeSpec, item: Item) -> Result<()> {
+        if tree.kind == TreeKind::IndexedMap && item.is_empty() {
+            let why = format!("{}: slot 0 cannot be set to 0, as that is padding", tree.name);
+            return Err(Code::InvalidArgument.because(why));
+        }
+        self.check_padding(tree, &[item])
+    }
+}
 
 impl TreeSpec {
     /// Refuses an append-only tree.

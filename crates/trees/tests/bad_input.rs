@@ -26,6 +26,30 @@ fn a_genesis_survives_being_written_out() {
     }
 }
 
+#[test]
+fn only_a_file_with_a_built_in_name_pads_unasked() {
+    for (name, pads_unasked) in [("own", false), ("ledgerline", true), ("aztec-6", true)] {
+        for aztec_padding in [false, true] {
+            let genesis = Genesis { name: name.into(), aztec_padding, ..Genesis::default() };
+            let unasked = Genesis::from_toml(&genesis.to_shared_toml()).unwrap();
+            assert_eq!(unasked.aztec_padding, pads_unasked);
+            assert_eq!(Genesis::from_toml(&genesis.to_toml()), Ok(genesis));
+        }
+    }
+}
+
+#[test]
+fn no_match_stands_for_padding_that_a_server_would_refuse() {
+    for (aztec_padding, tree) in [(true, 2), (false, 0), (false, 1), (false, 2)] {
+        let genesis = Genesis { aztec_padding, ..Genesis::default() };
+        let base = vec![forkwood_trees::TreeState { root: Field::ZERO, size: 128 }; 5];
+        let write =
+            forkwood_trees::Write::default().with(forkwood_trees::TreeId(tree), [Item::EMPTY]);
+        let matched = forkwood_trees::ForkHasher::new(&genesis, &base).match_for([&write]);
+        assert_eq!(matched.is_some(), aztec_padding || tree == 0);
+    }
+}
+
 /// The digest by which a cluster's founders know each other covers this text.
 #[test]
 fn a_genesis_is_written_as_earlier_releases_wrote_it() {
@@ -37,6 +61,8 @@ fn a_genesis_is_written_as_earlier_releases_wrote_it() {
             tree.leaves = (0..leaves).map(item).collect();
         }
         assert_eq!(genesis.to_toml(), toml::to_string(&genesis).unwrap());
+        let shared = genesis.to_shared_toml();
+        assert_eq!(shared, genesis.to_toml().replace("aztec_padding = true\n", ""));
     }
 }
 

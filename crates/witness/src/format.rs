@@ -141,7 +141,7 @@ impl Claim {
     /// The genesis that the witness says it is of, as far as a verifier needs one. A check against
     /// it proves nothing, since a forger chooses it.
     pub fn genesis(&self) -> Genesis {
-        Genesis { name: String::new(), trees: self.trees.clone(), seed: None }
+        Genesis { name: String::new(), trees: self.trees.clone(), seed: None, aztec_padding: true }
     }
 }
 

@@ -7,6 +7,7 @@ use forkwood_trees::{
     Answer, Code, Entry, Error, Field, Genesis, Item, LowLeaf, Multiproof, Op, Read, Result,
 };
 use forkwood_trees::{TreeId, TreeSpec, TreeState};
+use std::sync::Arc;
 
 /// The part of a block's parent that a witness proves, with whatever has been written on top.
 ///
@@ -14,6 +15,7 @@ use forkwood_trees::{TreeId, TreeSpec, TreeState};
 /// absent**. An operation that fails changes nothing.
 #[derive(Clone)]
 pub struct PartialState {
+    genesis: Arc<Genesis>,
     trees: Vec<Tree>,
     checkpoints: Vec<Vec<Mark>>,
     held: HeldWrites,
@@ -44,13 +46,19 @@ impl PartialState {
         }
         let tree = |at: usize| Tree::verify(claim.trees[at].clone(), parent[at], parts.proof(at)?);
         let trees = (0..parent.len()).map(tree).collect::<Result<_>>()?;
-        Ok(Self { trees, checkpoints: Vec::new(), held: HeldWrites::default() })
+        let (name, aztec_padding) = (String::new(), genesis.aztec_padding);
+        let genesis = Genesis { name, trees: claim.trees.clone(), seed: None, aztec_padding };
+        Ok(Self {
+            genesis: genesis.into(),
+            trees,
+            checkpoints: Vec::new(),
+            held: HeldWrites::default(),
+        })
     }
 
     /// The trees that it was checked as, without their content at genesis.
     pub fn genesis(&self) -> Genesis {
-        let trees = self.trees.iter().map(|tree| tree.spec.clone()).collect();
-        Genesis { name: String::new(), trees, seed: None }
+        Genesis::clone(&self.genesis)
     }
 
     /// A slot's value, or `None` if the tree is proved to lack the key. A key of a set has the value
@@ -72,6 +80,7 @@ impl PartialState {
     /// roots or an op's answer would depend on it.
     #[inline]
     pub fn write(&mut self, tree: TreeId, item: Item) -> Result<()> {
+        self.genesis.check_single(&self.tree(tree)?.spec, item)?;
         let depth = self.checkpoints.len();
         let own = self.tree_mut(tree)?;
         match own.write(&[item]) {
@@ -139,17 +148,22 @@ impl PartialState {
             Op::Read(read) => self.read(read),
             Op::Write(write) => self.atomically(|state| {
                 let mut lists = write.trees.iter();
-                lists.try_for_each(|(tree, items)| state.tree_mut(*tree)?.write(items))?;
+                lists.try_for_each(|(tree, items)| state.taker_of(*tree, items)?.write(items))?;
                 Ok(Answer::Written)
             }),
             Op::Insert { tree, items, witness } => {
-                self.atomically(|state| state.tree_mut(*tree)?.insert(items, *witness))
+                self.atomically(|state| state.taker_of(*tree, items)?.insert(items, *witness))
             }
             Op::Checkpoint => Ok(Answer::Depth(self.checkpoint())),
             Op::Revert => self.revert().map(Answer::Depth),
             Op::Keep => self.keep().map(Answer::Depth),
             Op::Publish | Op::Match(_) => Err(needs_a_server()),
         }
+    }
+
+    fn taker_of(&mut self, tree: TreeId, items: &[Item]) -> Result<&mut Tree> {
+        self.genesis.check_padding(&self.tree(tree)?.spec, items)?;
+        self.tree_mut(tree)
     }
 
     fn atomically(&mut self, change: impl FnOnce(&mut Self) -> Result<Answer>) -> Result<Answer> {

@@ -62,7 +62,8 @@ impl Whole {
             let (node_separator, leaf_separator) = (kind.is_indexed().then_some(3), None);
             TreeSpec { name, kind, height, node_separator, leaf_separator, prefill: size, leaves }
         };
-        let genesis = Genesis { name: "small".into(), trees: kinds.map(spec).into(), seed: None };
+        let genesis =
+            Genesis { name: "small".into(), trees: kinds.map(spec).into(), ..Genesis::default() };
         let leaves = Vec::from_iter(genesis.trees.iter().map(TreeSpec::prefilled_leaves));
         let rows_of = |(spec, leaves): (&TreeSpec, &Vec<Leaf>)| {
             let hasher = TreeHasher::new(spec);

@@ -368,7 +368,7 @@ class View(Writer[_Mode]):
     def get_many(self, tree: str, keys: Iterable[int]) -> list[int | None]:
         """Like `get` for each key. Those that are not at hand are fetched together."""
     def put(self, tree: str, key: int, value: int) -> None:
-        """Sets a slot of a map."""
+        """Sets a slot of a map. Setting slot 0 to 0 is refused, and the view goes on."""
     def insert(self, tree: str, key: int) -> None:
         """Adds a key to a set. One that is there already ends the view, so `get` it first."""
     def append(self, tree: str, leaf: int) -> None:

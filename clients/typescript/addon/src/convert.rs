@@ -56,7 +56,8 @@ pub fn genesis(trees: Vec<Tree>) -> Result<Genesis> {
         })
     };
     let trees = trees.into_iter().map(spec).collect::<Result<_>>()?;
-    Ok(Genesis { name: String::new(), trees, seed: None })
+    // The view has refused what its genesis does not take, before the verifier sees it.
+    Ok(Genesis { name: String::new(), trees, seed: None, aztec_padding: true })
 }
 
 pub fn tree_states(states: &[State]) -> Result<Vec<TreeState>> {

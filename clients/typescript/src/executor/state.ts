@@ -40,7 +40,7 @@ export abstract class ExecutorState {
     return value === null ? undefined : toField(value);
   }
 
-  /** Sets a slot of an indexed map. */
+  /** Sets a slot of an indexed map. Setting slot 0 to 0 is refused, and the view goes on. */
   put(tree: string, key: Field, value: Field): void {
     this.#write(tree, 'indexed_map', toPacked(key), toPacked(value));
   }
@@ -85,8 +85,13 @@ export abstract class ExecutorState {
   #write(name: string, kind: Tree['kind'], key: Packed, value: Packed): void {
     const tree = this.genesis.tree(name);
     if (tree.kind !== kind) throw invalid(`"${name}" is ${tree.kind}, and this call needs ${kind}`);
-    // An empty item is padding, and leaves the slot of key zero as it is.
-    const isReadable = kind !== 'append_only' && (key !== PACKED_ZERO || value !== PACKED_ZERO);
+    const isPadding = key === PACKED_ZERO && value === PACKED_ZERO;
+    // A map skips padding, so whoever sets one slot cannot mean that.
+    if (isPadding && kind === 'indexed_map')
+      throw invalid(`${name}: slot 0 cannot be set to 0, as that is padding`);
+    if (isPadding && tree.refusesPadding)
+      throw invalid(`${name}: key 0 is always there, and this genesis takes no padding`);
+    const isReadable = kind !== 'append_only' && !isPadding;
     const id = this.genesis.id(name);
     const readAs = isReadable ? keyOf(id, key) : undefined;
     this.change(() => this.overlay.write(id, { tree, key, value }, readAs));

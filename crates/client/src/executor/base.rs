@@ -191,7 +191,7 @@ impl BaseReader {
     }
 
     #[inline]
-    fn genesis(&self) -> &Genesis {
+    pub fn genesis(&self) -> &Genesis {
         match &self.source {
             Source::Servers(client) => client.genesis(),
             Source::Witness(genesis) => genesis,

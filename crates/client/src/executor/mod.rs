@@ -246,7 +246,7 @@ impl ExecutorView {
         })
     }
 
-    /// Sets a slot of an indexed map.
+    /// Sets a slot of an indexed map. Setting slot 0 to 0 is refused, and the view goes on.
     pub fn put(&self, tree: TreeId, key: Field, value: Field) -> Result<()> {
         self.write(tree, TreeKind::IndexedMap, Item { key, value })
     }
@@ -398,6 +398,8 @@ impl ExecutorView {
     #[inline]
     fn write(&self, tree: TreeId, kind: TreeKind, item: Item) -> Result<()> {
         self.0.base.check_kind(tree, &[kind])?;
+        let genesis = self.0.base.genesis();
+        genesis.check_single(genesis.tree(tree)?, item)?;
         if !kind.is_indexed() && matches!(self.0.mode, Mode::Dry(_)) {
             // Nothing in a dry run can read it.
             return Ok(());

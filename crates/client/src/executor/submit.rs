@@ -243,7 +243,9 @@ impl ExecutorView {
 
     /// Whether the server takes these items whatever the tree holds, unless it is full.
     fn will_take(&self, tree: TreeId, items: &[Item]) -> bool {
-        self.0.base.kind(tree).is_ok_and(|kind| match kind {
+        let genesis = self.0.base.genesis();
+        genesis.tree(tree).is_ok_and(|spec| match spec.kind {
+            _ if genesis.check_padding(spec, items).is_err() => false,
             TreeKind::IndexedMap => true,
             TreeKind::IndexedSet => items.iter().all(Item::is_empty),
             TreeKind::AppendOnly => items.iter().all(|item| item.value.is_zero()),

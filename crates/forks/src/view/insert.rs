@@ -24,6 +24,7 @@ impl View {
         deferred: &mut Deferred,
     ) -> Result<Answer> {
         self.spec(tree)?.check_insert(items, kind)?;
+        self.block.forest.genesis.check_padding(self.spec(tree)?, items)?;
         let size = self.cursors[tree.at()].size;
         let subtree_path_len = self.spec(tree)?.subtree_path_len(size, items.len(), kind);
         let answer = match kind {

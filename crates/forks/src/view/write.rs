@@ -126,6 +126,7 @@ impl View {
             for items in items.chunks(ITEMS_PER_STEP) {
                 time_slice.yield_if_due().await;
                 spec.check_items(items)?;
+                self.block.forest.genesis.check_padding(spec, items)?;
                 // A map follows the sequential rule, and the other trees keep their padding.
                 skips |= spec.kind == TreeKind::IndexedMap && items.contains(&Item::EMPTY);
             }

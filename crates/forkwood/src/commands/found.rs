@@ -55,8 +55,8 @@ impl Args {
         // A restored or imported store is founded as it is.
         let check = |store: &Store| {
             let (held, kept) = (store.genesis(), store.chain().history_blocks);
-            let why = if held.trees != genesis.trees {
-                format!("{dir} has other trees, those of {:?}", held.name)
+            let why = if !held.serves(&genesis) {
+                format!("{dir} has other trees or padding, those of {:?}", held.name)
             } else if self.history_blocks.is_some_and(|asked| asked != kept) {
                 format!("{dir} has --history-blocks {kept}")
             } else if first.is_restored && store.stamp().is_empty() {

@@ -34,6 +34,7 @@ mod mirror;
 mod old_data;
 mod one_off;
 mod operating_holders;
+mod padding;
 mod questions;
 mod readiness;
 mod restored_voter;

@@ -200,6 +200,10 @@ fn trees_of_the_least_and_the_greatest_height() {
     shell.ok("upgrade --data data");
     let released: Value = serde_json::from_str(&shell.read("roots.json")).unwrap();
     assert_eq!(shell.script("--data data", &[json!({"op": "roots", "block": 5})]), [released]);
+    // Its own genesis is older than `aztec_padding`, and has it.
+    let padded = json!({"op": "write", "fork": "f", "leaves": {"indexed_set_52": ["0x0"]}});
+    let answers = shell.script("--data data", &[json!({"op": "fork", "name": "f"}), padded]);
+    assert_eq!(answers[1], json!({}));
     shell.ok("verify --data data");
 }
 

@@ -66,8 +66,9 @@ pub struct Briefing {
 /// What a new holder's directory is made with.
 #[derive(Serialize, Deserialize)]
 pub struct Charter {
-    /// As TOML.
+    /// As shared TOML.
     pub genesis: bytes::Bytes,
+    pub aztec_padding: bool,
     pub level: ExtentLevel,
     /// As in a position.
     pub founding: Vec<u8>,

@@ -21,10 +21,13 @@ pub fn found(
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
     let dir = &config.data_dir;
+    let is_asked_for = |held: &Genesis| {
+        (&held.name, held.seed) == (&genesis.name, genesis.seed) && held.serves(genesis)
+    };
     found_with(
         config,
         |options| Store::create(dir, genesis, history_blocks, options, progress),
-        |store| match store.genesis() == genesis {
+        |store| match is_asked_for(store.genesis()) {
             true => Ok(()),
             false => Err(refusal(config, "holds a store with another genesis")),
         },

@@ -76,13 +76,17 @@ impl Position {
             .map(|member| (member.id, BasicNode::new(&member.address)))
             .collect();
         let chain = store.chain();
-        let state = (store.genesis().to_toml(), chain.tip, chain.finalized, chain.next_number);
+        let state =
+            (store.genesis().to_shared_toml(), chain.tip, chain.finalized, chain.next_number);
         let agreed = (state, chain.history_blocks, voters.keys().collect::<Vec<_>>());
         let mut agreed = codec::encode(&agreed);
         let sizes = Vec::from_iter(chain.oldest.trees.iter().map(|tree| tree.size));
         let map = config.first_holders.map(store.genesis(), chain.oldest.number, &sizes)?;
         if map != Map::default() {
             agreed.extend(codec::encode(&map));
+        }
+        if !store.genesis().aztec_padding {
+            agreed.extend(b"refuses padding");
         }
         let last = Some(consensus::founding_entry());
         Ok(Self {

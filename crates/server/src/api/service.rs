@@ -141,6 +141,7 @@ impl Forkwood for Service {
             servers: self.0.replica.members().into_iter().map(server).collect(),
             trees: store.genesis().trees.iter().map(tree).collect(),
             genesis_toml: String::new(),
+            refuses_padding: !store.genesis().aztec_padding,
             archives: self.0.replica.archives().map(|id| id.0).collect(),
             offered_cores: load_reports
                 .iter()

@@ -141,7 +141,8 @@ fn execute(view: &ExecutorView, transactions: Range<u64>) {
         view.append(TreeId::NOTES, Field::ZERO).unwrap();
         view.put(TreeId::PUBLIC_DATA, Field::from(200 + number % 300), key).unwrap();
     }
-    view.put(TreeId::PUBLIC_DATA, Field::ZERO, Field::ZERO).unwrap();
+    // The view takes this at once, and `put` would refuse it.
+    drop(view.submit(vec![Write::default().with(TreeId::PUBLIC_DATA, [Item::EMPTY]).into()]));
 }
 
 async fn validator(client: &Client) -> ExecutorView {

@@ -93,7 +93,9 @@ impl Twins {
             }
             5..9 => {
                 let value = Field::from(self.random.random_range(0..3));
-                view.put(MAP, key, value).unwrap();
+                let is_padding = Item { key, value }.is_empty();
+                let refusal = view.put(MAP, key, value).err().map(|error| error.code);
+                assert_eq!(refusal, is_padding.then_some(Code::InvalidArgument));
                 self.plain.write(one(MAP, Item { key, value })).await.unwrap();
             }
             9..11 => {

@@ -58,7 +58,11 @@ impl Draw {
                 prefill,
             }
         };
-        Genesis { name: "drawn".into(), trees: kinds.enumerate().map(tree).collect(), seed: None }
+        Genesis {
+            name: "drawn".into(),
+            trees: kinds.enumerate().map(tree).collect(),
+            ..Genesis::default()
+        }
     }
 
     /// Any operation, now and then one that must be refused.

@@ -122,10 +122,10 @@ async fn answer_as_leader(node: &Node, question: ToLeader) -> Result<Vec<u8>> {
         ToLeader::Heartbeats => encode(&node.oversight.lock().heartbeats),
         ToLeader::Folded(block) => encode(&note_folded(node, block).await?),
         ToLeader::Charter => {
-            let (position, genesis) =
-                (node.applier.position(), node.applier.store()?.genesis_toml().await);
+            let (position, store) = (node.applier.position(), node.applier.store()?);
             encode(&Charter {
-                genesis,
+                genesis: store.genesis_toml().await,
+                aztec_padding: store.genesis().aztec_padding,
                 level: position.map.level,
                 founding: position.founding.clone(),
             })

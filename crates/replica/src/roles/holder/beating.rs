@@ -152,10 +152,12 @@ fn take(node: &HolderNode, orders: Orders) {
 
 /// A directory that cannot be made a holder's needs an operator, so that stops the server.
 async fn create(node: &Arc<HolderNode>, charter: Charter) -> Result<()> {
-    let (Charter { genesis, level, founding }, config) = (charter, node.config.clone());
+    let (Charter { genesis, aztec_padding, level, founding }, config) =
+        (charter, node.config.clone());
     if node.store().is_err() {
         let made = blocking(move || {
-            let genesis = Genesis::from_toml(&String::from_utf8_lossy(&genesis))?;
+            let genesis =
+                Genesis::from_shared_toml(&String::from_utf8_lossy(&genesis), aztec_padding)?;
             Holder::renew(&config.extents_dir(), &genesis, level, &config.store)?;
             Holder::open(&config.extents_dir(), config.store.clone())
         });
