@@ -5,8 +5,8 @@
 **The rules.**
 
 1. **A removal revokes.** The server that takes the command first logs the name in the leaver's certificate. The removal's own entry then marks that id, and the leader revokes the name once the server is no voter any more. The command waits for that, and the leader finishes within a minute any that was cut short. It also looks at every member's certificate twice a minute, and logs names other than `node-ID`, so that it knows those of the dead.
-2. **Under a kept authority, a server's certificate names its cluster.** A peer is refused if it names another, or names none though it has this server's issuer. A second authority in `ca` is exempt unless an old cluster ran on it, or nobody could change to one of their own.
-3. **Restored revocations are kept for good, and bind what is older than the restore.** Each set is stored with the cluster that inherited it. A certificate is younger if its authority was made for that cluster or a later one, if it names that cluster, or if [the old cluster never had its authority](inherited-authorities.md).
+2. **[A server's certificate names its cluster](certificates-name-their-cluster.md).** At first this held only under a kept authority.
+3. **Restored revocations are kept for good, and bind the clients that may be older than the restore.** Each set is stored with the cluster that inherited it. A certificate is younger if its authority was made for that cluster or a later one, or if it names that cluster.
 
 **What else was considered.** None of these was built.
 

@@ -1,5 +1,7 @@
 # What a restored cluster inherits binds the old one's authorities
 
+Release 0.5.0 worked this way. [One rule has replaced it](certificates-name-their-cluster.md).
+
 **The problem.** An independent model tester found two bugs that pull in opposite directions. A restored cluster that also trusted the old authority [admitted the old servers](bugs/trusted-old-authority-admits-old-server.md). One that changed to a third authority [refused its own members](bugs/new-authority-locks-out-members.md). In both, a certificate named `node-2` comes from a second authority in `ca`, and nothing said whether that authority was older or younger than the restore.
 
 **The rule.** Each fork server logs the names of the authorities that it trusts, and of those that issued its own certificate. A restore passes them on with the revocations.
@@ -23,4 +25,4 @@
 
 Inherited names bind all authorities but the new cluster's first, as do names that only a holder had. Authorities are told apart by their common names, so two with one name count as the older.
 
-**What stands.** If the founders' own certificates are of a user's authority and name no cluster, the first rule stays. Nothing then tells a further authority that the old cluster had from a second one of the founders', and to refuse both could keep the founders apart. `cli::kept_authorities::nor_does_it_if_the_new_servers_have_a_users_authority_and_name_no_cluster` is expected to fail, and the test before it shows the fix.
+**What stood.** If the founders' own certificates were of a user's authority and named no cluster, nothing told a further authority that the old cluster had from a second one of the founders'. `found` now refuses such certificates, and `cli::kept_authorities::nor_does_it_if_the_new_servers_have_a_users_authority_and_name_no_cluster` passes.

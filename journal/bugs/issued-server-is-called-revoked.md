@@ -8,6 +8,6 @@
 
 **Fix.** None whose authority was made for the new cluster does.
 
-**Test.** `but_not_the_one_that_was_made_for_its_heir` in `known_revocations.rs`.
+**Test.** `cli::nameless_certificates::a_server_that_is_issued_after_a_second_restore_of_old_data_joins`, on [the rule that has replaced this one](../certificates-name-their-cluster.md).
 
 **Cost.** None.

@@ -1,14 +1,11 @@
-# An empty server whose certificate names the cluster calls its nameless peers revoked
+# An empty server whose certificate named the cluster called its nameless peers revoked
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
-**Rank 2.** A sibling that d3faaed3 left. Takes a cluster that is part of the way through renewals that add `URI:forkwood-cluster`, and one lost disk.
+**Found by** an independent model tester. Rank 2.
 
-**Promise.** Guarantees: "An empty server joins"; operating.md, Replacing a dead machine.
+**How it showed.** A cluster was part of the way through renewals that add the cluster's name. A renewed voter that started with an empty disk never joined, and said that its peers were revoked.
 
-**What came.** Voter 3 runs well on its new certificate. Started with an empty disk it never joins: `server 1: "node-1" is revoked; server 2: "node-2" is revoked`. Nothing is revoked. 2 of 2, for 30 s. With a nameless certificate it is ready in 0.5 s.
+**Cause.** It refused nameless certificates of its own authority unless the log excused them, and it dialled no peer that could give it the log.
 
-**Cause (read).** The exception in `KnownRevocations::refuses` needs `authorities.of_servers`, which comes only from the store or a peer's roster. An empty server has no store, and `Gate::for_dialling` refuses every peer that could tell it.
+**Rule.** A server that knows nothing yet takes a nameless certificate at an address that it dials. It answers only the nameless callers whose keys it has seen there, until it has learned the members' pins. A holder asks the voters for them even before it is in the map. [That decision](../certificates-name-their-cluster.md) has the options that were not chosen.
 
-**Rule.** A server that knows no authorities yet must have a way to learn them, or say what really stops it.
-
-**Siblings (not run).** Every new voter, follower or holder that is issued with the name; a store that does not open; the first start after an upgrade from 0.4.0 with mixed certificates.
+**Tests.** `cli::nameless_certificates::an_empty_server_joins_nameless_peers_whether_its_certificate_names_the_cluster_or_not`, and `voters_of_which_only_one_names_the_cluster_meet_at_their_first_start_after_the_upgrade` for a sibling.

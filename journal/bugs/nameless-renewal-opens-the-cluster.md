@@ -1,14 +1,11 @@
-# One nameless certificate opens a named cluster to other clusters' servers, for good
+# One nameless certificate opened a named cluster to other clusters' servers
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
-**Rank 1.** By reading, a regression of d3faaed3. The founders have a user's authority, with `URI:forkwood-cluster`.
-- `slip`: one voter has a renewal without that name for 6 s, which is then corrected.
-- `intermediate`: it has a nameless one of an intermediate authority, which its peers accept by design.
+**Found by** an independent model tester. Rank 1.
 
-**Promise.** protocol.md, Access: files "that a server's peers would refuse leave the earlier ones in force, and a server warns". naming-the-cluster-halts-it.md: founders' names shut out nameless certificates.
+**How it showed.** The founders' certificates named their cluster, under a user's authority. One voter had a renewal without the name for a few seconds. From then on any nameless server of that authority could join, and drop a saved block.
 
-**What came.** No warning. Even after all restart, another cluster's nameless server key, refused before, joins and rewinds a saved block. 2 of 2 in each case; the control passes.
+**Cause.** Each server logged the issuer of its own nameless certificate as one on which the cluster ran, and that list only grew.
 
-**Cause (read).** `own_certificate_check` judges the new certificate against itself, so it passes. `log_authorities` then logs its issuers, the root included, in `of_servers`, which only grows, and which since d3faaed3 turns the rule off. Servers that a restore has inherited stay refused; those of a sibling cluster, or from before an import, do not.
+**Rule.** A server's certificate must name its cluster. No server logs an authority, and one that is given a nameless renewal keeps its earlier certificate and warns. [That decision](../certificates-name-their-cluster.md) has the options that were not chosen.
 
-**Rule.** Log that an issuer's certificates name the cluster, and never let a later file undo that.
+**Tests.** `cli::nameless_certificates::a_nameless_renewal_opens_a_new_cluster_to_nobody`.

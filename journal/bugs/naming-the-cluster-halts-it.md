@@ -10,4 +10,6 @@
 
 **Cost.** Names that are added later do not shut out the certificates without one. For that the founders need them, or the cluster a new authority.
 
-**Test.** `cli::kept_authorities::a_server_whose_new_certificate_names_the_cluster_admits_those_that_await_theirs`.
+**Since release 0.6.0** [the others are pinned by their keys](../certificates-name-their-cluster.md), which ends that cost.
+
+**Test.** The end of `cli::nameless_certificates::an_upgraded_cluster_admits_nameless_certificates_only_with_its_members_keys`.

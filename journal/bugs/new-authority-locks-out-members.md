@@ -8,4 +8,6 @@
 
 **Fix.** They no longer bind [an authority that the old cluster never trusted](../inherited-authorities.md). That page has the other options, the costs, and what stays for data of release 0.4.0.
 
+**Since release 0.6.0** they bind no server that [names this cluster](../certificates-name-their-cluster.md), and they do bind the clients of such an authority.
+
 **Test.** `cli::retired_keys::a_restored_cluster_changes_its_authority_though_it_has_names_that_the_old_one_revoked`.

@@ -1,12 +1,11 @@
-# After a second restore, `issue server` again gives "revoked" servers
+# After a second restore, `issue server` gave "revoked" servers
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
-**Rank 3.** A sibling that 756d8ce6 left. Data of 0.4.0 is restored twice, and the founders have a user's certificates that name the cluster, as recovery.md advises.
+**Found by** an independent model tester. Rank 3.
 
-**Promise.** operating.md, Adding servers; "An empty server joins".
+**How it showed.** Data of release 0.4.0 was restored twice, and the last founders had a user's certificates that named the cluster. A server from `issue server` was called revoked, though nothing was.
 
-**What came.** `"node-2" is revoked by the cluster …`, though nothing is revoked. 2 of 2. After only one restore it joins.
+**Cause.** Its certificate named no cluster. What the first cluster had left allowed only the authority of its own heir.
 
-**Cause (read).** `Bequest::had_server` exempts only the authority of that bequest's own heir. The bequest of 0.4.0 lives on, and refuses the authority that `init` made for every later cluster.
+**Rule.** Every server's certificate names its cluster, and nothing that is inherited binds one that does. [That decision](../certificates-name-their-cluster.md) has the options that were not chosen.
 
-**Rule.** As `binding` does, skip all bequests from before the cluster for which the certificate was made.
+**Tests.** `cli::nameless_certificates::a_server_that_is_issued_after_a_second_restore_of_old_data_joins`.

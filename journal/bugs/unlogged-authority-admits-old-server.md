@@ -1,16 +1,11 @@
-# A restored cluster admits old servers of an authority that its sources list only as trusted
+# A restored cluster admitted old servers of an authority that its backup listed only as trusted
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
-**Rank 1.** Takes a change of authority, a restore that trusts the old authority for its clients, and an old server's files. All data is of 0.5.0.
+**Found by** an independent model tester. Rank 1.
 
-**Promise.** recovery.md: "add the old one to `ca` while the clients move. The old servers are still refused."
+**How it showed.** The old cluster had moved to a second authority after its backup, or had moved only a holder. The restored one trusted that authority for its clients. An old server's key joined it, and dropped a saved block.
 
-**What came.** A follower run with the old files joined and rewound a saved block, 2 of 2 in each case. Controls pass.
-- `rotated`: the backup was taken with both authorities in `ca`, before the servers were renewed.
-- `holder`: the backup is current, and only a holder had been renewed.
+**Cause.** Only the authorities that the old fork servers had logged as their own counted as old. A later renewal left no trace in the backup, and holders logged nothing.
 
-**Cause (read).** `Bequest::had_server` refuses only issuers in `of_servers`. That lacks whatever came after the backup, and holders' issuers, since only fork servers run `log_authorities`.
+**Rule.** A server's certificate must name its cluster, so no authority has to be told from another. [That decision](../certificates-name-their-cluster.md) has the options that were not chosen.
 
-**Rule.** Admit by an allow-list: a nameless server's certificate must come from this cluster's own authorities. At the least refuse all that the old cluster `trusted`, and state the rest.
-
-**Siblings (not run).** A backup from before the authority was trusted at all. A voter whose certificate names the cluster refuses nameless holders of the same unlogged issuer.
+**Tests.** `cli::nameless_certificates::a_restored_cluster_refuses_old_servers_of_an_authority_that_its_backup_only_trusted`.

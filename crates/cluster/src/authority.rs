@@ -3,6 +3,7 @@
 use forkwood_client::{TlsFiles, in_file};
 use forkwood_disk::Disk;
 use forkwood_server::credentials::{Access, Identity};
+use forkwood_server::{cluster_in_uri, cluster_uri};
 use forkwood_trees::{Code, Result};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -114,7 +115,16 @@ impl Authority {
 
     /// Replaces a certificate that this authority issued by one with the same key, name, role and
     /// hosts. Nothing else changes, in that file or another, so a process that is using it never sees half a pair.
-    pub fn renew(&self, cert: &Path, days: u32) -> Result<Identity> {
+    ///
+    /// A server's that names no cluster is made to name `own_cluster`. With `for_cluster` it must be
+    /// a server's, of any authority, and is made to name that.
+    pub(crate) fn renew(
+        &self,
+        cert: &Path,
+        days: u32,
+        for_cluster: Option<&str>,
+        own_cluster: impl FnOnce() -> anyhow::Result<String>,
+    ) -> anyhow::Result<Identity> {
         let text = fs::read_to_string(cert).map_err(in_file(cert))?;
         let old = CertificateDer::from_pem_slice(text.as_bytes()).map_err(in_file(cert))?;
         let own = CertificateDer::from_pem_slice(self.certificate_pem.as_bytes());
@@ -123,12 +133,23 @@ impl Authority {
         let ((_, parsed), (_, authority)) = (parse(&old)?, parse(&own)?);
         let is_own = parsed.verify_signature(Some(authority.public_key())).is_ok();
         let identity = Identity::from_certificate(&old);
-        let (true, [role]) = (is_own, &identity.roles[..]) else {
-            return Err(in_file(cert)("this authority did not issue it to a server or client"));
+        let (role, is_a_servers) = (&identity.roles[..], identity.roles == [Access::Peer]);
+        if for_cluster.is_some() && !is_a_servers {
+            return Err(in_file(cert)("only a server's certificate names a cluster").into());
+        }
+        let (true, [role]) = (is_own || for_cluster.is_some(), role) else {
+            let why = "this authority did not issue it to a server or client";
+            return Err(in_file(cert)(why).into());
         };
         let names = parsed.subject_alternative_name().map_err(in_file(cert))?;
-        let hosts: Vec<_> =
+        let mut hosts: Vec<_> =
             names.iter().flat_map(|it| &it.value.general_names).filter_map(host).collect();
+        if let Some(cluster) = for_cluster {
+            hosts.retain(|it| cluster_in_uri(it).is_none());
+            hosts.push(cluster_uri(cluster));
+        } else if is_a_servers && hosts.iter().all(|it| cluster_in_uri(it).is_none()) {
+            hosts.push(cluster_uri(&own_cluster()?));
+        }
         let key = SubjectPublicKeyInfo::from_der(parsed.public_key().raw).map_err(in_file(cert))?;
         let new = holder_params(&identity.name, *role, &hosts, days)?.signed_by(&key, &self.issuer);
         let new = new.map_err(in_file(cert))?.pem();

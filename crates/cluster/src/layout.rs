@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use forkwood_client::{ClientConfig, in_file};
 use forkwood_control::FirstHolders;
 use forkwood_disk::{Disk, Scratch};
-use forkwood_server::credentials::{Access, Revocations, Revoked};
+use forkwood_server::credentials::{Access, Identity, Revocations, Revoked};
 use forkwood_server::{HolderSettings, Member, Post, Role, ServerConfig, cluster_uri};
 use forkwood_store::load::StripeRoots;
 use forkwood_trees::{Genesis, ServerId};
@@ -35,7 +35,7 @@ const FORK_SERVERS_FILE: &str = "fork-server.toml";
 const HOLDER_SERVERS_FILE: &str = "holder.toml";
 const REVOKED_FILE: &str = "authority/revoked";
 const LAST_ID_FILE: &str = "authority/last-id";
-/// While this exists, servers' certificates name their cluster, since another has had the authority.
+/// Says that another cluster has had the authority.
 const KEPT_FILE: &str = "authority/kept";
 
 /// What a server that joins is to hold. By default, nothing of a spread base.
@@ -370,6 +370,22 @@ impl Layout {
         self.write_client(&self.dir, &name, Access::Admin, DEFAULT_DAYS)
     }
 
+    /// Renews a certificate in place. A server's that names no cluster gets this directory's name.
+    /// With `for_cluster` it gets that one, whichever authority has issued it.
+    pub fn renew(&self, cert: &Path, days: u32, for_cluster: Option<&str>) -> Result<Identity> {
+        let own = || {
+            // Its own servers' certificates have always named their cluster.
+            ensure!(
+                !self.dir.join(KEPT_FILE).try_exists()?,
+                "{} is of an earlier cluster that had this authority",
+                cert.display()
+            );
+            let why = "to name the cluster, give --for-cluster";
+            self.server_ids().and_then(|ids| Ok(self.server_config(ids[0])?.cluster)).context(why)
+        };
+        self.authority()?.renew(cert, days, for_cluster, own)
+    }
+
     pub fn authority(&self) -> Result<Authority> {
         Ok(Authority::open(&self.dir.join("authority"))?)
     }
@@ -393,8 +409,7 @@ impl Layout {
         let name = post.name();
         let dir = scratch.path().join(&name);
         let (host, _port) = config.member()?.address.rsplit_once(':').context("no port")?;
-        let mut names = vec![host.into(), post.uri()];
-        names.extend(self.dir.join(KEPT_FILE).try_exists()?.then(|| cluster_uri(&config.cluster)));
+        let names = [host.into(), post.uri(), cluster_uri(&config.cluster)];
         config.tls = Some(authority.issue(&dir, &name, Access::Peer, &names, DEFAULT_DAYS)?);
         write(&dir.join(SERVER_FILE), &config.to_toml()?)?;
         let disk = Disk::default();

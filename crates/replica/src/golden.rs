@@ -8,6 +8,7 @@ use crate::schema::codec;
 use crate::schema::consensus::{Action, Entry, Leadership, LogId, MemberChange, Submission, Vote};
 use crate::schema::histories::Declared;
 use crate::schema::identities::IdentityEntry;
+use crate::schema::pins::{OldAuthorities, Pin, Pins};
 use crate::schema::position::Position;
 use forkwood_disk::{Disk, Journal};
 use forkwood_store::{Command, HistoryId, Stock};
@@ -46,8 +47,11 @@ fn actions() {
         "0b01040164",
     );
     let [trusted, of_servers] = ["a", "b"].map(|name| [name.into()].into());
-    let authorities = IdentityEntry::Authorities(crate::Authorities { trusted, of_servers });
+    let authorities = IdentityEntry::Authorities(OldAuthorities { trusted, of_servers });
     assert_stored_as(Action::Identity(authorities), "0b02010161010162");
+    let pins = [Pin::Awaited("a".into()), Pin::Key("b".into()), Pin::Closed];
+    let pins = IdentityEntry::Pins(Pins((1..).map(ServerId).zip(pins).collect()));
+    assert_stored_as(Action::Identity(pins), "0b030301000161020101620302");
     let stock = Stock { blocks: [first..=first].into_iter().collect(), orders: <_>::default() };
     let declared = Declared { history: HistoryId(3), tip: first, stock };
     assert_stored_as(Action::Archived { id: ServerId(4), declared }, "0904030901090a00");

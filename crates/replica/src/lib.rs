@@ -38,9 +38,10 @@ pub use schema::config::{
     AdmitPeer, HolderConfig, Member, ReplicaConfig, Role, StatusSource, TakeLimits,
     default_voters_file,
 };
-pub use schema::inherited::{Authorities, Credential, authority_name};
-pub use schema::known_revocations::KnownRevocations;
+pub use schema::credential::{Credential, authority_name};
+pub use schema::known_revocations::{KnownRevocations, Shown};
 pub use schema::load_reports::LoadReport;
+pub use schema::pins::Pin;
 pub use schema::registry::Renumbered;
 pub use schema::revoked::{Revocations, Revoked};
 pub use schema::status::{AdminCommand, Losses, Phase, ReplicaStatus};

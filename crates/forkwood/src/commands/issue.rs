@@ -63,6 +63,9 @@ pub enum Command {
         /// How long the certificate lasts
         #[arg(long, default_value_t = DEFAULT_DAYS)]
         days: u32,
+        /// Take a server's certificate of any authority, and have it name this cluster
+        #[arg(long, value_name = "NAME")]
+        for_cluster: Option<String>,
         #[command(flatten)]
         inquiry: Inquiry,
     },
@@ -135,10 +138,10 @@ impl Command {
                 }
                 Ok(())
             }
-            Self::Renewal { certificate, dir, days, inquiry } => {
+            Self::Renewal { certificate, dir, days, for_cluster, inquiry } => {
                 let layout = Layout::new(&dir)?;
                 inquiry.check(&layout, &Identity::from_file(&certificate)?.name).await?;
-                let name = layout.authority()?.renew(&certificate, days)?.name;
+                let name = layout.renew(&certificate, days, for_cluster.as_deref())?.name;
                 output::line(format_args!(
                     "Renewed {}. Put it in place of {name}'s own copy: a server needs no restart.",
                     certificate.display()

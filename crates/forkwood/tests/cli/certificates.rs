@@ -15,7 +15,7 @@ fn succeeds(shell: &Shell, line: &str) -> bool {
 fn a_running_server_takes_a_renewed_certificate_and_outlasts_a_broken_one() {
     let shell = Shell::with_cluster("--voters 1");
     let (file, tip) = ("c/node-1/node-1.pem", format!("tip {CLUSTER}"));
-    let (before, own) = (shell.read(file), shell.read("c/node-1/node-1.key"));
+    let before = shell.read(file);
     shell.ok(&format!("issue renewal {file} --dir c --days 5"));
     let renewed = shell.read(file);
     assert_ne!(renewed, before);
@@ -23,11 +23,10 @@ fn a_running_server_takes_a_renewed_certificate_and_outlasts_a_broken_one() {
     // Another authority's shows that the server reads its files again, since clients refuse it.
     shell.ok("init --dir other --voters 127.0.0.1:1");
     shell.fails("issue renewal other/node-1/node-1.pem --dir c", &["did not issue"]);
-    shell.write(file, shell.read("other/node-1/node-1.pem"));
-    shell.write("c/node-1/node-1.key", shell.read("other/node-1/node-1.key"));
+    let cluster = ClientConfig::load(shell.path("c/client.toml")).unwrap().cluster.unwrap();
+    shell.ok(&format!("issue renewal {file} --dir other --for-cluster {cluster}"));
     eventually("the foreign certificate is in use", || !succeeds(&shell, &tip));
     shell.write(file, renewed);
-    shell.write("c/node-1/node-1.key", own);
     eventually("the renewed certificate is in use", || succeeds(&shell, &tip));
 
     shell.write(file, "half a file");

@@ -3,7 +3,7 @@
 use crate::old_data::{WITH_TIES, unpack_file};
 use crate::retired_keys::tip_as;
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
-use crate::survivors::{kill_after, refound, voters};
+use crate::survivors::{refound, voters};
 use forkwood_client::ClientConfig;
 use forkwood_cluster::Authority;
 use forkwood_server::credentials::Access;
@@ -101,7 +101,16 @@ fn restore_without_logged_authorities(is_under_own_authority: bool) {
     }
     shell.sh(".", "cat old/ca.pem >> new/node-1/ca.pem");
     shell.ok("restore --from backup --config new/node-1/server.toml");
-    shell.ok("found --config new/node-1/server.toml");
+    let found = "found --config new/node-1/server.toml";
+    if is_under_own_authority {
+        shell.fails(found, &["URI:forkwood-cluster"]);
+        shell.sh("Acme2", "mkdir authority; cp ca.* authority");
+        let cluster = ClientConfig::load(shell.path("new/client.toml")).unwrap().cluster.unwrap();
+        shell.ok(&format!(
+            "issue renewal new/node-1/node-1.pem --dir Acme2 --for-cluster {cluster}"
+        ));
+    }
+    shell.ok(found);
     let _new = [shell.serve("new/node-1")];
     let admits = |who| shell.output(tip_as(&shell, "new", who), b"").status.success();
     eventually("it serves", || admits("old/admin") && admits("new/node-1/node-1"));
@@ -114,21 +123,6 @@ fn a_cluster_that_logged_no_authority_leaves_no_server_a_way_in() {
 }
 
 #[test]
-#[should_panic(expected = "an old server was admitted")]
 fn nor_does_it_if_the_new_servers_have_a_users_authority_and_name_no_cluster() {
     restore_without_logged_authorities(true);
-}
-
-#[test]
-fn a_server_whose_new_certificate_names_the_cluster_admits_those_that_await_theirs() {
-    let shell = Shell::with_cluster("--voters 1 --followers 1");
-    kill_after(&shell, 1, 0);
-    let cluster = ClientConfig::load(shell.path("c/client.toml")).unwrap().cluster.unwrap();
-    let names = ["127.0.0.1".into(), forkwood_server::cluster_uri(&cluster)];
-    shell.sh("c/node-1", "rm node-1.pem node-1.key");
-    let authority = Authority::open(&shell.path("c/authority")).unwrap();
-    authority.issue(&shell.path("c/node-1"), "node-1", Access::Peer, &names, 1).unwrap();
-    let _voter = [shell.serve("c/node-1")];
-    eventually("it serves", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
-    shell.ok(tip_as(&shell, "c", "c/node-2/node-2"));
 }

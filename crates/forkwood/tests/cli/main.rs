@@ -31,6 +31,7 @@ mod lost_voters;
 mod membership;
 mod migration;
 mod mirror;
+mod nameless_certificates;
 mod old_data;
 mod one_off;
 mod operating_holders;

@@ -19,7 +19,7 @@ const FORMAT_2: Release = Release("0.2.0");
 /// The first whose volumes are tied to their directory.
 pub const WITH_TIES: Release = Release("0.3.0");
 /// The first whose holders have extents, and whose blocks have witnesses.
-const WITH_EXTENTS: Release = Release("0.4.0");
+pub const WITH_EXTENTS: Release = Release("0.4.0");
 const OF_FORMAT_2: [Release; 3] = [FORMAT_2, WITH_TIES, WITH_EXTENTS];
 pub const WITH_PARTS: [Release; 3] = [FORMAT_1, FORMAT_2, WITH_TIES];
 const RELEASES: [Release; 4] = [FORMAT_1, FORMAT_2, WITH_TIES, WITH_EXTENTS];

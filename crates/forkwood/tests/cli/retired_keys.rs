@@ -129,8 +129,10 @@ fn change_authority(shell: &Shell, dir: &str, other: &str, servers: u64) {
         });
     };
     until_all_are_ready(dir);
+    let cluster = ClientConfig::load(shell.path(dir).join("client.toml")).unwrap().cluster.unwrap();
     for id in 1..=servers {
-        shell.sh(".", &format!("cp {other}/node-{id}/node-{id}.* {dir}/node-{id}"));
+        let file = format!("{dir}/node-{id}/node-{id}.pem");
+        shell.ok(&format!("issue renewal {file} --dir {other} --for-cluster {cluster}"));
     }
     until_all_are_ready(other);
 }
@@ -151,11 +153,10 @@ fn a_restored_cluster_changes_its_authority_though_it_has_names_that_the_old_one
         server.wait().unwrap();
     }
     let _servers = [1, 2, 3].map(|id| shell.serve(&format!("new/node-{id}")));
+    let tip = tip_as(&shell, "new", "new/node-2/node-2");
+    eventually("it is admitted", || shell.output(tip, b"").status.success());
     shell.ok("issue client bob --role reader --dir other");
-    for identity in ["other/node-2/node-2", "other/clients/bob/bob"] {
-        let tip = tip_as(&shell, "new", identity);
-        eventually("it is admitted", || shell.output(tip, b"").status.success());
-    }
+    shell.fails(tip_as(&shell, "new", "other/clients/bob/bob"), &["revoked"]);
 }
 
 #[test]
@@ -183,7 +184,7 @@ fn an_authority_that_the_old_cluster_had_changed_to_is_known_as_its_own() {
     shell.sh(".", "cat later/ca.pem >> new/node-1/ca.pem");
     let admin = tip_as(&shell, "new", "later/admin");
     eventually("it trusts both", || shell.output(admin, b"").status.success());
-    for identity in ["later/clients/thief/thief", "later/node-1/node-1"] {
+    for identity in ["later/clients/thief/thief", "c/node-1/node-1"] {
         shell.fails(tip_as(&shell, "new", identity), &["revoked"]);
     }
 }

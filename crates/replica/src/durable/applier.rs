@@ -13,7 +13,7 @@ use crate::{
     },
     schema::{
         consensus::{self, Action, Entry, LogId},
-        known_revocations::KnownRevocations,
+        known_revocations::{KnownRevocations, Past},
         position::Position,
     },
 };
@@ -133,11 +133,7 @@ impl Applier {
     /// Call it before the position is shown.
     fn enforce(&self, Position { registry, .. }: &Position) {
         KnownRevocations::learn(&self.revocations, &registry.revoked);
-        KnownRevocations::inherit(
-            &self.revocations,
-            &registry.inherited,
-            &registry.identities.authorities,
-        );
+        KnownRevocations::inherit(&self.revocations, &Past::of(registry));
         self.take_limits.iter().for_each(|take| take(&registry.limits));
     }
 

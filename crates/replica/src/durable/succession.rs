@@ -25,9 +25,8 @@ pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Co
         return Ok((if next.series() > 0 { before } else { position }, Command::Nothing));
     }
     check_retires_all(config, &before)?;
-    let Registry { revoked, inherited, identities, .. } = before.registry.clone();
-    position.registry.inherited =
-        inherited.passed_on([&before.cluster, &config.cluster], revoked, identities.authorities);
+    let Registry { revoked, inherited, .. } = before.registry.clone();
+    position.registry.inherited = inherited.passed_on(&config.cluster, revoked);
     position.registry.limits = before.registry.limits.clone();
     position.registry.held_heads = before.registry.held_heads.clone();
     if keeps_holders(&before) {

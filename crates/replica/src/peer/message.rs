@@ -4,7 +4,7 @@ use crate::{
     durable::applier::Digest,
     schema::{
         consensus::{Entry, Leadership, LogId, Submission, Types, Vote, Voters},
-        inherited::Credential,
+        credential::Credential,
         load_reports::GossipTable,
         status::Order,
     },

@@ -15,7 +15,7 @@ use crate::{
     peer::{Lane, Request},
     schema::{
         consensus::{Entry, LogId, Vote},
-        inherited::Credential,
+        credential::Credential,
         leaps,
     },
     state::node::Node,

@@ -1,11 +1,17 @@
-//! Keeps the log's list of the members' names, and revokes those of removed servers.
+//! Keeps the log's lists of the members' names and pins, and revokes those of removed servers.
 
 use crate::{
     Revocations, Revoked,
     peer::{Lane, Request},
     raft::Host,
     roles::submit::submit,
-    schema::{consensus::Action, identities::IdentityEntry, position::Position},
+    schema::{
+        consensus::Action,
+        identities::IdentityEntry,
+        pins::{Pin, Pins},
+        position::Position,
+        registry::Registry,
+    },
 };
 use forkwood_trees::{Result, ServerId};
 use futures::future::{join_all, try_join_all};
@@ -86,21 +92,41 @@ async fn revoke(node: &Host, id: ServerId, identity: &str) -> Result<Option<Stri
     submit(node, Action::Revoke { names, by: None }).await.map(|_| None)
 }
 
-/// Tries once to log the authorities of this server that the log lacks.
-pub async fn log_authorities(node: &Host) {
-    let Some(own) = node.config.authorities.as_ref().map(|now| now()) else { return };
-    if node.applier.position().registry.identities.authorities.clone().add(&own) {
-        let _it_is_tried_again = log(node, IdentityEntry::Authorities(own)).await;
+/// In a cluster of an earlier release, the leader pins each member as soon as it reaches it.
+pub async fn pin_members(node: Arc<Host>) {
+    loop {
+        let position = node.applier.position();
+        let Some(mut pins) = unpinned(&position) else { return };
+        if node.leader_id() == Some(node.me.id) && node.progress.lock().current {
+            let reach = async |id| Some((id, shown_pin(&node, id).await?));
+            let seen = join_all(pins.0.keys().copied().map(reach)).await;
+            if seen.iter().any(Option::is_some) {
+                pins.0.extend(seen.into_iter().flatten());
+                let _it_is_tried_again = log(&node, IdentityEntry::Pins(pins)).await;
+            }
+        }
+        sleep(ROUND / 4).await;
     }
 }
 
-pub async fn keep_authorities_logged(node: Arc<Host>) {
-    loop {
-        sleep(ROUND).await;
-        if node.progress.lock().current {
-            log_authorities(&node).await;
+/// `None` once all are pinned.
+fn unpinned(position: &Position) -> Option<Pins> {
+    let Registry { identities, revoked, .. } = &position.registry;
+    let ids = match &identities.pins {
+        Some(pins) => {
+            Some(Vec::from_iter(pins.awaited().map(|it| it.0))).filter(|it| !it.is_empty())?
         }
-    }
+        // A holder that was given up for lost may come back.
+        None => members(position).into_iter().chain(position.map.holders.keys().copied()).collect(),
+    };
+    let names = ids.into_iter().map(|id| (id, identities.name_of(id)));
+    let names = names.filter(|(_, name)| identities.pins.is_some() || revoked.check(name).is_ok());
+    Some(Pins(names.map(|(id, name)| (id, Pin::Awaited(name))).collect()))
+}
+
+async fn shown_pin(node: &Host, id: ServerId) -> Option<Pin> {
+    let certificate = if id == node.me.id { None } else { Some(shown(node, id).await?) };
+    node.config.pin_of.as_ref()?(certificate)
 }
 
 pub async fn members_named(node: &Host, name: &Revoked) -> Result<Vec<ServerId>> {
@@ -124,10 +150,15 @@ async fn name_of(node: &Host, id: ServerId) -> Result<String> {
 /// `None` if the server is silent.
 async fn shown_name(node: &Host, id: ServerId) -> Option<String> {
     let name_in = node.config.name_in?;
+    Some(name_in(&shown(node, id).await?))
+}
+
+/// The certificate at a server's address.
+async fn shown(node: &Host, id: ServerId) -> Option<Vec<u8>> {
     // Another server may have taken its address, and would refuse this.
     let ping = node.links.call_raw(id, Lane::Control, &Request::Ping, ANSWER_TIMEOUT);
     timeout(ANSWER_TIMEOUT, ping).await.ok()?.ok()?;
-    Some(name_in(&node.links.certificate_of(id, ANSWER_TIMEOUT).await?))
+    node.links.certificate_of(id, ANSWER_TIMEOUT).await
 }
 
 /// [`shown_name`], which is logged if it is news.

@@ -86,7 +86,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     node.spawn(keep_archive_declared(node.clone()));
     if node.config.name_in.is_some() {
         node.spawn(identities::run(node.clone()));
-        node.spawn(identities::keep_authorities_logged(node.clone()));
+        node.spawn(identities::pin_members(node.clone()));
         node.spawn(expulsion::run(node.shared.clone()));
         node.spawn(revoke::keep_reconciled(node.clone()));
     }
@@ -129,7 +129,6 @@ async fn become_current(node: Arc<Host>) {
             if !std::mem::replace(&mut listed, true) {
                 enlist(&node).await;
             }
-            identities::log_authorities(&node).await;
             name_first_archives(&node).await;
             declare_archive(&node).await;
         }

@@ -1,6 +1,6 @@
 //! What a replica is told when it starts.
 
-use crate::schema::{inherited::Authorities, known_revocations::KnownRevocations};
+use crate::schema::{known_revocations::KnownRevocations, pins::Pin};
 use forkwood_control::{FirstHolders, LimitValues, Migration, Site};
 use forkwood_proto::{proto::ServerStatus, wire::Traffic};
 use forkwood_trees::{Code, Result, ServerId};
@@ -55,6 +55,8 @@ pub type AdmitPeer = Arc<
 >;
 /// Reads the identity from a certificate.
 pub type NameIn = fn(&[u8]) -> String;
+/// Gives the pin for a peer's certificate, or without one for this server's own, unless it is refused.
+pub type PinOf = Arc<dyn Fn(Option<Vec<u8>>) -> Option<Pin> + Send + Sync>;
 pub type Expulsion = futures::future::BoxFuture<'static, &'static str>;
 
 /// Gives what only a server's process knows of it, such as its CPU time. It may block.
@@ -114,8 +116,7 @@ pub struct ReplicaConfig {
     pub take_limits: Option<TakeLimits>,
     /// `None` if servers have no identities.
     pub name_in: Option<NameIn>,
-    /// Gives those of this server as they now are, which the replica logs.
-    pub authorities: Option<Arc<dyn Fn() -> Authorities + Send + Sync>>,
+    pub pin_of: Option<PinOf>,
     /// For a founder.
     pub first_holders: FirstHolders,
     /// If it keeps extents, as a voter or a follower may too.
@@ -157,7 +158,7 @@ impl ReplicaConfig {
             revocations: watch::Sender::default(),
             take_limits: None,
             name_in: None,
-            authorities: None,
+            pin_of: None,
             first_holders: FirstHolders::default(),
             holder: None,
             migration: None,

@@ -1,7 +1,7 @@
 //! The names in the members' certificates, so that a removal can revoke that of a dead one, and
-//! those of their authorities.
+//! the keys of those that name no cluster.
 
-use crate::schema::inherited::Authorities;
+use crate::schema::pins::{OldAuthorities, Pins};
 use forkwood_trees::ServerId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,10 @@ pub struct Identities {
     /// back under another.
     pub removed: BTreeSet<(ServerId, String)>,
     #[serde(default)]
-    pub authorities: Authorities,
+    pub authorities: OldAuthorities,
+    /// `None` in a cluster of an earlier release, until a leader has listed its members.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pins: Option<Pins>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -22,10 +25,17 @@ pub enum IdentityEntry {
     Name(ServerId, String),
     /// The removal is finished.
     Forget(ServerId, String),
-    Authorities(Authorities),
+    /// Only release 0.5.0 logged these.
+    Authorities(OldAuthorities),
+    Pins(Pins),
 }
 
 impl Identities {
+    /// Those of a new cluster, all of whose servers' certificates must name it.
+    pub fn founding() -> Self {
+        Self { pins: Some(Pins::default()), ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
@@ -38,6 +48,7 @@ impl Identities {
         match entry {
             IdentityEntry::Name(id, name) => drop(self.names.insert(*id, name.clone())),
             IdentityEntry::Authorities(more) => _ = self.authorities.add(more),
+            IdentityEntry::Pins(seen) => self.pins.get_or_insert_with(|| seen.clone()).settle(seen),
             IdentityEntry::Forget(id, name) => {
                 self.names.retain(|at, known| (at, &*known) != (id, name));
                 self.removed.remove(&(*id, name.clone()));

@@ -3,14 +3,15 @@
 pub mod codec;
 pub mod config;
 pub mod consensus;
+pub mod credential;
 pub mod goal;
 pub mod held_heads;
 pub mod histories;
 pub mod identities;
-pub mod inherited;
 pub mod known_revocations;
 pub mod leaps;
 pub mod load_reports;
+pub mod pins;
 pub mod position;
 pub mod registry;
 pub mod revoked;

@@ -7,6 +7,7 @@ use crate::{
         consensus::{self, Action, Entry, LogId, Voters},
         goal::Goal,
         histories::{Declared, Histories},
+        identities::{Identities, IdentityEntry},
         leaps,
         registry::Registry,
         voter_sets::VoterSets,
@@ -98,7 +99,7 @@ impl Position {
             followers: BTreeMap::new(),
             changes: Changes::default(),
             archives: BTreeSet::new(),
-            registry: Registry::default(),
+            registry: Registry { identities: Identities::founding(), ..Registry::default() },
             map: map.into(),
             custody: Arc::default(),
         })
@@ -273,6 +274,13 @@ impl Position {
             Some(Action::HoldHead(_)) => Cow::Owned(Command::Nothing),
             Some(Action::Identity(entry)) => {
                 next.registry.identities.apply(entry);
+                // An operator may have made it a voter again.
+                if let (IdentityEntry::Forget(id, _), Some(pins)) =
+                    (entry, &mut next.registry.identities.pins)
+                    && !self.is_voter(*id)
+                {
+                    pins.close(*id);
+                }
                 Cow::Owned(Command::Nothing)
             }
             Some(Action::Revoke { names, by }) => {

@@ -1,8 +1,12 @@
 //! What the log has decided about the cluster, beyond who its members are.
 
 use crate::schema::{
-    consensus::LogId, held_heads::HeldHeads, histories::Histories, identities::Identities,
-    inherited::Inherited, revoked::Revocations, voter_sets::VoterSets,
+    consensus::LogId,
+    held_heads::HeldHeads,
+    histories::Histories,
+    identities::Identities,
+    revoked::{Inherited, Revocations},
+    voter_sets::VoterSets,
 };
 use forkwood_control::{Chosen, LimitValues};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};

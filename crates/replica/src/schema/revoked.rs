@@ -3,6 +3,7 @@
 //! No revocation is ever undone. So a server may take them from any source, in any order, and no
 //! old state or late message can let an identity in again.
 
+use crate::schema::{credential::Credential, pins::OldAuthorities};
 use forkwood_trees::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -106,6 +107,37 @@ impl IntoIterator for Revocations {
 
     fn into_iter(self) -> Self::IntoIter {
         self.0.into_iter()
+    }
+}
+
+/// What one cluster has left to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bequest {
+    heir: String,
+    pub revoked: Revocations,
+    #[serde(default)]
+    pub authorities: OldAuthorities,
+}
+
+/// What the clusters that this one was restored from had revoked, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inherited(Vec<Bequest>);
+
+impl Inherited {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// What `heir` inherits from a cluster that has inherited these, and has itself `revoked` more.
+    pub fn passed_on(mut self, heir: &str, revoked: Revocations) -> Self {
+        self.0.push(Bequest { heir: heir.into(), revoked, authorities: <_>::default() });
+        self
+    }
+
+    /// Those of the clusters that may have known this certificate. Every `init` gives the name
+    /// `admin` again, which an earlier cluster may have revoked.
+    pub fn since(&self, it: &Credential) -> impl Iterator<Item = &Bequest> {
+        self.0.iter().rev().take_while(|left| !it.was_made_for(&left.heir))
     }
 }
 

@@ -5,12 +5,7 @@
 use crate::{
     KnownRevocations, Member, ReplicaConfig, Role,
     peer::Links,
-    schema::{
-        codec,
-        inherited::{Authorities, Inherited},
-        position::Position,
-        revoked::Revocations,
-    },
+    schema::{codec, known_revocations::Past, position::Position, revoked::Revocations},
 };
 use forkwood_control::LimitValues;
 use forkwood_trees::ServerId;
@@ -26,8 +21,7 @@ pub struct Roster {
     members: Vec<Member>,
     archives: BTreeSet<ServerId>,
     revoked: Revocations,
-    inherited: Inherited,
-    authorities: Authorities,
+    past: Past,
     limits: LimitValues,
     /// Whether holders have taken the base over.
     is_spread: bool,
@@ -49,8 +43,7 @@ impl Roster {
             members: position.members().map(readdress).chain(unnamed).collect(),
             archives,
             revoked: position.registry.revoked.clone(),
-            inherited: position.registry.inherited.clone(),
-            authorities: position.registry.identities.authorities.clone(),
+            past: Past::of(&position.registry),
             limits: position.registry.limits.clone(),
             is_spread: position.map.is_spread(),
         }
@@ -59,7 +52,7 @@ impl Roster {
     /// Has this server refuse all whom the peer does.
     pub fn enforce(&self, config: &ReplicaConfig) {
         KnownRevocations::learn(&config.revocations, &self.revoked);
-        KnownRevocations::inherit(&config.revocations, &self.inherited, &self.authorities);
+        KnownRevocations::inherit(&config.revocations, &self.past);
     }
 
     /// Whether its voters are earlier than those of `position`, and lack `id`.
@@ -70,8 +63,8 @@ impl Roster {
 
     /// Of what a holder uses, which most entries leave as it is.
     pub fn digest(&self) -> [u8; 32] {
-        let Self { members, archives, revoked, authorities, limits, .. } = self;
-        blake3::hash(&codec::encode(&(members, archives, revoked, authorities, limits))).into()
+        let Self { members, archives, revoked, past, limits, .. } = self;
+        blake3::hash(&codec::encode(&(members, archives, revoked, past, limits))).into()
     }
 }
 

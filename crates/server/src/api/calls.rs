@@ -141,7 +141,8 @@ impl Router {
         let role = role_for(path);
         if role == Access::Peer && caller.identity.is_revoked {
             let words = Revocations::expulsion(&self.node.config.cluster);
-            let why = Code::PermissionDenied.because(format!("{:?} {words}", caller.identity.name));
+            let who = caller.identity.as_refused_by(&self.node.config.cluster);
+            let why = Code::PermissionDenied.because(format!("{who} {words}"));
             return self.refuse(&request, respond, why);
         }
         let meant = intent::check_cluster(request.headers(), &self.node.config.cluster)

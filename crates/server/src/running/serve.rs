@@ -12,7 +12,7 @@ use crate::{
         node::Node,
         tasks::{Tasks, control_threads},
     },
-    transport::gate::{Gate, own_certificate_check},
+    transport::gate::{Gate, check_names_its_cluster, own_certificate_check},
 };
 use forkwood_control::FirstHolders;
 use forkwood_replica::{Replica, ReplicaConfig, Role};
@@ -34,7 +34,7 @@ pub fn found(
     history_blocks: u64,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<()> {
-    forkwood_replica::found(&checked(config)?, genesis, history_blocks, progress)
+    forkwood_replica::found(&checked_founder(config)?, genesis, history_blocks, progress)
 }
 
 /// [`found`] with a store of the caller's making, as in [`forkwood_replica::found_with`].
@@ -44,8 +44,13 @@ pub fn found_with(
     create: impl FnOnce(&Options) -> Result<()>,
     check: impl FnOnce(&Store) -> Result<()>,
 ) -> Result<()> {
-    let config = ReplicaConfig { first_holders, ..checked(config)? };
+    let config = ReplicaConfig { first_holders, ..checked_founder(config)? };
     forkwood_replica::found_with(&config, create, check)
+}
+
+fn checked_founder(config: &ServerConfig) -> Result<ReplicaConfig> {
+    let checked = checked(config)?;
+    check_names_its_cluster(config).map(|()| checked)
 }
 
 fn checked(config: &ServerConfig) -> Result<ReplicaConfig> {
@@ -90,7 +95,7 @@ async fn run(
         let for_peers = config.tls.as_ref().map(|files| files.for_client_if(check_own));
         replica_config.tls = for_peers.transpose()?.map(Into::into);
         replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
-        replica_config.authorities = gate.clone().map(|it| Arc::new(move || it.authorities()) as _);
+        replica_config.pin_of = gate.clone().map(|it| Arc::new(move |cert| it.pin_of(cert)) as _);
         replica_config.name_in = gate.is_some().then_some(|it| Identity::from_certificate(it).name);
     }
     let bind_monitor = async || monitor::Listener::bind(&config, gate_for("http/1.1")?).await;

@@ -1,11 +1,12 @@
 //! The server's end of TLS: who gets in, and until when.
 
 use crate::ServerConfig;
-use crate::settings::authority::{authorities_in, cluster_uri, provenance};
+use crate::settings::authority::{cluster_uri, provenance};
 use crate::settings::credentials::{Access, Identity};
 use forkwood_proto::{Reloading, TlsFiles, in_file, wire::Socket};
-use forkwood_replica::{AdmitPeer, Authorities, Credential, KnownRevocations, Revocations};
-use forkwood_trees::Result;
+use forkwood_replica::{AdmitPeer, Credential, KnownRevocations, Pin, Revocations, Shown};
+use forkwood_trees::{Error, Result};
+use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
     io,
@@ -31,14 +32,15 @@ pub(crate) struct Gate {
     cluster: String,
     tls: Reloading<Tls>,
     revocations: watch::Receiver<KnownRevocations>,
+    /// The keys of the nameless peers that it has dialled. Voters that start together must call each
+    /// other before any has a pin.
+    met: Mutex<BTreeSet<String>>,
 }
 
 struct Tls {
     acceptor: TlsAcceptor,
     verifier: Arc<dyn ClientCertVerifier>,
     own: Identity,
-    /// The names of the authorities in `ca`.
-    trusted: BTreeSet<String>,
 }
 
 impl Gate {
@@ -59,18 +61,14 @@ impl Gate {
                 verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).is_ok();
             let own = Identity::from_chain(&chain, &*verifier).filter(|_| is_trusted);
             let own = own.unwrap_or_else(|| unverified(&chain));
-            Ok(Tls {
-                acceptor: Arc::new(tls).into(),
-                verifier,
-                own,
-                trusted: authorities_in(&files.ca)?,
-            })
+            Ok(Tls { acceptor: Arc::new(tls).into(), verifier, own })
         })?;
         let warn = |error| tracing::warn!("the earlier credentials stay in use: {error}");
         Ok(Some(Arc::new(Self {
             cluster: config.cluster.clone(),
             tls: tls.reporting(warn),
             revocations,
+            met: <_>::default(),
         })))
     }
 
@@ -84,10 +82,12 @@ impl Gate {
         let chain = socket.get_ref().1.peer_certificates().unwrap_or_default();
         let mut identity =
             Identity::from_chain(chain, &*tls.verifier).ok_or(io::ErrorKind::InvalidData)?;
-        if self.refuses(&tls, &identity) {
+        let is_met = self.met.lock().contains(&identity.provenance.key);
+        let shown = if is_met { Shown::AtAMembersAddress } else { Shown::ByACaller };
+        if self.refuses(&tls, &identity, shown) {
             (identity.roles, identity.is_revoked) = (Vec::new(), true);
         }
-        let pass = self.pass(&tls, &identity, chain);
+        let pass = self.pass(&tls, &identity, shown, chain);
         Ok((identity, pass, socket))
     }
 
@@ -97,11 +97,16 @@ impl Gate {
             let tls = self.tls.current();
             let identity =
                 Identity::from_chain(chain, &*tls.verifier).ok_or(io::ErrorKind::InvalidData)?;
-            if self.refuses(&tls, &identity) {
-                return Err(io::Error::other(format!("{:?} is revoked", identity.name)));
+            let shown = Shown::AtAMembersAddress;
+            if self.refuses(&tls, &identity, shown) {
+                let who = identity.as_refused_by(&self.cluster);
+                return Err(io::Error::other(format!("{who} is revoked")));
+            }
+            if identity.credential().is_nameless() {
+                self.met.lock().insert(identity.provenance.key.clone());
             }
             // The dialler follows the files by itself, and may have had older ones.
-            let pass = Pass { verified_by: None, ..self.pass(&tls, &identity, chain) };
+            let pass = Pass { verified_by: None, ..self.pass(&tls, &identity, shown, chain) };
             Ok(Box::pin(pass.until_void()))
         })
     }
@@ -110,31 +115,38 @@ impl Gate {
         self: &Arc<Self>,
         tls: &Arc<Tls>,
         other: &Identity,
+        shown: Shown,
         chain: &[CertificateDer<'static>],
     ) -> Pass {
         let expires = tls.own.expires.into_iter().chain(other.expires).min();
         let own_end = tls.own.expires.filter(|_| other.roles.contains(&Access::Peer));
         let (credential, was_revoked) = (other.credential(), other.is_revoked);
         let (chain, verified_by) = (chain.to_vec(), Some(tls.clone()));
-        Pass { gate: self.clone(), chain, verified_by, credential, was_revoked, expires, own_end }
+        Pass {
+            gate: self.clone(),
+            chain,
+            verified_by,
+            credential,
+            shown,
+            was_revoked,
+            expires,
+            own_end,
+        }
     }
 
     /// The names that it refuses in a client's certificate of its own authority.
     pub fn revoked(&self) -> Vec<String> {
-        let Credential { issuer, issuers, .. } = self.tls.current().own.credential();
-        let (client, known) =
-            (Credential { issuer, issuers, ..<_>::default() }, self.revocations.borrow());
+        let Credential { issuer, .. } = self.tls.current().own.credential();
+        let (client, known) = (Credential { issuer, ..<_>::default() }, self.revocations.borrow());
         let names = Revocations::from_iter(known.binding(&client).cloned().flatten());
         names.into_iter().map(String::from).collect()
     }
 
-    /// An old server's certificate that is put here by mistake must not open the cluster to its like.
-    pub fn authorities(&self) -> Authorities {
+    /// A [`ReplicaConfig::pin_of`](forkwood_replica::ReplicaConfig::pin_of).
+    pub fn pin_of(&self, certificate: Option<Vec<u8>>) -> Option<Pin> {
         let tls = self.tls.current();
-        let own = tls.own.credential();
-        let of_servers =
-            if self.refuses(&tls, &tls.own) { BTreeSet::new() } else { own.server_issuers() };
-        Authorities { trusted: &tls.trusted | &own.issuers, of_servers }
+        let shown = certificate.map_or_else(|| tls.own.clone(), |it| unverified(&[it.into()]));
+        (!self.refuses(&tls, &shown, Shown::AtAMembersAddress)).then(|| Pin::of(shown.credential()))
     }
 
     /// Fails if no peer would admit this server, going by the data that it has opened. One that its
@@ -151,8 +163,13 @@ impl Gate {
     }
 
     /// Another cluster's server counts as revoked.
-    fn refuses(&self, tls: &Tls, other: &Identity) -> bool {
-        self.revocations.borrow().refuses(&other.credential(), &self.cluster, &tls.own.credential())
+    fn refuses(&self, tls: &Tls, other: &Identity, shown: Shown) -> bool {
+        self.revocations.borrow().refuses(
+            &other.credential(),
+            shown,
+            &self.cluster,
+            &tls.own.credential(),
+        )
     }
 }
 
@@ -165,18 +182,32 @@ pub(crate) fn own_certificate_check(
     Arc::new(move |files: &TlsFiles| {
         let (own, known) = (unverified(&files.chain()?).credential(), revocations.borrow());
         known.revoked.check(&own.name).map_err(|why| in_file(&files.cert)(why.message))?;
-        if !known.refuses(&own, &cluster, &own) {
-            return Ok(());
+        match known.refuses(&own, Shown::AtAMembersAddress, &cluster, &own) {
+            true => Err(lacks_name(files, &cluster)),
+            false => Ok(()),
         }
-        Err(in_file(&files.cert)(format!(
-            "this cluster takes it for another's, unless it has the alternative name URI:{}",
-            cluster_uri(&cluster)
-        )))
     })
 }
 
+/// A new cluster pins no key.
+pub(crate) fn check_names_its_cluster(config: &ServerConfig) -> Result<()> {
+    let Some(files) = &config.tls else { return Ok(()) };
+    match provenance(&files.chain()?[0]).cluster.as_ref() == Some(&config.cluster) {
+        true => Ok(()),
+        false => Err(lacks_name(files, &config.cluster)),
+    }
+}
+
+fn lacks_name(files: &TlsFiles, cluster: &str) -> Error {
+    in_file(&files.cert)(format!(
+        "a server's certificate must name its cluster, by the alternative name URI:{}; `forkwood \
+         issue renewal` adds that",
+        cluster_uri(cluster)
+    ))
+}
+
 fn unverified(chain: &[CertificateDer]) -> Identity {
-    Identity { provenance: provenance(chain), ..Identity::from_certificate(&chain[0]) }
+    Identity { provenance: provenance(&chain[0]), ..Identity::from_certificate(&chain[0]) }
 }
 
 /// What keeps a connection open.
@@ -186,6 +217,7 @@ pub(crate) struct Pass {
     chain: Vec<CertificateDer<'static>>,
     verified_by: Option<Arc<Tls>>,
     credential: Credential,
+    shown: Shown,
     /// It was let in only to be told so.
     was_revoked: bool,
     /// When the first of the connection's certificates runs out.
@@ -211,7 +243,8 @@ impl Pass {
         }
         let mut revocations = self.gate.revocations.clone();
         let (cluster, own) = (&self.gate.cluster, self.gate.tls.current().own.credential());
-        let revoked = revocations.wait_for(|known| known.refuses(&self.credential, cluster, &own));
+        let revoked = revocations
+            .wait_for(|known| known.refuses(&self.credential, self.shown, cluster, &own));
         let _or_the_server_has_stopped = revoked.await;
     }
 

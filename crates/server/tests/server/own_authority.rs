@@ -61,6 +61,10 @@ impl Company {
         let mut params = named(name, hosts);
         params.distinguished_name.push(DnType::OrganizationalUnitName, unit);
         params.extended_key_usages = vec![ClientAuth, ServerAuth];
+        if unit == "peer" {
+            let uri = forkwood_server::cluster_uri("test").parse().unwrap();
+            params.subject_alt_names.push(rcgen::SanType::URI(uri));
+        }
         params.not_after = (SystemTime::now() + life).into();
         let key = KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
         let leaf = params.signed_by(&key, &self.intermediate).unwrap();

@@ -1,7 +1,7 @@
 //! Proposals through the protocol: on any server, by any identity, and across failures.
 
 use crate::proxy::Proxy;
-use crate::support::{Cluster, RawFork, note_count, notes, raw_notes, until};
+use crate::support::{Cluster, RawFork, note_count, notes, raw_notes, server_names, until};
 use forkwood_client::{AdminCommand, Client, ClientConfig, ReplayableFork};
 use forkwood_proto::proto::{self, sealed::Sealed};
 use forkwood_server::{Limits, credentials::Access};
@@ -240,9 +240,9 @@ async fn a_server_that_has_not_heard_of_a_proposals_home_does_not_give_the_propo
 
     links.iter().for_each(|link| link.set_paused(true));
     // Its removal has revoked its first name.
-    let (dir, host) = (cluster.dir.path(), home.rsplit_once(':').unwrap().0.into());
+    let (dir, host) = (cluster.dir.path(), home.rsplit_once(':').unwrap().0);
     let authority = forkwood_cluster::Authority::open(&dir.join("authority")).unwrap();
-    let files = authority.issue(dir, "returned", Access::Peer, &[host], 1).unwrap();
+    let files = authority.issue(dir, "returned", Access::Peer, &server_names(host), 1).unwrap();
     cluster.configs[2].tls = Some(files.beside(&dir.join("server.toml")));
     cluster.start(3);
     until(async || client.status_at(&home).await.is_ok_and(|status| status.ready)).await;

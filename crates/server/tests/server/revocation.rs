@@ -1,7 +1,7 @@
 //! A revocation holds on every server.
 
 use crate::proposals::proxy_link;
-use crate::support::{Cluster, notes, until};
+use crate::support::{Cluster, notes, server_names, until};
 use forkwood_client::proto::forkwood_client::ForkwoodClient;
 use forkwood_client::{AdminCommand, Client, ClientConfig};
 use forkwood_disk::Simulator;
@@ -201,7 +201,7 @@ async fn a_member_that_had_a_revoked_certificate_for_a_while_serves_again() {
     let authority = forkwood_cluster::Authority::open(&dir.join("authority")).unwrap();
     let host = cluster.configs[1].member().unwrap().address.rsplit_once(':').unwrap().0.to_owned();
     for (name, serves) in [("mistake", false), ("mended", true)] {
-        let files = authority.issue(&dir, name, Access::Peer, std::slice::from_ref(&host), 1);
+        let files = authority.issue(&dir, name, Access::Peer, &server_names(&host), 1);
         let files = files.unwrap();
         std::fs::copy(dir.join(files.cert), &own.cert).unwrap();
         std::fs::copy(dir.join(files.key), &own.key).unwrap();
@@ -226,6 +226,11 @@ async fn another_cluster_at_a_dead_members_address_stops_no_server() {
     let other = &mut cluster.configs[0];
     (other.cluster, other.data_dir) = ("other".into(), cluster.dir.path().join("other"));
     other.revoked.insert("node-2".to_owned().try_into().unwrap());
+    let (dir, address) = (cluster.dir.path(), &other.member().unwrap().address);
+    let names = [address.rsplit_once(':').unwrap().0.into(), forkwood_server::cluster_uri("other")];
+    let authority = forkwood_cluster::Authority::open(&dir.join("authority")).unwrap();
+    let files = authority.issue(dir, "other-1", Access::Peer, &names, 1).unwrap();
+    other.tls = Some(files.beside(&dir.join("server.toml")));
     forkwood_server::found(other, &<_>::default(), 256, &|_| ()).unwrap();
     cluster.start(1);
     let config =

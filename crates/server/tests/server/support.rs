@@ -65,7 +65,7 @@ impl Cluster {
             let (home, name) = (cluster.dir.path(), format!("node-{id}"));
             let mut config =
                 ServerConfig::new("test".into(), *id, home.join(&name), members.clone());
-            let hosts = std::slice::from_ref(&host);
+            let hosts = &server_names(&host);
             let files = cluster.authority.issue(home, &name, Access::Peer, hosts, 1).unwrap();
             config.tls = Some(files.beside(&home.join("server.toml")));
             edit(&mut config);
@@ -135,7 +135,9 @@ impl Cluster {
     /// Patient with a silent server, since tests share their machine.
     pub fn client_config(&self, name: &str, role: Access) -> ClientConfig {
         let dir = TempDir::new_in(self.dir.path()).unwrap().keep();
-        let files = self.authority.issue(&dir, name, role, &[], 1).unwrap();
+        let names =
+            Vec::from_iter((role == Access::Peer).then(|| forkwood_server::cluster_uri("test")));
+        let files = self.authority.issue(&dir, name, role, &names, 1).unwrap();
         let servers: Vec<_> = self.configs[0].members.iter().map(|m| m.address.clone()).collect();
         ClientConfig {
             via: servers.iter().cloned().zip(self.proxies.iter().map(Proxy::address)).collect(),
@@ -291,4 +293,9 @@ pub async fn gauge(cluster: &Cluster, name: &str) -> u64 {
 
 pub fn holder_in(zone: u64) -> Option<HolderSettings> {
     Some(HolderSettings { zone: zone.to_string(), disk_bytes: None })
+}
+
+/// The alternative names of a server of the test's cluster.
+pub fn server_names(host: &str) -> [String; 2] {
+    [host.into(), forkwood_server::cluster_uri("test")]
 }

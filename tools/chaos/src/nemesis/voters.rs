@@ -246,8 +246,8 @@ impl Testbed {
         let layout =
             Layout::new(self.cluster.client_config_path().parent().context("no directory")?)?;
         let (dir, name) = (layout.server_dir(id), format!("spare-{:x}", rand::random::<u64>()));
-        let files =
-            layout.authority()?.issue(&dir, &name, Access::Peer, &[host.into()], DEFAULT_DAYS)?;
+        let names = [host.into(), forkwood_server::cluster_uri(&config.cluster)];
+        let files = layout.authority()?.issue(&dir, &name, Access::Peer, &names, DEFAULT_DAYS)?;
         self.cluster.edit_config(id, |config| config.tls = Some(files))
     }
 

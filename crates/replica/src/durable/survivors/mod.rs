@@ -317,11 +317,7 @@ impl Survivors {
             Arc::make_mut(&mut end.map).settings = map.settings;
             is_altered = true;
         }
-        if end.registry.revoked.add(&self.revoked) {
-            // These may be meant for an authority that no state or log has.
-            end.registry.identities.authorities.trusted.clear();
-            is_altered = true;
-        }
+        is_altered |= end.registry.revoked.add(&self.revoked);
         if is_altered {
             end.registry.is_altered = true;
             store.apply(end.stamp(), &Command::Nothing, &NoPeers).await??;

@@ -52,9 +52,13 @@ async fn learn_revocations(node: Arc<HolderNode>, voter: ServerId) {
     let mut heard_after = None;
     loop {
         let briefed = *node.briefed.lock();
-        let is_due = heard_after != Some(briefed)
-            && briefed.is_none_or(|at| at.elapsed() > 5 * HEARTBEAT_PERIOD)
-            && !node.stamp.lock().founding.is_empty();
+        // Without the pins, a new holder takes no call from a member whose certificate is nameless.
+        let lacks_pins =
+            node.config.tls.is_some() && node.config.revocations.borrow().past.pins.is_none();
+        let is_due = lacks_pins
+            || heard_after != Some(briefed)
+                && briefed.is_none_or(|at| at.elapsed() > 5 * HEARTBEAT_PERIOD)
+                && !node.stamp.lock().founding.is_empty();
         if is_due && let Ok(roster) = ask::<Roster>(&node, voter, Request::Roster).await {
             roster.enforce(&node.config);
             heard_after = Some(briefed);
@@ -66,9 +70,9 @@ async fn learn_revocations(node: Arc<HolderNode>, voter: ServerId) {
 
 async fn save_revocations(node: &HolderNode) -> Result<()> {
     node.save(|stamp| {
-        let KnownRevocations { revoked, inherited, authorities, .. } =
-            node.config.revocations.borrow().clone();
-        (stamp.revoked, stamp.inherited, stamp.authorities) = (revoked, inherited, authorities);
+        let KnownRevocations { revoked, past, .. } = node.config.revocations.borrow().clone();
+        stamp.revoked = revoked;
+        stamp.set_past(past);
     })
     .await
 }

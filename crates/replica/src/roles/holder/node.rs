@@ -157,7 +157,7 @@ impl HolderNode {
 
     fn note_saved(&self, stamp: Stamp) {
         KnownRevocations::learn(&self.config.revocations, &stamp.revoked);
-        KnownRevocations::inherit(&self.config.revocations, &stamp.inherited, &stamp.authorities);
+        KnownRevocations::inherit(&self.config.revocations, &stamp.past());
         self.position.send_modify(|it| Arc::make_mut(it).founding = stamp.founding.clone());
         *self.stamp.lock() = stamp;
     }

@@ -5,8 +5,9 @@ use crate::{
     schema::{
         codec,
         consensus::LogId,
-        inherited::{Authorities, Inherited},
-        revoked::Revocations,
+        known_revocations::Past,
+        pins::{OldAuthorities, Pins},
+        revoked::{Inherited, Revocations},
     },
 };
 use forkwood_control::Version;
@@ -28,12 +29,13 @@ pub struct Stamp {
     pub revoked: Revocations,
     /// The clusters that have had the extents before. A better survivor of one may yet turn up.
     former: BTreeSet<String>,
-    pub inherited: Inherited,
+    inherited: Inherited,
     /// What each former cluster had revoked. Hosts that are restored after this one read it too.
     revoked_in_former: BTreeMap<String, Revocations>,
-    pub authorities: Authorities,
+    authorities: OldAuthorities,
     /// An entry of the log that is as new as any that has made it fold or release.
     pub obeyed: Option<LogId>,
+    pins: Option<Pins>,
 }
 
 impl Stamp {
@@ -46,8 +48,17 @@ impl Stamp {
         let stamp = Some(holder.stamp()).filter(|stamp| !stamp.is_empty());
         // One of release 0.4.0 ends before `inherited`, and a zero is an empty list or no entry.
         stamp
-            .map(|stamp| codec::decode("the holder's stamp", &[&stamp[..], &[0; 5]].concat()))
+            .map(|stamp| codec::decode("the holder's stamp", &[&stamp[..], &[0; 6]].concat()))
             .transpose()
+    }
+
+    pub fn past(&self) -> Past {
+        let Self { inherited, authorities, pins, .. } = self.clone();
+        Past { inherited, authorities, pins }
+    }
+
+    pub fn set_past(&mut self, Past { inherited, authorities, pins }: Past) {
+        (self.inherited, self.authorities, self.pins) = (inherited, authorities, pins);
     }
 
     fn revoked_in_each(&self) -> BTreeMap<String, Revocations> {

@@ -5,7 +5,7 @@
 
 pub use forkwood_replica::{Revocations, Revoked};
 
-use crate::settings::authority::{provenance, uris_of};
+use crate::settings::authority::{cluster_uri, provenance, uris_of};
 use forkwood_proto::in_file;
 use forkwood_replica::Credential;
 use forkwood_trees::{Code, Error, Result};
@@ -145,13 +145,23 @@ impl Identity {
             verifier.verify_client_cert(first, between, after).is_ok()
         });
         let expires = ends.get(outlasted).copied().or(own.expires);
-        Some(Self { expires, provenance: provenance(chain), ..own })
+        Some(Self { expires, provenance: provenance(first), ..own })
     }
 
     /// What revocations are checked against.
     pub(crate) fn credential(&self) -> Credential {
         let is_a_servers = self.roles.contains(&Access::Peer);
         Credential { name: self.name.clone(), is_a_servers, ..self.provenance.clone() }
+    }
+
+    /// How to speak of a server that `cluster` refuses, which may never have been revoked by name.
+    pub(crate) fn as_refused_by(&self, cluster: &str) -> String {
+        match self.provenance.cluster.as_deref() == Some(cluster) {
+            true => format!("{:?}", self.name),
+            false => {
+                format!("{:?}, whose certificate lacks URI:{},", self.name, cluster_uri(cluster))
+            }
+        }
     }
 
     /// Reads the first certificate of a PEM file, and does not verify it.
