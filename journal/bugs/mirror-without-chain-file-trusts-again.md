@@ -1,12 +1,15 @@
-# A mirror that loses one file silently takes a new state on trust
+# A mirror that lost one file silently took a new state on trust
 
-**Found by** an independent model tester, on c0a5318a. **It stands, and has no test in the project.** This is the tester's note.
-**Rank 3** (1 if a skipped proof counts as a security hole). Takes one disk fault: `data/chain` goes missing. The cluster here was honest, so no false root was shown.
+**Found by** an independent model tester, on c0a5318a. Rank 1.
 
-**Promise.** MI3, and operating.md: only the first copy rests on the cluster's word; a mirror that cannot prove its way on exits, until its owner moves the directory aside.
+**How it showed.** A mirror had proved 10 blocks and was stopped. `data/chain` went missing, and the cluster, which had no archive, purged its log. The mirror logged "copied the state", and served block 750. With the file kept, or emptied, it exited as documented.
 
-**What came.** With no archive and a purged log, it had proved 10 blocks. It logged only INFO "copied the state", and served block 750. 2 of 2. With the file kept, or emptied, it exits as documented. Its owner never learns to compare roots again.
+**Cause.** Two tests decided whether a copy needs a proof: `may_replace`, and `shut != Sound`. Without `chain` there was no store to be shut, so the second said "on trust", though the base, the layers and the chain's index were all there.
 
-**Cause (read).** `Store::exists` is false, so `replace_store` skips its `may_replace` test, and `is_on_trust` is true since `shut != Sound`. Yet the base, layers, orders, receipts and chain index are all there.
+**Rule.** One test decides. A mirror copies on trust only if its directory had no store, and nothing left of one, when the process started, and only until it is first ready. Otherwise a missing `chain` ends it with the message of any other damage that it cannot prove its way past. The flag `has_copied` went.
 
-**Rule.** Copy on trust only into a directory with no sign that a mirror was ever ready on it.
+**Not chosen.** A marker file "was ready": directories of 0.4.0 and 0.5.0 lack it, and it is one more file that can be lost.
+
+**What cannot be told.** A wholly empty directory is what the manual asks of an owner who wants to start again. So a data volume that is not mounted looks the same.
+
+**Test.** `cli::mirror::a_mirror_that_has_lost_some_of_its_files_takes_no_state_on_trust`.

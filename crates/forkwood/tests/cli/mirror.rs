@@ -143,6 +143,21 @@ fn a_mirror_that_the_log_has_left_behind_stops_until_it_gets_a_new_directory() {
 }
 
 #[test]
+fn a_mirror_that_has_lost_some_of_its_files_takes_no_state_on_trust() {
+    let (shell, dir) = left_behind("--voters 1");
+    for loss in ["chain", "chain-index", "layers/[0-9]* orders"] {
+        shell.sh(&dir, &format!("rm log && cd data && rm -rf {loss}"));
+        let mut mirror = [shell.serve(&dir)];
+        eventually("it has stopped", || {
+            assert_ne!(status(&shell)["ready"], true, "it serves without {loss}");
+            mirror[0].try_wait().unwrap().is_some()
+        });
+        let log = shell.read(&format!("{dir}/log"));
+        assert!(log.contains("move its data directory aside"), "{loss}: {log}");
+    }
+}
+
+#[test]
 fn a_first_copy_is_not_overtaken_by_a_short_log() {
     let shell = Shell::with_cluster("--voters 1 --leaves 200000");
     shell.ok(&format!("admin set log_keep_bytes=1 {CLUSTER}"));

@@ -63,13 +63,13 @@ impl From<Error> for CopyError {
     }
 }
 
-pub async fn run(node: Arc<Node>, shut: Shut) {
+pub async fn run(node: Arc<Node>, shut: Shut, had_a_state: bool) {
     let mut copier = Copier {
         node: node.clone(),
         failed_donors: Vec::new(),
         shut,
         had_donor_at: Instant::now(),
-        has_copied: false,
+        had_a_state,
         full_since: None,
         outgrown_at: None,
     };
@@ -195,8 +195,8 @@ struct Copier {
     shut: Shut,
     /// When a try last ended that had found a donor.
     had_donor_at: Instant,
-    /// Whether this process has taken a state on trust.
-    has_copied: bool,
+    /// Whether the directory had a store, or what was left of one, when this process started.
+    had_a_state: bool,
     full_since: Option<Instant>,
     /// The old store is to go before the copy begins, for one with at least this many entries.
     outgrown_at: Option<u64>,
@@ -205,7 +205,7 @@ struct Copier {
 impl Copier {
     /// A mirror's first copy may be overtaken by the log. Nobody relies on it until it is ready.
     fn may_replace(&self) -> bool {
-        !self.node.config.store.mirror || self.has_copied && !self.node.progress.lock().has_joined
+        !self.node.config.store.mirror || !self.had_a_state && !self.node.progress.lock().has_joined
     }
 
     async fn weigh_store(&mut self) {
@@ -232,6 +232,10 @@ impl Copier {
             if !self.may_replace() {
                 return Err(CopyError::Misfit(no_second_copy("its store is damaged")));
             }
+        }
+        let is_on_trust = self.may_replace();
+        if !is_on_trust && !Store::exists(&config.data_dir) {
+            return Err(CopyError::Misfit(no_second_copy("its file `chain` is missing")));
         }
         let least_applied = node.applier.applied().max(1) + u64::from(must_be_ahead);
         let least_applied = least_applied.max(self.outgrown_at.unwrap_or(0));
@@ -275,7 +279,6 @@ impl Copier {
         let migrates = config.migration.is_some() && config.holder.is_some();
         let top_only = node.roster.is_spread(&node.applier.position());
         let options = Options { top_only, migrates, ..config.store.clone() };
-        let is_on_trust = self.shut != Shut::Sound || self.may_replace();
         let copied = if is_on_trust {
             copy_state(&config.data_dir, &options, peers, donor, fetched).await
         } else {
@@ -294,7 +297,6 @@ impl Copier {
             ))));
         }
         copied?;
-        self.has_copied |= is_on_trust;
         self.open().await?;
         self.failed_donors.clear();
         tracing::info!(donor = donor.0, applied = node.applier.applied(), "copied the state");

@@ -18,7 +18,7 @@ use crate::{
     state::node::{Node, blocking},
     upkeep::{agreement, disk_watch, expulsion, gossip, relay, reserve, scrub},
 };
-use forkwood_store::{OpenError, Store, finish_copy};
+use forkwood_store::{Inspected, OpenError, Store, finish_copy};
 use forkwood_trees::{Code, Result};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -31,10 +31,11 @@ const LAST_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<Holding>> {
     agreement::check_not_diverged(&node)?;
     let config = node.config.clone();
-    blocking(move || {
+    let had_a_state = blocking(move || {
         directory::check_is_own(&config)?;
         directory::link_history(&config)?;
-        finish_copy(&config.data_dir, &config.store)
+        finish_copy(&config.data_dir, &config.store)?;
+        Inspected::of(&config.data_dir)?.has_had_a_store()
     })
     .await??;
     let mut shut = copy::Shut::Untried;
@@ -70,7 +71,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     }
     node.tasks.spawn(agreement::stop_when_diverged(node.shared.clone()));
     node.spawn(scrub::scrub_chain(node.shared.clone()));
-    node.spawn(copy::run(node.shared.clone(), shut));
+    node.spawn(copy::run(node.shared.clone(), shut, had_a_state));
     node.spawn(feed::run(node.clone()));
     node.spawn(confirm::run(node.clone()));
     node.spawn(become_current(node.clone()));

@@ -151,6 +151,18 @@ impl Inspected {
         Some(self.dir.join(name).metadata().ok()?.uid())
     }
 
+    /// Whether it has a store or what is left of one, beside a first copy that is being made.
+    pub fn has_had_a_store(&self) -> Result<bool> {
+        let is_made_by_a_copy = |name: &&str| [INCOMING, BASE, LAYERS].contains(name);
+        Ok(match &self.contents {
+            Contents::Empty | Contents::OtherFiles => false,
+            Contents::Remains(names) if names.iter().all(is_made_by_a_copy) => {
+                self.dir.join(BASE).join(PartId::TOP.to_string()).try_exists()?
+            }
+            _ => true,
+        })
+    }
+
     /// Whether a server was stopped here while it copied the state.
     pub fn has_a_cut_copy(&self) -> bool {
         let in_copy = |name| self.dir.join(INCOMING).join(name).is_file();
