@@ -21,6 +21,7 @@ mod file;
 mod gather;
 mod journal;
 mod map;
+mod note;
 mod page_read;
 mod place;
 mod prefetch;

@@ -7,6 +7,8 @@ use forkwood_store::{BlockSet, Inspected, Options, Stock, Store};
 use std::path::Path;
 
 const FILE: &str = "backup-inventory.json";
+/// Lists the files of a backup's copy as they were when it was first followed.
+pub const FOLLOWED_FILES: &str = "followed-files.json";
 
 /// Records what the finished copy in `dir` has.
 pub async fn write(dir: &Path, options: &Options) -> Result<()> {
@@ -14,19 +16,17 @@ pub async fn write(dir: &Path, options: &Options) -> Result<()> {
     let Stock { blocks, orders } = store.inventory().await?.possible;
     // The later ones are in its layers, and a rewind of the copy may drop them.
     let blocks = blocks.without(&BlockSet::after(store.chain().oldest.number));
-    Ok(options
-        .disk
-        .write_atomic(&dir.join(FILE), &serde_json::to_vec(&Stock { blocks, orders })?)?)
+    Ok(options.disk.write_note(&dir.join(FILE), &serde_json::to_vec(&Stock { blocks, orders })?)?)
 }
 
 /// Nothing for a server's data, or for a backup from before release 0.5.0.
 pub fn read(dir: &Path) -> Result<Stock> {
     let path = dir.join(FILE);
-    if !path.try_exists()? || Inspected::of(dir)?.is_a_servers() {
+    if Inspected::of(dir)?.is_a_servers() {
         return Ok(Stock::default());
     }
-    serde_json::from_slice(&Disk::read_only().read(&path)?)
-        .with_context(|| format!("{} is damaged", path.display()))
+    let Some(json) = Disk::read_only().read_note(&path)? else { return Ok(Stock::default()) };
+    serde_json::from_slice(&json).with_context(|| format!("{} is damaged", path.display()))
 }
 
 /// Fails if the backup in `dir` has lost any of that.

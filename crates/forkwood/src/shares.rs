@@ -84,13 +84,13 @@ impl Manifest {
 
     pub fn read(dir: &Path) -> Result<Option<Self>> {
         let path = dir.join(MANIFEST);
-        let read = || anyhow::Ok(serde_json::from_slice(&Disk::read_only().read(&path)?)?);
-        let manifest = path.try_exists()?.then(read).transpose();
+        let json = Disk::read_only().read_note(&path)?;
+        let manifest = json.map(|json| serde_json::from_slice(&json)).transpose();
         manifest.with_context(|| format!("cannot read {}", path.display()))
     }
 
     pub fn save(&self, disk: &Disk, dir: &Path) -> Result<()> {
-        Ok(disk.write_atomic(&dir.join(MANIFEST), &serde_json::to_vec(self)?)?)
+        Ok(disk.write_note(&dir.join(MANIFEST), &serde_json::to_vec(self)?)?)
     }
 }
 

@@ -24,6 +24,9 @@ impl Forest {
             throttle(bytes)?;
         }
         for layout in self.base.layouts.iter() {
+            if let Err(error) = self.base.mend_gaps(layout) {
+                tracing::debug!(%error, "the top's gaps cannot be mended yet");
+            }
             let top = layout::top_records(self.base.size(layout.tree));
             throttle(self.base.check_records(layout, top).unwrap_or(0))?;
         }

@@ -3,6 +3,7 @@
 use crate::{output, recorded, share::Share, shares};
 use anyhow::{Context, Result, ensure};
 use forkwood_access::{progress, stopped::reading};
+use forkwood_disk::Disk;
 use forkwood_replica::backup::{LoggedBlocks, is_followed};
 use forkwood_replica::missing_history;
 use forkwood_store::{Contents, EXTENTS, Holder, Inspected, Store, Verified, VerifiedHolder};
@@ -28,6 +29,9 @@ impl Args {
         };
         let (dir, extents) = (share.data_dir.display(), share.data_dir.join(EXTENTS));
         let all = shares::in_or_itself(&share.data_dir)?;
+        all.iter()
+            .try_for_each(|it| check_notes(it))
+            .with_context(|| format!("{dir} does not verify"))?;
         if all != [share.data_dir.clone()] {
             return verify_shares(&share.data_dir, &all)
                 .with_context(|| format!("{dir} does not verify"));
@@ -67,6 +71,13 @@ impl Args {
         }
         Ok(())
     }
+}
+
+/// Reads the small files that a backup has beside its store.
+fn check_notes(dir: &Path) -> Result<()> {
+    shares::Manifest::read(dir)?;
+    Disk::read_only().read_note(&dir.join(recorded::FOLLOWED_FILES))?;
+    recorded::read(dir).map(drop)
 }
 
 fn verify_shares(dir: &Path, all: &[PathBuf]) -> Result<()> {

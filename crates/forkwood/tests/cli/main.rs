@@ -47,6 +47,7 @@ mod server_ids;
 mod settings;
 mod shared_configs;
 mod slow_names;
+mod small_files;
 mod sparing;
 mod spread;
 mod squash;

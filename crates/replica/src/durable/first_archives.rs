@@ -6,7 +6,7 @@ use crate::ReplicaConfig;
 use forkwood_trees::{Code, Result, ServerId};
 use std::{collections::BTreeMap, io::ErrorKind};
 
-const FILE: &str = "first-archives.json";
+pub const FILE: &str = "first-archives.json";
 
 /// It blocks, as do the others.
 pub fn save(config: &ReplicaConfig) -> Result<()> {
@@ -15,18 +15,19 @@ pub fn save(config: &ReplicaConfig) -> Result<()> {
         return Ok(());
     }
     let json = serde_json::to_vec(archives).expect("it is plain data");
-    Ok(config.store.disk.write_atomic(&config.data_dir.join(FILE), &json)?)
+    Ok(config.store.disk.write_note(&config.data_dir.join(FILE), &json)?)
 }
 
 pub fn read(config: &ReplicaConfig) -> Result<BTreeMap<ServerId, String>> {
     let path = config.data_dir.join(FILE);
-    match config.store.disk.read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeMap::new()),
-        json => serde_json::from_slice(&json?).map_err(|error| {
-            Code::Corrupt.because(format!(
-                "{} is damaged ({error}); start the archives, and delete it",
-                path.display()
-            ))
+    let damaged = || {
+        let path = path.display();
+        Code::Corrupt.because(format!("{path} is damaged; start the archives, and delete it"))
+    };
+    match config.store.disk.read_note(&path) {
+        Err(error) if error.kind() == ErrorKind::InvalidData => Err(damaged()),
+        json => json?.map_or(Ok(BTreeMap::new()), |json| {
+            serde_json::from_slice(&json).map_err(|_| damaged())
         }),
     }
 }

@@ -9,20 +9,23 @@ use forkwood_store::{RAFT, RAFT_LOG as LOG};
 use parking_lot::Mutex;
 use std::{
     io,
-    path::{Path, PathBuf},
-    sync::Arc,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
 };
 
 /// What [`INTACT`] becomes when its log is set aside.
 const WAS_INTACT: &str = "damaged-log-was-intact";
 /// Random bytes, which never leave this voter.
-const RECEIPT_KEY: &str = "receipt-key";
+pub(super) const RECEIPT_KEY: &str = "receipt-key";
+/// A mirror's newest receipts. In its data directory, since whatever stops the voters may stop it too.
+pub const RECEIPTS: &str = "receipts";
 
 #[derive(Clone)]
 pub struct Files {
     disk: Disk,
     dir: PathBuf,
     segment_bytes: u64,
+    receipt_key: Arc<OnceLock<[u8; 32]>>,
     /// Held while the voters file is written, which may outlast the task that asked for it.
     pub(super) recording: Arc<Mutex<()>>,
 }
@@ -33,6 +36,7 @@ impl Files {
             disk: config.store.disk.clone(),
             dir: config.data_dir.join(RAFT),
             segment_bytes: (config.log_keep_bytes / 4).clamp(4 << 10, 16 << 20),
+            receipt_key: Arc::default(),
             recording: Arc::default(),
         }
     }
@@ -116,28 +120,35 @@ impl Files {
         self.disk.write_atomic(&self.dir.join(INTACT), &[])
     }
 
-    /// What [`Self::mark_recorded`] was last given.
+    /// What [`Self::mark_recorded`] was last given. A damaged mark is empty, and says only that
+    /// there is one.
     pub fn recorded_mark(&self) -> io::Result<Option<Vec<u8>>> {
-        match std::fs::read(self.dir.join(RECORDED)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            read => read.map(Some),
-        }
+        self.read_note(RECORDED)
     }
 
     pub fn mark_recorded(&self, mark: &[u8]) -> io::Result<()> {
-        match self.recorded_mark()?.as_deref() == Some(mark) {
-            true => Ok(()),
-            false => self.disk.write_atomic(&self.dir.join(RECORDED), mark),
-        }
+        self.disk.keep_note(&self.dir.join(RECORDED), mark)
     }
 
     /// It is made once, so any earlier copy of these files has it too.
     pub(super) fn receipt_key(&self) -> Option<[u8; 32]> {
-        let path = self.dir.join(RECEIPT_KEY);
-        let new = || {
-            Some(rand::random()).filter(|key: &[u8; 32]| self.disk.write_atomic(&path, key).is_ok())
-        };
-        std::fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok()).or_else(new)
+        let old = self.read_note(RECEIPT_KEY).ok()?.and_then(|bytes| bytes.try_into().ok());
+        let key: [u8; 32] = old.unwrap_or_else(rand::random);
+        let is_kept = self.disk.keep_note(&self.dir.join(RECEIPT_KEY), &key).is_ok();
+        is_kept.then_some(key).or(old).inspect(|key| _ = self.receipt_key.set(*key))
+    }
+
+    /// Writes the key again if its file is damaged or gone. It blocks.
+    pub fn mend_receipt_key(&self) -> io::Result<()> {
+        let keep = |key: &[u8; 32]| self.disk.keep_note(&self.dir.join(RECEIPT_KEY), key);
+        self.receipt_key.get().map_or(Ok(()), keep)
+    }
+
+    fn read_note(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        match self.disk.read_note(&self.dir.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(Some(Vec::new())),
+            read => read,
+        }
     }
 
     fn mark_lost(&self) -> io::Result<()> {
@@ -148,9 +159,4 @@ impl Files {
         self.disk.remove_all(&self.dir.join(WAS_INTACT))?;
         self.disk.sync_dir(&self.dir)
     }
-}
-
-/// Checks every record of a stopped voter's log. Any other data directory has none, and passes.
-pub fn verify_log(data_dir: &Path) -> io::Result<()> {
-    log::place_in(data_dir)?.map_or(Ok(()), |path| log::verify(&Disk::default(), &path))
 }

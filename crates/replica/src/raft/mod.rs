@@ -19,14 +19,16 @@ pub mod tail;
 mod tally;
 pub mod tenure;
 pub mod to_leader;
+mod verifying;
 pub mod voters_file;
 mod witnesses;
 
-pub use files::{Files, verify_log};
+pub use files::{Files, RECEIPTS};
 pub use incarnation::{CLOSE_BEHIND_ENTRIES, Incarnation};
 pub use intake::MOST_BLOCKS_BEHIND;
 pub use propose::FULL_DISK_PATIENCE;
 pub use survey::{Floor, Standing};
+pub use verifying::verify_log;
 pub use witnesses::Witnesses;
 
 use crate::{ReplicaConfig, schema::consensus::Types, state::node::Node};

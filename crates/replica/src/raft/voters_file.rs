@@ -14,7 +14,7 @@ use crate::{
     },
 };
 use forkwood_disk::Disk;
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use std::{
     cmp::max_by_key,
     ffi::OsString,
@@ -108,9 +108,33 @@ pub fn note_place(config: &ReplicaConfig, files: &Files) -> io::Result<()> {
     }
 }
 
+/// Writes the voter's small files again if they are damaged or gone. It blocks.
+pub fn mend_small_files(config: &ReplicaConfig, files: &Files) -> io::Result<()> {
+    let _locked = config.store.claim.upgrade().ok_or(io::ErrorKind::Interrupted)?;
+    let _turn = files.recording.lock();
+    files.mend_receipt_key().and(note_place(config, files))
+}
+
 fn marked_place(mark: &[u8], config: &ReplicaConfig) -> Option<PathBuf> {
-    let (id, way): (ServerId, Vec<u8>) = codec::decode("the mark", mark).ok()?;
-    (id == config.id).then(|| config.data_dir.join(OsString::from_vec(way)))
+    let (id, place) = decode_mark(mark, &config.data_dir)?;
+    (id == config.id).then_some(place)
+}
+
+fn decode_mark(mark: &[u8], data_dir: &Path) -> Option<(ServerId, PathBuf)> {
+    let (id, way) = codec::decode("the mark", mark).ok()?;
+    Some((id, data_dir.join(OsString::from_vec(way))))
+}
+
+/// Checks the file that `mark` leads to. A copy of a data directory leads to none.
+pub(super) fn verify(mark: &[u8], data_dir: &Path) -> Result<()> {
+    let Some((_, place)) = decode_mark(mark, data_dir) else { return Ok(()) };
+    if !place.try_exists()? {
+        return Ok(());
+    }
+    let named = |error: Error| {
+        error.code.because(format!("the voters file {}: {}", place.display(), error.message))
+    };
+    decode(&std::fs::read(&place)?).map(drop).map_err(named)
 }
 
 fn decode(bytes: &[u8]) -> Result<(String, Recorded)> {

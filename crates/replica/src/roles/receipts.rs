@@ -3,6 +3,7 @@
 use crate::{
     durable::backup::SHOW_PERIOD,
     peer::{Lane, Receipt, Request},
+    raft::RECEIPTS,
     schema::codec,
     state::node::{Node, blocking},
     upkeep::relay,
@@ -19,8 +20,6 @@ use tokio::{
     time::{MissedTickBehavior, interval, sleep},
 };
 
-/// In the data directory, since whatever stops the voters may stop the mirror too.
-const RECEIPTS: &str = "receipts";
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -28,7 +27,7 @@ type Receipts = BTreeMap<ServerId, Receipt>;
 
 pub async fn run(node: Arc<Node>) {
     let path = node.config.data_dir.join(RECEIPTS);
-    // The voters check them, so a damaged file is only a lost one.
+    // The voters check them, so a damaged file may still have some that count.
     let read = move || codec::decode(RECEIPTS, &std::fs::read(path)?);
     let receipts = watch::Sender::new(blocking(read).await.flatten().unwrap_or_default());
     tokio::join!(keep_saved(&node, receipts.subscribe()), keep_swapping(&node, &receipts));
@@ -62,7 +61,7 @@ async fn keep_saved(node: &Node, mut receipts: watch::Receiver<Receipts>) {
         let (config, bytes) = (node.config.clone(), codec::encode(&*receipts.borrow_and_update()));
         let written = blocking(move || {
             let _locked = config.store.claim.upgrade().ok_or(std::io::ErrorKind::Interrupted)?;
-            config.store.disk.write_atomic(&config.data_dir.join(RECEIPTS), &bytes)
+            config.store.disk.write_note(&config.data_dir.join(RECEIPTS), &bytes)
         });
         if let Ok(Err(error)) = written.await {
             tracing::debug!(%error, "the voters' receipts cannot be saved");

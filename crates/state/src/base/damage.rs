@@ -127,6 +127,7 @@ impl HeldParts {
         for (id, records) in records.into_group_map_by(|(record, _)| layout.locate(*record).part) {
             let part = self.part(id)?;
             part.write(layout, &records)?;
+            part.clear_gaps(layout)?;
             part.sync()?;
         }
         Ok(())

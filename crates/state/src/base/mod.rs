@@ -13,6 +13,7 @@ mod file_layout;
 mod floor;
 mod fold;
 mod freshness;
+mod gaps;
 mod held;
 mod held_leaves;
 mod holders;

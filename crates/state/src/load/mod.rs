@@ -80,6 +80,11 @@ pub fn load_parts(
     };
     let trees: Vec<_> = genesis.iter().collect();
     let states: Vec<TreeState> = trees.into_par_iter().map(load_tree).collect::<Result<_>>()?;
+    if held.is_empty() {
+        // Nothing reads the indexes of a base without leaves, so nothing would repair them.
+        disk.remove_all(&dir.join(crate::base::index::KEYS))?;
+        disk.sync_dir(dir)?;
+    }
     for (part, dir) in dirs {
         let sizes = states.iter().map(|state| state.size).collect();
         let manifest = Manifest {

@@ -41,6 +41,7 @@ impl OfflineStore {
             matched?;
         }
         stored.expect_root()?;
+        self.base.check_gaps(stored.layout)?;
 
         let leaves = stripes.iter().map(|stripe| stripe.leaves).sum();
         if leaves == size {

@@ -42,7 +42,7 @@ impl Segments {
     pub fn of(dir: &Path) -> Result<Self> {
         let (disk, followed, log) = (Disk::read_only(), dir.join(FOLLOWED), dir.join(LOG));
         // Before the listing, since a writer may be adding segments.
-        let newest = followed.try_exists()?.then(|| disk.read(&followed)).transpose()?;
+        let newest = disk.read_note(&followed)?;
         let damaged = || Code::Corrupt.because(format!("{} is damaged", followed.display()));
         let parse = |text: Vec<u8>| first_of(&String::from_utf8_lossy(&text)).ok_or_else(damaged);
         let names = if log.try_exists()? { disk.list(&log)? } else { Vec::new() };

@@ -130,6 +130,6 @@ impl BackupLog {
 /// Makes a segment the newest, and returns it with the count of its entries.
 fn open_segment(disk: &Disk, dir: &Path, first: u64) -> Result<(Journal, u64)> {
     let (journal, records) = Journal::open(disk, &segments::path(dir, first), MAGIC, VERSION)?;
-    disk.write_atomic(&dir.join(FOLLOWED), segments::name(first).as_bytes())?;
+    disk.write_note(&dir.join(FOLLOWED), segments::name(first).as_bytes())?;
     Ok((journal, records.len() as u64))
 }

@@ -152,6 +152,7 @@ pub async fn record_at_a_stop(node: &Host, run: &Incarnation) {
 async fn keep_recording(node: &Host, run: &Incarnation) -> Result<()> {
     let leader = |entry: Option<LogId>| entry.map(|entry| entry.leader_id);
     let mut written = std::time::Instant::now();
+    let mut mended = written;
     loop {
         sleep(RECORD_CHECK_EVERY).await;
         let Recorded { voters, reached } = run.recorded.lock().clone();
@@ -160,6 +161,14 @@ async fn keep_recording(node: &Host, run: &Incarnation) -> Result<()> {
             || leader(committed) > leader(reached)
             || (committed > reached && written.elapsed() > RECORD_LOG_EVERY);
         if !is_due {
+            if mended.elapsed() > RECORD_LOG_EVERY {
+                mended = std::time::Instant::now();
+                let (config, files) = (node.config.clone(), run.files.clone());
+                let mend = move || voters_file::mend_small_files(&config, &files);
+                if let Err(error) = blocking(mend).await? {
+                    tracing::debug!(%error, "the voter's small files cannot be mended");
+                }
+            }
             continue;
         }
         run.log.flush().await?;

@@ -1,5 +1,6 @@
 //! Whether a backup that is followed still has its files, so that nobody takes a dead one for current.
 
+use crate::recorded::FOLLOWED_FILES as LIST;
 use crate::shares::{Manifest, Place};
 use anyhow::{Context, Result, ensure};
 use forkwood_access::stopped::reading;
@@ -9,9 +10,6 @@ use forkwood_store::{BackupShare, EXTENTS, Holder, Store};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use walkdir::WalkDir;
-
-/// Lists the files of the backup's copy as they were when it was first followed.
-const LIST: &str = "followed-files.json";
 
 /// A backup's files with their lengths. Once it is complete, none goes or shrinks.
 pub struct Files {
@@ -27,9 +25,10 @@ impl Files {
         if !list.try_exists()? {
             let mut lengths = Self::of(dir)?.lengths;
             lengths.retain(|path, _| !is_of_the_log(path));
-            disk.write_atomic(&list, &serde_json::to_vec(&lengths)?)?;
+            disk.write_note(&list, &serde_json::to_vec(&lengths)?)?;
         }
-        let lengths = serde_json::from_slice(&disk.read(&list)?).context(LIST)?;
+        let json = disk.read_note(&list)?.context(LIST)?;
+        let lengths = serde_json::from_slice(&json).context(LIST)?;
         let mut files = Self { dir: dir.into(), lengths };
         files.check().map(|()| files)
     }
