@@ -22,7 +22,7 @@ pub mod proto {
 }
 
 /// Goes up with every change to a message, to a log entry or to what applying one does.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 
 /// Gives the size of an entry that is sent to the leader, which can then wait for room to read it.
 pub const ENTRY_BYTES_HEADER: &str = "forkwood-entry-bytes";
