@@ -128,6 +128,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [batched-folds](batched-folds.md) | How to fold a large base with half the writes |
 | | [format-2](format-2.md) | Stored leaf hashes, pages for cold reads, and how to upgrade |
 | Checking | [conformance](conformance.md), [model-tests](model-tests.md) | Whether the answers are Aztec's, and a naive model's |
+| | [certificates-name-their-cluster](certificates-name-their-cluster.md) | Why a server's certificate must name its cluster, and how an upgraded cluster pins its members' keys |
 | | [chaos](chaos.md) | Whether the guarantees hold under faults, and the bugs found |
 | | [long-faults](long-faults.md) | Full and hung disks, lost zones and holders, on real processes |
 | | [library-assumptions](library-assumptions.md) | Whether the libraries do what we assume |

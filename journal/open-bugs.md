@@ -7,26 +7,10 @@ The README's known issues have the bugs that testers showed, and each has a file
 Each was shown on real processes, and passed without its trigger. None has a fix or a test.
 
 - [A passing stat error makes a running holder drop sound extents until a restart](bugs/failed-stat-drops-sound-extents.md)
-- [A server that also holds never takes orders after a restart, if a later voter leads](bugs/later-leader-strands-restarted-holders.md)
-- [Python denies a publish that has happened, once the error has left `with`](bugs/closed-fork-denies-its-publish.md)
-- [A Rust or Python dry run puts its keys into the builder's public list](bugs/dry-run-lists-its-keys.md)
-- [A Rust or Python key list fills up with duplicates, and verifying views then refuse a valid block](bugs/list-has-keys-twice.md)
-- [A Rust or Python verifying view refuses a valid block that reverts over 4,096 blind puts](bugs/many-reverted-puts-fail-verifier.md)
-- [A script's commit still reports the block before it, if the `fork` line between has a mistake](bugs/unreadable-fork-line-reports-earlier-block.md)
-- [Kept holders whose disks are late are removed with the only leaves](bugs/late-holder-sheds-later-extents.md)
-- [An archive that lacks one of its spans calls those blocks pruned, verifies, and is restored in silence](bugs/missing-span-says-pruned.md)
-- [A restored archive whose volume is late at its first start is believed to have no old blocks](bugs/restored-archive-is-believed-empty.md)
-- [A voter's history from 0.2.0 or 0.3.0 is not missed after the upgrade](bugs/upgraded-voters-history-is-not-missed.md)
-- [`admin drain --force` of a holder succeeds and marks nothing](bugs/forced-drain-leaves-holder-unmarked.md)
 - [A late mirror with a flipped bit in an old header retries for ever](bugs/late-mirror-never-mends-old-header.md)
 - [While any one voter is dead, a late mirror never turns to the archive](bugs/late-mirror-waits-for-dead-voter.md)
 - [`forkwood mirror` drops an archive's `via`, so a late mirror cannot catch up](bugs/mirror-drops-archives-via.md)
 - [A mirror exits for good at one flipped bit in a recent header](bugs/mirror-exits-at-recent-damaged-header.md)
-- [A mirror that loses one file silently takes a new state on trust](bugs/mirror-without-chain-file-trusts-again.md)
-- [An empty server whose certificate names the cluster calls its nameless peers revoked](bugs/named-empty-server-refuses-its-peers.md)
-- [One nameless certificate opens a named cluster to other clusters' servers, for good](bugs/nameless-renewal-opens-the-cluster.md)
-- [After a second restore, `issue server` again gives "revoked" servers](bugs/second-restore-refuses-issued-server.md)
-- [A restored cluster admits old servers of an authority that its sources list only as trusted](bugs/unlogged-authority-admits-old-server.md)
 
 ## Recorded earlier, and not yet taken up
 
@@ -55,15 +39,9 @@ These were only read, or seen once.
 - A copy that advances keeps layers by the voters' room alone, so followers' disks may fill.
 - A voter that has given up its full store still reports that it cannot write while it copies.
 - Clients of 0.4.0 get an empty path for a misaligned batch, and cannot ask for the unchecked one.
-- `verify` passes flipped bits in `raft/recorded`, `raft/receipt-key` and a backup's JSON files, and on a spread voter in one record of the top and in a key index's manifest. None of 256 flips passed in a leaf, a layer, an order, `chain` or the log.
 - One failed read of its crowns leaves a kept holder failing `verify` until its next fold.
 - A whole base that 0.4.0 left unread beside a copied top is not used again. Unread parts that are folded further than that top are used only from a start after the top has passed them. The files stay until the holders have every extent.
-- A config that names no cluster still takes the old one if the new one has revoked its identity, or if one host name leads to both.
-- Without `first-holders.toml`, `found` accepts an import under a kept authority.
 - `admin remove` of a stopped holder was twice seen to wait, just after a change of leader.
 - Holders of 0.4.0 start on data that 0.5.0 has used.
 - A holder's `Files::has` takes a failed look-up for an absent directory, also where it moves one.
-- An archive that has just become a voter lacks layers that holders may need, until the floor reaches its fold. No removal of the other voters waits for that.
-- `cli::witnesses::an_archive_that_could_not_save_new_orders_…` failed once in the full checks of aee2e88f: `admin remove` let an archive go whose twin could save no witness. Whether the test or the product is at fault is not known.
-- `Store::open` on a stopped voter with a history may fold past the floor.
 - Extents twice stayed short after their holders had started under passing read errors.
