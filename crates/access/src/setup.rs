@@ -48,7 +48,9 @@ pub fn first_holders(path: &Path, config: &ServerConfig) -> Result<FirstHolders>
         ),
         _ => {}
     }
-    let first = first.unwrap_or_default();
+    // Only `init --keep-authority` revokes the first id in a founder's config.
+    let is_restored = config.revoked.iter().any(|name| name.names("node-1"));
+    let first = first.unwrap_or(FirstHolders { is_restored, ..FirstHolders::default() });
     ensure!(
         first.holders.contains_key(&config.id) == config.holder.is_some(),
         "a founder has `[holder]` if and only if {} lists it. A later holder is only started",

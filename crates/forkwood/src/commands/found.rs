@@ -43,8 +43,8 @@ impl Args {
             if first.is_restored {
                 return Err(Code::InvalidArgument.because(format!(
                     "{dir} is empty, and this cluster takes the clients of a lost one. Run \
-                     `forkwood restore` first. To give them a new chain instead, take `is_restored` \
-                     out of {}",
+                     `forkwood restore` first. To give them a new chain instead, keep the {} that \
+                     `init` wrote, and take `is_restored` out of it",
                     layout::HOLDERS_FILE
                 )));
             }
@@ -63,7 +63,8 @@ impl Args {
                 format!(
                     "{dir} has no cluster's data, as after an import, and so lacks the revocations \
                      of the lost cluster whose clients this one takes. Use `forkwood restore`. Or \
-                     take `is_restored` out of {}, and list the revoked names in the config",
+                     list the revoked names in the config, keep the {} that `init` wrote, and take \
+                     `is_restored` out of it",
                     layout::HOLDERS_FILE
                 )
             } else {
