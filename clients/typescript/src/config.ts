@@ -10,7 +10,8 @@ import { followed } from './tls-files.js';
 export interface ClientConfig {
   /**
    * The cluster's name. A server of any other takes no call, though it has the same address and
-   * authority. Without it, the client keeps to the cluster of the first server that answers.
+   * authority. Without it, the client starts only if all of `servers` are of one cluster, which was
+   * never restored.
    */
   cluster?: string;
   /** `host:port` of one or more servers. The client learns the others from them. */

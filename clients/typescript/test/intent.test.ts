@@ -98,4 +98,15 @@ test('a config that names no cluster is refused if its servers are of two', asyn
   await using _named = await other.connect(listed);
   const nameless = other.connect({ ...listed, cluster: undefined }).then((it) => it.close());
   await assert.rejects(nameless, { ...INVALID, message: /two clusters/ });
+  await other.down();
+  const oneIsDown = cluster.connect({ ...listed, cluster: undefined }).then((it) => it.close());
+  await assert.rejects(oneIsDown, { ...INVALID, message: /no member.*set `cluster`/ });
+});
+
+test('a config that names no cluster never means a restored one', async () => {
+  await using restored = await LocalCluster.start('--voters', '1');
+  await restored.restore();
+  await using _named = await restored.connect();
+  const nameless = restored.connect({ cluster: undefined }).then((it) => it.close());
+  await assert.rejects(nameless, { ...INVALID, message: /restored.*set `cluster`/ });
 });

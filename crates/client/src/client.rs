@@ -1,5 +1,7 @@
 //! Finding a cluster's servers, and getting a call to one that can take it.
 
+mod seeds;
+
 use crate::requests::cut_into_requests;
 use crate::{
     ClientConfig, RequestTimes, Server,
@@ -14,13 +16,10 @@ use crate::{
     wire::{self, Broken, Response, ResponseBody, Weight},
 };
 use forkwood_trees::{Answer, BlockNumber, Code, Genesis, Op, Parent, Read, Result};
-use futures::{
-    StreamExt,
-    future::{select_ok, try_join_all},
-    stream,
-};
+use futures::{StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use prost::Message;
+use seeds::{compare_seeds, seeds};
 use std::{
     convert::Infallible,
     sync::{
@@ -320,61 +319,6 @@ impl Cluster {
         }
         links.clone()
     }
-}
-
-/// The ways to the configured addresses, which are dialled anew each time.
-fn seeds(dialer: &Arc<Dialer>) -> Vec<Arc<Link>> {
-    let link = |address: &String| {
-        Link::new(Server { address: address.clone(), ..Server::default() }, dialer.clone())
-    };
-    dialer.config.servers.iter().map(link).collect()
-}
-
-/// Voters that have gone back in time do not know those that came later, which may even have an
-/// address that they list. So every configured address is asked, and the latest membership then bars
-/// the earlier voters. Gives the description to go by.
-async fn compare_seeds(
-    dialer: &Dialer,
-    seeds: &[Arc<Link>],
-    first: proto::Description,
-) -> Result<proto::Description> {
-    if seeds.len() == 1 {
-        return Ok(first);
-    }
-    let before = dialer.membership();
-    let heard = try_join_all(seeds.iter().map(|seed| hear_seed(seed, &first.cluster_id)));
-    // Some may be silent.
-    if let Ok(Err(refusal)) = tokio::time::timeout(dialer.liveness(), heard).await {
-        return Err(refusal);
-    }
-    if dialer.membership() == before {
-        return Ok(first);
-    }
-    let later = select_ok(seeds.iter().map(|seed| Box::pin(describe_once(seed.clone()))));
-    Ok(later.await.map_or(first, |(described, _)| described))
-}
-
-/// Fails if the seed is not of `cluster`, and the config does not say which of the two is meant.
-async fn hear_seed(seed: &Arc<Link>, cluster: &str) -> Result<()> {
-    let (mut answer, config) = (describe_once(seed.clone()).await, &seed.dialer.config);
-    if config.cluster.is_some() {
-        return Ok(());
-    }
-    if answer.is_err() {
-        // Another cluster answers only a call that does not name this one.
-        answer = describe_once(Link::new(seed.server.clone(), Dialer::new(config)?)).await;
-    }
-    match answer {
-        Ok(other) if other.cluster_id != cluster => Err(Code::InvalidArgument.because(format!(
-            "`servers` lead to two clusters, {cluster} and {}; set `cluster` to the one you mean",
-            other.cluster_id
-        ))),
-        _ => Ok(()),
-    }
-}
-
-async fn describe_once(link: Arc<Link>) -> Result<proto::Description> {
-    describe(vec![link], Duration::ZERO, Freshness::Any).await
 }
 
 /// What a server must know for its list to be taken. If none does, any list is.

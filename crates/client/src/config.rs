@@ -17,8 +17,8 @@ fn is_default_resume(ms: &u64) -> bool {
 #[serde(default, deny_unknown_fields)]
 pub struct ClientConfig {
     /// The cluster's name. A server of any other takes no call, though it has the same address and
-    /// authority. Without it, the client keeps to the cluster that answers at `servers`, and does
-    /// not start if two do.
+    /// authority. Without it, the client starts only if all of `servers` are of one cluster, which
+    /// was never restored.
     pub cluster: Option<String>,
     /// `host:port` of one or more servers. The client learns the others from them.
     pub servers: Vec<String>,

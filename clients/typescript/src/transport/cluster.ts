@@ -7,6 +7,7 @@ import * as proto from '../generated/forkwood.js';
 import { Archives, type CallOn } from './archives.js';
 import { kindOf, ruleFor, verdictOrUnknown } from './failure.js';
 import { type ClusterFacts, Link } from './link.js';
+import { checkMeansOnly, type Heard } from './nameless.js';
 import { rank } from './ranking.js';
 import { Tries } from './tries.js';
 
@@ -120,7 +121,7 @@ export class Cluster {
       try {
         const first = await askAny(seeds, timeoutMs);
         this.#facts.id ??= first.clusterId;
-        return (await this.#describeAtLaterVoters(seeds, askAny)) ?? first;
+        return await this.#compareSeeds(seeds, first, askAny);
       } finally {
         for (const link of seeds) this.#seeds.delete(link) && link.close();
       }
@@ -146,38 +147,46 @@ export class Cluster {
   /**
    * Voters that have gone back in time do not know those that came later, which may even have an
    * address that they list. So every seed is asked, and the latest membership then bars the earlier
-   * voters. Gives nothing if the first answer had it.
+   * voters. Gives the description to go by.
    */
-  async #describeAtLaterVoters(
+  async #compareSeeds(
     seeds: Link[],
+    first: proto.Description,
     askAny: (links: Link[]) => Promise<proto.Description>,
-  ): Promise<proto.Description | undefined> {
-    if (seeds.length === 1) return undefined;
+  ): Promise<proto.Description> {
+    const isNameless = this.settings.cluster === undefined && this.#links.length === 0;
     const before = this.#facts.membership;
-    const patience = sleep(this.settings.livenessMs, 0, { ref: false });
-    await Promise.race([Promise.all(seeds.map((seed) => this.#hearSeed(seed, askAny))), patience]);
-    if (this.#facts.membership === before) return undefined;
-    return Promise.any(seeds.map((seed) => askAny([seed]))).catch(() => undefined);
+    const heard: Heard = new Map();
+    if (seeds.length > 1) {
+      const patience = sleep(this.settings.livenessMs, undefined, { ref: false });
+      const hear = async (seed: Link) => {
+        const answer = this.#hearSeed(seed, isNameless, askAny);
+        heard.set(seed.server.address, await Promise.race([answer, patience]));
+      };
+      await Promise.all(seeds.map(hear));
+    }
+    const described =
+      this.#facts.membership === before
+        ? first
+        : await Promise.any(seeds.map((seed) => askAny([seed]))).catch(() => first);
+    if (isNameless) checkMeansOnly(described, heard);
+    return described;
   }
 
-  /** A start fails if the seeds are of two clusters, and the config does not say which is meant. */
   async #hearSeed(
     seed: Link,
+    isNameless: boolean,
     askAny: (links: Link[]) => Promise<proto.Description>,
-  ): Promise<void> {
-    const mustAgree = this.settings.cluster === undefined && this.#links.length === 0;
-    let answer = await askAny([seed]).catch(() => undefined);
-    if (!mustAgree || !this.#seeds.has(seed)) return;
-    if (!answer) {
-      // Another cluster answers only a call that does not name this one.
-      const nameless = new Link(seed.server, this.settings, {});
-      this.#seeds.add(nameless);
-      answer = await askAny([nameless]).catch(() => undefined);
-      if (this.#seeds.delete(nameless)) nameless.close();
-    }
-    if (!answer || answer.clusterId === this.#facts.id) return;
-    const why = `\`servers\` lead to two clusters, ${this.#facts.id} and ${answer.clusterId}; set \`cluster\` to the one you mean`;
-    throw new ForkwoodError('invalid_argument', why);
+  ): Promise<proto.Description | Error> {
+    const ask = (link: Link) => askAny([link]).catch((error: Error) => error);
+    const answer = await ask(seed);
+    if (!(answer instanceof Error && isNameless && this.#seeds.has(seed))) return answer;
+    // Another cluster answers only a call that does not name this one.
+    const nameless = new Link(seed.server, this.settings, {});
+    this.#seeds.add(nameless);
+    const again = await ask(nameless);
+    if (this.#seeds.delete(nameless)) nameless.close();
+    return again;
   }
 
   /** Fetches a list that is older than this again, without waiting. */

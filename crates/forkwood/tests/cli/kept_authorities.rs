@@ -9,20 +9,42 @@ use forkwood_cluster::Authority;
 use forkwood_server::credentials::Access;
 
 #[test]
-fn a_config_that_names_no_cluster_is_refused_if_its_servers_are_of_two() {
+fn a_config_that_names_no_cluster_is_refused_wherever_it_could_mean_two() {
     let shell = Shell::with_cluster("--voters 1");
+    shell.ok("issue client bob --role reader --dir c");
     shell.ok(&format!("backup {CLUSTER} --to saved"));
-    let _new = refound(&shell, "new", &format!("{} --keep-authority c", voters::<1>()), "saved");
+    let (mut running, _) =
+        refound(&shell, "new", &format!("{} --keep-authority c", voters::<1>()), "saved");
     shell.commit_blocks("--cluster new/client.toml", 1..=1);
-    let [old, new] =
-        ["c", "new"].map(|dir| ClientConfig::load(shell.path(dir).join("client.toml")).unwrap());
-    let servers = [old.servers.clone(), new.servers].concat();
-    let both = ClientConfig { servers, liveness_ms: 30_000, ..old };
-    for (file, cluster) in [("named.toml", new.cluster), ("nameless.toml", None)] {
-        shell.write(file, ClientConfig { cluster, ..both.clone() }.to_toml().unwrap());
+    let [old, new] = ["c/clients/bob", "new"]
+        .map(|dir| ClientConfig::load(shell.path(dir).join("client.toml")).unwrap());
+    let both = [old.servers.clone(), new.servers.clone()].concat();
+    for (file, cluster, servers) in [
+        ("named.toml", new.cluster, both.clone()),
+        ("both.toml", None, both),
+        ("old.toml", None, old.servers.clone()),
+        ("new.toml", None, new.servers),
+    ] {
+        let config = ClientConfig { cluster, servers, liveness_ms: 30_000, ..old.clone() };
+        shell.write(file, config.to_toml().unwrap());
     }
     assert_eq!(shell.json("tip --cluster named.toml --json")["height"], 1);
-    shell.fails("tip --cluster nameless.toml", &["two clusters", "set `cluster`"]);
+    assert_eq!(shell.json("tip --cluster old.toml --json")["height"], 0);
+    shell.fails("tip --cluster both.toml", &["set `cluster`"]);
+    shell.fails("tip --cluster new.toml", &["restored", "set `cluster`"]);
+    shell.ok("admin revoke bob --cluster new/client.toml");
+    shell.fails("tip --cluster both.toml", &["has revoked", "set `cluster`"]);
+    running[0].kill().and_then(|()| running[0].wait()).unwrap();
+    shell.fails("tip --cluster both.toml", &["set `cluster`"]);
+}
+
+#[test]
+fn a_config_that_names_no_cluster_outlasts_a_member_that_is_down() {
+    let shell = Shell::with_cluster("--voters 3");
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    shell.write("old.toml", ClientConfig { cluster: None, ..config }.to_toml().unwrap());
+    shell.kill("c/node-2/pid");
+    shell.ok("tip --cluster old.toml");
 }
 
 #[test]
@@ -33,7 +55,9 @@ fn an_import_does_not_pass_for_the_data_that_has_the_revocations() {
     shell.ok("import --from leaves --data new/node-2/data");
     let found = "found --config new/node-2/server.toml";
     shell.fails(found, &["revocations", "is_restored"]);
-    shell.sh("new/node-2", "sed -i /is_restored/d first-holders.toml");
+    shell.sh("new/node-2", "mv first-holders.toml aside");
+    shell.fails(found, &["revocations", "first-holders.toml"]);
+    shell.sh("new/node-2", "sed /is_restored/d aside > first-holders.toml");
     shell.ok(found);
 }
 

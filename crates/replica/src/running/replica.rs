@@ -103,6 +103,11 @@ impl Replica {
         self.node.config.revocations.borrow().is_caught_up
     }
 
+    /// Whether its cluster was founded on the data of another.
+    pub fn is_restored(&self) -> bool {
+        !self.node.applier.position().registry.inherited.is_empty()
+    }
+
     /// For peers only: whoever reaches it can rewrite the log.
     pub fn peer_service(&self) -> PeerService {
         match &self.owner.roles {

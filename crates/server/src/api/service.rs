@@ -162,6 +162,7 @@ impl Forkwood for Service {
                 .collect(),
             may_commit: may(Access::Committer),
             may_publish: may(Access::Proposer),
+            is_restored: self.0.replica.is_restored(),
             protocol_revision: PROTOCOL_REVISION,
             lease_ms: self.0.limiter.budgets().lease.as_millis() as u64,
         });
