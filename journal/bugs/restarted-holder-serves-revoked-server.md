@@ -1,17 +1,31 @@
-# A holder that was down admits a server that was revoked meanwhile
+# A holder that was down served a server that was revoked meanwhile
 
-**Found by** an independent model tester. Rank 3.
+**Found by** an independent model tester. Rank 1.
 
-**How it showed.** A holder started while it could reach no voter. A removed follower then read old leaves from it for its clients.
+**How it showed.** A holder started while it could reach no voter. A removed follower, which had not heard of its removal either, then read leaves from it for its clients.
 
-**Fix, in part.** A removed server [serves no client](removed-server-serves-revoked-client.md) any more. And a holder that starts asks each voter of its config for the revocations, where it waited for a leader. So the key works only while no voter that has applied the revocation answers. That costs one roster from each voter at a holder's start.
+**Cause.** A holder served as soon as its files were open, with the revocations in its own stamp.
 
-**Why that stands.** Take two histories in which the holder is down and its voters are then silent. In one, server 4 has replaced them, and is the only way on. In the other, 4 was revoked, and says the same with the same key. The holder has the same disk and hears the same in both. To refuse 4 in the second is to lose its extents in the first. These rules fail in that way, and were not built:
+**Rule.** After a start, a holder gives out nothing of its extents, and takes no drain, until it knows that the caller is not revoked (`holder/admission.rs`).
+
+1. It serves all once a voter has given it a roster with every entry that was acknowledged before the request. That takes a leader, so a revoked server has none to give.
+2. Until then it serves only voters, by the newest set in the logs of those that answer, and only once a majority of that set has answered. A voter may need leaves to apply its log after a restart of all. This step takes no leader and no applied entry, so neither waits for the other.
+
+It asks the voters of its config, those that they name, and any server that hails it. A fork server that also holds refuses its peers in the same way. Pings and status are answered throughout, and the holder is not ready.
+
+**Why 0.5.0 called it unfixable.** It compared two histories in which the holder's voters are silent: server 4 has replaced them, or was revoked. But 4 does not say the same in both. Only a leader with a majority confirms a roster.
+
+**Not chosen.**
 
 | Rule | Why not |
 |---|---|
-| Serve nobody before the first briefing | A leader briefs nobody while it is stuck in an entry, and after a restart of all it may need leaves for that. Each would wait for the other |
-| Serve nobody before any server's roster | The revoked server can hail the holder and give its own |
-| Serve nobody before a majority of its voters has answered | They may all have been replaced. And reads would stop without a majority |
+| Serve nobody before the first briefing | A leader briefs nobody while it is stuck in an entry, and may need leaves for that |
+| Serve the voters of its config at once | One of them may be the revoked server |
+| Serve all once a majority has given its roster | None of them may have applied the revocation yet |
+| Serve voters once a leader is confirmed | It would rest on no election ever needing a leaf |
 
-**Tests.** `cli::retired_keys::a_holder_that_was_down_learns_a_revocation_from_a_voter_that_has_no_leader`, and `a_holder_that_was_down_admits_no_server_that_was_revoked_meanwhile`, which is expected to fail.
+**Cost.** Two calls to each voter at a start. A holder that starts while there is no majority serves no reads until there is one. The holders that kept running do, as before.
+
+**What it does not stop.** A program that forges a leader's answers with a revoked key, while the holder reaches no true voter. If that key was the only voter's, the holder hears just what it would if nothing had changed, so no rule can. Peers are trusted not to lie, and such a program is believed as it is by a holder that is cut off.
+
+**Tests.** `cli::retired_keys::a_holder_that_was_down_serves_no_server_that_was_revoked_meanwhile` failed before. It replaces one that was expected to fail, which asked only whether a connection was taken. Also `a_holder_that_starts_serves_a_voter_that_needs_leaves_to_catch_up`, `a_holder_that_was_down_learns_a_revocation_from_a_voter_that_has_no_leader`, and the unit test in `admission.rs`.

@@ -43,7 +43,7 @@ fn actions() {
     assert_stored_as(Action::ArchivedFrom { id: ServerId(4), first }, "070409");
     assert_stored_as(Action::Identity(IdentityEntry::Name(ServerId(4), "d".into())), "0b00040164");
     let leaver = IdentityEntry::Leaver(ServerId(4), "d".into());
-    assert_stored_as(Action::Identity(leaver), "0b03040164");
+    assert_stored_as(Action::Identity(leaver), "0b04040164");
     assert_stored_as(
         Action::Identity(IdentityEntry::Forget(ServerId(4), "d".into())),
         "0b01040164",

@@ -2,7 +2,8 @@
 
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use crate::survivors::{kill_after, refound, voters};
-use forkwood_client::{ClientConfig, TlsFiles};
+use forkwood_client::{Client, ClientConfig, TlsFiles};
+use forkwood_trees::{BlockNumber, LeafIndex, Read, TreeId};
 
 /// A command that asks the cluster in `dir` for its tip, with the certificate `identity`.
 pub fn tip_as(shell: &Shell, dir: &str, identity: &str) -> &'static str {
@@ -223,6 +224,8 @@ fn restore_after_a_late_revocation(config: &str, survives: bool) {
     shell.kill("c/node-1/pid");
     if !survives {
         shell.kill("c/node-2/pid");
+        // Their data and logs would be a trace.
+        shell.sh("c", "rm -r node-*/data node-*/log && ! grep -r thief --exclude-dir clients .");
     }
     let mut init = shell.command(&format!("init --dir new --keep-authority c {}", voters::<1>()));
     assert!(init.env_remove("FORKWOOD_OFFLINE").output().unwrap().status.success());
@@ -262,17 +265,51 @@ fn holder_admits(shell: &Shell, holder: u64, id: u64) -> bool {
     String::from_utf8_lossy(&said).contains("implemented")
 }
 
+/// Server 2 is removed in its sleep and while holder 3 is down, and wakes when no voter can tell either.
 #[test]
-#[should_panic(expected = "the holder admits a revoked server")]
-fn a_holder_that_was_down_admits_no_server_that_was_revoked_meanwhile() {
-    let shell = Shell::with_cluster("--voters 1 --followers 1 --holders 1 --copies 1");
-    shell.kill("c/node-3/pid");
+fn a_holder_that_was_down_serves_no_server_that_was_revoked_meanwhile() {
+    let shell = Shell::new();
+    let [voter, follower, third] = free_addresses();
+    let more = format!("--followers {follower} --holders {third} --copies 1 --leaves 20000");
+    shell.ok(&format!("init --dir c --voters {voter} {more}"));
+    let [mut voter, follower, mut holder] = shell.found_and_serve("c");
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client =
+        runtime.block_on(Client::connect(&ClientConfig { retry_ms: 0, ..config })).unwrap();
+    let reads = |server, index| {
+        let leaf = vec![Read::Leaf { tree: TreeId::NOTES, index: LeafIndex(index) }];
+        runtime.block_on(client.on(server).read(BlockNumber(0), leaf))[0].is_ok()
+    };
+    eventually("the follower reads", || {
+        runtime.block_on(client.refresh_servers()).is_ok() && reads(2, 0)
+    });
+
+    holder.kill().and_then(|()| holder.wait()).unwrap();
+    shell.sh(".", &format!("kill -STOP {}", follower.id()));
     shell.ok(&format!("admin remove 2 {CLUSTER}"));
-    shell.kill("c/node-1/pid");
+    voter.kill().and_then(|()| voter.wait()).unwrap();
+    shell.sh(".", &format!("kill -CONT {}", follower.id()));
     let _holder = [shell.serve("c/node-3")];
     eventually("the holder listens", || holder_admits(&shell, 3, 1));
-    // A call may fail on a busy machine.
-    assert!(!(0..10).any(|_| holder_admits(&shell, 3, 2)), "the holder admits a revoked server");
+    assert!(!(1..4).any(|at| reads(2, at * 1000)), "the holder serves a revoked server");
+
+    let _voter = [shell.serve("c/node-1")];
+    eventually("it serves the voter", || reads(1, 4000));
+}
+
+#[test]
+fn a_holder_that_starts_serves_a_voter_that_needs_leaves_to_catch_up() {
+    let shell = Shell::with_cluster("--voters 1 --holders 1 --copies 1 --leaves 20000");
+    shell.ok("cluster down --dir c");
+    shell.sh("c/node-1", "mkdir old && cp -a data/chain data/layers old");
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 1..=3);
+    shell.ok("cluster down --dir c");
+    // As after a power cut, the blocks are only in the log.
+    shell.sh("c/node-1", "rm -r data/chain data/layers && mv old/* data");
+    shell.ok("cluster up --dir c");
+    assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["height"], 3);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     ReplicaConfig,
-    schema::{codec, consensus::Voters, position::Position},
+    schema::{codec, config::AdmitPeer, consensus::Voters, position::Position},
 };
 use bytes::{Bytes, BytesMut};
 use forkwood_proto::wire::Names;
@@ -173,11 +173,19 @@ impl Links {
     /// The address that another server with this one's id gives as its own, if one answers there.
     pub async fn namesake_at(&self, address: &str, timeout: Duration) -> Result<String> {
         let id = self.config.id;
-        let config =
-            ReplicaConfig { dial: [(id, address.into())].into(), ..(*self.config).clone() };
-        let links = Self::new(config.into(), self.position.clone(), self.runtime.clone());
-        let links = Self { names: self.names.clone(), ..links };
+        let dial = [(id, address.into())].into();
+        let links = self.with(ReplicaConfig { dial, ..(*self.config).clone() });
         links.call(id, Lane::Control, &Request::Address, timeout).await
+    }
+
+    /// Links of their own, to the servers that pass this test in place of the usual one.
+    pub fn admitting(&self, admit: AdmitPeer) -> Self {
+        self.with(ReplicaConfig { admit_peer: Some(admit), ..(*self.config).clone() })
+    }
+
+    fn with(&self, config: ReplicaConfig) -> Self {
+        let links = Self::new(config.into(), self.position.clone(), self.runtime.clone());
+        Self { names: self.names.clone(), heard_of: self.heard_of.lock().clone().into(), ..links }
     }
 
     /// What a server shows in a handshake now. `None` if it is silent, or without TLS.

@@ -87,6 +87,10 @@ pub enum Request {
     ChainRecords { from: u64 },
     /// The members by the receiver's own log: `Roster`.
     Roster,
+    /// [`Request::Roster`], with all that was acknowledged before the request.
+    CurrentRoster,
+    /// The newest in a voter's log, committed or not: `Voters`.
+    LoggedVoters,
     /// `Option<Bytes>`: the whole request's reply, or `None` if the receiver lacks some steps.
     Abridged(Abridged),
     /// The receiver's own, by its config: `String`.
@@ -118,10 +122,10 @@ pub enum Request {
     /// From a mirror, waiting briefly for the first: the id and announcement of each publication
     /// that is not `known`, as `Vec<(u128, Bytes)>`.
     Publications { known: Vec<u128> },
-    /// To the leader: `()` once the name of this removed server is revoked.
+    /// To the leader: `()` once this removed server has been told so, or is silent.
     FinishRemoval(ServerId),
-    /// The receiver is about to be revoked: `()` once it has asked the sender for the members.
-    Farewell,
+    /// The receiver is removed and revoked, and these are the members now: `()`.
+    Farewell { roster: bytes::Bytes },
     /// `()` unless the receiver's log revokes this identity, even in an entry that is not applied.
     CheckIdentity(Credential),
     /// The newest committed entry that the receiver knows of: `Furthest`.

@@ -5,7 +5,7 @@ use crate::{
     peer::{Lane, Request},
     raft::{Host, lost},
     roles::{identities, voter},
-    schema::{consensus::Leadership, status::Order},
+    schema::{consensus::Leadership, position::Position, status::Order},
 };
 use forkwood_proto::wire::is_verdict;
 use forkwood_trees::{AttemptId, Code, Result, ServerId};
@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 /// A new voter may have the whole state to copy.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
-/// The leader waits for a silent leaver and for silent members, and then logs two entries.
+/// The leader waits for a silent leaver, and then logs an entry.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(20);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the reply waits for this server to apply the change too. A removed one never does.
@@ -33,16 +33,35 @@ pub async fn run(
     let leader_before = node.within(LEADER_TIMEOUT, current_leader(node)).await?;
     // This server has caught up just now.
     by.map_or(Ok(()), |by| node.config.revocations.borrow().check(by))?;
-    if let Some(id) = leaver(&command) {
-        identities::log_name(node, id).await?;
-    }
     let order = Order { attempt, command, accepted, leader_before };
+    tokio::select! {
+        biased;
+        () = until_it_has_removed_this_server(node, &order.command) => Ok(()),
+        done = deliver(node, &order) => done,
+    }
+}
+
+/// A server loses its links with its membership, and so gets no reply but the leader's farewell.
+async fn until_it_has_removed_this_server(node: &Host, command: &AdminCommand) {
+    node.roster.farewell.cancelled().await;
+    let has_come = match command {
+        AdminCommand::ReplaceVoter { new, .. } => {
+            node.roster.voters_ahead_of(&Position::default()).contains(&new.id)
+        }
+        _ => true,
+    };
+    if leaver(command) != Some(node.me.id) || !has_come {
+        std::future::pending().await
+    }
+}
+
+async fn deliver(node: &Host, order: &Order) -> Result<()> {
     let mut give_up = None;
     let count = loop {
         let error = match send(node, order.clone()).await {
             Ok(count) => break count,
             Err(error) if is_verdict(error.code) => return Err(error),
-            // An earlier step may have taken effect, as a removal has before its revocation.
+            // An earlier step may have taken effect, as a removal has before its farewell.
             Err(error) => error,
         };
         if *give_up.get_or_insert_with(|| Instant::now() + LEADER_TIMEOUT) < Instant::now() {
@@ -63,7 +82,7 @@ async fn send(node: &Host, order: Order) -> Result<u64> {
         me if me == node.me.id => Box::pin(identities::finish_removal(node, id)).await,
         to => node.links.call(to, Lane::Control, &Request::FinishRemoval(id), FINISH_TIMEOUT).await,
     };
-    // A server that is revoked loses its links, and so gets no reply.
+    // The leaver may lose its links in that step, and so get no reply.
     if id == node.me.id { Ok(count) } else { finished.map(|()| count) }
 }
 

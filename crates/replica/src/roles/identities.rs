@@ -1,21 +1,24 @@
-//! Keeps the log's lists of the members' names and pins, and revokes those of removed servers.
+//! Keeps the log's lists of the members' names and pins, and tells a removed server that it is.
 
 use crate::{
-    Revocations, Revoked,
+    Revoked,
     peer::{Lane, Request},
     raft::Host,
     roles::submit::submit,
     schema::{
+        codec,
         consensus::Action,
         identities::IdentityEntry,
         pins::{Pin, Pins},
         position::Position,
         registry::Registry,
     },
+    state::roster::Roster,
 };
 use forkwood_trees::{Result, ServerId};
 use futures::future::{join_all, try_join_all};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use itertools::Itertools;
+use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -23,39 +26,51 @@ const ROUND: Duration = Duration::from_secs(1);
 /// A member's name changes only with its files, so it is looked at again this seldom.
 const ROUNDS_PER_SURVEY: u32 = 30;
 
-/// The leader learns each member's name while it lives, and finishes the removals whose commands
-/// were cut short.
+/// The leader learns each member's name while it lives.
 pub async fn run(node: Arc<Host>) {
+    node.spawn(finish_removals(node.clone()));
     let leads = || node.leader_id() == Some(node.me.id);
     loop {
-        // Not at once: a server that removes itself must first hear that it has.
-        let overdue = node.applier.position().registry.identities.removed.clone();
         let mut heard = BTreeSet::new();
         for _ in 0..ROUNDS_PER_SURVEY {
             sleep(ROUND).await;
             if leads() {
-                let unheard = &members(&node.applier.position()) - &heard;
+                let unheard = &node.applier.position().counted_on() - &heard;
                 let hear = async |id| learn_name(&node, id).await.ok().flatten().map(|_| id);
                 heard.extend(join_all(unheard.into_iter().map(hear)).await.into_iter().flatten());
-            }
-        }
-        for (id, _) in overdue {
-            if leads()
-                && let Err(error) = finish_removal(&node, id).await
-            {
-                tracing::warn!(%error, server = id.0, "a removed server is not revoked yet");
             }
         }
     }
 }
 
-/// Call it before a removal is asked for, which then revokes that name.
-pub async fn log_name(node: &Host, id: ServerId) -> Result<()> {
+/// A command may have been cut short, or have been taken by the leaver, which has lost its links.
+async fn finish_removals(node: Arc<Host>) {
+    loop {
+        node.applier.until(|position| !position.registry.identities.removed.is_empty()).await;
+        sleep(ROUND).await;
+        for (id, _) in node.applier.position().registry.identities.removed.clone() {
+            if node.leader_id() == Some(node.me.id)
+                && let Err(error) = finish_removal(&node, id).await
+            {
+                tracing::warn!(%error, server = id.0, "a removal is not finished yet");
+            }
+        }
+    }
+}
+
+/// On the leader, before it logs a removal, which then revokes the leaver's name by itself.
+pub async fn log_leaver(node: &Host, id: ServerId, newcomer: Option<ServerId>) -> Result<()> {
     let position = node.applier.position();
-    if node.config.name_in.is_none() || !(position.keeps(id) || position.only_holds(id)) {
+    let is_removed = position.registry.identities.removed.iter().any(|it| it.0 == id);
+    if node.config.name_in.is_none()
+        || !(position.keeps(id) || position.only_holds(id) || is_removed)
+    {
         return Ok(());
     }
-    log(node, IdentityEntry::Name(id, name_of(node, id).await?)).await
+    let all = position.counted_on().into_iter().chain(newcomer).chain([id]).unique();
+    try_join_all(all.map(|id| learn_name(node, id))).await?;
+    let name = node.applier.position().registry.identities.name_of(id);
+    log(node, IdentityEntry::Leaver(id, name)).await
 }
 
 /// On the leader. It does nothing unless the server has been removed, and is no voter any more.
@@ -64,32 +79,35 @@ pub async fn finish_removal(node: &Host, id: ServerId) -> Result<()> {
     if position.is_voter(id) && !position.keeps(id) {
         return Ok(());
     }
-    for (_, identity) in position.registry.identities.removed.iter().filter(|it| it.0 == id) {
-        if let Some(why) = revoke(node, id, identity).await? {
-            tracing::warn!(server = id.0, identity, "a removed server is not revoked: {why}");
+    let identities = &position.registry.identities;
+    for (_, identity) in identities.removed.iter().filter(|it| it.0 == id) {
+        if !identities.leavers.contains(&id) {
+            log_leaver(node, id, None).await?;
+        }
+        if node.applier.position().registry.revoked.check(identity).is_err() {
+            bid_farewell(node, id, identity.clone()).await;
+        } else {
+            tracing::warn!(server = id.0, identity, "its name stays good, as a member has it too");
         }
         log(node, IdentityEntry::Forget(id, identity.clone())).await?;
     }
     Ok(())
 }
 
-/// Gives the reason, if the name must stay good.
-async fn revoke(node: &Host, id: ServerId, identity: &str) -> Result<Option<String>> {
-    let name = match Revoked::of(identity) {
-        Ok(name) => name,
-        Err(fault) => return Ok(Some(fault)),
-    };
-    // Only an operator makes it a voter again. As anything else it may have let itself back in.
-    let stays = |it: &ServerId| *it != id || node.applier.position().is_voter(id);
-    if let Some(other) = members_named(node, &name).await?.into_iter().find(stays) {
-        return Ok(Some(format!("server {other} has the same name")));
-    }
-    if shown_name(node, id).await.as_deref() == Some(identity) {
-        let told = node.links.call::<()>(id, Lane::Control, &Request::Farewell, ANSWER_TIMEOUT);
-        let _it_may_have_died = told.await;
-    }
-    let names = Revocations::from_iter([name]);
-    submit(node, Action::Revoke { names, by: None }).await.map(|_| None)
+/// The one message that a revoked server is sent. Its id may be back under another name.
+async fn bid_farewell(node: &Host, id: ServerId, identity: String) {
+    let Some(name_in) = node.config.name_in else { return };
+    // It may report its removal, and be destroyed, so no restart may need to hear from it.
+    node.applier.make_durable(node.applier.applied()).await;
+    let links = node.links.admitting(Arc::new(move |chain| {
+        match chain.first().is_some_and(|own| name_in(own) == identity) {
+            true => Ok(Box::pin(pending())),
+            false => Err(std::io::Error::other("it has another name")),
+        }
+    }));
+    let roster = codec::encode(&Roster::of(&node.applier.position(), &node.config));
+    let farewell = Request::Farewell { roster: roster.into() };
+    let _it_may_have_died = links.call::<()>(id, Lane::Control, &farewell, ANSWER_TIMEOUT).await;
 }
 
 /// In a cluster of an earlier release, the leader pins each member as soon as it reaches it.
@@ -117,7 +135,9 @@ fn unpinned(position: &Position) -> Option<Pins> {
             Some(Vec::from_iter(pins.awaited().map(|it| it.0))).filter(|it| !it.is_empty())?
         }
         // A holder that was given up for lost may come back.
-        None => members(position).into_iter().chain(position.map.holders.keys().copied()).collect(),
+        None => {
+            position.counted_on().into_iter().chain(position.map.holders.keys().copied()).collect()
+        }
     };
     let names = ids.into_iter().map(|id| (id, identities.name_of(id)));
     let names = names.filter(|(_, name)| identities.pins.is_some() || revoked.check(name).is_ok());
@@ -131,14 +151,9 @@ async fn shown_pin(node: &Host, id: ServerId) -> Option<Pin> {
 
 pub async fn members_named(node: &Host, name: &Revoked) -> Result<Vec<ServerId>> {
     let if_named = async |id| Result::<_>::Ok(name.names(&name_of(node, id).await?).then_some(id));
-    let named = try_join_all(members(&node.applier.position()).into_iter().map(if_named)).await?;
+    let named =
+        try_join_all(node.applier.position().counted_on().into_iter().map(if_named)).await?;
     Ok(named.into_iter().flatten().collect())
-}
-
-/// The servers on which the cluster counts.
-fn members(position: &Position) -> BTreeSet<ServerId> {
-    let kept = position.map.holders.iter().filter(|(_, it)| !it.is_given_up).map(|(&id, _)| id);
-    kept.filter(|&id| position.map.counts_on(id)).chain(position.member_ids()).collect()
 }
 
 /// What a server shows now, or else what the log has.

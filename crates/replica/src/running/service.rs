@@ -2,7 +2,7 @@
 
 use crate::{
     Role,
-    peer::{Answerer, Links, Request},
+    peer::{Answerer, HEARTBEAT_PERIOD, Links, Request},
     raft::{Floor, Host, chosen, evidence::Furthest, lost, tail, tenure, to_leader},
     roles::{confirm, control, feed, holder::HolderNode, identities, submit, voter},
     running::outgrown,
@@ -61,6 +61,9 @@ impl Answerer for Roles {
     }
 
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
+        if matches!(request, Request::Store(_)) && from != self.host.me.id {
+            self.holder.admission.check(from)?;
+        }
         match (request, self.holder.store()) {
             (Request::Store(request), Ok(holder)) => match self.host.applier.store() {
                 Ok(store) => holder.answer_beside(&store, request).await,
@@ -101,6 +104,13 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::TryWrite => encode(&node.run()?.log.try_write().await),
         Request::LoadReports { table, .. } => encode(&gossip::answer(node, table)),
         Request::Roster => encode(&Roster::of(&node.applier.position(), &node.config)),
+        Request::CurrentRoster => {
+            let caught_up = async { node.applier.reach(node.read_index.count().await).await };
+            let late = |_| Code::Unavailable.because("it cannot catch up with a leader");
+            tokio::time::timeout(HEARTBEAT_PERIOD, caught_up).await.map_err(late)?;
+            encode(&Roster::of(&node.applier.position(), &node.config))
+        }
+        Request::LoggedVoters => encode(&node.run()?.voters(node)),
         Request::Hail { address } => encode(&gossip::hailed(node, from, &address).await),
         Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
         Request::HasHad { state, block } => encode(&voter::has_had(node, state, block).await?),
@@ -166,7 +176,9 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::FinishRemoval(id) => {
             encode(&Box::pin(identities::finish_removal(node, id)).await?)
         }
-        Request::Farewell => encode(&expulsion::take_leave(node, from).await),
+        Request::Farewell { roster } => {
+            encode(&expulsion::take_leave(node, codec::decode("a roster", &roster)?))
+        }
         Request::CheckIdentity(who) => encode(&lost::check_identity(node, &*node.run()?, &who)?),
         Request::Admin(order) => encode(&voter::administer(node, order).await?),
         Request::LogTail { from, last } => encode(&tail::answer(&*node.run()?, from, last).await?),

@@ -343,6 +343,8 @@ impl Position {
         next.registry.enlisted.retain(|id| next.followers.contains_key(id));
         next.registry.archived_from.retain(|id, _| next.archives.contains(id));
         next.registry.histories.retain(|id, _| next.archives.contains(id));
+        let ended = next.registry.identities.ended(|leaver| next.members_without(leaver));
+        next.registry.revoked.add(&ended);
         (next, command)
     }
 
@@ -402,6 +404,19 @@ impl Position {
 
     pub fn member_ids(&self) -> BTreeSet<ServerId> {
         self.voters.voter_ids().chain(self.followers.keys().copied()).collect()
+    }
+
+    /// The servers on which the cluster counts.
+    pub fn counted_on(&self) -> BTreeSet<ServerId> {
+        let kept = self.map.holders.iter().filter(|(_, it)| !it.is_given_up).map(|(&id, _)| id);
+        kept.filter(|&id| self.map.counts_on(id)).chain(self.member_ids()).collect()
+    }
+
+    /// A removed voter is needed until the change ends, and only an operator makes it one again. As
+    /// anything else it may have let itself back in.
+    fn members_without(&self, leaver: ServerId) -> BTreeSet<ServerId> {
+        let others = self.counted_on().into_iter().filter(|id| *id != leaver);
+        others.chain(self.voters.voter_ids()).chain(self.goal().voter_ids()).collect()
     }
 
     /// The members that obey the map's floor.

@@ -12,6 +12,7 @@ use forkwood_trees::ServerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
+use tokio_util::sync::CancellationToken;
 
 /// The voters, then the followers, after `applied` entries.
 #[derive(Serialize, Deserialize)]
@@ -70,12 +71,16 @@ impl Roster {
 
 /// The newest roster that a peer has sent.
 #[derive(Default)]
-pub struct HeardRoster(Mutex<Option<Arc<Roster>>>);
+pub struct HeardRoster {
+    newest: Mutex<Option<Arc<Roster>>>,
+    /// Fires once it has the one with which the leader says that this server is removed.
+    pub farewell: CancellationToken,
+}
 
 impl HeardRoster {
     /// `links` learns the addresses, since a server without a state knows no follower's.
     pub fn note(&self, roster: Roster, links: &Links) {
-        let mut known = self.0.lock();
+        let mut known = self.newest.lock();
         if known.as_ref().is_none_or(|known| known.applied <= roster.applied) {
             roster.members.iter().for_each(|it| links.learn_address(it.id, &it.address));
             *known = Some(Arc::new(roster));
@@ -83,11 +88,11 @@ impl HeardRoster {
     }
 
     pub fn limits(&self) -> Option<LimitValues> {
-        self.0.lock().as_ref().map(|roster| roster.limits.clone())
+        self.newest.lock().as_ref().map(|roster| roster.limits.clone())
     }
 
     pub fn digest(&self) -> Option<[u8; 32]> {
-        self.0.lock().as_ref().map(|roster| roster.digest())
+        self.newest.lock().as_ref().map(|roster| roster.digest())
     }
 
     /// By this roster or by `position`, whichever is newer. With neither, by the config.
@@ -140,6 +145,6 @@ impl HeardRoster {
     }
 
     fn newer_than(&self, position: &Position) -> Option<Arc<Roster>> {
-        self.0.lock().clone().filter(|roster| roster.applied > position.applied())
+        self.newest.lock().clone().filter(|roster| roster.applied > position.applied())
     }
 }

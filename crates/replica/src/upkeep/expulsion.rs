@@ -3,10 +3,9 @@
 use crate::{
     Revocations,
     peer::{Lane, Request},
-    state::node::Node,
-    upkeep::{learning::learn_members, relay},
+    state::{node::Node, roster::Roster},
+    upkeep::relay,
 };
-use forkwood_trees::ServerId;
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use std::{sync::Arc, time::Duration};
@@ -14,9 +13,10 @@ use std::{sync::Arc, time::Duration};
 const ROUND: Duration = Duration::from_secs(1);
 
 /// Answers [`Request::Farewell`]. From now on this server only tells its clients who the members are.
-pub async fn take_leave(node: &Node, leader: ServerId) {
-    learn_members(node, [leader]).await;
+pub fn take_leave(node: &Node, roster: Roster) {
     set_serving(node, false);
+    node.note_roster(roster);
+    node.roster.farewell.cancel();
 }
 
 /// A server that was out of reach has missed its farewell, and finds out by itself. A member that

@@ -245,3 +245,53 @@ async fn another_cluster_at_a_dead_members_address_stops_no_server() {
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
 }
+
+/// The leader gets no answer from the leaver, and stops as soon as that is no member.
+async fn assert_a_removal_that_is_cut_short_ends_the_key(voters: u64) {
+    let mut cluster = Cluster::configured(voters, 3 - voters, |_| {}).await;
+    let mut links = Vec::new();
+    for id in [1, 2] {
+        links.push(proxy_link(&mut cluster, id as usize, 3).await);
+        cluster.stop(id).await;
+        cluster.start(id);
+    }
+    let admin = cluster.admin().await.on(1);
+    let leaver = impatient(&cluster, "node-3", Access::Peer).await.on(1);
+    until(async || leaver.tip().await.is_ok()).await;
+    until(async || admin.administer(AdminCommand::HandOver(1)).await.is_ok()).await;
+    links.iter().for_each(|link| link.set_paused(true));
+    let is_out = until(async || admin.refresh_servers().await.is_ok_and(|all| all.len() == 2));
+    let removal = async {
+        admin.administer(AdminCommand::RemoveServer(3)).await.unwrap();
+        std::future::pending().await
+    };
+    tokio::select! { () = is_out => {}, () = removal => {} }
+    assert!(leaver.tip().await.is_err(), "the key of a server that is no member gets the tip");
+    cluster.stop(1).await;
+    cluster.start(1);
+    until(async || admin.tip().await.is_ok()).await;
+    assert_eq!(leaver.tip().await, Err(Revocations::refusal("node-3")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_followers_key_ends_with_its_membership() {
+    Box::pin(assert_a_removal_that_is_cut_short_ends_the_key(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voters_key_ends_with_its_membership() {
+    Box::pin(assert_a_removal_that_is_cut_short_ends_the_key(3)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_takes_its_own_removal_reports_it() {
+    let cluster = Cluster::configured(3, 1, |_| {}).await;
+    let admin = cluster.admin().await;
+    admin.administer(AdminCommand::HandOver(2)).await.unwrap();
+    // A follower, a voter that follows, and the leader.
+    for id in [4, 3, 2] {
+        admin.on(id).administer(AdminCommand::RemoveServer(id)).await.unwrap();
+    }
+    admin.on(1).tip().await.unwrap();
+    assert_eq!(admin.status_of(1).await.unwrap().revoked, ["node-2", "node-3", "node-4"]);
+}

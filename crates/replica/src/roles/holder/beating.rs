@@ -1,6 +1,7 @@
 //! A holder's heartbeat: what it reports, and what it learns from the reply.
 
 use super::{
+    admission::{learn_revocations, save_revocations},
     duties::have,
     node::HolderNode,
     status::{self, Contents},
@@ -8,7 +9,7 @@ use super::{
 use crate::{
     durable::backup::SHOW_PERIOD,
     peer::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, Request, ToLeader},
-    schema::{codec, consensus::LogId, known_revocations::KnownRevocations, leaps},
+    schema::{codec, consensus::LogId, leaps},
     state::{node::blocking, roster::Roster},
 };
 use forkwood_control::{Capacity, Heartbeat, HolderReport, Orders, Version};
@@ -44,37 +45,6 @@ pub async fn run(node: Arc<HolderNode>) {
         }
         sleep(if last_failure.is_some() { HEARTBEAT_PERIOD / 4 } else { HEARTBEAT_PERIOD }).await;
     }
-}
-
-/// A server may have been revoked while this holder was away. Any voter can tell, also with no leader.
-/// Each is heard once in an outage that outlasts an election, since a roster is large.
-async fn learn_revocations(node: Arc<HolderNode>, voter: ServerId) {
-    let mut heard_after = None;
-    loop {
-        let briefed = *node.briefed.lock();
-        // Without the pins, a new holder takes no call from a member whose certificate is nameless.
-        let lacks_pins =
-            node.config.tls.is_some() && node.config.revocations.borrow().past.pins.is_none();
-        let is_due = lacks_pins
-            || heard_after != Some(briefed)
-                && briefed.is_none_or(|at| at.elapsed() > 5 * HEARTBEAT_PERIOD)
-                && !node.stamp.lock().founding.is_empty();
-        if is_due && let Ok(roster) = ask::<Roster>(&node, voter, Request::Roster).await {
-            roster.enforce(&node.config);
-            heard_after = Some(briefed);
-            let _the_next_briefing_saves_them_too = save_revocations(&node).await;
-        }
-        sleep(HEARTBEAT_PERIOD).await;
-    }
-}
-
-async fn save_revocations(node: &HolderNode) -> Result<()> {
-    node.save(|stamp| {
-        let KnownRevocations { revoked, past, .. } = node.config.revocations.borrow().clone();
-        stamp.revoked = revoked;
-        stamp.set_past(past);
-    })
-    .await
 }
 
 /// Voters that have gone back to before this holder joined do not ask it.
@@ -233,7 +203,11 @@ fn to_leader(question: ToLeader) -> Request {
     Request::ToLeader { question, leader_only: false }
 }
 
-async fn ask<T: DeserializeOwned>(node: &HolderNode, to: ServerId, request: Request) -> Result<T> {
+pub async fn ask<T: DeserializeOwned>(
+    node: &HolderNode,
+    to: ServerId,
+    request: Request,
+) -> Result<T> {
     let late = |_| Code::Unavailable.because(format!("server {to} does not answer"));
     let reply = timeout(2 * HEARTBEAT_PERIOD, node.links.ask(to, &request)).await.map_err(late)?;
     codec::decode("a peer's reply", &reply?)

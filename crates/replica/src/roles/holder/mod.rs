@@ -1,5 +1,6 @@
 //! A holder of extents. It follows no log, and does what the leader's orders say.
 
+mod admission;
 pub mod beating;
 mod duties;
 mod fold_turns;
@@ -48,6 +49,7 @@ impl Holding {
                 opened => node.install(opened?)?,
             }
         }
+        node.spawn(admission::open(node.clone()));
         node.spawn(duties::run(node.clone()));
         let watched = node.clone();
         node.spawn(async move {

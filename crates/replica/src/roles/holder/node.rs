@@ -1,6 +1,6 @@
 //! What a holder's tasks share.
 
-use super::{stall::Stall, stamp::Stamp};
+use super::{admission::Admission, stall::Stall, stamp::Stamp};
 use crate::{
     HolderConfig, ReplicaConfig, Role,
     peer::{Links, Request},
@@ -47,6 +47,7 @@ pub struct HolderNode {
     pub own: HolderConfig,
     pub links: Links,
     pub roster: HeardRoster,
+    pub admission: Admission,
     /// A hint: the last leader that answered or hailed it.
     pub leader: Mutex<Option<ServerId>>,
     /// The fork servers that the leader has said to ask last.
@@ -89,6 +90,7 @@ impl HolderNode {
             config,
             own,
             roster: HeardRoster::default(),
+            admission: Admission::default(),
             leader: Mutex::default(),
             unwell: Mutex::default(),
             store: watch::Sender::default(),

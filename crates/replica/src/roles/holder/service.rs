@@ -23,6 +23,9 @@ impl Answerer for HolderNode {
     }
 
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
+        if matches!(request, Request::Store(_) | Request::Drain { .. }) {
+            self.admission.check(from)?;
+        }
         match request {
             Request::Store(request) => self.store()?.answer(request).await,
             Request::Ping => Ok(Bytes::new()),

@@ -35,6 +35,7 @@ fn status_with(node: &HolderNode, Contents { extents, stats }: &Contents) -> Ser
     let obstacle = (node.store().err().map(|error| error.message))
         .or_else(forkwood_disk::hung_read)
         .or_else(|| (!is_heard).then(|| "no leader takes its heartbeats".into()))
+        .or_else(|| node.admission.obstacle())
         .or_else(|| {
             let is_in_doubt = extents.iter().any(|it| it.condition == Condition::Unconfirmed);
             is_in_doubt.then(|| "it has yet to check its extents against the chain".into())

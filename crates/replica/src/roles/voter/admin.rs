@@ -13,7 +13,10 @@ use crate::{
         Host, Incarnation,
         probe::{self, probe},
     },
-    roles::submit::{submit, submit_as},
+    roles::{
+        identities,
+        submit::{submit, submit_as},
+    },
     schema::{
         consensus::{Action, Leadership, MemberChange},
         position::Position,
@@ -61,6 +64,7 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
     let (add, remove) = match order.command {
         AdminCommand::AddVoter { id, address } => (Some((id, address)), None),
         AdminCommand::Remove { id } if node.applier.position().only_holds(id) => {
+            identities::log_leaver(node, id, None).await?;
             let check = || departures::check_is_emptied(node, id, order.accepted);
             return change_map(node, &run, attempt, Entry::GiveUp(id), check).await;
         }
@@ -236,6 +240,9 @@ async fn decide(
 ) -> Verdict {
     if let Err(error) = prepare(node, run, change).await {
         return refuse(node, attempt, error).await;
+    }
+    if let Some(id) = change.remove {
+        identities::log_leaver(node, id, change.add.as_ref().map(|it| it.0)).await?;
     }
     let _turn = run.change_turn.lock().await;
     let leader = match until_allowed(node, run, || check(node, run, change, accepted)).await {
