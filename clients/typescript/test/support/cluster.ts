@@ -117,6 +117,8 @@ export class LocalCluster implements AsyncDisposable {
       const path = join(this.dir, 'node-1', file);
       await writeFile(path, stringify({ ...parse(await readFile(path, 'utf8')), cluster }));
     }
+    const options = ['--dir', this.dir, '--for-cluster', String(cluster), '--offline'];
+    await forkwood('issue', 'renewal', ...options, join(this.dir, 'node-1/node-1.pem'));
   }
 
   /** Copies the one server's data, and gives where to. */
