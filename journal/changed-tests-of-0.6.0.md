@@ -1,0 +1,35 @@
+# Tests that 0.6.0 changed, replaced or deleted
+
+A test goes only if each promise that it checked has another, as strict. An independent model tester, who wrote none of these changes, compared each with its replacement by reading.
+
+## [A server's certificate names its cluster](certificates-name-their-cluster.md) (d1a2228f)
+
+The first four were unit tests of the inference from issuers' names. They and their replacements are in `known_revocations.rs`.
+
+| Test | Now | Verdict |
+|---|---|---|
+| `a_cluster_that_was_restored_under_its_users_own_authority_can_leave_that` | `an_upgrade_admits_no_server_that_was_refused_before`, `a_new_cluster_admits_only_the_servers_that_name_it` | As strict. Both refusals stay. A server of the next authority now needs the cluster's name, by design |
+| `a_cluster_that_logged_no_authority_may_have_had_any` | The same two, with a predecessor that logged nothing | As strict |
+| `but_not_the_one_that_was_made_for_its_heir` | `an_empty_server_that_names_its_cluster_asks_nameless_peers_and_answers_none` | **Weaker.** The replacement inherits nothing, so no test needs `was_made_for` in `was_admitted` |
+| `no_name_that_is_added_to_a_chain_lets_its_holder_in` | `a_new_cluster_admits_only_the_servers_that_name_it` | As strict. The rest of a chain is no longer read, and even the issuer `Forkwood new` is refused |
+| `cli::kept_authorities::a_server_whose_new_certificate_names_the_cluster_admits_those_that_await_theirs` | Three tests of upgrades in `cli::nameless_certificates` | **Weaker.** They start from data of 0.4.0. No test has a server with a named certificate admit an unpinned caller by the authorities that 0.5.0 logged |
+| `cli::kept_authorities::nor_does_it_if_the_new_servers_have_a_users_authority_and_name_no_cluster` | The same, no longer expected to fail | Stricter. `found` must also refuse the nameless certificate |
+| `cli::retired_keys::a_restored_cluster_changes_its_authority_though_it_has_names_that_the_old_one_revoked` | The same | As strict for servers. A client whose name the old cluster had revoked was admitted, and is now refused. The changelog gives that step |
+| `cli::retired_keys::an_authority_that_the_old_cluster_had_changed_to_is_known_as_its_own` | The same, and `a_restored_cluster_refuses_old_servers_of_an_authority_that_its_backup_only_trusted` | As strict together. The first now shows a named certificate, and the second a nameless one |
+| `cli::certificates::a_running_server_takes_a_renewed_certificate_and_outlasts_a_broken_one` | The same | As strict. It no longer swaps the key, which `a_member_that_had_a_revoked_certificate_for_a_while_serves_again` does |
+| The certificates in `server::{support, own_authority, proposals, revocation}`, `chaos` and TypeScript's `LocalCluster` | They name their cluster | No assertion changed |
+
+## [Configs that name no cluster](bugs/nameless-config-takes-either-cluster.md), and imports (a882986d, bd936f5f)
+
+| Test | Now | Verdict |
+|---|---|---|
+| `cli::kept_authorities::a_config_that_names_no_cluster_is_refused_if_its_servers_are_of_two` | `a_config_that_names_no_cluster_is_refused_wherever_it_could_mean_two` | **Weaker in one point.** It no longer asks for the words "two clusters". One of the two is restored, which is refused anyway if it answers first. So only by a race does it test that the Rust client compares its seeds. The same holds for the seed that has revoked the client. TypeScript's test still asks for the words |
+| `cli::kept_authorities::an_import_does_not_pass_for_the_data_that_has_the_revocations` | The same | Stricter, by one refusal |
+
+## [A key ends with its membership](bugs/cut-removal-leaves-key-valid.md) (7f0d6810)
+
+| Test | Now | Verdict |
+|---|---|---|
+| `cli::retired_keys::a_holder_that_was_down_admits_no_server_that_was_revoked_meanwhile`, which was expected to fail | `a_holder_that_was_down_serves_no_server_that_was_revoked_meanwhile` | As strict for the promise, which is about reads, and it asks for real leaves. It does not ask that the connection be refused, and such a holder still answers pings and gives its status |
+| `restore_after_a_late_revocation` in `cli::retired_keys` | The same | As strict. It also shows that no trace of the revocation is left |
+| The stored bytes of `IdentityEntry::Leaver` in `golden.rs` | Another tag | Sound. No release has stored it |
