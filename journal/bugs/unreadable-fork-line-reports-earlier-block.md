@@ -12,4 +12,6 @@
 
 **Test.** `cli::lasting_clients::a_commit_behind_any_refusal_is_no_repeat_of_a_frozen_fork_s`.
 
-**Cost.** A driver that writes to a frozen fork, and then wants its verdict, needs `--keep-going`. With that option the driver has read each refusal, and any commit with the same `roots` is a repeat.
+**A bug of the first fix.** An independent model tester showed that such a script could then never learn its commit's outcome, against the contract, since `--keep-going` cannot be given to a running script. The answer's field `earlier` now has that verdict. The line's own code stays `outcome_unknown`: `invalid_argument` would tell a driver that reads only codes that a block which won had lost.
+
+**Cost.** A driver that writes to a frozen fork, and then wants its verdict, reads `earlier` or gives `--keep-going`. With that option the driver has read each refusal, and any commit with the same `roots` is a repeat.

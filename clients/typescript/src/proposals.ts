@@ -15,6 +15,8 @@ const REMEMBERED_SECRETS = 256;
 export class Proposals {
   /** In hex, those that this client has sealed and not published, the oldest first. */
   readonly #secrets = new Set<string>();
+  /** For each proposal, how many of its publishes may have happened without a caller knowing. */
+  readonly #unsurePublishes = new Map<string, number>();
   readonly #inDoubt = new Doubts((attempt) => this.outcome(attempt));
 
   constructor(
@@ -74,13 +76,24 @@ export class Proposals {
 
   async publish(id: Buffer): Promise<void> {
     const sent = new Sent('PublishProposal', encode(proto.ProposalId, { id }), proto.Empty);
+    const name = id.toString('hex');
+    const unsure = this.#unsurePublishes;
+    unsure.set(name, (unsure.get(name) ?? 0) + 1);
     await onHolder(this.cluster, id, true, sent.call).catch((error) => {
-      // No log decides this, so no refusal says what became of an earlier copy.
-      throw sent.mayHaveHappened && error instanceof ForkwoodError
+      if (!sent.mayHaveHappened) {
+        const others = (unsure.get(name) ?? 1) - 1;
+        if (others > 0) unsure.set(name, others);
+        else unsure.delete(name);
+        // That the proposal is lost is true either way.
+        if (others === 0 || hasCode(error, 'fork_not_found')) throw error;
+      }
+      // No log decides this, so no refusal says what became of an earlier copy or call.
+      throw error instanceof ForkwoodError
         ? new ForkwoodError('outcome_unknown', error.reason)
         : error;
     });
-    this.#secrets.delete(id.toString('hex'));
+    unsure.delete(name);
+    this.#secrets.delete(name);
   }
 
   async release(id: Buffer): Promise<void> {

@@ -42,13 +42,20 @@ impl Client {
     /// After `outcome_unknown` it may be published. The call is safe to repeat.
     pub async fn publish_proposal(&self, id: ProposalId) -> Result<()> {
         let request = proto::ProposalId::from(id);
+        let remembered = &self.cluster.proposals;
+        remembered.note_publishing(id);
         let published = self.send_home_first::<proto::Empty>(id, "PublishProposal", &request).await;
-        // No log decides this, so no refusal says what became of an earlier copy.
-        published.map_err(|failed| match failed.may_have_happened {
-            true => Code::OutcomeUnknown.because(failed.error.message),
-            false => failed.error,
+        // No log decides this, so no refusal says what became of an earlier copy or call. That the
+        // proposal is lost is true either way.
+        published.map_err(|failed| {
+            let is_unsure = failed.may_have_happened
+                || remembered.note_not_published(id) && failed.error.code != Code::ForkNotFound;
+            match is_unsure {
+                true => Code::OutcomeUnknown.because(failed.error.message),
+                false => failed.error,
+            }
         })?;
-        self.cluster.proposals.forget_secret(id);
+        remembered.note_published(id);
         Ok(())
     }
 

@@ -8,7 +8,9 @@ use anyhow::Context;
 use forkwood_client::{Client, ClientConfig};
 use forkwood_disk::Disk;
 use forkwood_store::{Options, Share, Store};
-use forkwood_trees::{Answer, BlockNumber, Code, ExpectedRoots, Genesis, Header, Op, Read, Result};
+use forkwood_trees::{
+    Answer, BlockNumber, Code, Error, ExpectedRoots, Genesis, Header, Op, Read, Result,
+};
 use forkwood_trees::{ChangesPage, TreeChanges, TreeId};
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 use std::{path::Path, sync::Arc};
@@ -175,6 +177,16 @@ impl Fork {
         match self {
             Self::Embedded(fork) => fork.commit(roots).await,
             Self::Cluster(fork) => fork.commit_despite_refusals(Vec::new(), roots).await,
+        }
+    }
+
+    /// The answer to a publish that is not sent because of `refusal`, which must deny no earlier one.
+    pub fn answer_to_unsent_publish(&self, refusal: Error) -> Error {
+        match self {
+            Self::Cluster(fork) if refusal.code == Code::ForkNotFound => {
+                fork.publishes().answer_once_closed(refusal)
+            }
+            _ => refusal,
         }
     }
 

@@ -14,6 +14,12 @@ pub enum Reply {
         error: Code,
         message: String,
     },
+    /// To a commit of a frozen fork that may be meant for another block.
+    NoRepeat {
+        error: Code,
+        message: String,
+        earlier: Box<Reply>,
+    },
     Forked {
         base: BlockNumber,
     },

@@ -12,7 +12,9 @@ use super::reply::{Changes, Reply, tree_shown};
 use super::request::{Control, MeantFor, Request, Unreadable};
 use anyhow::bail;
 use forkwood_access::target::{Fork, Target};
-use forkwood_trees::{Answer, BlockNumber, Code, Error, Genesis, Op, Read, Result, TreeId};
+use forkwood_trees::{
+    Answer, BlockNumber, Code, Error, ExpectedRoots, Genesis, Op, Read, Result, TreeId,
+};
 use futures::future::{FutureExt, ready};
 use std::iter::Peekable;
 use std::sync::Arc;
@@ -55,7 +57,10 @@ impl Session {
                 Ok(()) if matches!(op, Op::Publish) => {
                     match self.refusals.check(&fork, number).await {
                         Ok(()) => return Some(self.run_on_fork(&fork, vec![(number, op)]).await),
-                        Err(held_back) => Err(held_back),
+                        Err(held_back) => Err(match self.forks.get(&fork) {
+                            Ok(fork) => fork.answer_to_unsent_publish(held_back),
+                            Err(_) => held_back,
+                        }),
                     }
                 }
                 thawed => {
@@ -173,6 +178,26 @@ impl Session {
         Ok(base)
     }
 
+    /// A frozen fork may be a block already, so to refuse its commit would be untrue. Its verdict
+    /// would be too, if this line is meant for another block. So that is given apart.
+    async fn earlier_verdict(
+        &self,
+        fork: &str,
+        roots: ExpectedRoots,
+        line: u64,
+        held_back: Error,
+    ) -> Result<Reply> {
+        let earlier = match self.forks.get(fork)?.commit(roots).await {
+            Ok(block) => Reply::tip(&block),
+            Err(error) => refused(error, &self.script, line),
+        };
+        let message = format!(
+            "{}:{line}: \"earlier\" has the outcome of the fork's earlier commit, but {}",
+            self.script, held_back.message
+        );
+        Ok(Reply::NoRepeat { error: Code::OutcomeUnknown, message, earlier: earlier.into() })
+    }
+
     async fn control(&self, control: Control, line: u64) -> Result<Reply> {
         use Control::{Commit, CommitProposal, Finalize, Fork, Rewind, Tip};
         if matches!(
@@ -189,15 +214,12 @@ impl Session {
             Commit { fork, roots } => {
                 let whole = self.refusals.check(&fork, line).await;
                 self.forks.check_is_a_repeat(&fork, &roots)?;
-                // A frozen fork may be a block already, so a refusal would be untrue. Its verdict
-                // would be too, if this line is meant for another block.
-                whole.map_err(|held_back| match self.forks.check_not_frozen(&fork) {
-                    Ok(()) => held_back,
-                    Err(_) => Code::OutcomeUnknown.because(format!(
-                        "an earlier commit may have won, and {}",
-                        held_back.message
-                    )),
-                })?;
+                if let Err(held_back) = whole {
+                    return match self.forks.check_not_frozen(&fork) {
+                        Ok(()) => Err(held_back),
+                        Err(_) => self.earlier_verdict(&fork, roots, line, held_back).await,
+                    };
+                }
                 let verdict = self.forks.get(&fork)?.commit(roots.clone()).await;
                 self.forks.note_verdict(&fork, roots, &verdict);
                 Ok(Reply::tip(&verdict?))

@@ -158,6 +158,7 @@ async fn a_commit_behind_any_refusal_is_no_repeat_of_a_frozen_fork_s() {
     let shell = Shell::with_cluster("");
     let address = connect(&shell).await.servers()[0].address.clone();
     let commit = json!({"op": "commit", "fork": "f"});
+    let is_a_verdict = |it: &Value| it["block"] == 1 || it["error"] == "stale_base";
     // The last script makes no slip.
     let mut scripts = Vec::from_iter((0..=slips.len()).map(|_| script_on(&shell, &address)));
     for ask in &mut scripts {
@@ -173,8 +174,27 @@ async fn a_commit_behind_any_refusal_is_no_repeat_of_a_frozen_fork_s() {
     shell.ok("cluster up --dir c");
     for (ask, slip) in scripts.iter_mut().zip(slips) {
         assert!(ask(slip.clone())["error"].is_string(), "{slip}");
-        assert_eq!(ask(commit.clone())["error"], "outcome_unknown", "{slip}");
+        let answer = ask(commit.clone());
+        assert_eq!(answer["error"], "outcome_unknown", "{slip}");
+        assert!(is_a_verdict(&answer["earlier"]) && answer.get("block").is_none(), "{answer}");
+        assert_eq!(ask(commit.clone())["earlier"]["block"], answer["earlier"]["block"]);
     }
     let verdict = scripts.last_mut().unwrap()(commit);
-    assert!(verdict["block"] == 1 || verdict["error"] == "stale_base", "{verdict}");
+    assert!(is_a_verdict(&verdict), "{verdict}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_script_does_not_deny_a_publish_behind_a_write_that_its_lost_fork_refused() {
+    let shell = Shell::with_cluster("");
+    let address = connect(&shell).await.servers()[2].address.clone();
+    shell.write("c/client.toml", format!("resume_ms = 2000\n{}", shell.read("c/client.toml")));
+    let mut ask = script_on(&shell, &address);
+    let write = |note| json!({"op": "write", "fork": "f", "leaves": {"notes": [note]}});
+    let publish = json!({"op": "publish", "fork": "f"});
+    assert_eq!(ask(json!({"op": "fork", "name": "f"}))["base"], 0);
+    assert_eq!(ask(write("0x1")), json!({}));
+    assert!(ask(publish.clone()).get("error").is_none());
+    shell.kill("c/node-3/pid");
+    assert_eq!(ask(write("0x2"))["error"], "fork_not_found");
+    assert_eq!(ask(publish)["error"], "outcome_unknown");
 }
