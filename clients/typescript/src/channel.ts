@@ -24,7 +24,7 @@ export interface Channel {
   /** The caller has `attempt`, so the next commit must be made under it or not at all. */
   keepAttempt?(): void;
   /** Until the next seal, the writes are likely to be those of a published block. */
-  expectPublished?(kinds: readonly Tree['kind'][]): void;
+  expectPublished?(trees: readonly Tree[]): void;
   /**
    * How to make a fork with the changes called so far, but for those refused for their content.
    * Only one that keeps a record can tell, and not once it has ended.

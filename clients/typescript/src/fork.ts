@@ -96,7 +96,7 @@ export class Fork extends View implements AsyncDisposable {
 
   /** @internal */
   expectPublished(): void {
-    this.#channel.expectPublished?.(this.genesis.trees.map(({ kind }) => kind));
+    this.#channel.expectPublished?.(this.genesis.trees);
   }
 
   /**

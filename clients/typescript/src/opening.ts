@@ -55,8 +55,8 @@ export class Opening implements Channel {
     this.#required.keepAttempt?.();
   }
 
-  expectPublished(kinds: readonly Tree['kind'][]): void {
-    this.#inTurn((channel) => channel.expectPublished?.(kinds));
+  expectPublished(trees: readonly Tree[]): void {
+    this.#inTurn((channel) => channel.expectPublished?.(trees));
   }
 
   recipe(): Promise<Recipe> {

@@ -70,8 +70,9 @@ export class Chain {
   static async open(client: Client, initialHeader?: BlockHeader): Promise<Chain> {
     const misfit = (why: string) => invalid(`${why}: use the aztec profile, unseeded`);
     for (const treeId of merkleTreeIds()) {
-      const { name, height, nodeSeparator } = client.genesis.tree(TREES[treeId]);
+      const { name, height, nodeSeparator, refusesPadding } = client.genesis.tree(TREES[treeId]);
       if (nodeSeparator !== undefined) throw misfit(`"${name}" is hashed as Aztec 4 does not`);
+      if (refusesPadding) throw misfit(`"${name}" lacks \`aztec_padding\``);
       if (height !== getTreeHeight(treeId)) throw misfit(`"${name}" has height ${height}`);
     }
     const [genesis, tip] = await Promise.all([client.header(0), client.tip()]);

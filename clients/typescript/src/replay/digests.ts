@@ -81,6 +81,12 @@ export class ForkHasher {
   }
 }
 
+export function hasRefusedPadding(trees: readonly Tree[], op: Op): boolean {
+  const isRefused = (items: proto.Items) =>
+    trees[items.tree]?.refusesPadding && stepsOf(items, false).length < 2 * items.keys.length;
+  return op?.$case === 'write' && op.value.trees.some(isRefused);
+}
+
 function stepsOf({ keys, values }: proto.Items, emptyItemsPad: boolean): Buffer {
   const steps = Buffer.alloc(2 * keys.length);
   let end = 0;

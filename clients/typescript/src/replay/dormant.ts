@@ -18,7 +18,7 @@ export class Dormant extends Opening {
   /** The changes that it has taken while dormant. */
   readonly #changes: Uint8Array[] = [];
   #proposal: proto.Proposal | undefined;
-  #publishedKinds: readonly Tree['kind'][] | undefined;
+  #publishedTrees: readonly Tree[] | undefined;
 
   constructor(
     { base, proposal }: Channel,
@@ -36,7 +36,7 @@ export class Dormant extends Opening {
       await this.#woken.promise;
       const pipeline = await openAgain(spares, base, parent).catch(asLoss);
       const channel = new Replayer(pipeline, spares, base);
-      if (this.#publishedKinds) channel.expectPublished(this.#publishedKinds);
+      if (this.#publishedTrees) channel.expectPublished(this.#publishedTrees);
       ops = changes.map((bytes) => new PendingOp(decodeOp({ bytes })));
       for (const op of ops) channel.submit(op);
       opened.resolve(channel);
@@ -63,9 +63,9 @@ export class Dormant extends Opening {
     this.#woken.resolve();
   }
 
-  override expectPublished(kinds: readonly Tree['kind'][]): void {
-    if (this.isDormant) this.#publishedKinds = kinds;
-    else super.expectPublished(kinds);
+  override expectPublished(trees: readonly Tree[]): void {
+    if (this.isDormant) this.#publishedTrees = trees;
+    else super.expectPublished(trees);
   }
 
   override submit(op: PendingOp): void {

@@ -2,7 +2,8 @@
 
 import type * as proto from '../generated/forkwood.js';
 import { decodeOp, isRead, PendingOp } from '../request.js';
-import type { ForkHasher } from './digests.js';
+import type { Tree } from '../types.js';
+import { type ForkHasher, hasRefusedPadding } from './digests.js';
 
 export class MatchOp extends PendingOp {
   constructor(
@@ -37,9 +38,19 @@ export class Match {
   }
 
   /** False after a miss, on which it has sent the operations themselves. */
-  async run(hasher: ForkHasher, send: (op: PendingOp) => void): Promise<boolean> {
+  async run(
+    trees: readonly Tree[],
+    hasher: ForkHasher,
+    send: (op: PendingOp) => void,
+  ): Promise<boolean> {
     this.#hasStarted = true;
-    const match = new MatchOp(hasher.digestsAfter(this.#writes.map(decodeOp)), this.#writes);
+    const writes = this.#writes.map(decodeOp);
+    // No digest shows the empty item of a map, so a match would hide its refusal.
+    if (writes.some((write) => hasRefusedPadding(trees, write))) {
+      for (const op of [...this.#writes, ...this.#reads]) send(op);
+      return false;
+    }
+    const match = new MatchOp(hasher.digestsAfter(writes), this.#writes);
     const reads = this.#reads.map((read) => new PendingOp(decodeOp(read)));
     const tried = [match, ...reads];
     for (const op of tried) send(op);

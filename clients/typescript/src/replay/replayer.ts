@@ -61,7 +61,7 @@ export class Replayer implements Channel {
   readonly #forwarded = new Set<PendingOp | Seal>();
   /** A job that is no operation, and what came after it. Only a seal waits for no answer. */
   readonly #held: Job[] = [];
-  #kinds: readonly Tree['kind'][] = [];
+  #trees: readonly Tree[] = [];
   /** It doubles with each miss, so a block that was not published costs few of them. */
   #minMatchedBytes = Number.POSITIVE_INFINITY;
   /** Whether the first of `#held` has started. */
@@ -113,8 +113,8 @@ export class Replayer implements Channel {
     this.#kept ??= this.#loss && !this.inDoubt && !this.#gone ? randomBytes(16) : this.attempt;
   }
 
-  expectPublished(kinds: readonly Tree['kind'][]): void {
-    [this.#kinds, this.#minMatchedBytes] = [kinds, MIN_MATCHED_BYTES];
+  expectPublished(trees: readonly Tree[]): void {
+    [this.#trees, this.#minMatchedBytes] = [trees, MIN_MATCHED_BYTES];
   }
 
   submit(op: PendingOp): void {
@@ -274,8 +274,9 @@ export class Replayer implements Channel {
   }
 
   async #match(match: Match): Promise<void> {
-    const hasher = await this.#record.hasher(this.#kinds, this.base);
-    if (await match.run(hasher, (op) => this.#forward(op))) return;
+    const kinds = this.#trees.map(({ kind }) => kind);
+    const hasher = await this.#record.hasher(kinds, this.base);
+    if (await match.run(this.#trees, hasher, (op) => this.#forward(op))) return;
     this.#minMatchedBytes = Math.max(this.#minMatchedBytes, 2 * match.bytes);
   }
 

@@ -1,6 +1,7 @@
 // What the adapter does beyond Aztec's own world state, because many nodes share one cluster.
 
 import assert from 'node:assert/strict';
+import { readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
 import { BlockNumber } from '@aztec/foundation/branded-types';
@@ -197,6 +198,16 @@ test("a fork that is asked for the C++ simulator's handle says why it has none, 
   const why = { message: /C\+\+ simulator.*use its TypeScript simulator/ };
   assert.throws(() => Reflect.get(fork.getRevision(), 'handle'), why);
   await assert.rejects(fork.revertCheckpoint(), why);
+});
+
+test("a renamed copy of Aztec's genesis is refused without its padding", async () => {
+  const text = await readFile(join(cluster.dir, 'node-1/genesis.toml'), 'utf8');
+  const genesis = join(cluster.dir, 'renamed.toml');
+  const renamed = text.replace('name = "aztec"', 'name = "own"');
+  await writeFile(genesis, renamed.replace(/^aztec_padding.*/m, ''));
+  await using other = await LocalCluster.start('--voters', '1', '--genesis', genesis);
+  await using stranger = await other.connect();
+  await assert.rejects(ForkwoodWorldState.open(stranger), { message: /aztec_padding/ });
 });
 
 for (const profile of ['ledgerline', 'aztec-5']) {
