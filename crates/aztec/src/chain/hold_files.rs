@@ -26,6 +26,8 @@ pub struct HoldFiles {
     note_file: PathBuf,
     /// The node's name, and the inode of the note's directory. A copied note has another.
     place: (String, u64),
+    /// The name in a note of 0.5.0, which followed no links. A relative path tells no clone apart.
+    former_name: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,12 +49,14 @@ impl HoldFiles {
         let whole = std::path::absolute(dir)?;
         let parent = whole.parent().unwrap_or(&whole);
         let own_name = whole.file_name().unwrap_or_default().display();
+        let host = name.split_once(':').map(|(host, _)| host).filter(|_| dir.is_absolute());
         Ok(Self {
             disk,
             id_file: dir.join(ID_FILE),
             inode: dir.metadata()?.ino().into(),
             note_file: parent.join(format!(".{own_name}.{ID_FILE}")),
             place: (name.into(), parent.metadata()?.ino()),
+            former_name: host.map(|host| format!("{host}:{}", dir.display())),
         })
     }
 
@@ -100,7 +104,9 @@ impl HoldFiles {
     /// The first request since the last leap of a run that held a block from this place.
     pub fn noted(&self) -> Option<HeadHold> {
         let note: Note = serde_json::from_slice(&std::fs::read(&self.note_file).ok()?).ok()?;
-        (note.place == self.place).then_some(note.first)
+        let (name, inode) = note.place;
+        let is_own = name == self.place.0 || Some(name) == self.former_name;
+        (is_own && inode == self.place.1).then_some(note.first)
     }
 
     /// The node may have no right to write there. A cleared one then only holds too much.
@@ -139,6 +145,17 @@ mod tests {
         let its_own = clone.read_or_draw().unwrap();
         assert_ne!(its_own, id);
         assert_eq!((clone.read_or_draw().unwrap(), clone.noted()), (its_own, None));
+    }
+
+    #[test]
+    fn an_id_of_an_earlier_release_is_kept_behind_a_link() {
+        let disk = tempfile::tempdir().unwrap();
+        let (upgraded, dir) = (on("a", disk.path()), disk.path().join("node"));
+        let earlier =
+            HoldFiles::of(Disk::default(), &dir, &format!("a:{}", dir.display())).unwrap();
+        std::fs::write(&earlier.id_file, "7").unwrap();
+        note(&earlier, 7 ^ earlier.inode);
+        assert_eq!(upgraded.read_or_draw().unwrap(), 7 ^ earlier.inode);
     }
 
     #[test]
