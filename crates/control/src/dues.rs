@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Dues {
     /// A copy that is folded less is useless.
     drop_to: BlockNumber,
-    /// Its assigned extents that survive anywhere. A lost one would keep it unready for ever.
+    /// Its assigned extents that survive anywhere, ascending. A lost one would keep it unready for ever.
     assigned: Vec<ExtentId>,
     /// The extents that it is thought to serve, though others have been assigned in its place.
     surplus: Vec<ExtentId>,
@@ -29,6 +29,8 @@ pub struct Dues {
 pub struct Standing {
     /// It has come back without a copy that the map counted on, and that another is to make up for.
     awaits_successors: bool,
+    /// The assigned extents that it lacked when it last looked.
+    lacked: Vec<ExtentId>,
 }
 
 impl Standing {
@@ -37,10 +39,13 @@ impl Standing {
         let lacks = |it: &&ExtentId| !extents.get(it).is_some_and(|it| it.is_usable(dues.drop_to));
         // The map forgets such a copy at the holder's first report.
         self.awaits_successors |= dues.surplus.iter().any(|it| lacks(&it));
+        // One that cannot fetch is relieved, which makes it no better.
+        let is_taken_away = |it: &ExtentId| lacks(&it) && dues.assigned.binary_search(it).is_err();
+        self.awaits_successors |= self.lacked.iter().any(is_taken_away);
         self.awaits_successors &= dues.is_healing;
-        let lacked = Vec::from_iter(dues.assigned.iter().filter(lacks));
-        if let Some(first) = lacked.first() {
-            let (count, all) = (lacked.len(), dues.assigned.len());
+        self.lacked = dues.assigned.iter().filter(lacks).copied().collect();
+        if let Some(first) = self.lacked.first() {
+            let (count, all) = (self.lacked.len(), dues.assigned.len());
             Some(format!("it has yet to fetch {count} of its {all} extents, such as {first}"))
         } else if self.awaits_successors {
             Some("it has lost extents that other holders are still fetching in its place".into())
@@ -70,6 +75,7 @@ impl Situation<'_> {
                 (None, _) => {}
             }
         }
+        all.values_mut().for_each(|dues| dues.assigned.sort_unstable());
         all
     }
 
@@ -104,6 +110,16 @@ mod tests {
         let at = |block| [(extent(), Have::Whole { folded: BlockNumber(block) })].into();
         let lacks = |block| Standing::default().lack(&dues, &at(block)).is_some();
         assert_eq!([4, 5].map(lacks), [true, false]);
+    }
+
+    #[test]
+    fn a_holder_that_is_relieved_of_what_it_could_not_fetch_waits_too() {
+        let (mut standing, none) = (Standing::default(), BTreeMap::new());
+        let relieved = Dues { is_healing: true, ..Dues::default() };
+        let assigned = Dues { assigned: vec![extent()], ..relieved.clone() };
+        let lacks = [&assigned, &relieved, &relieved, &Dues::default()]
+            .map(|dues| standing.lack(dues, &none).is_some());
+        assert_eq!(lacks, [true, true, true, false]);
     }
 
     #[test]

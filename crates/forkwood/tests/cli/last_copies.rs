@@ -178,3 +178,14 @@ fn an_archive_that_has_become_a_voter_keeps_its_history_too() {
     shell.fails(&format!("admin remove 4 {CLUSTER}"), &["has old blocks", "block 0"]);
     voter.wait().unwrap();
 }
+
+#[test]
+fn a_holder_that_is_stopped_right_after_its_drain_is_not_shown_as_ready() {
+    let shell = Shell::with_cluster("--voters 1 --holders 3");
+    until_status(&shell, 2, "ready", json!(true));
+    let drain = format!("admin drain 2 {CLUSTER}");
+    eventually("it is drained", || shell.output(&drain, b"").status.success());
+    shell.kill("c/node-2/pid");
+    let row = &shell.status()["servers"][1];
+    assert!(row["id"] == 2 && row["ready"] != true, "{row}");
+}

@@ -5,12 +5,17 @@ use crate::{
     Losses,
     peer::{HEARTBEAT_PERIOD, Lane, Request},
     raft::Incarnation,
-    roles::control::{consider, overview::statuses},
+    roles::control::{
+        consider,
+        overview::{decode, statuses},
+    },
     state::node::Node,
 };
 use forkwood_control::{Entry, Setting};
+use forkwood_proto::proto::ServerStatus;
 use forkwood_trees::{AttemptId, BadSetting, Code, Result, ServerId};
 use itertools::Itertools;
+use prost::Message;
 use std::collections::BTreeSet;
 
 /// Fails if the entry sheds copies unasked, names no holder, starts a retirement that cannot end, or
@@ -158,11 +163,19 @@ pub async fn mark(node: &Node, id: ServerId, attempt: AttemptId, is_draining: bo
         return Err(Code::InvalidArgument.because(format!("server {id} is not a member")));
     }
     let request = Request::Drain { attempt, is_draining };
-    let marked = node.links.call(id, Lane::Control, &request, 2 * HEARTBEAT_PERIOD).await;
+    let marked = node.links.call::<()>(id, Lane::Control, &request, 2 * HEARTBEAT_PERIOD).await;
     // It may only be paused or cut off, and would go on with the mark that it had.
     marked.map_err(|error| match node.oversight.lock().silence.certain().contains(&id) {
         true => Code::InvalidArgument
             .because(format!("server {id} does not answer; it may take this change when it wakes, so look at `status` then")),
         false => error,
-    })
+    })?;
+    // `status` shows a holder's last heartbeat, which must not call it ready once it is stopped.
+    if is_draining && let Some(last) = node.oversight.lock().figures.get_mut(&id) {
+        let status: ServerStatus = decode(last.status.clone())?;
+        last.status = ServerStatus { draining: true, ready: false, catching_up: false, ..status }
+            .encode_to_vec()
+            .into();
+    }
+    Ok(())
 }
