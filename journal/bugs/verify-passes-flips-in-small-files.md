@@ -12,7 +12,7 @@ There were three causes.
 
 **Files of earlier releases** have no checksum, and are read as they are. A file counts as a note if either the line's label or its checksum matches, so no single flip makes it look old. A voter rewrites its two at its next start. A finished backup is never rewritten.
 
-**What `verify` finds, a running server must mend,** or `chaos` and an operator wait for ever. So an idle voter compares its two notes every 10 s.
+**What `verify` finds, a running server must mend,** or `chaos` and an operator wait for ever. So an idle voter compares its two notes every 10 s. A tester found that this left out the voters file and a mirror's `receipts`, which are now compared too.
 
 **A sibling.** Any error in reading `receipt-key` made a new key. Now only a missing or damaged file does.
 

@@ -77,7 +77,10 @@ fn each_side_has_its_own_identities_and_the_cluster_can_shut_a_mirror_out() {
 
     shell.ok(&format!("admin revoke acme {CLUSTER}"));
     shell.commit_blocks(CLUSTER, 2..=2);
-    eventually("it is cut off", || status(&shell)["ready"] == false);
+    eventually("it is cut off", || {
+        let status = status(&shell);
+        status["ready"] == false && status["catching_up"] != true
+    });
     assert_eq!(status(&shell)["tip"], 1);
     let forked = shell.script(MIRROR, &[json!({"op": "fork", "name": "f", "block": 1})]);
     assert!(forked[0].get("error").is_none(), "{forked:?}");
@@ -145,7 +148,7 @@ fn a_mirror_that_the_log_has_left_behind_stops_until_it_gets_a_new_directory() {
 #[test]
 fn a_mirror_that_has_lost_some_of_its_files_takes_no_state_on_trust() {
     let (shell, dir) = left_behind("--voters 1");
-    for loss in ["chain", "chain-index", "layers/[0-9]* orders"] {
+    for loss in ["chain", "chain-index orders", "base/top"] {
         shell.sh(&dir, &format!("rm log && cd data && rm -rf {loss}"));
         let mut mirror = [shell.serve(&dir)];
         eventually("it has stopped", || {

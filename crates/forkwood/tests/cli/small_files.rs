@@ -67,6 +67,25 @@ fn in_a_spread_cluster_and_its_shares() {
 }
 
 #[test]
+fn an_idle_voter_mends_its_own() {
+    let shell = Shell::with_cluster("--voters 1");
+    let raft = shell.path("c/node-1/data/raft");
+    let files = [raft.join("recorded"), raft.join("receipt-key"), shell.voters_file("c/node-1")];
+    // After the last write that its start leads to.
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    let flipped = files.clone().map(|file| {
+        let mut bytes = std::fs::read(&file).unwrap();
+        bytes[0] ^= 1;
+        std::fs::write(file, &bytes).unwrap();
+        bytes
+    });
+    let is_mended = |(file, flipped)| std::fs::read(file).unwrap() != flipped;
+    eventually("they are mended", || files.iter().zip(flipped.clone()).all(is_mended));
+    shell.kill("c/node-1/pid");
+    shell.ok("verify --data c/node-1/data");
+}
+
+#[test]
 fn in_a_followed_backup() {
     let shell = Shell::with_cluster("--voters 1 --history-blocks 2");
     shell.commit_blocks(CLUSTER, 1..=4);

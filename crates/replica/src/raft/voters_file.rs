@@ -109,7 +109,10 @@ pub fn note_place(config: &ReplicaConfig, files: &Files) -> io::Result<()> {
 }
 
 /// Writes the voter's small files again if they are damaged or gone. It blocks.
-pub fn mend_small_files(config: &ReplicaConfig, files: &Files) -> io::Result<()> {
+pub fn mend_small_files(config: &ReplicaConfig, files: &Files, last: &Recorded) -> io::Result<()> {
+    if read_at(&config.voters_file, config).is_err_and(|error| error.code == Code::Corrupt) {
+        write(config, files, last)?;
+    }
     let _locked = config.store.claim.upgrade().ok_or(io::ErrorKind::Interrupted)?;
     let _turn = files.recording.lock();
     files.mend_receipt_key().and(note_place(config, files))

@@ -17,10 +17,11 @@ use std::{
 };
 use tokio::{
     sync::watch,
-    time::{MissedTickBehavior, interval, sleep},
+    time::{MissedTickBehavior, interval, sleep, timeout},
 };
 
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
+const MEND_PERIOD: Duration = Duration::from_secs(10);
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 type Receipts = BTreeMap<ServerId, Receipt>;
@@ -57,11 +58,15 @@ async fn keep_swapping(node: &Node, receipts: &watch::Sender<Receipts>) {
 }
 
 async fn keep_saved(node: &Node, mut receipts: watch::Receiver<Receipts>) {
-    while receipts.changed().await.is_ok() {
+    // Also without news, since the file may be damaged. None at all may be a file that did not read.
+    while timeout(MEND_PERIOD, receipts.changed()).await.unwrap_or(Ok(())).is_ok() {
+        if receipts.borrow_and_update().is_empty() {
+            continue;
+        }
         let (config, bytes) = (node.config.clone(), codec::encode(&*receipts.borrow_and_update()));
         let written = blocking(move || {
             let _locked = config.store.claim.upgrade().ok_or(std::io::ErrorKind::Interrupted)?;
-            config.store.disk.write_note(&config.data_dir.join(RECEIPTS), &bytes)
+            config.store.disk.keep_note(&config.data_dir.join(RECEIPTS), &bytes)
         });
         if let Ok(Err(error)) = written.await {
             tracing::debug!(%error, "the voters' receipts cannot be saved");

@@ -157,7 +157,8 @@ impl Inspected {
         Ok(match &self.contents {
             Contents::Empty | Contents::OtherFiles => false,
             Contents::Remains(names) if names.iter().all(is_made_by_a_copy) => {
-                self.dir.join(BASE).join(PartId::TOP.to_string()).try_exists()?
+                let names = [entries(&self.dir.join(BASE))?, entries(&self.dir.join(LAYERS))?];
+                names.concat().iter().any(|name| name != INCOMING && !is_tie(name))
             }
             _ => true,
         })

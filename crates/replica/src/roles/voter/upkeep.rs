@@ -164,7 +164,8 @@ async fn keep_recording(node: &Host, run: &Incarnation) -> Result<()> {
             if mended.elapsed() > RECORD_LOG_EVERY {
                 mended = std::time::Instant::now();
                 let (config, files) = (node.config.clone(), run.files.clone());
-                let mend = move || voters_file::mend_small_files(&config, &files);
+                let last = Recorded { voters, reached };
+                let mend = move || voters_file::mend_small_files(&config, &files, &last);
                 if let Err(error) = blocking(mend).await? {
                     tracing::debug!(%error, "the voter's small files cannot be mended");
                 }
