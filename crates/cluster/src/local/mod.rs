@@ -302,7 +302,7 @@ impl LocalCluster {
     fn check_serves(&self, id: ServerId, status: &ServerStatus) -> Result<()> {
         // A copy of the cluster's directory has the same addresses and certificates.
         ensure!(self.pid(id) == Some(status.pid), "another process answers at its address");
-        ensure!(status.ready, "{}", status.waiting_for);
+        ensure!(status.serves(), "{}", status.waiting_for);
         Ok(())
     }
 

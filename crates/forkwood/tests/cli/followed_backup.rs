@@ -192,7 +192,7 @@ fn a_missing_or_damaged_stretch_is_refused_and_named() {
         let _follower = Running::following(&shell);
         shell.commit_blocks(CLUSTER, blocks.clone());
         until_covered(&shell, "b", *blocks.end());
-        firsts.push(shell.read("b/followed").parse().unwrap());
+        firsts.push(shell.read("b/followed").lines().next().unwrap().parse().unwrap());
     }
     let refused = |name: &str, harm: &str, words: &[&str]| {
         forkwood_cluster::local::copy_tree(&shell.path("b"), &shell.path(name)).unwrap();

@@ -151,6 +151,9 @@ fn one_copy_may_be_dead() {
     old.shell.ok(&format!("admin set dead_after_ms=20000 {CLIENT}"));
     // It may be an archive, so until it goes no block is called pruned.
     old.shell.ok(&format!("admin remove 6 --drop-history --drop-copies {CLIENT}"));
+    // The changelog's step for a config that lists a server which is no member.
+    old.shell.sh("", "grep '^cluster = ' spread/node-1/server.toml | cat - client.toml >named");
+    old.shell.write("client.toml", old.shell.read("named"));
     old.assert_migrates_to(3);
 }
 

@@ -225,7 +225,9 @@ fn restore_after_a_late_revocation(config: &str, survives: bool) {
     if !survives {
         shell.kill("c/node-2/pid");
         // Their data and logs would be a trace.
-        shell.sh("c", "rm -r node-*/data node-*/log && ! grep -r thief --exclude-dir clients .");
+        shell.sh("c", "rm -r node-*/data node-*/log");
+        let has_trace = if config.starts_with("c/") { "" } else { "!" };
+        shell.sh("c", &format!("{has_trace} grep -rq thief --exclude-dir clients ."));
     }
     let mut init = shell.command(&format!("init --dir new --keep-authority c {}", voters::<1>()));
     assert!(init.env_remove("FORKWOOD_OFFLINE").output().unwrap().status.success());

@@ -34,7 +34,7 @@ async fn scenario(rolled_back: bool) -> Result<()> {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     let waiting = rig.status_when(b, |_| true).await?;
-    assert!(!waiting.ready && !waiting.waiting_for.is_empty(), "{waiting:?}");
+    assert!(!waiting.serves() && !waiting.waiting_for.is_empty(), "{waiting:?}");
 
     rig.cluster.start(a)?;
     rig.settle().await?;

@@ -6,7 +6,7 @@ use crate::{
     gauges::{lag::Lag, memory::Memory, ration::Ration, stats::Counters, stats::Timings},
     settings::credentials::Identity,
     state::{
-        forks::Forks, limiting::Limiter, readiness::Findings, tasks::Tasks,
+        findings::Findings, forks::Forks, limiting::Limiter, tasks::Tasks,
         witness_cache::WitnessCache,
     },
     transport::{

@@ -3,10 +3,9 @@
 //! A ready server serves, and has all that it is meant to keep, so the next one may be stopped. It
 //! is a word to operators only: a server that is not ready still answers whatever it can.
 
-use crate::{ServerConfig, state::node::Node};
+use crate::state::node::Node;
 use forkwood_disk::hung_read;
 use forkwood_replica::Phase;
-use parking_lot::Mutex;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -17,19 +16,6 @@ use tokio::time::{sleep, timeout};
 const TIP_TIMEOUT: Duration = Duration::from_millis(900);
 const PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-
-/// What was amiss when last checked, of the things that take a while to find out.
-pub(crate) struct Findings {
-    tip: Mutex<Option<String>>,
-    history: Mutex<Option<String>>,
-}
-
-impl Findings {
-    pub fn new(config: &ServerConfig) -> Self {
-        let unchecked = || "it has yet to compare its history with the other archives'".into();
-        Self { tip: Mutex::default(), history: config.archive.then(unchecked).into() }
-    }
-}
 
 /// Keeps the findings fresh, whether or not anyone probes.
 pub(crate) async fn run(node: Arc<Node>) {

@@ -15,7 +15,7 @@ async fn new_forks_avoid_a_drained_server_while_its_own_can_still_commit() {
         new.push(client.fork(None).await.unwrap());
     }
     assert!(new.iter().all(|fork| fork.server() != 1));
-    assert!(!client.status_of(1).await.unwrap().ready);
+    assert!(!client.status_of(1).await.unwrap().serves());
     old.write(notes(1..3)).await.unwrap();
     assert_eq!(old.commit(vec![]).await.unwrap().number, BlockNumber(1));
 

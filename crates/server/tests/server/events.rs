@@ -160,7 +160,8 @@ async fn a_cursor_leads_past_dropped_blocks_whose_changes_are_pruned() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cursor_of_another_cluster_is_refused() {
-    let other = Cluster::configured(1, 0, |config| config.cluster = "other".into());
+    let genesis = Default::default();
+    let other = Cluster::named("other", &genesis, (1, 0), |_| ());
     let (ours, other) = tokio::join!(Cluster::of(1), other);
     let (ours, other) = (ours.admin().await, other.admin().await);
     for client in [&ours, &other, &other] {

@@ -44,9 +44,18 @@ impl Cluster {
         followers: u64,
         edit: impl Fn(&mut ServerConfig),
     ) -> Self {
+        Self::named("test", genesis, (voters, followers), edit).await
+    }
+
+    pub async fn named(
+        cluster_name: &str,
+        genesis: &Genesis,
+        (voters, followers): (u64, u64),
+        edit: impl Fn(&mut ServerConfig),
+    ) -> Self {
         let servers = voters + followers;
         let dir = TempDir::new().unwrap();
-        let authority = Authority::create(&dir.path().join("authority"), "test").unwrap();
+        let authority = Authority::create(&dir.path().join("authority"), cluster_name).unwrap();
         // A loopback address of its own, so that nothing else takes a port between its two binds.
         let [.., a, b] = std::process::id().to_be_bytes();
         static CLUSTERS: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
@@ -64,8 +73,8 @@ impl Cluster {
         for Member { id, address, .. } in &members {
             let (home, name) = (cluster.dir.path(), format!("node-{id}"));
             let mut config =
-                ServerConfig::new("test".into(), *id, home.join(&name), members.clone());
-            let hosts = &server_names(&host);
+                ServerConfig::new(cluster_name.into(), *id, home.join(&name), members.clone());
+            let hosts = &[host.clone(), forkwood_server::cluster_uri(cluster_name)];
             let files = cluster.authority.issue(home, &name, Access::Peer, hosts, 1).unwrap();
             config.tls = Some(files.beside(&home.join("server.toml")));
             edit(&mut config);
