@@ -25,7 +25,7 @@ The price is that the executor sees false values in a dry run, and runs three ti
 the false values, but its writes would be missing, and the chain would break there (reasoned, not run).
 
 **What the workload flatters.** A transfer's control flow depends on its sender's value only. If it depended on a value that is first read in
-the second pass, each wrong guess in an account's chain would cost a pass, and after 8 passes a round trip.
+the second pass, each wrong guess in an account's chain would cost a pass, and a round trip once [the passes stop](large-and-deep-blocks-in-views.md).
 
 ## Choices in the view
 

@@ -10,4 +10,4 @@
 
 **Option not chosen.** A set that every first read goes through. That adds a look-up to an executor's hottest path, and each branch would have to copy it. So keys are still pushed on a list. Repeats are taken out when it is read, or has reached twice the bound, and only if it has had more than one source. Neither way was timed.
 
-**Test.** `verifying_view::a_list_has_each_key_once_so_its_bound_counts_different_keys`. The cache's own test now expects its one key once.
+**Test.** `verifying_view::a_list_has_each_key_once`, and the test in `keys_read.rs` for the bound. The cache's own test now expects its one key once.

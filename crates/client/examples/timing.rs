@@ -1,6 +1,6 @@
 //! Times a builder and a validator, as the Python package's `examples/timing.py` does.
 //!
-//!     cargo run --release --example timing -- client.toml TRANSFERS BLOCKS
+//!     cargo run --release --example timing -- client.toml TRANSFERS BLOCKS [verify]
 
 mod rollup;
 
@@ -22,8 +22,8 @@ impl Times {
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<(), Box<dyn Error>> {
-    let [_, config, count, blocks] = &Vec::from_iter(std::env::args())[..] else {
-        return Err("usage: timing CLIENT.TOML TRANSFERS BLOCKS".into());
+    let [_, config, count, blocks, verify @ ..] = &Vec::from_iter(std::env::args())[..] else {
+        return Err("usage: timing CLIENT.TOML TRANSFERS BLOCKS [verify]".into());
     };
     let (config, mut times) = (ClientConfig::load(config)?, Times::default());
     let (builder, validator) = (Client::connect(&config).await?, Client::connect(&config).await?);
@@ -33,16 +33,22 @@ async fn main() -> Result<(), Box<dyn Error>> {
         let (transfers, tip) =
             (Vec::from_iter((0..count.parse()?).map(transfer)), builder.tip().await?);
         let built = ExecutorView::at(&builder, tip.clone(), ViewOptions::default())?;
-        let checked = ExecutorView::at(&validator, tip, ViewOptions::default())?;
+        let checked = ExecutorView::at(&validator, tip.clone(), ViewOptions::default())?;
 
         times.of("builder dry_run", built.dry_run(&transfers, execute)).await?;
         times.of("builder execute", execute_all(&built, &transfers)).await?;
         let publish = async { (built.publish_keys(), built.publish().await) };
         let (keys, published) = times.of("builder publish", publish).await;
-        published?;
+        let published = published?;
         times.of("validator load", checked.load(&keys)).await;
         times.of("validator execute", execute_all(&checked, &transfers)).await?;
         let roots = times.of("validator roots", async { checked.roots().await }).await?;
+        if !verify.is_empty() {
+            let opened = ExecutorView::open_verifying(&validator, tip, published, &keys);
+            let verifier = times.of("verifier open", opened).await?;
+            times.of("verifier execute", execute_all(&verifier, &transfers)).await?;
+            assert_eq!(times.of("verifier roots", async { verifier.roots().await }).await?, roots);
+        }
         built.commit_expecting(vec![], ExpectedRoots::of(&roots)).await?;
     }
     for (step, mut seconds) in times.0 {

@@ -54,7 +54,7 @@ pub use chain::TipSubscription;
 pub use client::Client;
 pub use config::ClientConfig;
 pub use events::Events;
-pub use executor::{ExecutorView, Fetches, KeyList, ViewOptions};
+pub use executor::{ExecutorView, Fetches, KeyList, MAX_BLOCK_KEYS, ViewOptions};
 pub use fate::Fate;
 pub use fork::Fork;
 pub use forkwood_proto::{TlsFiles, in_file, proto, read_settings, wire};

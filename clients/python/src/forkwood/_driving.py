@@ -81,7 +81,7 @@ class Driven(Coroutine[Any, Any, object]):
 
 
 def dry_run(
-    next_pass: Callable[[], Any],
+    next_pass: Any,
     transactions: Iterable[object],
     execute: Callable[[Any, object], Any],
     is_async: bool,
@@ -91,7 +91,7 @@ def dry_run(
         raise TypeError("an `async def` needs a view from `connect_async`")
     listed = list(transactions)
 
-    async def run() -> None:
+    async def run() -> object:
         while scratch := await next_pass() if is_async else next_pass():
             with scratch:
                 for transaction in listed:
@@ -103,10 +103,11 @@ def dry_run(
                         # It has read made-up values. The real run meets any true failure again.
                         pass
                     scratch.revert_to(0)
+        return next_pass.is_complete
 
     if is_async:
         return run()
     # It awaits nothing, so one step takes it to its end.
     with suppress(StopIteration):
         run().send(None)
-    return None
+    return next_pass.is_complete

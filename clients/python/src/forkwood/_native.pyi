@@ -396,20 +396,21 @@ class View(Writer[_Mode]):
         self: View[Blocking],
         transactions: Iterable[_T],
         execute: Callable[[View[Blocking], _T], object],
-    ) -> None:
+    ) -> bool:
         """Fetches what the transactions will read, in a few round trips however many they are.
 
         It executes them on scratch views, where a key that is not at hand reads as absent. So
         `execute` must have no effect outside the view that it is given. Its errors are ignored.
+        It gives `False` if it has left keys to the real run, which then reads them one by one.
         """
     @overload
     def dry_run(
         self: View[Async],
         transactions: Iterable[_T],
         execute: Callable[[View[Async], _T], Awaitable[object]],
-    ) -> _Later[None]: ...
+    ) -> _Later[bool]: ...
     def keys_read(self) -> KeyList:
-        """The keys that were read from the base since the last seal."""
+        """The keys that were read from the base since the last seal, at most 2,097,152."""
     def publish_keys(self) -> KeyList:
         """Like `keys_read`, and sends them ahead to the servers that take validators."""
     @_waits

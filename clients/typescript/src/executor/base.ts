@@ -161,7 +161,7 @@ export class Base {
   }
 
   keysRead(): KeyList {
-    const lists = [...byTree(this.cache.read)];
+    const lists = [...byTree(this.cache.keysRead())];
     return Object.fromEntries(lists.map(([tree, keys]) => [this.#name(tree), keys.map(fieldOf)]));
   }
 
@@ -174,12 +174,13 @@ export class Base {
       const keys: Key[] = [];
       for (const [tree, { name, kind }] of this.genesis.trees.entries()) {
         if (kind === 'append_only' || !Object.hasOwn(list, name)) continue;
-        for (const key of list[name]?.slice(0, this.cache.generationKeys - keys.length) ?? []) {
+        for (const key of list[name]?.slice(0, this.cache.blockKeys - keys.length) ?? []) {
           keys.push(keyOf(tree, toPacked(key)));
         }
       }
       // After a refused seal, the fork would answer for the base before it.
       const state = await this.state;
+      this.cache.keepForBlock(keys.length);
       // A fork answers for the base that it has by then, which a seal changes.
       const ofBase = async <T>(ask: (from: View) => Promise<T>): Promise<T> => {
         if (!source || this.cache.isReleased) return ask(state);

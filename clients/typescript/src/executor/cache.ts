@@ -1,7 +1,12 @@
 // A bounded cache of the base's values, which also notes the keys that were really read.
+// It holds a fixed number of keys, and besides those all that are fetched ahead for the block.
 
+import { invalid } from '../input.js';
 import { UNCERTAIN } from './overlay.js';
 import type { Key, Packed } from './packed.js';
+
+/** The keys that a key list or a dry run may have, unless the cache's size is more. */
+const MAX_BLOCK_KEYS = 1 << 21;
 
 /** `null` for a key that the base lacks. */
 export type Value = Packed | null;
@@ -15,19 +20,26 @@ interface Generations {
   old: Map<Key, Value>;
   /** The views that are open and read these. */
   readers: number;
+  /** What the young one holds until the next block, once keys have been fetched ahead. */
+  sizeForBlock?: number;
 }
 
 /** Branches share the values. Each has its own `read`, which tells nothing of the others. */
 export class Cache {
   #isReleased = false;
+  /** In the order of their first reads. Dropped once no list could have them all. */
+  #read: Set<Key> | undefined = new Set();
 
   constructor(
-    readonly generationKeys: number,
+    private readonly generationKeys: number,
     private readonly values: Generations = { young: new Map(), old: new Map(), readers: 0 },
-    /** In the order of their first reads. */
-    readonly read = new Set<Key>(),
   ) {
     values.readers += 1;
+  }
+
+  /** The most keys that one block may read. */
+  get blockKeys(): number {
+    return Math.max(this.generationKeys, MAX_BLOCK_KEYS);
   }
 
   /** `undefined` is a miss. */
@@ -40,15 +52,32 @@ export class Cache {
   }
 
   set(key: Key, value: Value): void {
+    this.#turnOverIfFull();
+    this.values.young.set(key, value);
+  }
+
+  #turnOverIfFull(): void {
     const { values } = this;
-    if (values.young.size >= this.generationKeys)
+    if (values.young.size >= (values.sizeForBlock ?? this.generationKeys))
       [values.old, values.young] = [values.young, new Map()];
-    values.young.set(key, value);
+  }
+
+  /**
+   * Makes room for so many keys that are fetched ahead. Until the next block, neither they nor the
+   * usual number of misses push out a key that is here now.
+   */
+  keepForBlock(moreKeys: number): void {
+    const { values, generationKeys } = this;
+    // The old keys take room again when they are read.
+    const size = values.sizeForBlock ?? generationKeys + values.young.size + values.old.size;
+    values.sizeForBlock = Math.min(size + moreKeys, this.blockKeys + 2 * generationKeys);
   }
 
   /** A cache that has read what this one has. Each finds what the other adds. */
   share(): Cache {
-    return new Cache(this.generationKeys, this.values, new Set(this.read));
+    const shared = new Cache(this.generationKeys, this.values);
+    shared.#read = this.#read && new Set(this.#read);
+    return shared;
   }
 
   /** Whether its view has called a seal, or is closed. */
@@ -78,17 +107,24 @@ export class Cache {
       if (value === UNCERTAIN) own.young.delete(key);
       else next.set(key, value);
     }
+    own.sizeForBlock = undefined;
+    next.#turnOverIfFull();
     return next;
   }
 
   /** The seal between the two was refused, so their reads are of one block. */
   noteReadBefore(earlier: Cache): void {
-    const keys = [...earlier.read, ...this.read];
-    this.read.clear();
-    for (const key of keys) this.noteRead(key);
+    const own = this.#read;
+    this.#read = own && earlier.#read && new Set(earlier.#read);
+    for (const key of own ?? []) this.noteRead(key);
   }
 
   noteRead(key: Key): void {
-    if (this.read.size < this.generationKeys) this.read.add(key);
+    if ((this.#read?.add(key).size ?? 0) > this.blockKeys) this.#read = undefined;
+  }
+
+  keysRead(): ReadonlySet<Key> {
+    if (this.#read) return this.#read;
+    throw invalid(`a key list has at most ${this.blockKeys} keys, and more were read`);
   }
 }

@@ -22,14 +22,14 @@ import { ViewTrees } from './trees.js';
 import { Writer } from './writer.js';
 
 /** A digest of more items matches nothing. */
-const MAX_HELD_ITEMS = 1 << 18;
+const MAX_HELD_ITEMS = 1 << 25;
 
 export interface ViewOptions extends Omit<ForkOptions, 'replayable'>, ViewSizes {}
 
 export interface ViewSizes {
   /**
    * The view keeps at least this many of the keys that it has read from the base, and at most twice
-   * as many. It also bounds a key list. Default 262,144.
+   * as many. A dry run or a list adds room for its own keys. Default 262,144.
    */
   cachedKeys?: number;
   /** How many items the view gathers before it sends them, unless it has called `load`. Default 2,048. */
@@ -217,17 +217,22 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   }
 
   /**
-   * Fetches what these transactions will read, in a few round trips however many they are.
+   * Fetches what these transactions will read, in one round trip for each level of dependence,
+   * however many they are. The view keeps those keys until its next seal.
    *
    * It executes them in order on a scratch copy of this view, where a key that is not at hand reads
    * as absent. It fetches those keys together, and repeats until none is missing. So `execute` must
    * have no effect outside the state that it is given. What it returns or throws is ignored, and
    * the checkpoints that it leaves open are reverted.
+   *
+   * It gives `false` if it has left keys to the real run, since its passes found so few that single
+   * reads are quicker, or since only the fork can still read the base. It is `invalid_argument` if
+   * the transactions need more than 2,097,152 keys, or `cachedKeys` if that is more.
    */
-  async dryRun<T>(transactions: readonly T[], execute: Execute<T>): Promise<void> {
+  async dryRun<T>(transactions: readonly T[], execute: Execute<T>): Promise<boolean> {
     this.#writer.checkSound();
     if (typeof execute !== 'function') throw invalid('`execute` must be a function');
-    await dryRun(
+    return dryRun(
       this.genesis,
       this.overlay,
       this.#base,
@@ -236,7 +241,10 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     );
   }
 
-  /** The keys that real reads have needed from the base, for a proposal to carry. */
+  /**
+   * The keys that real reads have needed from the base, for a proposal to carry. It throws
+   * `invalid_argument` if they are more than a dry run may fetch, and the view goes on.
+   */
   keysRead(): KeyList {
     return this.#base.keysRead();
   }
@@ -261,8 +269,8 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   /**
    * Fetches the keys of a **public** list, such as a proposal's, in one round trip. It names the list
    * by its digest, and takes a second to send it only if the server lacks it. A list that is
-   * wrong, partial or too long, or that cannot be fetched, costs only time. A client that may build
-   * makes no list public by this.
+   * wrong, partial or longer than a builder can make, or that cannot be fetched, costs only time. A
+   * client that may build makes no list public by this.
    *
    * The view then expects its writes to be the proposer's: it holds them back, and sends digests.
    */

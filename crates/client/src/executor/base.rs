@@ -4,8 +4,9 @@
 //! Misses name the base and not the fork, so they never wait behind the fork's writes. Only those
 //! that the base fails to answer go to the fork.
 
-use super::lists::{TreeKeys, by_tree, in_order_of, lists_of, read_of, values_in};
-use super::{cache::Cache, flights::Flights, index::Key, items::Items, keys_read::KeysRead};
+use super::cache::{Cache, block_keys};
+use super::lists::{TreeKeys, in_order_of, lists_of, read_of, values_in};
+use super::{flights::Flights, index::Key, items::Items, keys_read::KeysRead};
 use crate::Client;
 use forkwood_trees::{
     Answer, Code, Error, Field, Genesis, Header, Op, Parent, Result, TreeId, TreeKind, Values,
@@ -33,7 +34,7 @@ pub struct Fetches {
 /// Reads and caches the state that a view's writes are on top of.
 pub(super) struct BaseReader {
     pub header: Header,
-    pub cached_keys: usize,
+    cached_keys: usize,
     source: Source,
     state: Mutex<State>,
     room_in_flight: Semaphore,
@@ -254,12 +255,22 @@ impl BaseReader {
         self.state.lock().fetches
     }
 
-    pub fn keys_read(&self) -> Vec<TreeKeys> {
+    /// The most keys that one block may read.
+    pub fn block_keys(&self) -> usize {
+        block_keys(self.cached_keys)
+    }
+
+    /// Like [`Cache::keep_for_block`].
+    pub fn keep_for_block(&self, more_keys: usize) {
+        self.state.lock().cache.keep_for_block(more_keys);
+    }
+
+    pub fn keys_read(&self) -> Result<Vec<TreeKeys>> {
         let state = self.state.lock();
         let refused = state.seals.iter().rev().take_while(|(seal, _)| seal.get() == Some(&None));
         let earlier =
             state.seals[state.seals.len() - refused.count()..].iter().map(|(_, keys)| keys);
-        by_tree(state.cache.keys_read.after(&Vec::from_iter(earlier)))
+        state.cache.keys_read.list_after(&Vec::from_iter(earlier))
     }
 
     /// Counts keys as read, though their values may never come here.

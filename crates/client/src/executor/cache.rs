@@ -1,7 +1,9 @@
 //! A bounded cache of the base's values, which also notes the keys that were really read.
 //!
+//! It holds a fixed number of keys, and besides those all that are fetched ahead for the block.
 //! Branches share the values. Each has its own notes, so its key list tells nothing of the others.
 
+use super::MAX_BLOCK_KEYS;
 use super::generation::{Generation, Trail};
 use super::index::Key;
 use super::keys_read::KeysRead;
@@ -23,6 +25,8 @@ pub(super) struct Cache {
 struct Generations {
     young: Generation,
     old: Generation,
+    /// What the young one holds until the next block, once keys have been fetched ahead.
+    size_for_block: Option<usize>,
 }
 
 /// Spares a view that has no branches a lock on each read.
@@ -31,13 +35,18 @@ enum Holder {
     Shared(Arc<RwLock<Generations>>),
 }
 
+/// The most keys that one block may read, with a cache of that size.
+pub(super) fn block_keys(generation_keys: usize) -> usize {
+    generation_keys.max(MAX_BLOCK_KEYS)
+}
+
 impl Cache {
     pub fn new(generation_keys: usize) -> Self {
         Self {
             generation_keys,
             values: Holder::Own(Generations::default()),
             trails: <_>::default(),
-            keys_read: KeysRead::new(generation_keys),
+            keys_read: KeysRead::new(block_keys(generation_keys)),
         }
     }
 
@@ -80,16 +89,27 @@ impl Cache {
     /// before and [`Cache::start_block`] follows.
     pub fn add(&mut self, tree: TreeId, keys: &Arc<[Field]>, values: &Values) {
         assert_eq!(keys.len(), values.len());
-        self.values.write(|Generations { young, old }| {
-            let mut skipped = 0;
+        self.values.write(|it| {
+            let (size, mut skipped) = (it.size_for_block.unwrap_or(self.generation_keys), 0);
             while skipped < keys.len() {
-                if young.len() == self.generation_keys {
-                    *old = std::mem::replace(young, Generation::new(young.serial + 1));
-                }
-                let count = (keys.len() - skipped).min(self.generation_keys - young.len());
-                young.add(tree, keys, values, skipped..skipped + count);
+                it.turn_over_at(size);
+                let count = (keys.len() - skipped).min(size - it.young.len());
+                it.young.add(tree, keys, values, skipped..skipped + count);
                 skipped += count;
             }
+        });
+    }
+
+    /// Makes room for so many keys that are fetched ahead. Until the next block, neither they nor
+    /// the usual number of misses push out a key that is here now.
+    pub fn keep_for_block(&mut self, more_keys: usize) {
+        let usual = self.generation_keys;
+        let most = block_keys(usual).saturating_add(usual.saturating_mul(2));
+        self.values.write(|it| {
+            // The old keys take room again when they are read.
+            let at_first = usual.saturating_add(it.young.len() + it.old.len());
+            let size = it.size_for_block.unwrap_or(at_first).saturating_add(more_keys);
+            it.size_for_block = Some(size.min(most));
         });
     }
 
@@ -108,10 +128,12 @@ impl Cache {
     /// any more.
     pub fn start_block(&mut self) {
         let Holder::Own(values) = &mut self.values else { unreachable!("it was made its own") };
+        values.size_for_block = None;
+        values.turn_over_at(self.generation_keys);
         values.young.stop_following();
         values.old.stop_following();
         self.trails = <_>::default();
-        self.keys_read = KeysRead::new(self.generation_keys);
+        self.keys_read = KeysRead::new(block_keys(self.generation_keys));
     }
 
     #[inline]
@@ -130,9 +152,18 @@ impl Cache {
     }
 }
 
+impl Generations {
+    fn turn_over_at(&mut self, size: usize) {
+        if self.young.len() >= size {
+            let next = Generation::new(self.young.serial + 1);
+            self.old = std::mem::replace(&mut self.young, next);
+        }
+    }
+}
+
 impl Default for Generations {
     fn default() -> Self {
-        Self { young: Generation::new(1), old: Generation::new(0) }
+        Self { young: Generation::new(1), old: Generation::new(0), size_for_block: None }
     }
 }
 
@@ -182,5 +213,25 @@ fn it_keeps_the_keys_in_use_and_no_more_than_twice_its_size() {
     assert_eq!(cache.peek(&key(1)), None);
     assert!((991..999).all(|n| cache.peek(&key(n)) == Some(Some(Field::from(n)))));
     assert_eq!(cache.peek(&Key::new(TreeId(2), Field::ZERO)), None);
-    assert_eq!(Vec::from_iter(cache.keys_read.after(&[])), [(TreeId(1), Field::ZERO)]);
+    assert_eq!(cache.keys_read.list_after(&[]), Ok(vec![(TreeId(1), [Field::ZERO].into())]));
+}
+
+#[test]
+fn it_keeps_what_a_block_has_fetched_ahead_and_shrinks_after_that_block() {
+    let key = |n: u64| Key::new(TreeId(1), Field::from(n));
+    let mut cache = Cache::new(10);
+    let mut next = 0;
+    for size in [3, 500, 700, 4, 4, 4, 4, 4, 4, 4] {
+        // Each block also reads the keys of the one before it that are still here.
+        let mut needed = Vec::from_iter((0..next).filter(|n| cache.peek(&key(*n)).is_some()));
+        needed.truncate(size);
+        let keys: Arc<[Field]> = (next..next + size as u64).map(Field::from).collect();
+        needed.extend(next..next + size as u64);
+        next += size as u64;
+        cache.keep_for_block(size);
+        cache.add(TreeId(1), &keys, &keys.iter().map(|_| None).collect());
+        assert!(needed.iter().all(|n| cache.read(&key(*n)) == Some(None)));
+        cache.start_block();
+    }
+    assert!(cache.values.read(|it| it.young.len() + it.old.len()) <= 2 * (10 + 8));
 }

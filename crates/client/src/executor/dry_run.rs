@@ -1,55 +1,112 @@
 //! Finding out what transactions will read, by executing them on a scratch copy of a view.
 
+use super::index::{Key, KeySet};
 use super::{ExecutorView, Mode};
-use forkwood_trees::Result;
+use forkwood_trees::{Code, Result};
 use parking_lot::Mutex;
 
-/// A dry run that still finds new keys after this many passes leaves the rest to the real run.
-const MAX_DRY_PASSES: usize = 8;
+/// About so many reads of a pass take as long as one round trip.
+const READS_PER_ROUND_TRIP: u64 = 1024;
+/// The passes that a dry run makes though they cost more than reading their keys one by one. Most
+/// lead nowhere, but the keys behind them may be many.
+const PATIENCE: u32 = 32;
+/// Such a pass counts so many times, unless it has held up many reads.
+const WEIGHT_OF_A_LONE_PASS: u32 = 4;
+
+/// What one pass has read from the base.
+#[derive(Default)]
+pub(super) struct Pass {
+    missed: KeySet,
+    /// The keys that the dry run may still fetch.
+    room: usize,
+    reads: u64,
+    missed_reads: u64,
+    /// The reads before the first miss, which the real run will make too.
+    true_reads: u64,
+}
 
 impl ExecutorView {
-    /// Fetches what these transactions will read, in a few round trips however many they are.
+    /// Fetches what these transactions will read, in one round trip for each level of dependence,
+    /// however many they are. The view keeps those keys until its next seal.
     ///
     /// It executes them in order on a scratch copy of this view, where a key that is not at hand
     /// reads as absent. It fetches those keys together, and repeats until none is missing. So
     /// `execute` must tolerate any value and have no effect outside the view that it is given. What
     /// it returns is ignored, and the checkpoints that it leaves open are reverted.
+    ///
+    /// It gives `false` if it has left keys to the real run, since its passes found so few that
+    /// single reads are quicker, or since they could not be fetched. It is `invalid_argument` if
+    /// the transactions need more keys than [a block may read](super::MAX_BLOCK_KEYS).
     pub async fn dry_run<'a, T, F: Future>(
         &self,
         transactions: &'a [T],
         execute: impl Fn(Self, &'a T) -> F,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         if self.as_verifying().is_some() {
-            return self.check_sound();
+            return self.check_sound().map(|()| true);
         }
-        let (base, mut room) = (&self.0.base, self.0.base.cached_keys);
-        for _ in 0..MAX_DRY_PASSES {
+        let base = &self.0.base;
+        let (mut room, mut patience, mut true_reads) = (base.block_keys(), PATIENCE, None);
+        let is_complete = loop {
             self.check_sound()?;
             base.rewind_cache();
             let overlay = self.0.local.lock().overlay.scratch_copy();
-            let scratch = Self::new(base.clone(), overlay, Mode::Dry(Mutex::default()));
+            let mode = Mode::Dry(Mutex::new(Pass { room, ..Pass::default() }));
+            let scratch = Self::new(base.clone(), overlay, mode);
             for transaction in transactions {
                 execute(scratch.clone(), transaction).await;
                 scratch.0.local.lock().overlay.revert_all();
             }
-            let Mode::Dry(missed) = &scratch.0.mode else { unreachable!("it was made so") };
-            let mut missed = std::mem::take(&mut missed.lock().keys);
+            let Mode::Dry(pass) = &scratch.0.mode else { unreachable!("it was made so") };
+            let pass = std::mem::take(&mut *pass.lock());
             drop(scratch);
-            // More would push out what the first transactions need.
-            missed.truncate(room);
+            let missed = &pass.missed.keys;
+            if missed.len() > room {
+                let why = format!("a dry run fetches at most {} keys", base.block_keys());
+                break Err(Code::InvalidArgument.because(why));
+            }
+            base.keep_for_block(missed.len());
             if missed.is_empty() {
-                break;
+                break Ok(true);
             }
             room -= missed.len();
-            if base.fetch(&missed).await.is_err() {
-                // The real run's misses then turn to the fork, whose answers are not cached.
-                break;
+            patience = patience.saturating_sub(pass.waste(true_reads.replace(pass.true_reads)));
+            // After a failure the real run's misses turn to the fork, whose answers are not cached.
+            if base.fetch(missed).await.is_err() || patience == 0 {
+                break Ok(false);
             }
-        }
+        };
         base.rewind_cache();
         if let Ok(writer) = self.writer() {
             writer.note_wait();
         }
-        Ok(())
+        is_complete
+    }
+}
+
+impl Pass {
+    /// Notes a read of the base, and gives its value, or absence for a key that is not `at_hand`.
+    #[inline]
+    pub fn read<V>(&mut self, key: Key, at_hand: Option<Option<V>>) -> Option<V> {
+        self.reads += 1;
+        if at_hand.is_none() {
+            self.missed_reads += 1;
+            if self.missed.keys.len() <= self.room {
+                self.missed.add(key);
+            }
+        }
+        self.true_reads += u64::from(self.missed_reads == 0);
+        at_hand.flatten()
+    }
+
+    /// What it takes from the dry run's patience, after a pass with those true reads.
+    fn waste(&self, true_reads_before: Option<u64>) -> u32 {
+        let is_worth_it = |round_trips| round_trips * READS_PER_ROUND_TRIP >= self.reads;
+        // Transactions that read other keys in each pass, as by a clock, get no further.
+        if true_reads_before >= Some(self.true_reads) || !is_worth_it(self.missed_reads) {
+            WEIGHT_OF_A_LONE_PASS
+        } else {
+            u32::from(!is_worth_it(self.missed.keys.len() as u64))
+        }
     }
 }

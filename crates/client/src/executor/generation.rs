@@ -9,10 +9,10 @@ use super::keys_read::KeysRead;
 use forkwood_trees::{Field, TreeId, Values};
 use std::{ops::Range, sync::Arc};
 
-/// The newest lists, whose next keys are tried. A dry run makes one for each tree and pass.
-const FOLLOWED_LISTS: usize = 8;
+/// The lists whose next keys are tried. A block reads one at a time for each tree and dry pass.
+const FOLLOWED_LISTS: usize = 16;
 /// A read further ahead in a list than this is out of order, and says nothing about the next.
-const MAX_SKIPPED_KEYS: u32 = 64;
+const MAX_SKIPPED_KEYS: usize = 64;
 
 /// Numbers its keys by their arrival. Reading does not change it, so branches read side by side.
 #[derive(Clone, Default)]
@@ -43,9 +43,8 @@ pub(super) struct Trail {
     serial: usize,
     /// By a key's first position, for as many as there were at the last read.
     was_read: Vec<bool>,
-    /// The position that is likely to be read next in each followed list, by the list's number.
-    /// One that is left over from an earlier list stands for the start.
-    next: [u32; FOLLOWED_LISTS],
+    /// The lists that are being read in their order, each with the place that is likely to be next.
+    next: Vec<(usize, usize)>,
 }
 
 impl Generation {
@@ -80,26 +79,22 @@ impl Generation {
         if trail.serial != self.serial {
             *trail = Trail { serial: self.serial, ..Trail::default() };
         }
-        let followed = self.first_followed.max(self.lists.len().saturating_sub(FOLLOWED_LISTS));
-        for (list, number) in self.lists[followed..].iter().zip(followed..) {
-            if list.tree != key.tree {
-                continue;
-            }
-            let next = &mut trail.next[number % FOLLOWED_LISTS];
-            let position = list.first.max(*next);
-            let at = list.own.start + (position - list.first) as usize;
-            if at < list.own.end && list.keys[at] == key.field {
-                *next = position + 1;
-                return Some((position, list.values[at]));
+        for (followed, (number, next)) in trail.next.iter_mut().enumerate() {
+            let (list, at) = (&self.lists[*number], *next);
+            if list.tree == key.tree && list.keys[at] == key.field {
+                *next += 1;
+                if *next == list.own.end {
+                    trail.next.remove(followed);
+                }
+                return Some((list.first + (at - list.own.start) as u32, list.values[at]));
             }
         }
         let position = self.index.find(key.hash, |position| holds(&self.lists, position, key))?;
         let (number, at) = locate(&self.lists, position);
-        let (list, next) = (&self.lists[number], &mut trail.next[number % FOLLOWED_LISTS]);
-        if number >= followed && position.wrapping_sub(list.first.max(*next)) < MAX_SKIPPED_KEYS {
-            *next = position + 1;
+        if number >= self.first_followed {
+            trail.follow(number, &self.lists[number].own, at);
         }
-        Some((position, list.values[at]))
+        Some((position, self.lists[number].values[at]))
     }
 
     /// Adds the keys at the places `own`.
@@ -125,9 +120,24 @@ impl Generation {
 }
 
 impl Trail {
+    /// Goes on after a read at that place of a list, unless it was out of order.
+    fn follow(&mut self, list: usize, own: &Range<usize>, at: usize) {
+        let followed = self.next.iter().position(|(number, _)| *number == list);
+        let expected = followed.map_or(own.start, |followed| self.next[followed].1);
+        if at.wrapping_sub(expected) >= MAX_SKIPPED_KEYS {
+            return;
+        }
+        if let Some(ended) = followed.or((self.next.len() == FOLLOWED_LISTS).then_some(0)) {
+            self.next.remove(ended);
+        }
+        if at + 1 < own.end {
+            self.next.push((list, at + 1));
+        }
+    }
+
     /// The next reads start again at the start of each list.
     pub fn rewind(&mut self) {
-        self.next.fill(0);
+        self.next.clear();
     }
 }
 

@@ -8,12 +8,12 @@ use super::lists::{KEYS_PER_READ, TreeKeys};
 use super::writer::Writer;
 use super::{ExecutorView, Mode};
 use crate::{requests::cut_into_requests, servers::Purpose, turns::Turn, wire};
-use forkwood_trees::{Field, KeysDigest, Op, Parent, Read, SharedKeys, TreeId};
+use forkwood_trees::{Field, KeysDigest, Op, Parent, Read, Result, SharedKeys, TreeId, TreeKind};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// A genesis has at most this many trees, and a list of the default size this many reads for each.
-const MAX_LISTS: usize = 64;
+/// A genesis has at most this many trees, and each tree's last read may be short.
+const MAX_SHORT_READS: usize = 64;
 
 type Form = fn(&Arc<[Field]>) -> SharedKeys;
 
@@ -31,33 +31,52 @@ impl KeyList {
 impl ExecutorView {
     /// The keys that real reads have needed from the base, for a proposal to carry. The view of a
     /// dry run has none.
+    ///
+    /// # Panics
+    /// If [`try_keys_read`](Self::try_keys_read) would fail.
     pub fn keys_read(&self) -> KeyList {
-        KeyList(self.lister().map(BaseReader::keys_read).unwrap_or_default())
+        self.try_keys_read().unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    /// Like [`keys_read`](Self::keys_read), but `invalid_argument` if the view has read more keys
+    /// since its last seal than [a list may have](super::MAX_BLOCK_KEYS). The view goes on.
+    pub fn try_keys_read(&self) -> Result<KeyList> {
+        self.lister().map_or(Ok(Vec::new()), BaseReader::keys_read).map(KeyList)
     }
 
     /// [`keys_read`](Self::keys_read) for a proposer, whose keys are no secret any more. It also
     /// sends them, in the background, to the servers that take validators. Those look them up while
     /// the proposal travels, and no validator has to send them. Call it before you wait for
     /// [`publish`](Self::publish), so that they arrive in time.
+    ///
+    /// # Panics
+    /// If [`try_publish_keys`](Self::try_publish_keys) would fail.
     pub fn publish_keys(&self) -> KeyList {
-        let keys = self.keys_read();
-        self.0.base.announce(&keys);
-        keys
+        self.try_publish_keys().unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    /// Like [`publish_keys`](Self::publish_keys), but fails as
+    /// [`try_keys_read`](Self::try_keys_read) does.
+    pub fn try_publish_keys(&self) -> Result<KeyList> {
+        self.try_keys_read().inspect(|keys| self.0.base.announce(keys))
     }
 
     /// Fetches the keys of a **public** list, such as a proposal's. A server looks each such list
     /// up once, and a client takes a second round trip to send it only if the server lacks it. The
     /// view then expects its writes to be the proposer's: it holds them back, and sends digests.
     ///
-    /// A list that is wrong, partial or too long, or that cannot be fetched, costs only time. A
-    /// client that may build makes no list public by this.
+    /// The view keeps them until its next seal. A list that is wrong, partial or longer than a
+    /// builder can make, or that cannot be fetched, costs only time. A client that may build makes
+    /// no list public by this.
     pub async fn load(&self, keys: &KeyList) {
         if let Ok(writer) = self.writer() {
             self.expect_published(writer);
-            self.0.base.load(writer, keys).await;
+            let lists = self.0.base.cut_into_reads(keys);
+            self.0.base.load(writer, lists.clone()).await;
             // A block writes most of the keys that it reads.
-            for (tree, keys) in keys.0.iter().take(MAX_LISTS) {
-                self.0.local.lock().overlay.reserve(*tree, keys.len());
+            for (tree, _) in &lists {
+                let keys = lists.iter().filter(|it| it.0 == *tree).map(|it| it.1.len()).sum();
+                self.0.local.lock().overlay.reserve(*tree, keys);
             }
             writer.note_wait();
         }
@@ -94,19 +113,26 @@ impl BaseReader {
         }
     }
 
-    async fn load(&self, writer: &Writer, list: &KeyList) {
-        let (mut lists, mut room) = (Vec::new(), self.cached_keys);
-        for (tree, keys) in list.0.iter().take(MAX_LISTS) {
-            let count = keys.len().min(room).min(KEYS_PER_READ);
-            let is_indexed = self.client().genesis().tree(*tree).is_ok_and(|t| t.kind.is_indexed());
-            if is_indexed && count > 0 {
-                room -= count;
-                let keys = if count < keys.len() { keys[..count].into() } else { keys.clone() };
-                lists.push((*tree, keys));
+    /// Cuts a list as its builder did, since servers know each part by its digest. Whatever no
+    /// builder would have listed is left out.
+    fn cut_into_reads(&self, list: &KeyList) -> Vec<TreeKeys> {
+        let (mut reads, mut room) = (Vec::new(), self.block_keys());
+        let most_reads = room / KEYS_PER_READ + MAX_SHORT_READS;
+        let is_indexed = |(tree, _): &&TreeKeys| self.kind(*tree).is_ok_and(TreeKind::is_indexed);
+        for (tree, keys) in list.0.iter().take(most_reads).filter(is_indexed) {
+            for part in keys[..keys.len().min(room)].chunks(KEYS_PER_READ) {
+                room -= part.len();
+                let is_whole = part.len() == keys.len();
+                reads.push((*tree, if is_whole { keys.clone() } else { part.into() }));
             }
         }
+        reads
+    }
+
+    async fn load(&self, writer: &Writer, lists: Vec<TreeKeys>) {
         // After a refused seal, the fork would answer for the base before it.
         let Ok(parent) = self.parent().await else { return };
+        self.keep_for_block(lists.iter().map(|(_, keys)| keys.len()).sum());
         let by_digest = |keys: &Arc<[Field]>| SharedKeys::Named(KeysDigest::of(keys));
         let unknown = self.load_shared(writer, parent, lists, by_digest).await;
         if !self.client().may_build() {

@@ -27,6 +27,7 @@ pub use key_list::KeyList;
 
 use crate::{Client, Fate, Publishes, ReplayableFork};
 use base::BaseReader;
+use dry_run::Pass;
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{
     Answer, AttemptId, BlockNumber, ChainVersion, Code, ExpectedRoots, Field, Header, Item, Op,
@@ -34,7 +35,7 @@ use forkwood_trees::{
 };
 use forkwood_witness::PartialState;
 use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
-use index::{Key, KeySet};
+use index::Key;
 use items::Written;
 use overlay::Overlay;
 use parking_lot::Mutex;
@@ -44,11 +45,14 @@ use tokio::sync::oneshot;
 use verifying::Verifying;
 use writer::{Writer, open_within};
 
+/// The keys that a key list or a dry run may have, unless [`ViewOptions::cached_keys`] is more.
+pub const MAX_BLOCK_KEYS: usize = 1 << 21;
+
 /// How much an [`ExecutorView`] caches, and how it batches its writes.
 #[derive(Clone, Copy, Debug)]
 pub struct ViewOptions {
     /// The view keeps at least this many of the keys that it has read from the base, and at most
-    /// twice as many, at about 80 bytes each. It also bounds a [`KeyList`].
+    /// twice as many, at about 80 bytes each. A dry run or a list adds room for its own keys.
     pub cached_keys: usize,
     /// How many items the view gathers before it sends them. After [`ExecutorView::load`] it
     /// gathers them until a call needs them on the server.
@@ -95,12 +99,8 @@ enum Got {
 }
 
 enum Mode {
-    Real {
-        writer: Writer,
-        items_per_write: usize,
-    },
-    /// A pass of a dry run, with the keys that it lacked.
-    Dry(Mutex<KeySet>),
+    Real { writer: Writer, items_per_write: usize },
+    Dry(Mutex<Pass>),
     Verifying(Verifying),
 }
 
@@ -230,10 +230,7 @@ impl ExecutorView {
                 }
             },
             (_, Mode::Verifying(_)) => unreachable!("its witness has answered"),
-            (None, Mode::Dry(missed)) => Got::Here(base.peek(&key).unwrap_or_else(|| {
-                missed.lock().add(key);
-                None
-            })),
+            (None, Mode::Dry(pass)) => Got::Here(pass.lock().read(key, base.peek(&key))),
         })
     }
 

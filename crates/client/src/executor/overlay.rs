@@ -75,7 +75,7 @@ impl Overlay {
     /// Makes room for writes to about this many keys of a tree.
     pub fn reserve(&mut self, tree: TreeId, keys: usize) {
         if let Some(items) = self.trees.get_mut(tree.at()) {
-            items.reserve(keys.min(MAX_ITEMS_PER_WRITE));
+            items.reserve(keys);
         }
     }
 

@@ -11,6 +11,12 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 /// A scratch view, and what ends its pass by being dropped.
 type Pass = (ExecutorView, oneshot::Sender<()>);
 
+enum Next {
+    Pass(Pass),
+    /// Whether the dry run has found every key.
+    End(bool),
+}
+
 #[pyclass(frozen)]
 struct Passes {
     context: Context,
@@ -18,8 +24,9 @@ struct Passes {
 }
 
 struct Progress {
-    passes: mpsc::UnboundedReceiver<Result<Pass>>,
+    passes: mpsc::UnboundedReceiver<Result<Next>>,
     current: Option<Pass>,
+    is_complete: bool,
 }
 
 pub fn run(
@@ -37,14 +44,12 @@ pub fn run(
     tokio::spawn(async move {
         let hand_over = |scratch, _| {
             let (end, ended) = oneshot::channel();
-            _ = sender.send(Ok((scratch, end)));
+            _ = sender.send(Ok(Next::Pass((scratch, end))));
             ended
         };
-        if let Err(error) = view.dry_run(&[()], hand_over).await {
-            _ = sender.send(Err(error));
-        }
+        _ = sender.send(view.dry_run(&[()], hand_over).await.map(Next::End));
     });
-    let progress = Arc::new(Mutex::new(Progress { passes, current: None }));
+    let progress = Arc::new(Mutex::new(Progress { passes, current: None, is_complete: false }));
     let passes = Passes { context: context.clone(), progress };
     let arguments = (passes, transactions, execute, context.waiter.mode == Mode::Async);
     Ok(execute.py().import("forkwood._driving")?.call_method1("dry_run", arguments)?.unbind())
@@ -58,8 +63,18 @@ impl Passes {
         self.context.wait(py, async move {
             let mut progress = progress.lock().await;
             progress.current = None;
-            progress.current = progress.passes.recv().await.transpose()?;
+            match progress.passes.recv().await.transpose()? {
+                Some(Next::Pass(pass)) => progress.current = Some(pass),
+                Some(Next::End(is_complete)) => progress.is_complete = is_complete,
+                None => {}
+            }
             Ok(progress.current.as_ref().map(|(scratch, _)| scratch.clone()))
         })
+    }
+
+    /// Whether the passes have ended with every key found.
+    #[getter]
+    fn is_complete(&self) -> bool {
+        self.progress.try_lock().is_ok_and(|progress| progress.is_complete)
     }
 }

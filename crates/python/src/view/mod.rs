@@ -108,12 +108,12 @@ impl View {
     }
 
     fn keys_read(&self, py: Python) -> Returned {
-        self.with(ExecutorView::keys_read)?.into_python(py, &self.context)
+        self.change(ExecutorView::try_keys_read)?.into_python(py, &self.context)
     }
 
     fn publish_keys(&self, py: Python) -> Returned {
         let _runtime = self.context.waiter.enter()?;
-        self.with(ExecutorView::publish_keys)?.into_python(py, &self.context)
+        self.change(ExecutorView::try_publish_keys)?.into_python(py, &self.context)
     }
 
     fn publish(&self, py: Python) -> Returned {

@@ -121,7 +121,7 @@ impl Family {
             }
             21 => {
                 let keys = [key, random.random_range(KEYS).into()];
-                self.start(async move { view.dry_run(&keys, scribble).await.unwrap() }).await;
+                self.start(async move { _ = view.dry_run(&keys, scribble).await.unwrap() }).await;
             }
             22..25 if count < MOST_VIEWS => {
                 let branch = (view.branch().unwrap(), model.clone());

@@ -264,7 +264,7 @@ async fn any_op_may_follow_a_blind_put_that_is_reverted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_list_has_each_key_once_so_its_bound_counts_different_keys() {
+async fn a_list_has_each_key_once() {
     let cluster = Cluster::of(1).await;
     let client = cluster.client("a", Access::Committer).await;
     let base = fill(&client).await;
@@ -280,8 +280,10 @@ async fn a_list_has_each_key_once_so_its_bound_counts_different_keys() {
             view.get(MAP, slot).await.unwrap();
         }
         // These turn the cache over.
-        let others = Vec::from_iter((0..15).map(|other| key(1000 + 15 * n + other)));
-        view.dry_run(&others, |view, slot| view.get(MAP, *slot)).await.unwrap();
+        let sibling = view.branch().unwrap();
+        for other in 0..15 {
+            sibling.get(MAP, key(1000 + 15 * n + other)).await.unwrap();
+        }
         assert_eq!(view.keys_read(), KeyList(vec![(MAP, (0..=n).map(key).collect())]));
     }
 }

@@ -1,0 +1,75 @@
+"""Large and deep blocks cost a view no more round trips than small ones, up to a limit."""
+
+import asyncio
+
+import forkwood
+import pytest
+from cluster import PATIENT
+
+MAP = "public_data"
+FIRST = 2**40
+STEP = 2**20
+
+
+def read(view, slots):
+    for slot in slots:
+        view.get(MAP, slot)
+
+
+def test_a_block_of_more_keys_than_the_cache_holds_has_no_miss_and_a_whole_list(client):
+    slots = range(FIRST, FIRST + 2**19 + 1000)
+    view = client.view()
+    assert view.dry_run([slots], read) is True
+    assert view.fetches == (1, len(slots), 0)
+    read(view, slots)
+    keys = view.keys_read()
+    assert [key for _, part in keys for key in part] == list(slots)
+
+    validator = client.view()
+    validator.load({MAP: list(slots)})
+    assert validator.fetches.keys >= len(slots)
+    read(validator, slots)
+    assert (view.fetches.misses, validator.fetches.misses) == (0, 0)
+
+
+def test_a_dry_run_takes_one_round_trip_for_each_of_twelve_pointers(client):
+    firsts = range(2 * FIRST, 2 * FIRST + 50)
+    slots = [first + level * STEP for first in firsts for level in range(12)]
+    fork = client.fork()
+    fork.write({MAP: {slot: slot + STEP for slot in slots}})
+    fork.commit()
+
+    def follow(view, slot):
+        while slot is not None:
+            slot = view.get(MAP, slot)
+
+    view = client.view()
+    is_complete = view.dry_run(firsts, follow)
+    for first in firsts:
+        follow(view, first)
+    assert (view.fetches, is_complete) == ((13, 650, 0), True)
+
+
+def test_a_dry_run_says_whether_it_has_found_every_key(cluster, client):
+    clock = iter(range(1000, 2000))
+    assert client.view().dry_run([0], lambda view, _: view.get(MAP, next(clock))) is False
+
+    async def main():
+        view = await (await forkwood.connect_async(cluster.config, **PATIENT)).view()
+        steady = await view.dry_run([5], lambda view, slot: view.get(MAP, slot))
+        return steady, await view.dry_run([0], lambda view, _: view.get(MAP, next(clock)))
+
+    assert asyncio.run(main()) == (True, False)
+
+
+def test_past_the_limit_a_dry_run_and_a_list_are_refused(client):
+    most = range(FIRST, FIRST + 2**21)
+    view = client.view()
+    with pytest.raises(forkwood.InvalidArgumentError, match="at most 2097152 keys"):
+        view.dry_run([most, [5]], read)
+    view.dry_run([most], read)
+    read(view, [*most, 5])
+    for call in (view.keys_read, view.publish_keys):
+        with pytest.raises(forkwood.InvalidArgumentError, match="at most 2097152 keys"):
+            call()
+    assert view.roots() == view.base.trees
