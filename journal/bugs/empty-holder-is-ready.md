@@ -6,7 +6,7 @@
 
 **Cause.** "Ready" meant only that the leader had answered a heartbeat. A server that also takes forks ignored its holder's side altogether, and an emptied archive was ready before it had copied any history.
 
-**Rule.** A server is ready only when it has what it is meant to keep. Each briefing tells a holder its *dues*: the assigned extents that survive anywhere. The holder compares them with its own disk, and waits for a voter's call to arrive in this very process. An archive compares what the log says of its history with what it says of the others'. A silent server is taken to have what it had.
+**Rule.** A server is ready only when it has what it is meant to keep. Each briefing tells a holder its *dues*: the assigned extents that survive anywhere. The holder compares them with its own disk, and waits for a voter's call to arrive in this very process. An archive compares [what it has](damaged-archive-is-ready.md) with what the log says of the others'. A silent server is taken to have what it had.
 
 - An extent that is lost everywhere is not due, or no holder of it could ever be ready. Nor is one without leaves below the floor, or a holder would flap whenever a tree grows into a new extent.
 - An emptied holder whose extents were assigned to others has no dues, and yet the cluster is short of the copies that it lost. It waits until no assigned copy is being fetched. It forgets that if it is restarted meanwhile.
@@ -17,7 +17,7 @@
 - *The leader decides.* Its last report may be from the run before the disk was replaced, and so may its last successful call.
 - *Ready when `fetch` in the orders is empty.* The map says `Serving` for a second or two after the holder is back, and lists no fetch while every donor is silent.
 - *Ready when no extent is short.* One dead twin would make every other holder unready, and stop its own replacement.
-- *A new archive waits for the whole history.* It has lost nothing, and its disk may be smaller.
+- *A new archive waits for a silent one.* It has lost nothing, and may be there to replace that one.
 
 **Tests.** `cli::readiness`, and `dues::tests` in `control`.
 

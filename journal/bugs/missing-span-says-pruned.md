@@ -14,6 +14,21 @@
 | `restore` only names the blocks | A script sees success, and the operator may then wipe the disk that has them |
 | `restore` has no option | A span that is lost for good would bar every restore from that archive |
 
-**What stands.** A history is believed about where a range ends, since a replaced store leaves a true gap there. So a later span that directly continues an earlier one is not missed, nor is the end of a history that was put back from an old copy.
+## A history that ended too early
 
-**Test.** `inventories::an_archive_that_lacks_a_span_or_its_volume_says_so`.
+**How it showed.** A history was believed about where a range ends, since a replaced store leaves a true gap there. With an old copy of the history in place, block 10 was `block_pruned`, and `verify`, `backup` and `restore` succeeded. A lost span that continued another leaves the same files.
+
+**Rule.** An archive logs its *intake*: what its spans have on disk, its store's name, and how far that store has folded. A range is doubted, like one whose start has gone, while it lacks a block that was written. A store folds only what its history has, so under an unchanged name every folded block counts as written, logged or not. The doubt ends when the blocks are shown again. Doubted blocks do not count for readiness: the archive must copy them if another has them, and no other waits for them.
+
+**Cost.** One small entry a second for each archive, while blocks leave the window.
+
+| Not chosen | Why |
+|---|---|
+| Believe no gap | An only archive that was down for too long would fail `verify` and every backup for good |
+| Only the written blocks | A history that is swapped within a second of its last block would be believed |
+| Only the store's name | It goes with the data directory, which is often lost in the same accident |
+| Log just the last written block | New blocks move it past the gap, so a span that is put back could not end the doubt |
+
+**What stands.** If the data directory is replaced too, and the history lacks only blocks of the archive's last second, nothing has recorded them. Nor has anything those of a history that was cut before its first start under this release.
+
+**Tests.** `inventories::an_archive_that_lacks_a_span_or_its_volume_says_so`, `inventories::an_archive_whose_history_is_put_back_from_an_old_copy_says_so`, and those of `histories`.

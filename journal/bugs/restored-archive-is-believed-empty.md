@@ -14,6 +14,6 @@
 | Change what `ExpectArchive` does | A server that replays a log of 0.5.0 would doubt for ever what the others believe |
 | End the doubt only once a history has every block | One that began at a later block never would |
 
-**Cost.** An archive that is issued before the founding, and then started empty, cannot be told from one whose volume is late. It must be restored and founded, or issued after the founding.
+**Cost.** An archive that is issued before the founding, and then started empty, cannot be told from one whose volume is late. It must be restored and founded, or issued after the founding. Otherwise its refusals say to replace it, which `restoring_from_several::one_that_was_issued_before_the_founding_and_started_empty_is_replaced` does.
 
 **Tests.** `restoring_from_several::so_it_is_until_it_has_run_with_the_history_that_it_was_founded_with`, and for both orders of the entries `histories::a_first_history_is_expected_whether_or_not_another_has_spoken`.

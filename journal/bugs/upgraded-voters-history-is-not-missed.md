@@ -6,13 +6,17 @@
 
 **Cause.** The log of 0.2.0 has no word of archives, and only followers were suspected. That of 0.3.0 names the archive but no blocks, which removals took for "any block" and reads for "none".
 
-**Rule.** Reads go by [the same account](missing-span-says-pruned.md) as removals. And if the voters were last changed by a release before 0.4.0, each may have a history until it has said otherwise. One that starts with no store cannot say so, and is listed as an archive that runs without its volume.
+**Rule.** Reads go by [the same account](missing-span-says-pruned.md) as removals. And if the voters were changed by a release before 0.4.0, each may have a history until it has said otherwise. One that starts with no store cannot say so, and is listed as an archive that runs without its volume.
 
 | Not chosen | Why |
 |---|---|
 | Doubt every voter that has not spoken under this release | Every cluster that is upgraded beside a dead voter would lose its backups, until `--drop-history` |
 | A line in the changelog | It would leave a wrong answer as the default |
 
-**What stands.** A cluster that has changed its voters again under 0.4.0 or 0.5.0, while that voter never ran, doubts nobody. Nor is a founder doubted that a `restore` of 0.2.0 gave a history, though every founder then has the same.
+**Two siblings.** A change of voters under 0.4.0 or 0.5.0, while that voter stayed down, hid the old one. But at such a change those releases guess the earlier sets, and store every lowest part of the present one: {1}, {1, 2} and {1, 2, 4}. The members of a set with all those parts are now doubted too. Only a cluster that once shrank to its first voter has them by chance, and then just its dead voters are doubted.
 
-**Test.** `old_data::a_voter_that_was_an_archive_is_missed_while_it_is_down_or_its_disk_is_late`, on data that both releases wrote.
+And a voter that was killed between its copy of the state and its first word took that copy for its own store, and denied its history. The file `began-empty` is now written before the copy.
+
+**What stands.** A founder is not doubted that a `restore` of 0.2.0 gave a history, though every founder then has the same. Nor is a voter that copied the state onto an empty mount point under 0.4.0 or 0.5.0, and is upgraded like that: nothing tells its store from any other.
+
+**Tests.** `old_data::a_voter_that_was_an_archive_is_missed_while_it_is_down_or_its_disk_is_late` and `old_data::so_is_one_that_stayed_down_while_a_later_release_changed_the_voters`, on data that the releases wrote.

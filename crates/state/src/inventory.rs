@@ -151,11 +151,23 @@ impl<'a> std::iter::Sum<&'a Self> for Stock {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HistoryId(pub u64);
 
+/// What is sure to have gone into a history, so that a gap there is a loss.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Intake {
+    /// Names the store that feeds it. A copy of the state has another name.
+    pub store: u64,
+    /// A store folds a block only once its history has that.
+    pub folded: BlockNumber,
+    /// What its spans have on their disk.
+    pub written: BlockSet,
+}
+
 /// What one store has, up to its tip.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
     /// `None` unless it is an archive. Only an archive lists blocks.
     pub history: Option<HistoryId>,
+    pub intake: Intake,
     pub tip: BlockNumber,
     /// What others can count on: it is in its lasting place, and no fault is known in it.
     pub sound: Stock,

@@ -59,7 +59,7 @@ pub use forkwood_state::directory::{
     BASE, Claim, Contents, ENDED_HISTORY, EXTENTS, HOW_TO_EMPTY, HistoryPlace, Inspected, RAFT,
     RAFT_LOG, Work,
 };
-pub use forkwood_state::inventory::{BlockSet, HistoryId, Inventory, Stock};
+pub use forkwood_state::inventory::{BlockSet, HistoryId, Intake, Inventory, Stock};
 pub use forkwood_state::layer::files::LAYERS;
 pub use forkwood_state::load;
 pub use forkwood_state::names::share_named;

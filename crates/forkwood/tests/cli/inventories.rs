@@ -250,6 +250,46 @@ fn an_archive_that_lacks_a_span_or_its_volume_says_so() {
     }
 }
 
+/// To lose a span that continues another leaves the same.
+#[test]
+fn an_archive_whose_history_is_put_back_from_an_old_copy_says_so() {
+    for keeps_its_store in [true, false] {
+        let shell = with_archives(1);
+        shell.ok("cluster down --dir c");
+        shell.sh("c/node-2", "mkdir old new && cp -a history-of-* old");
+        shell.ok("cluster up --dir c");
+        shell.commit_blocks(CLUSTER, 9..=17);
+        shell.script(CLUSTER, &[json!({"op": "rewind", "from": 17, "to": 16})]);
+        [1, 2].into_iter().for_each(|id| until_status(&shell, id, "folded", json!(16)));
+        shell.kill("c/node-2/pid");
+        if !keeps_its_store {
+            // By its start, at the latest, it has said how far it has got.
+            shell.ok("cluster up --dir c");
+            shell.kill("c/node-2/pid");
+            shell.sh("c/node-2", "rm -r data");
+        }
+        shell.sh("c/node-2", "mv history-of-* new && mv old/* .");
+        let error_at = |block| {
+            shell.script(CLUSTER, &[json!({"op": "roots", "block": block})])[0]["error"].take()
+        };
+        let words = "blocks 8 to 15";
+        if keeps_its_store {
+            shell.fails("verify --data c/node-2/data", &[words]);
+        }
+        shell.ok("cluster up --dir c");
+        assert_eq!([error_at(3), error_at(10)], [json!(null), json!("unavailable")]);
+        shell.fails(&format!("backup {CLUSTER} --to b"), &[words]);
+        shell.ok("cluster down --dir c");
+        shell.fails("verify --data c/node-2/data", &[words]);
+        shell.fails("restore --from c/node-1/data c/node-2/data --data d", &[words]);
+
+        shell.sh("c/node-2", "rm -r history-of-* && mv new/* .");
+        shell.ok("cluster up --dir c");
+        assert_eq!(error_at(10), json!(null));
+        shell.ok(&format!("backup {CLUSTER} --to whole"));
+    }
+}
+
 #[test]
 fn a_backup_that_has_lost_a_span_or_a_witness_is_not_verified() {
     let shell = with_two_spans();

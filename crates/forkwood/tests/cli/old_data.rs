@@ -69,6 +69,10 @@ fn clients_miss_an_archive_that_the_log_has_never_listed() {
     shell.write("hasty.toml", shell.read("client.toml") + "\nretry_ms = 3000");
     assert_eq!(shell.script("--cluster hasty.toml", question)[0]["error"], "unavailable");
     shell.ok("admin remove 2 --drop-history --cluster client.toml");
+    // A config that lists a server that has gone must name its cluster.
+    let config: toml::Table = shell.read("archive/node-1/server.toml").parse().unwrap();
+    let named = format!("cluster = {}\n{}", config["cluster"], shell.read("client.toml"));
+    shell.write("client.toml", named);
     assert_eq!(shell.script("--cluster client.toml", question)[0]["error"], "block_pruned");
 }
 
@@ -91,7 +95,15 @@ fn a_voter_that_was_an_archive_is_missed_while_it_is_down_or_its_disk_is_late() 
 
         shell.sh(&dirs[3], "mv data ../../unmounted");
         let mut others = Vec::from_iter(dirs[..3].iter().map(serve));
-        let keeper = (!is_down).then(|| serve(&dirs[3]));
+        let keeper = (!is_down).then(|| {
+            // It has copied the state, and has yet to speak.
+            let data = format!("{}/data", dirs[3]);
+            shell.kill_at(
+                &format!("serve --config {}/server.toml", dirs[3]),
+                &format!("{data}/chain"),
+            );
+            serve(&dirs[3])
+        });
         if is_down {
             let lost = format!("admin lost 4 --yes {cluster}");
             eventually("they go on", || shell.output(&lost, b"").status.success());
@@ -110,6 +122,32 @@ fn a_voter_that_was_an_archive_is_missed_while_it_is_down_or_its_disk_is_late() 
         drop(others.pop());
         let remove = format!("admin remove 3 {cluster}");
         eventually("it may go", || shell.output(&remove, b"").status.success());
+    }
+}
+
+#[test]
+fn so_is_one_that_stayed_down_while_a_later_release_changed_the_voters() {
+    for release in [WITH_EXTENTS, Release("0.5.0")] {
+        let shell = unpack_file(release, "promoted.tar.xz", &[]);
+        let dirs = [1, 2, 5, 4].map(|id| format!("promoted/node-{id}"));
+        let addresses = free_addresses::<4>();
+        move_to_addresses(&shell, &dirs, &addresses);
+        shell.write("client.toml", format!("servers = {addresses:?}\nretry_ms = 3000"));
+        let cluster = "--cluster client.toml";
+        let error_at = |block| {
+            shell.script(cluster, &[json!({"op": "roots", "block": block})])[0]["error"].take()
+        };
+        let _others = Vec::from_iter(dirs[..3].iter().map(|dir| Running(shell.serve(dir))));
+        let lost = format!("admin lost 4 --yes {cluster}");
+        eventually("they go on", || shell.output(&lost, b"").status.success());
+        eventually("three serve", || ready_servers(&shell, "client.toml") == 3);
+        assert_eq!(error_at(1), "unavailable");
+        shell.fails(&format!("backup --to b {cluster}"), &["--allow-missing-history"]);
+        shell.fails(&format!("admin remove 4 {cluster}"), &["old blocks", "--drop-history"]);
+
+        let _keeper = Running(shell.serve(&dirs[3]));
+        eventually("all serve", || ready_servers(&shell, "client.toml") == 4);
+        assert_eq!(error_at(1), Value::Null);
     }
 }
 

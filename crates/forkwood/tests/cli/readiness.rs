@@ -190,6 +190,60 @@ fn an_emptied_archive_is_not_ready_until_it_has_the_others_history() {
     assert_eq!(roots(), before);
 }
 
+fn with_two_archives() -> Shell {
+    let shell = Shell::with_cluster("--voters 1 --archives 2 --history-blocks 8");
+    shell.commit_blocks(CLUSTER, 1..=12);
+    (1..=3).for_each(|id| until_status(&shell, id, "folded", json!(5)));
+    shell
+}
+
+#[test]
+fn nor_is_it_after_a_rewind() {
+    let shell = with_two_archives();
+    shell.kill("c/node-3/pid");
+    drop(Run::emptied(&shell, 2));
+    for tip in (7..=12).rev() {
+        let emptied = Run::start(&shell, 2);
+        emptied.until_shown_to_lack(&shell, "such as block 0");
+        shell.script(CLUSTER, &[json!({"op": "rewind", "from": tip, "to": tip - 1})]);
+        let rewound = std::time::Instant::now();
+        while rewound.elapsed().as_millis() < 1500 {
+            assert!(!emptied.is_ready());
+        }
+    }
+}
+
+#[test]
+fn a_damaged_archive_waits_for_a_sound_one_but_not_for_one_with_the_same_damage() {
+    let shell = with_two_archives();
+    ["c/node-2/pid", "c/node-3/pid"].into_iter().for_each(|pid| shell.kill(pid));
+    let damage = "dd if=/dev/zero of=layers.0 bs=64 count=1 conv=notrunc";
+    shell.sh("c/node-2/data/archive/0", damage);
+    let damaged = Run::start(&shell, 2);
+    eventually("it has met the damage", || row(&shell, 2).to_string().contains("no peer has it"));
+    eventually("its probe fails", || !damaged.is_ready());
+    shell.sh("c/node-3/data/archive/0", damage);
+    let other = Run::start(&shell, 3);
+    eventually("so has that", || row(&shell, 3).to_string().contains("no peer has it"));
+    eventually("both probes pass", || damaged.is_ready() && other.is_ready());
+}
+
+#[test]
+fn a_new_archive_is_ready_only_with_the_history_of_one_that_answers() {
+    let shell = Shell::with_cluster(&format!("--voters 1 --archives 1 {LEAVES}"));
+    shell.commit_blocks(CLUSTER, 1..=6);
+    (1..=2).for_each(|id| until_status(&shell, id, "folded", json!(5)));
+    shell.kill("c/node-2/pid");
+    shell.ok("cluster add --dir c --archive");
+    shell.kill("c/node-3/pid");
+    let other = Run::start(&shell, 2);
+    other.until_ready(&shell);
+    let new = Run::start(&shell, 3);
+    eventually("its probe passes", || new.is_ready());
+    drop(other);
+    assert_eq!(row(&shell, 3)["archived"], json!([{"first": 0, "last": 6}]));
+}
+
 #[test]
 fn the_metric_does_not_call_a_server_ready_that_has_just_failed_its_probe() {
     let shell = Shell::with_cluster("--voters 3");

@@ -171,16 +171,19 @@ fn a_source_whose_chain_cannot_be_looked_at_is_not_left_out() {
 fn restored_with_an_archive() -> (Shell, Running) {
     let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
     shell.commit_blocks(CLUSTER, 1..=6);
-    restored_from(shell)
+    restored_from(shell, 1)
 }
 
-fn restored_from(shell: Shell) -> (Shell, Running) {
-    let [voter, archive] = free_addresses();
+fn restored_from(shell: Shell, archives: u64) -> (Shell, Running) {
+    let [voter] = free_addresses();
     shell.ok(&format!("backup {CLUSTER} --to b"));
     shell.ok(&format!("init --dir new --voters {voter}"));
-    shell.ok(&format!("issue server {archive} --archive --offline --dir new"));
-    shell.sh("new", "cp node-1/genesis.toml node-2/");
-    for id in 1..=2 {
+    for id in 2..=1 + archives {
+        let [archive] = free_addresses();
+        shell.ok(&format!("issue server {archive} --archive --offline --dir new"));
+        shell.sh("new", &format!("cp node-1/genesis.toml node-{id}/"));
+    }
+    for id in 1..=1 + archives {
         shell.ok(&restore("b", "new", id));
         shell.ok(&format!("found --config new/node-{id}/server.toml"));
     }
@@ -217,7 +220,7 @@ fn so_it_is_until_it_has_run_with_the_history_that_it_was_founded_with() {
     until_status(&shell, 1, "folded", json!(2));
     shell.ok("cluster add --dir c --archive");
     shell.commit_blocks(CLUSTER, 4..=8);
-    let (shell, _voter) = restored_from(shell);
+    let (shell, _voter) = restored_from(shell, 1);
     let error_at =
         |block| shell.script(NEW, &[json!({"op": "roots", "block": block})])[0]["error"].take();
     let serve_the_archive = || {
@@ -237,6 +240,39 @@ fn so_it_is_until_it_has_run_with_the_history_that_it_was_founded_with() {
     let _archive = serve_the_archive();
     assert_eq!([error_at(1), error_at(4)], [json!("block_pruned"), Value::Null]);
     assert!(shell.ok(&format!("backup {NEW} --to later")).contains("its history from block 2"));
+}
+
+#[test]
+fn an_emptied_archive_waits_for_a_restored_one_that_has_yet_to_start() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    let (shell, _voter) = restored_from(shell, 2);
+    let ready = || ready_servers(&shell, "new/client.toml");
+    let whole = Running(shell.serve("new/node-2"));
+    eventually("one with its history waits for nobody", || ready() == 2);
+    drop(whole);
+    shell.sh("new/node-2", "rm -r data history-of-*");
+    let _emptied = Running(shell.serve("new/node-2"));
+    let status = || shell.output(&format!("status {NEW} --json"), b"").stdout;
+    eventually("it waits", || {
+        String::from_utf8_lossy(&status()).contains("server 3 may have some")
+    });
+    let _other = Running(shell.serve("new/node-3"));
+    eventually("all are ready", || ready() == 3);
+}
+
+#[test]
+fn one_that_was_issued_before_the_founding_and_started_empty_is_replaced() {
+    let (shell, _voter) = restored_with_an_archive();
+    let error_at_1 = || shell.script(NEW, &[json!({"op": "roots", "block": 1})]).remove(0);
+    shell.sh("new/node-2", "rm -r data history-of-*");
+    let _archive = Running(shell.serve("new/node-2"));
+    eventually("both serve", || ready_servers(&shell, "new/client.toml") == 2);
+    let refusal = error_at_1();
+    assert!(refusal["message"].as_str().unwrap().contains("replace the archive"), "{refusal}");
+    shell.ok(&format!("admin remove 2 --drop-history --yes {NEW}"));
+    assert_eq!(error_at_1()["error"], "block_pruned");
+    shell.ok(&format!("backup {NEW} --to later"));
 }
 
 #[test]

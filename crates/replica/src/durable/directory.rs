@@ -1,8 +1,11 @@
 //! Whether a data directory is this server's to use, and so to replace when it must.
 
-use crate::{ReplicaConfig, schema::position::Position};
+use crate::{ReplicaConfig, Role, schema::position::Position};
 use forkwood_store::{Contents, HistoryPlace, Inspected, Store};
 use forkwood_trees::{Code, Result};
+
+/// An empty file that says that a voter has had no store here, so its first disk may be elsewhere.
+const BEGAN_EMPTY: &str = "began-empty";
 
 /// Refuses a directory that holds anything of a store, unless that is of this cluster. It comes
 /// before any change to the directory, which the caller has claimed. It blocks.
@@ -34,8 +37,17 @@ pub fn check_is_own(config: &ReplicaConfig) -> Result<()> {
 
 /// Lets a later start know the files for this server's, whatever is left of them. It blocks.
 pub fn mark_as_own(config: &ReplicaConfig) -> Result<()> {
-    let found = Inspected::of(&config.data_dir)?;
-    found.mark_as_server_of(&config.store.disk, &config.cluster, config.id)
+    let (found, disk) = (Inspected::of(&config.data_dir)?, &config.store.disk);
+    found.mark_as_server_of(disk, &config.cluster, config.id)?;
+    if found.contents != Contents::Store && config.me()?.role == Role::Voter {
+        disk.write_atomic(&config.data_dir.join(BEGAN_EMPTY), &[])?;
+    }
+    Ok(())
+}
+
+/// Whether this voter's store may have been copied into a directory that had none.
+pub fn began_empty(config: &ReplicaConfig) -> bool {
+    config.data_dir.join(BEGAN_EMPTY).try_exists().unwrap_or(true)
 }
 
 pub fn history_place(config: &ReplicaConfig) -> Result<HistoryPlace> {

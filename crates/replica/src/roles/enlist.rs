@@ -1,8 +1,12 @@
 //! Gets a follower into the list of members, where no two running servers may share an id.
 
-use crate::schema::{consensus::Action, histories::Declared};
+use crate::schema::{consensus::Action, histories::Declared, position::Position};
 use crate::{
-    Member, durable::first_archives, raft::Host, roles::submit::submit, state::node::blocking,
+    Member,
+    durable::{directory::began_empty, first_archives},
+    raft::Host,
+    roles::submit::submit,
+    state::node::blocking,
 };
 use forkwood_store::ENDED_HISTORY;
 use forkwood_trees::{Code, Error};
@@ -92,8 +96,8 @@ pub async fn name_first_archives(node: &Host) {
 /// its store is closed. So no server forgets an archive that is down, or that runs without its volume.
 pub async fn declare_archive(node: &Host) {
     while let Some(news) = news_of_archive(node).await {
-        // An archive that is copying old blocks always has more news.
-        let is_last = matches!(news, Action::Archived { .. });
+        // An archive that is getting blocks always has more news.
+        let is_last = matches!(news, Action::HistoryHas { .. });
         match submit(node, news).await {
             Ok(_) if is_last => return,
             Ok(_) => {}
@@ -102,16 +106,17 @@ pub async fn declare_archive(node: &Host) {
     }
 }
 
-/// An archive gets older blocks from others while it runs.
+/// An archive gets new blocks while it runs, and older ones from others.
 pub async fn keep_archive_declared(node: Arc<Host>) {
     loop {
         // A founder may expect another history of it at any time, and reads must know at once.
-        let known = node.applier.position().registry.histories_of(node.me.id);
-        let changed = node.applier.until(|it| it.registry.histories_of(node.me.id) != known);
-        let _or_it_is_due = tokio::time::timeout(DECLARE_EVERY, changed).await;
+        let is_expected = |it: &Position| it.registry.expected_histories.contains(&node.me.id);
+        let was_expected = is_expected(&node.applier.position());
         if node.progress.lock().current {
             declare_archive(&node).await;
         }
+        let changed = node.applier.until(|it| is_expected(it) != was_expected);
+        let _or_it_is_due = tokio::time::timeout(DECLARE_EVERY, changed).await;
     }
 }
 
@@ -127,15 +132,15 @@ async fn news_of_archive(node: &Host) -> Option<Action> {
     let has_ended = || node.config.data_dir.join(ENDED_HISTORY).exists();
     let is_listed = position.archives.contains(&id);
     if position.is_unheard_voter(id) {
-        let is_archive = is_archive || (is_listed || node.began_empty) && !has_ended();
+        let is_archive = is_archive || (is_listed || began_empty(&node.config)) && !has_ended();
         return Some(Action::SetArchive { id, is_archive });
     }
     if is_listed != is_archive {
         return (is_archive || has_ended()).then_some(Action::SetArchive { id, is_archive });
     }
     // Until it can tell, the log goes on saying what it said.
-    let declared = Declared::of(shown?)?;
+    let (declared, intake) = (Declared::of(shown.as_ref()?)?, shown?.intake);
     let known = position.registry.histories.get(&id);
-    let is_news = known.is_none_or(|known| known.after(&declared) != *known);
-    is_news.then_some(Action::Archived { id, declared })
+    let is_news = known.is_none_or(|known| known.after(&declared, Some(&intake)) != *known);
+    is_news.then_some(Action::HistoryHas { id, declared, intake })
 }

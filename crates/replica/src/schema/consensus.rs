@@ -68,7 +68,7 @@ pub enum Action {
     },
     /// The leader changes the table of published proposals.
     Custody(forkwood_control::CustodyEntry),
-    /// An archive says what it has.
+    /// Only in logs that release 0.5.0 wrote. It is `HistoryHas` without the intake.
     Archived {
         id: ServerId,
         declared: super::histories::Declared,
@@ -92,6 +92,12 @@ pub enum Action {
     ExpectHistory {
         id: ServerId,
         address: String,
+    },
+    /// An archive says what it has.
+    HistoryHas {
+        id: ServerId,
+        declared: super::histories::Declared,
+        intake: forkwood_store::Intake,
     },
 }
 
@@ -123,6 +129,7 @@ impl Action {
             | Self::SetArchive { .. }
             | Self::ArchivedFrom { .. }
             | Self::Archived { .. }
+            | Self::HistoryHas { .. }
             | Self::Custody(_)
             | Self::HoldHead(_)
             | Self::Identity(_)

@@ -1,9 +1,9 @@
 //! What the log remembers of an archive, and says for it while it is silent or lacks its volume.
 
-use forkwood_store::{BlockSet, HistoryId, Inventory, Stock};
+use forkwood_store::{BlockSet, HistoryId, Intake, Inventory, Stock};
 use forkwood_trees::BlockNumber;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 /// What an archive may have in the history that it runs with.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,15 +15,46 @@ pub struct Declared {
 
 impl Declared {
     /// `None` for a store that is no archive.
-    pub fn of(inventory: Inventory) -> Option<Self> {
-        Some(Self { history: inventory.history?, tip: inventory.tip, stock: inventory.possible })
+    pub fn of(inventory: &Inventory) -> Option<Self> {
+        let stock = inventory.possible.clone();
+        Some(Self { history: inventory.history?, tip: inventory.tip, stock })
     }
 }
 
-/// Each history that one server has run with. The present one is taken to have every block to come,
-/// so that a new block is no news.
+/// Each history that one server has run with. The present one is taken to have every block to come.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Histories(BTreeMap<HistoryId, Stock>);
+pub struct Histories(BTreeMap<HistoryId, Account>);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Account {
+    /// All that the history may have.
+    #[serde(flatten)]
+    stock: Stock,
+    /// Those of its blocks that it did not show when it last spoke.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    hidden: BlockSet,
+    /// Its last, but with all that was ever written.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    intake: Option<Intake>,
+}
+
+impl Account {
+    fn of(stock: Stock) -> Self {
+        Self { stock, ..Self::default() }
+    }
+
+    /// `now`, with all that has gone into the history, whether or not its spans still show that.
+    fn intake_after(&self, now: &Intake) -> Intake {
+        let Some(before) = &self.intake else { return now.clone() };
+        let mut written = before.written.with(&now.written);
+        // Only a new store leaves a true gap.
+        if before.store == now.store {
+            let folded = BlockSet::after(before.folded).without(&BlockSet::after(now.folded));
+            written = written.with(&folded.within(&self.stock.blocks).without(&self.hidden));
+        }
+        Intake { written, ..now.clone() }
+    }
+}
 
 /// Stands for a history that the log has not seen begin, until that one says what it has.
 const UNTOLD: HistoryId = HistoryId(u64::MAX);
@@ -32,60 +63,70 @@ impl Histories {
     /// Of an archive that has logged no block, as those before release 0.4.0 did not.
     pub fn untold() -> Self {
         let blocks = BlockSet::since(BlockNumber::default());
-        Self([(UNTOLD, Stock { blocks, orders: BlockSet::default() })].into())
+        Self([(UNTOLD, Account::of(Stock { blocks, orders: BlockSet::default() }))].into())
     }
 
     /// Of an archive that has logged only its oldest block, as those of release 0.4.0 did.
     pub fn since(first: BlockNumber) -> Self {
-        Self([(HistoryId::default(), Stock::of(BlockSet::since(first)))].into())
+        Self([(HistoryId::default(), Account::of(Stock::of(BlockSet::since(first))))].into())
     }
 
     /// Adds the history that the server was founded with, unless that has said what it has.
     pub fn expect_first(&mut self) {
         if !self.0.contains_key(&HistoryId::default()) {
-            self.0.insert(UNTOLD, Stock::of(BlockSet::since(BlockNumber::default())));
+            self.0.insert(UNTOLD, Account::of(Stock::of(BlockSet::since(BlockNumber::default()))));
         }
     }
 
     /// A history knows best where its own ranges end, and which of their orders it has lost. It
-    /// knows nothing of a range whose start it no longer shows, nor of another history.
-    pub fn after(&self, Declared { history, tip, stock }: &Declared) -> Self {
+    /// knows nothing of another history, nor of a range of which it no longer shows the start, or
+    /// a block that was written. Release 0.5.0 logged no `intake`.
+    pub fn after(&self, declared: &Declared, intake: Option<&Intake>) -> Self {
+        let Declared { history, tip, stock } = declared;
         let (mut all, future) = (self.other_than(*history), Stock::of(BlockSet::after(*tip)));
         let before = self.0.get(history).cloned().unwrap_or_default();
-        let is_hidden = |first: &BlockNumber| first <= tip && !stock.blocks.contains(*first);
-        let blocks = BlockSet::from_iter(before.blocks.ranges().filter(|it| is_hidden(it.start())));
-        let hidden = Stock { orders: before.orders.within(&blocks), blocks };
+        let (shown, intake) = (stock.with(&future), intake.map(|it| before.intake_after(it)));
+        let lost = intake.as_ref().map(|it| it.written.without(&shown.blocks)).unwrap_or_default();
+        let is_cut = |range: &RangeInclusive<BlockNumber>| {
+            !shown.blocks.contains(*range.start())
+                || !lost.within(&BlockSet::from_iter([range.clone()])).is_empty()
+        };
+        let blocks = BlockSet::from_iter(before.stock.blocks.ranges().filter(is_cut));
+        let hidden = blocks.without(&shown.blocks);
+        let cut = Stock { orders: before.stock.orders.within(&blocks), blocks };
         all.retain(|_, other| {
-            *other = other.without(&future);
-            !other.beyond(stock).is_empty()
+            other.stock = other.stock.without(&future);
+            !other.stock.beyond(stock).is_empty()
         });
-        all.insert(*history, stock.with(&hidden).with(&future));
+        all.insert(*history, Account { stock: shown.with(&cut), hidden, intake });
         Self(all)
     }
 
-    fn other_than(&self, history: HistoryId) -> BTreeMap<HistoryId, Stock> {
+    fn other_than(&self, history: HistoryId) -> BTreeMap<HistoryId, Account> {
         let is_it = |id| id == history || id == UNTOLD && history == HistoryId::default();
         self.0.clone().into_iter().filter(|(id, _)| !is_it(*id)).collect()
     }
 
-    /// What it may have in the history that it runs with, which alone goes on after the `tip`.
-    pub fn present(&self, tip: BlockNumber) -> Stock {
-        let future = BlockSet::after(tip);
+    /// What it shows in the history that it runs with, which alone has no end.
+    pub fn present(&self) -> Stock {
         let told = self.0.iter().filter(|(id, _)| **id != UNTOLD).map(|(_, it)| it);
-        told.filter(|it| !it.blocks.within(&future).is_empty()).sum()
+        let present = told.filter(|it| it.stock.blocks.contains(BlockNumber(u64::MAX - 1)));
+        let shown = |it: &Account| it.stock.without(&Stock::of(it.hidden.clone()));
+        Vec::from_iter(present.map(shown)).iter().sum()
     }
 
     /// All that the server may have, on any volume.
     pub fn stock(&self) -> Stock {
-        self.0.values().sum()
+        self.0.values().map(|it| &it.stock).sum()
     }
 
     /// The same for a server that has just said how far its present history has got.
-    pub fn stock_beside(&self, declared: &Declared) -> Stock {
-        let (mut all, future) = (self.after(declared), Stock::of(BlockSet::after(declared.tip)));
+    pub fn stock_beside(&self, declared: &Declared, intake: &Intake) -> Stock {
+        let mut all = self.after(declared, Some(intake));
         // Its store may be far behind another history's.
         all.0.extend(self.other_than(declared.history));
-        all.0.entry(declared.history).and_modify(|present| *present = present.without(&future));
+        let future = Stock::of(BlockSet::after(declared.tip));
+        all.0.entry(declared.history).and_modify(|it| it.stock = it.stock.without(&future));
         all.stock()
     }
 }
@@ -106,16 +147,23 @@ mod tests {
 
     #[test]
     fn a_new_block_or_a_rewind_is_no_news() {
-        let known = Histories::default().after(&declared(1, &[(3, 9)]));
-        assert_eq!(known.after(&declared(1, &[(3, 50)])), known);
-        assert_eq!(known.after(&declared(1, &[(3, 7)])), known);
+        let known = Histories::default().after(&declared(1, &[(3, 9)]), None);
+        assert_eq!(known.after(&declared(1, &[(3, 50)]), None), known);
+        assert_eq!(known.after(&declared(1, &[(3, 7)]), None), known);
+    }
+
+    #[test]
+    fn a_history_that_was_left_at_a_later_tip_is_not_the_present_one() {
+        let known = Histories::default().after(&declared(1, &[(0, 30)]), None);
+        let known = known.after(&declared(2, &[(11, 30)]), None);
+        assert_eq!(known.present().blocks.first(), Some(BlockNumber(11)));
     }
 
     #[test]
     fn only_an_old_history_says_what_an_old_archive_had() {
-        let emptied = Histories::untold().after(&declared(2, &[(57, 60)]));
+        let emptied = Histories::untold().after(&declared(2, &[(57, 60)]), None);
         assert!(has(&emptied, 5));
-        let mounted = emptied.after(&declared(0, &[(20, 60)]));
+        let mounted = emptied.after(&declared(0, &[(20, 60)]), None);
         assert!(!has(&mounted, 5) && has(&mounted, 20));
     }
 
@@ -127,20 +175,64 @@ mod tests {
             known
         };
         let none = Histories::default();
-        for known in [expecting(none.clone()).after(&other), expecting(none.after(&other))] {
-            assert!(has(&known, 5) && !has(&known.after(&first), 5));
+        for known in
+            [expecting(none.clone()).after(&other, None), expecting(none.after(&other, None))]
+        {
+            assert!(has(&known, 5) && !has(&known.after(&first, None), 5));
         }
-        assert!(!has(&expecting(none.after(&first)), 5));
+        assert!(!has(&expecting(none.after(&first, None)), 5));
     }
 
     #[test]
     fn only_the_same_history_is_believed_about_a_gap() {
         let (known, gap) = (Histories::since(BlockNumber(0)), [(0, 20), (57, 60)]);
-        assert!(!has(&known.after(&declared(0, &gap)), 35));
-        assert!(has(&known.after(&declared(0, &[(57, 60)])), 35));
-        let emptied = known.after(&declared(2, &gap));
+        assert!(!has(&known.after(&declared(0, &gap), None), 35));
+        assert!(has(&known.after(&declared(0, &[(57, 60)]), None), 35));
+        let emptied = known.after(&declared(2, &gap), None);
         assert!(has(&emptied, 35));
-        assert!(!has(&emptied.after(&declared(0, &gap)), 35));
-        assert_eq!(emptied.after(&declared(2, &[(0, 70)])).0.len(), 1);
+        assert!(!has(&emptied.after(&declared(0, &gap), None), 35));
+        assert_eq!(emptied.after(&declared(2, &[(0, 70)]), None).0.len(), 1);
+    }
+
+    /// After `store`, whose window is one block, has shown these ranges.
+    fn fed(known: &Histories, store: u64, ranges: &[(u64, u64)]) -> Histories {
+        let declared = declared(1, ranges);
+        let folded = BlockNumber(declared.tip.0 - 1);
+        let written = declared.stock.blocks.without(&BlockSet::after(folded));
+        known.after(&declared, Some(&Intake { store, folded, written }))
+    }
+
+    #[test]
+    fn a_gap_is_believed_only_of_a_new_store_and_after_all_that_was_written() {
+        let (early, gap) = (fed(&Histories::default(), 1, &[(0, 20)]), [(0, 20), (57, 60)]);
+        assert!(has(&fed(&early, 1, &gap), 35));
+        let copied = fed(&early, 2, &gap);
+        assert!(!has(&fed(&copied, 2, &[(0, 20), (57, 70)]), 35));
+
+        let put_back = fed(&fed(&early, 1, &[(0, 40)]), 2, &gap);
+        let put_back = fed(&put_back, 2, &[(0, 20), (57, 70)]);
+        assert!(has(&put_back, 35) && has(&put_back, 50));
+        assert!(!put_back.present().blocks.contains(BlockNumber(35)));
+        assert!(!has(&fed(&put_back, 2, &[(0, 40), (57, 70)]), 50));
+    }
+
+    #[test]
+    fn a_rewind_loses_nothing_and_nor_does_a_store_that_is_behind() {
+        let known = fed(&Histories::default(), 1, &[(0, 40)]);
+        for tip in [39, 20] {
+            let gone_back = fed(&known, 1, &[(0, tip)]);
+            assert!(!has(&fed(&gone_back, 2, &[(0, 39), (57, 60)]), 50));
+        }
+    }
+
+    #[test]
+    fn an_account_of_release_0_5_0_is_read() {
+        let stored =
+            r#"{"1":{"blocks":[[3,18446744073709551615]],"orders":[[3,18446744073709551615]]}}"#;
+        let known = Histories::default().after(&declared(1, &[(3, 9)]), None);
+        assert_eq!(serde_json::from_str::<Histories>(stored).unwrap(), known);
+        let known = fed(&known, 7, &[(5, 9)]);
+        let stored = serde_json::to_string(&known).unwrap();
+        assert_eq!(serde_json::from_str::<Histories>(&stored).unwrap(), known);
     }
 }

@@ -14,7 +14,7 @@ use crate::{
     },
 };
 use forkwood_control::{Custody, Limit, Map};
-use forkwood_store::{BlockSet, Command, Floor, Inventory, Setting, Stock, Store};
+use forkwood_store::{BlockSet, Command, Floor, Intake, Inventory, Setting, Stock, Store};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
@@ -261,9 +261,11 @@ impl Position {
                 Cow::Owned(Command::Nothing)
             }
             Some(Action::Archived { id, declared }) => {
-                let known = self.registry.histories_of(*id).unwrap_or_default();
-                next.registry.histories.insert(*id, known.after(declared));
-                next.registry.archived_from.remove(id);
+                next.note_history(*id, declared, None);
+                Cow::Owned(Command::Nothing)
+            }
+            Some(Action::HistoryHas { id, declared, intake }) => {
+                next.note_history(*id, declared, Some(intake));
                 Cow::Owned(Command::Nothing)
             }
             Some(Action::Custody(entry)) => {
@@ -351,6 +353,12 @@ impl Position {
     /// How far the block numbers leap at the next entry.
     pub fn numbers_skipped_by(&self, next: LogId) -> u64 {
         leaps::numbers_between(self.last, next)
+    }
+
+    fn note_history(&mut self, id: ServerId, declared: &Declared, intake: Option<&Intake>) {
+        let known = self.registry.histories_of(id).unwrap_or_default();
+        self.registry.histories.insert(id, known.after(declared, intake));
+        self.registry.archived_from.remove(&id);
     }
 
     fn expect_archive(&mut self, id: ServerId, address: &str) {
@@ -453,13 +461,15 @@ impl Position {
             .collect()
     }
 
-    /// The voters that have yet to say whether they keep a history. `None` unless the voters were
-    /// last changed by a release that kept no sets of them, under which an archive may have become
-    /// a voter with no word in the log.
+    /// The voters that have yet to say whether they keep a history: those from a change by a release
+    /// that kept no sets of voters, under which an archive may have become one with no word in the
+    /// log. `None` while the founders vote. It is worked out once, since later sets could mislead.
     fn unheard_voters(&self) -> Option<BTreeSet<ServerId>> {
-        let is_old = self.registry.voter_sets.is_empty() && self.membership() > 0;
-        let all = || self.voters.nodes().map(|(id, _)| *id).collect();
-        self.registry.unheard_voters.clone().or_else(|| is_old.then(all))
+        let (sets, all) = (&self.registry.voter_sets, self.voters.nodes().map(|(id, _)| *id));
+        self.registry.unheard_voters.clone().or_else(|| match sets.is_empty() {
+            true => (self.membership() > 0).then(|| all.collect()),
+            false => Some(&sets.maybe_from_before() & &all.collect()),
+        })
     }
 
     pub fn is_unheard_voter(&self, id: ServerId) -> bool {
@@ -482,8 +492,10 @@ impl Position {
         let is_believed = shown.is_some() && self.is_unheard_voter(id);
         let is_doubted =
             self.archives.contains(&id) || !is_believed && self.possible_archives().contains(&id);
-        match (self.registry.histories_of(id), shown.cloned().and_then(Declared::of)) {
-            (known, Some(declared)) => known.unwrap_or_default().stock_beside(&declared),
+        match (self.registry.histories_of(id), shown.and_then(Declared::of).zip(shown)) {
+            (known, Some((declared, shown))) => {
+                known.unwrap_or_default().stock_beside(&declared, &shown.intake)
+            }
             (Some(known), None) => known.stock(),
             (None, None) if is_doubted => Stock::of(BlockSet::since(BlockNumber::default())),
             (None, None) => Stock::default(),

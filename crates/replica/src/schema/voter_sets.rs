@@ -21,6 +21,14 @@ impl VoterSets {
         Self((1..present.len()).map(lowest).collect())
     }
 
+    /// The servers that may have been voters before any sets were kept: [`Self::possible_before`]
+    /// has left all the lowest parts of their set. Of fewer than three, each has had to run since.
+    pub fn maybe_from_before(&self) -> VoterSet {
+        let is_it =
+            |set: &&VoterSet| set.len() > 2 && Self::possible_before(set).0.is_subset(&self.0);
+        self.0.iter().filter(is_it).flatten().copied().collect()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -91,6 +99,15 @@ mod tests {
         }
         go_through("1 12 23 234 2345 3456 34567").unwrap();
         go_through("123 1234 12345 123456 234567 2345678").unwrap();
+    }
+
+    #[test]
+    fn only_sets_that_were_guessed_show_an_old_release() {
+        let set = |ids: &[u64]| VoterSet::from_iter(ids.iter().copied().map(ServerId));
+        let kept = [set(&[1, 2, 4]), set(&[1, 2]), set(&[1, 4, 5])];
+        assert_eq!(VoterSets::default().with(kept.clone()).maybe_from_before(), set(&[]));
+        let guessed = VoterSets::possible_before(&kept[0]).with(kept.clone());
+        assert_eq!(guessed.maybe_from_before(), kept[0]);
     }
 
     #[test]

@@ -37,8 +37,6 @@ const MIRRORS_TURNS: usize = 4;
 pub struct Node {
     pub config: Arc<ReplicaConfig>,
     pub me: Member,
-    /// Whether its directory had no store when this run began.
-    pub began_empty: bool,
     pub applier: Applier,
     pub links: Links,
     pub read_index: ReadIndex,
@@ -109,7 +107,6 @@ impl Node {
         let (me, config) = (config.me()?.clone(), Arc::new(config));
         Ok(Self {
             links: Links::new(config.clone(), applier.position.subscribe(), runtime.clone()),
-            began_empty: !forkwood_store::Store::exists(&config.data_dir),
             config,
             me,
             applier,

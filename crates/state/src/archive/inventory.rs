@@ -1,7 +1,7 @@
 //! An archive's part of its store's inventory, and the name of its history.
 
 use super::{ARCHIVE, Archive, number_in};
-use crate::inventory::{BlockSet, HistoryId, Inventory};
+use crate::inventory::{BlockSet, HistoryId, Intake, Inventory};
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Result};
 use std::path::Path;
@@ -69,8 +69,8 @@ impl Archive {
     }
 
     /// Adds the blocks to an inventory of the orders. `takes_blocks` says whether the store's own
-    /// are getting into the growing span.
-    pub fn add_to(&self, inventory: &mut Inventory, takes_blocks: bool) {
+    /// are getting into the growing span, and `folded` how far it had folded before this call.
+    pub fn add_to(&self, inventory: &mut Inventory, takes_blocks: bool, folded: BlockNumber) {
         let tip = inventory.tip;
         // A read at any block of a span may meet damage in any other.
         let mut sound = self.held();
@@ -81,8 +81,9 @@ impl Archive {
         }));
         // Where a span ends that did not open is not known.
         let unopened = self.unopened().into_iter().map(|origin| origin..=tip);
-        let unread = self.spans().into_iter().map(|span| span.blocks());
-        inventory.possible.blocks = unopened.chain(unread).chain(self.ranges(tip)).collect();
+        let written = BlockSet::from_iter(self.spans().iter().map(|span| span.blocks()));
+        inventory.possible.blocks = written.with(&unopened.chain(self.ranges(tip)).collect());
+        inventory.intake = Intake { store: self.store, folded, written };
         inventory.history = Some(self.id);
     }
 }

@@ -179,6 +179,6 @@ impl Orders {
         };
         let (sound, possible) = (joined(sound)?, joined(possible)?);
         *self.parents.lock() = parents;
-        Ok(Inventory { history: None, tip, sound, possible, damaged_orders: damaged })
+        Ok(Inventory { tip, sound, possible, damaged_orders: damaged, ..Inventory::default() })
     }
 }

@@ -17,7 +17,7 @@ impl Store {
             let mut inventory = inner.orders.inventory(&inner.chain)?;
             if let Some(archived) = &inner.archived {
                 let takes_blocks = inner.failures.pruning.lock().is_none();
-                archived.archive.add_to(&mut inventory, takes_blocks);
+                archived.archive.add_to(&mut inventory, takes_blocks, inner.forest.base.folded());
             }
             Ok(if is_in_doubt {
                 Inventory { sound: Stock::default(), ..inventory }

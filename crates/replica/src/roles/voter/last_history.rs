@@ -83,7 +83,7 @@ fn lacking<'a>(window: &Stock, stores: impl Iterator<Item = &'a Inventory>) -> B
     stores.fold(window.orders.clone(), without)
 }
 
-async fn inventory_of(node: &Node, id: ServerId) -> Result<Inventory> {
+pub async fn inventory_of(node: &Node, id: ServerId) -> Result<Inventory> {
     if id == node.me.id {
         return node.applier.store()?.inventory().await;
     }

@@ -13,7 +13,7 @@ mod upkeep;
 
 pub use admin::administer;
 pub use handover::hand_over_for_good;
-pub use last_history::archived;
+pub use last_history::{archived, inventory_of};
 pub use later_voters::{give_way_to_later_voters, has_had};
 
 use crate::{
