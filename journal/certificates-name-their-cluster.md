@@ -15,7 +15,7 @@ Servers must meet before they can log anything, and a member may be down. So a n
 
 `KnownRevocations::was_admitted` is that condition. It is all that still reads the authorities that 0.5.0 logged, and nothing adds to them. It is stricter than 0.5.0 in rare cases, such as a holder that alone had another authority in a restored cluster. Such a server needs a renewal that names the cluster.
 
-It is looser in one case. A server with a named certificate and no logged authorities, as an empty one, takes a nameless one at an address that it dials, since [it could otherwise never join](bugs/named-empty-server-refuses-its-peers.md). It then answers that key too. We first left that out, but voters that start together must each hear from all the others before they vote.
+It is looser in one case. A server with a named certificate and no logged authorities, as an empty one, takes a nameless one of the authority that `init` made for this cluster, at an address that it dials ([a first version took any](bugs/empty-server-copies-from-nameless.md)), since [it could otherwise never join](bugs/named-empty-server-refuses-its-peers.md). It then answers that key too. We first left that out, but voters that start together must each hear from all the others before they vote.
 
 **Clients.** Names that an earlier cluster revoked now bind every authority but the one that `init` made for a later cluster. That exception stays, because each `init` gives the name `admin` again.
 

@@ -38,7 +38,8 @@ fn released_cluster(prefix: &str) -> Shell {
     shell.sh(".", "mv whole c");
     let dirs = [1, 2, 3, 4].map(|id| format!("c/node-{id}"));
     move_to_addresses(&shell, &dirs, &addresses);
-    let authority = Authority::create(&shell.path("c/authority"), "of old").unwrap();
+    let cluster = cluster_of(&shell, &dirs[0]);
+    let authority = Authority::create(&shell.path("c/authority"), &cluster).unwrap();
     let tls = Some(authority.issue(&shell.path("c"), "admin", Access::Admin, &[], 1).unwrap());
     let client = ClientConfig { servers: addresses.into(), tls, ..<_>::default() };
     shell.write("c/client.toml", client.to_toml().unwrap());
@@ -107,6 +108,56 @@ fn voters_of_which_only_one_names_the_cluster_meet_at_their_first_start_after_th
     issue(&shell, "c", "node-3", "c/node-3/own", Some(&cluster_of(&shell, "c/node-3")));
     let _voters = [1, 2, 3].map(|id| shell.serve(&format!("c/node-{id}")));
     until_ready(&shell, 3);
+}
+
+#[test]
+fn a_member_is_pinned_though_the_name_that_it_once_had_is_revoked() {
+    let shell = released_cluster("db");
+    for id in 1..=4 {
+        let file = format!("c/node-{id}/server.toml");
+        shell.write(&file, format!("revoked = ['node-4']\n{}", shell.read(&file)));
+    }
+    let serve = |id| shell.serve(&format!("c/node-{id}"));
+    let _voters = [1, 2, 3].map(serve);
+    until_ready(&shell, 3);
+    issue(&shell, "c", "db-9", "stranger", None);
+    eventually("the members are listed", || !admits(&shell, "c", "stranger"));
+    let _late = [serve(4)];
+    until_ready(&shell, 4);
+}
+
+#[test]
+fn a_voter_that_was_added_again_reports_no_removal_before_it_has_happened() {
+    let shell = Shell::with_cluster("");
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let third = config.servers[2].clone();
+    shell.ok(&format!("admin remove 3 {CLUSTER}"));
+    issue(&shell, "c", "other-3", "c/node-3/node-3", Some(&cluster_of(&shell, "c/node-3")));
+    let add = format!("admin add-voter 3 {third} {CLUSTER}");
+    eventually("it is added", || shell.output(&add, b"").status.success());
+    until_ready(&shell, 3);
+    let own = ClientConfig { prefer: Some(third), ..config };
+    shell.write("c/own.toml", own.to_toml().unwrap());
+    shell.ok("admin remove 3 --cluster c/own.toml");
+    eventually("its key has ended", || !admits(&shell, "c", "c/node-3/node-3"));
+}
+
+#[test]
+fn a_removal_ends_the_key_of_a_follower_that_no_leader_can_dial() {
+    let (shell, [voter, follower, nowhere]) = (Shell::new(), free_addresses());
+    shell.ok(&format!("init --dir c --voters {voter} --followers {follower}"));
+    issue(&shell, "c", "db-2", "c/node-2/node-2", Some(&cluster_of(&shell, "c/node-2")));
+    let file = "c/node-1/server.toml";
+    shell.write(file, format!("{}\n[dial]\n2 = {nowhere:?}\n", shell.read(file)));
+    let _servers = [1, 2].map(|id| {
+        shell.ok(&format!("found --config c/node-{id}/server.toml"));
+        shell.serve(&format!("c/node-{id}"))
+    });
+    eventually("its key works", || admits(&shell, "c", "c/node-2/node-2"));
+    // It looks at its name once a second.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    shell.ok(&format!("admin remove 2 --drop-history {CLUSTER}"));
+    eventually("its key has ended", || !admits(&shell, "c", "c/node-2/node-2"));
 }
 
 #[test]

@@ -43,7 +43,8 @@ pub async fn run(
 
 /// A server loses its links with its membership, and so gets no reply but the leader's farewell.
 async fn until_it_has_removed_this_server(node: &Host, command: &AdminCommand) {
-    node.roster.farewell.cancelled().await;
+    // It may have been removed before, and added again.
+    node.roster.farewell.subscribe().changed().await.expect("the sender is part of this node");
     let has_come = match command {
         AdminCommand::ReplaceVoter { new, .. } => {
             node.roster.voters_ahead_of(&Position::default()).contains(&new.id)

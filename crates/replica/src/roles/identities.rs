@@ -34,12 +34,27 @@ pub async fn run(node: Arc<Host>) {
         let mut heard = BTreeSet::new();
         for _ in 0..ROUNDS_PER_SURVEY {
             sleep(ROUND).await;
-            if leads() {
+            if !leads() {
+                log_own_name(&node).await;
+            } else {
                 let unheard = &node.applier.position().counted_on() - &heard;
                 let hear = async |id| learn_name(&node, id).await.ok().flatten().map(|_| id);
                 heard.extend(join_all(unheard.into_iter().map(hear)).await.into_iter().flatten());
             }
         }
+    }
+}
+
+/// No leader may be able to dial a follower, whose removal must still end the right name.
+async fn log_own_name(node: &Host) {
+    let (position, id) = (node.applier.position(), node.me.id);
+    if let Some(name) = node.config.own_name.as_ref().map(|own| own())
+        && node.progress.lock().current
+        && position.member_ids().contains(&id)
+        && !position.is_voter(id)
+        && name != position.registry.identities.name_of(id)
+    {
+        let _it_is_tried_again = log(node, IdentityEntry::Name(id, name)).await;
     }
 }
 
@@ -140,7 +155,11 @@ fn unpinned(position: &Position) -> Option<Pins> {
         }
     };
     let names = ids.into_iter().map(|id| (id, identities.name_of(id)));
-    let names = names.filter(|(_, name)| identities.pins.is_some() || revoked.check(name).is_ok());
+    // Up to release 0.4.0 the log has no names, so a member's may be a guess that was revoked.
+    let members = position.counted_on();
+    let names = names.filter(|(id, name)| {
+        identities.pins.is_some() || members.contains(id) || revoked.check(name).is_ok()
+    });
     Some(Pins(names.map(|(id, name)| (id, Pin::Awaited(name))).collect()))
 }
 

@@ -57,6 +57,8 @@ pub type AdmitPeer = Arc<
 pub type NameIn = fn(&[u8]) -> String;
 /// Gives the pin for a peer's certificate, or without one for this server's own, unless it is refused.
 pub type PinOf = Arc<dyn Fn(Option<Vec<u8>>) -> Option<Pin> + Send + Sync>;
+/// Gives the identity that this server shows now.
+pub type OwnName = Arc<dyn Fn() -> String + Send + Sync>;
 pub type Expulsion = futures::future::BoxFuture<'static, &'static str>;
 
 /// Gives what only a server's process knows of it, such as its CPU time. It may block.
@@ -117,6 +119,7 @@ pub struct ReplicaConfig {
     /// `None` if servers have no identities.
     pub name_in: Option<NameIn>,
     pub pin_of: Option<PinOf>,
+    pub own_name: Option<OwnName>,
     /// For a founder.
     pub first_holders: FirstHolders,
     /// If it keeps extents, as a voter or a follower may too.
@@ -159,6 +162,7 @@ impl ReplicaConfig {
             take_limits: None,
             name_in: None,
             pin_of: None,
+            own_name: None,
             first_holders: FirstHolders::default(),
             holder: None,
             migration: None,

@@ -97,12 +97,13 @@ impl KnownRevocations {
     }
 
     /// Whether release 0.5.0 would surely have admitted this nameless certificate. There is one
-    /// exception: a server that knows nothing yet must ask those that its config names.
+    /// exception: a server that knows nothing yet must ask those that its config names, if their
+    /// authority was made for this cluster.
     fn was_admitted(&self, it: &Credential, shown: Shown, cluster: &str, own: &Credential) -> bool {
         let Past { inherited, authorities: OldAuthorities { trusted, of_servers }, .. } =
             &self.past;
-        let needs_no_name =
-            own.is_nameless() || trusted.is_empty() && shown == Shown::AtAMembersAddress;
+        let must_ask = trusted.is_empty() && shown == Shown::AtAMembersAddress;
+        let needs_no_name = own.is_nameless() || must_ask && it.was_made_for(cluster);
         let has_own_issuer = of_servers.contains(&it.issuer)
             || needs_no_name && (inherited.is_empty() || it.was_made_for(cluster));
         // A name could be given again by an authority that the earlier cluster had not known.
@@ -183,6 +184,15 @@ mod tests {
             assert_eq!(admits(&known, nameless("node-2", "Forkwood new"), &own), [true; 2]);
             assert_eq!(admits(&known, nameless("node-1", "Old"), &own), [false; 2]);
         }
+        // Release 0.4.0 restored this one, and logged no authority.
+        let (mut known, own) = (restored(&[], "Acme"), nameless("node-3", "Forkwood new"));
+        known.past.authorities = OldAuthorities::default();
+        assert_eq!(admits(&known, nameless("node-4", "Forkwood new"), &own), [true; 2]);
+        assert_eq!(admits(&known, nameless("node-4", "Old"), &own), [false; 2]);
+
+        let known = restored(&["Old"], "Acme");
+        assert_eq!(admits(&known, nameless("node-4", "Acme"), &named("node-3", "new")), [true; 2]);
+
         let (known, own) = (restored(&["Acme"], "Acme"), nameless("node-3", "Acme"));
         assert_eq!(admits(&known, nameless("node-4", "Acme"), &own), [true; 2]);
         assert_eq!(admits(&known, nameless("node-2", "Acme"), &own), [false; 2]);
@@ -195,6 +205,9 @@ mod tests {
     #[test]
     fn an_empty_server_that_names_its_cluster_asks_nameless_peers_and_answers_none() {
         let (empty, own) = (KnownRevocations::default(), named("node-3", "new"));
-        assert_eq!(admits(&empty, nameless("node-1", "Acme"), &own), [false, true]);
+        assert_eq!(admits(&empty, nameless("node-1", "Forkwood new"), &own), [false, true]);
+        for issuer in ["Acme", "Forkwood old"] {
+            assert_eq!(admits(&empty, nameless("db-1", issuer), &own), [false; 2]);
+        }
     }
 }

@@ -12,7 +12,7 @@ use forkwood_trees::ServerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
-use tokio_util::sync::CancellationToken;
+use tokio::sync::watch;
 
 /// The voters, then the followers, after `applied` entries.
 #[derive(Serialize, Deserialize)]
@@ -73,8 +73,8 @@ impl Roster {
 #[derive(Default)]
 pub struct HeardRoster {
     newest: Mutex<Option<Arc<Roster>>>,
-    /// Fires once it has the one with which the leader says that this server is removed.
-    pub farewell: CancellationToken,
+    /// Changes each time that it gets one with which the leader says that this server is removed.
+    pub farewell: watch::Sender<()>,
 }
 
 impl HeardRoster {

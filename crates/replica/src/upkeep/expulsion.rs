@@ -16,7 +16,7 @@ const ROUND: Duration = Duration::from_secs(1);
 pub fn take_leave(node: &Node, roster: Roster) {
     set_serving(node, false);
     node.note_roster(roster);
-    node.roster.farewell.cancel();
+    node.roster.farewell.send_replace(());
 }
 
 /// A server that was out of reach has missed its farewell, and finds out by itself. A member that

@@ -96,6 +96,7 @@ async fn run(
         replica_config.tls = for_peers.transpose()?.map(Into::into);
         replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
         replica_config.pin_of = gate.clone().map(|it| Arc::new(move |cert| it.pin_of(cert)) as _);
+        replica_config.own_name = gate.clone().map(|it| Arc::new(move || it.own_name()) as _);
         replica_config.name_in = gate.is_some().then_some(|it| Identity::from_certificate(it).name);
     }
     let bind_monitor = async || monitor::Listener::bind(&config, gate_for("http/1.1")?).await;

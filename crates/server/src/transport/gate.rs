@@ -142,6 +142,10 @@ impl Gate {
         names.into_iter().map(String::from).collect()
     }
 
+    pub fn own_name(&self) -> String {
+        self.tls.current().own.name.clone()
+    }
+
     /// A [`ReplicaConfig::pin_of`](forkwood_replica::ReplicaConfig::pin_of).
     pub fn pin_of(&self, certificate: Option<Vec<u8>>) -> Option<Pin> {
         let tls = self.tls.current();
