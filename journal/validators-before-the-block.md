@@ -29,7 +29,7 @@ Eight forks in a test, with the publication's bytes held back, now make no round
 
 The announcement has 4 bytes for every 128th key, about 750 bytes. A request that has four of those at the right steps, and no other key at such a step, waits until the trees are open, at first for at most 2 s
 after the announcement ([since lengthened](scaling-out.md#a-stall-that-outlived-its-cause)). The first key alone would not do, since builders draw on one pool of transactions. A short request does not wait: its reads need a round anyway, and a validator of
-the default workload would lose half a second.
+the default workload would lose half a second. [Both rules have since changed](waiting-for-the-block.md).
 
 ## The writes
 

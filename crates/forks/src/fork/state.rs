@@ -6,7 +6,7 @@ use crate::drafts::{Draft, Drafting};
 use crate::forest::charge::Charge;
 use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
-use crate::publish::{Publications, PublishedCopy};
+use crate::publish::{Patience, Publications, PublishedCopy};
 use crate::trail::{Cursor, Holding, UndoneHashes};
 use crate::view::{Deferred, LookAhead, MAX_CHANGES, View};
 use bytes::Bytes;
@@ -27,6 +27,7 @@ pub(super) struct State {
     /// The proposal whose block the view is on.
     parent: Option<Arc<Sealed>>,
     pub publications: Arc<Publications>,
+    patience: Patience,
     /// The coming requests that have been looked ahead to, from the next on.
     pub foreseen: VecDeque<Foreseen>,
     checkpoints: Vec<Checkpoint>,
@@ -93,6 +94,7 @@ impl State {
             view,
             parent,
             publications,
+            patience: Patience::default(),
             foreseen: VecDeque::new(),
             checkpoints: Vec::new(),
             undone_hashes: Vec::new(),
@@ -112,6 +114,7 @@ impl State {
         for cursor in &mut self.view.cursors {
             cursor.audience = owner.audience();
         }
+        self.patience = Patience::of(&owner);
         self.owner = owner;
         Ok(())
     }
@@ -158,9 +161,9 @@ impl State {
     }
 
     /// Waits for a publication that `ops` retrace, and fetches what they need from other servers.
-    pub async fn prefetch(&self, ops: &[Op]) -> Retained {
+    pub async fn prefetch(&mut self, ops: &[Op]) -> Retained {
         let writes = ops.iter().filter_map(Op::as_write);
-        self.publications.wait_if_retraced(&self.view, writes.clone()).await;
+        self.publications.wait_if_retraced(&self.view, writes.clone(), &mut self.patience).await;
         let look_ahead = self.foreseen.front().and_then(|it| it.look_ahead.as_ref());
         self.view.prefetch(writes, ops.iter().filter_map(as_read), look_ahead).await
     }

@@ -9,6 +9,7 @@
 //! All of this runs at the publisher's expense, and a publication that is lost changes no answer.
 
 mod abridge;
+mod compare;
 mod copies;
 mod extension;
 mod find;
@@ -25,6 +26,7 @@ mod transfer;
 
 pub use abridge::PublicationId;
 pub use copies::PublishedCopy;
+pub(crate) use follow::Patience;
 
 use crate::drafts::{Draft, Drafting};
 use crate::forest::Forest;
@@ -77,10 +79,12 @@ struct Publication {
     steps: Option<Encoded>,
     /// [`Content::NewSteps`], if it extends a publication that is here.
     new_steps: OnceLock<Encoded>,
-    /// The ends of its published segments, which keep them alive.
+    /// The ends of its open segments, which keep them alive. They are hashed once `is_checked`.
     ends: watch::Sender<Vec<Cursor>>,
     /// Whether those have been proved here, or have been found to give the announced roots.
     is_checked: watch::Sender<bool>,
+    /// Has a clone for each reader's fork that seemed to retrace it before it was open.
+    early_readers: Arc<()>,
     /// Set once this server has started to prove or run the block, and to make its layer.
     running: Mutex<Weak<Drafting>>,
     /// Set once this server has started to fetch the origin's layer.
@@ -115,6 +119,7 @@ impl Publication {
             new_steps: OnceLock::new(),
             ends: watch::Sender::default(),
             is_checked: watch::Sender::default(),
+            early_readers: Arc::default(),
             running: Mutex::default(),
             fetching_layer: OnceLock::new(),
         })

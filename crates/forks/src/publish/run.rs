@@ -106,17 +106,14 @@ impl TreeRun {
     }
 
     /// Takes the steps on a whole base, lets forks follow them, and gives their end.
-    ///
-    /// It takes nothing but the steps from the origin, so forks that follow get what they would
-    /// have worked out themselves from this disk, and need not wait for the root.
     async fn open_on_own_base(&self) -> Option<Cursor> {
         if !self.block.forest.base.searches_alone() || self.has_no_steps().await {
             return None;
         }
         let steps = self.steps.clone().await.ok()?;
         let end = self.start().run_on_block(&self.block, &steps[self.tree.at()]).await.ok()?;
-        end.open_to_all(&self.block);
         self.publication.timing.ended(Step::StepsRun);
+        self.open(&end);
         Some(end)
     }
 
@@ -125,7 +122,7 @@ impl TreeRun {
         let Self { ref block, tree, state, .. } = self;
         let ((end, old), is_proved) = if self.has_no_steps().await {
             let end = Cursor::start(block, tree);
-            self.publication.ends.send_modify(|ends| ends.push(end.clone()));
+            self.keep(&end);
             ((end, Arc::default()), true)
         } else if let Some(end) = opened
             && let Ok(run) = self.on_own_base(end).await
@@ -161,8 +158,8 @@ impl TreeRun {
         Ok(())
     }
 
-    /// [`TreeRun::on_own_base`] from the origin's multiproof, without reading the base. No fork
-    /// here can follow the steps before they have led from the base's root to the announced one.
+    /// [`TreeRun::on_own_base`] from the origin's multiproof, without reading the base. Nothing
+    /// of that is used before it has hashed to the base's root.
     async fn on_proof(&self) -> Result<(Cursor, Arc<Groups>)> {
         let Self { ref block, tree, .. } = *self;
         let start = self.start();
@@ -184,19 +181,37 @@ impl TreeRun {
         if end.touched_groups(block).await != proved.groups.positions {
             return Err(unsound("other groups than its steps touch"));
         }
+        self.open(&end);
         if end.state(block).await? != self.state {
             return Err(unsound("steps that do not give its root"));
         }
-        end.open_to_all(block);
         self.finish(&end);
         Ok((end, proved.groups.clone()))
+    }
+
+    /// Lets forks follow the steps. The announced root need not be checked first: a fork follows
+    /// only steps that it takes itself, and gets what it would have worked out from the base.
+    fn open(&self, end: &Cursor) {
+        end.open_to_all(&self.block);
+        self.publication.timing.ended(Step::Opened);
+        // An extension may be about to go on from the hashed end of an earlier run.
+        if !*self.publication.is_checked.borrow() {
+            self.keep(end);
+        }
     }
 
     /// Keeps the segment and its last hashes for as long as the publication.
     fn finish(&self, end: &Cursor) {
         end.keep_point();
         self.publication.timing.ended(Step::Hashed);
-        self.publication.ends.send_modify(|ends| ends.push(end.clone()));
+        self.keep(end);
+    }
+
+    fn keep(&self, end: &Cursor) {
+        self.publication.ends.send_modify(|ends| {
+            ends.retain(|other| other.tree != end.tree);
+            ends.push(end.clone());
+        });
     }
 }
 

@@ -12,6 +12,8 @@ use crate::block::PartialTree;
 use forkwood_sched::{self as sched, TimeSlice};
 use forkwood_trees::{Item, Result};
 use std::hash::{BuildHasher, Hash, RandomState};
+use std::iter::repeat_n;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, Weak};
 
@@ -197,6 +199,19 @@ impl Cursor {
     /// What has been proved for its segment, if that is published.
     pub(crate) fn proved(&self) -> Option<Arc<PartialTree>> {
         self.segment.proved.get().cloned()
+    }
+
+    /// The steps that made its changes and its padding with these `numbers`.
+    pub(crate) fn steps(&self, numbers: Range<u32>) -> Vec<Item> {
+        let (mut changes, mut steps, mut next) = (Vec::new(), Vec::new(), numbers.start);
+        self.logs().copy(numbers.clone(), &mut changes);
+        for change in changes {
+            steps.extend(repeat_n(Item::EMPTY, (change.number - next) as usize));
+            steps.extend(change.step());
+            next = change.number + 1;
+        }
+        steps.extend(repeat_n(Item::EMPTY, (numbers.end - next) as usize));
+        steps
     }
 
     /// Whether `later` has taken this cursor's steps first.

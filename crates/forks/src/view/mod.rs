@@ -13,6 +13,7 @@ pub(crate) use deferred::Deferred;
 pub(crate) use look_ahead::{BYTES_PER_QUERY, LookAhead};
 use prefetch::OPS_PER_PREFETCH;
 pub(crate) use prefetch::{MAX_READ_AHEAD, stretches};
+pub(crate) use runs::steps_by_tree;
 pub(crate) use write::encode_steps_from;
 pub use write::{MAX_CHANGES, MAX_WRITE_ITEMS, Steps, decode_steps, encode_steps, join_steps};
 

@@ -41,13 +41,30 @@ impl TreeRuns {
 
     /// Appends the runs at the front of `bytes`, and takes them off.
     fn take_from(&mut self, kind: TreeKind, bytes: &mut &[u8]) -> Option<()> {
-        for _ in 0..bytes.try_get_u32_le().ok()? {
-            let items = bytes.try_get_u32_le().ok()? as usize;
-            self.put_items(bytes.split_off(..items * item_bytes(kind))?);
-            self.pad(bytes.try_get_u32_le().ok()?);
-        }
-        Some(())
+        take_runs(kind, bytes, |items, padding| {
+            self.put_items(items);
+            self.pad(padding);
+        })
     }
+}
+
+/// Takes one tree's runs off the front of `bytes`, and shows each one's items and padding.
+fn take_runs(kind: TreeKind, bytes: &mut &[u8], mut each: impl FnMut(&[u8], u32)) -> Option<()> {
+    for _ in 0..bytes.try_get_u32_le().ok()? {
+        let items = bytes.try_get_u32_le().ok()? as usize;
+        each(bytes.split_off(..items * item_bytes(kind))?, bytes.try_get_u32_le().ok()?);
+    }
+    Some(())
+}
+
+/// Each tree's part of some encoded steps, unless they are cut short.
+pub(crate) fn steps_by_tree<'a>(genesis: &Genesis, mut bytes: &'a [u8]) -> Option<Vec<&'a [u8]>> {
+    let take_tree = |kind| {
+        let start = bytes;
+        take_runs(kind, &mut bytes, |_, _| ())?;
+        Some(&start[..start.len() - bytes.len()])
+    };
+    genesis.trees.iter().map(|spec| spec.kind).map(take_tree).collect()
 }
 
 impl Runs {

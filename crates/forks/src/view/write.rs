@@ -89,6 +89,15 @@ impl View {
         true
     }
 
+    /// Whether [`View::follow_published`] would take all of `writes`.
+    pub(crate) fn only_follows_published<'a>(
+        &self,
+        mut writes: impl Iterator<Item = &'a Write>,
+    ) -> bool {
+        let mut view = self.clone();
+        writes.all(|write| view.follow_published(write))
+    }
+
     /// For each tree, the digest of its steps, or of as many as a digest can have.
     pub(crate) async fn digests(&self) -> Vec<TreeDigest> {
         let of_tree = |cursor: &Cursor| {

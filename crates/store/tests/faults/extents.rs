@@ -14,6 +14,7 @@ mod publishing;
 mod reads;
 mod rounds;
 mod slices;
+mod waiting;
 
 use crate::fleet::Fleet;
 use crate::history::{History, applied, quick_options};
