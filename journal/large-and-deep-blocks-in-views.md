@@ -41,3 +41,27 @@ So passes go on while they pay, by counts, which repeat from run to run as times
 - With a deterministic executor, each pass gets further before its first miss. One that does not is never free, so keys that come from a clock end the run.
 
 `dry_run` gives `false` when it stops early.
+
+## Results
+
+These are of the example `timing` and its like in each language, with three new keys a transfer. One server and the clients shared four cores of a machine whose load was 120 to 200, so the same run varied twofold. Python's package was a debug build. Times are in µs for each transfer, and a row with no range is one run.
+
+| | Transfers | Builder, from dry run to publish | Validator, from `load` to roots | Verifier, from fetch to roots |
+|---|---|---|---|---|
+| Rust, before | 8,000 | 58 to 68 | 2.6 to 2.9 | |
+| Rust, after, in turn with those | 8,000 | 47 to 67 | 2.0 to 3.7 | |
+| Rust, before | 200,000 | 423 | 421 | Refused |
+| Rust, after | 200,000 | 31 to 39 | 2.9 to 3.6 | 38 to 42 |
+| Rust, after, in turn with three of those | 8,000 | 42 to 54 | 1.1 to 2.2 | 48 to 51 |
+| Python, before and after | 8,000 | 66, 65 | 11.0, 7.9 | |
+| Python, before and after | 100,000 | 161, 40 | 138, 7.2 | |
+| Python, after | 200,000 | 45 | 5.0 | |
+| TypeScript, before and after | 8,000 | 105, 103 | 37, 30 | |
+| TypeScript, before and after | 100,000 | 311, 97 | 356, 41 | |
+| TypeScript, after | 200,000 | 110 | 43 | |
+
+200 transactions that follow 12 pointers took 1,008 round trips, and take 13. That is the passes' gain alone, and the table is the cache's. Following more lists, and reserving a validator's writes for the whole list, were not timed apart.
+
+**The aim was at most 1.3 times the cost of a transfer at 8,000, and validators miss it:** 1.3 to 2.8 in Rust, and 1.4 in TypeScript. Builders and verifiers meet it only because their hashing gets cheaper with size. The loop of executions alone takes 0.9 to 2.2 times as long on a Rust builder, and 2.1 to 2.9 on a verifier.
+
+A profile at 200,000 shows waits for memory in `get`: on the index of the view's writes, and on a verifier's B-tree and leaves. The tables of 8,000 transfers fit a core's own cache, and those of 200,000 do not. A validator knows its next keys from the list, so it could fetch their buckets ahead. That was not tried, as the table has no such call. The Rust validator of these runs also still let its writes go at 262,144 items, in mid-execution.
