@@ -36,6 +36,8 @@ pub struct Forest {
     pub drafts: Drafts,
     pub shared_batches: SharedBatches,
     pub proofs_failed: AtomicU64,
+    /// The leaves and nodes that have been hashed for the points of trails.
+    pub trail_hashes: AtomicU64,
     /// The memory that forks hold.
     pub fork_bytes: Arc<AtomicU64>,
     window_keys: Vec<WindowKeys>,
@@ -69,6 +71,7 @@ impl Forest {
             drafts: Drafts::default(),
             shared_batches: SharedBatches::new(hash_cache_bytes / SHARED_BATCHES_DIVISOR),
             proofs_failed: AtomicU64::new(0),
+            trail_hashes: AtomicU64::new(0),
             fork_bytes: Arc::default(),
             window_keys: genesis.iter().map(|(tree, _)| WindowKeys::new(tree)).collect(),
             genesis,

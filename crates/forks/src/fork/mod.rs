@@ -1,5 +1,6 @@
 //! A fork: a view that takes operations in order, with checkpoints, a lease and a budget.
 
+mod meanwhile;
 mod memory;
 mod queued;
 mod seal;
@@ -127,8 +128,7 @@ impl Fork {
                 let mut state = state?;
                 state.retraced.clear();
                 for stretch in stretches(&ops) {
-                    let _at_hand = state.prefetch(stretch).await;
-                    state.run(&ops[..answers.len() + stretch.len()], &mut answers).await?;
+                    state.run_stretch(&ops[..answers.len() + stretch.len()], &mut answers).await?;
                 }
                 state.count_down_foreseen();
                 state.view.cursors.iter().for_each(|cursor| cursor.hash_early(&state.view.block));

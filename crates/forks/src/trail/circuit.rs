@@ -90,8 +90,8 @@ impl Circuit {
         &self.inputs.as_flattened()[wire.0 as usize]
     }
 
-    /// Hashes every gate that has, or comes to have, both inputs.
-    pub async fn run(&mut self, tree: TreeId, lanes: &Lanes<'_>) {
+    /// Hashes every gate that has, or comes to have, both inputs, and counts them.
+    pub async fn run(&mut self, tree: TreeId, lanes: &Lanes<'_>) -> usize {
         let mut time_slice = TimeSlice::new();
         let mut pairs = Vec::with_capacity(HASHES_PER_STEP);
         let mut done = 0;
@@ -112,5 +112,6 @@ impl Circuit {
             }
             done += count;
         }
+        done
     }
 }

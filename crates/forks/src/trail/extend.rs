@@ -103,7 +103,9 @@ impl Cursor {
 
     pub(super) fn move_to(&mut self, end: Position) {
         Position { count: self.count, padding: self.padding, size: self.size } = end;
-        self.segment.note_follower();
+        if self.count > self.scouted_to {
+            self.segment.note_follower();
+        }
     }
 
     /// How many of the first steps this segment already has next, and where those end.

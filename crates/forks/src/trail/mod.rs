@@ -28,6 +28,7 @@ mod points;
 mod published;
 mod rehash;
 mod segment;
+mod stand_in;
 mod step_list;
 mod trailed_block;
 mod versions;
@@ -118,6 +119,11 @@ pub struct Cursor {
     /// A fork's cursor may grow only within the budget for forks. A commit's must always be able
     /// to.
     pub is_budgeted: bool,
+    /// Whether its hashing is cut into smaller pieces while it shares none. On a spread base a
+    /// builder's hashing is in series with its rounds.
+    pub(crate) cuts_finer: bool,
+    /// The steps up to here were taken by its own scout, so following them is no sign of sharing.
+    scouted_to: u32,
     pub(crate) audience: Audience,
     /// How many of the published segments, oldest first, this cursor is known not to fit.
     ruled_out: u32,
@@ -182,6 +188,8 @@ impl Trail {
             count: 0,
             padding: 0,
             is_budgeted: false,
+            cuts_finer: false,
+            scouted_to: 0,
             audience: Audience::default(),
             ruled_out: 0,
             generation: self.generation.load(Relaxed),

@@ -16,7 +16,7 @@ use forkwood_state::record::NodeAt;
 use forkwood_trees::{Field, Leaf, Result, TreeId};
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 const LEAVES_PER_STEP: usize = 64;
 const SIBLINGS_PER_READ: usize = 1024;
@@ -34,6 +34,8 @@ pub(super) struct Source {
     /// Every hash that it would compute, if that has been done already.
     pub known: Option<Arc<LastVersions>>,
     pub early: Arc<EarlyLeaves>,
+    /// Whether an answer's time counts for more than full vector lanes.
+    pub cuts_finer: bool,
 }
 
 impl Source {
@@ -318,7 +320,9 @@ impl Plan {
             time_slice.yield_if_due().await;
             set(wires, hasher.leaves(leaves));
         }
-        circuit.run(source.tree, lanes).await;
+        let hashed_leaves = if hasher.kind().is_indexed() { leaves.0.len() } else { 0 };
+        let hashes = circuit.run(source.tree, lanes).await + hashed_leaves;
+        source.block.forest.trail_hashes.fetch_add(hashes as u64, Relaxed);
         Ok(())
     }
 

@@ -383,7 +383,8 @@ impl Cursor {
 
     pub(super) fn source(&self, block: &Arc<Block>) -> Source {
         let proved = self.segment.proved.get().cloned();
-        Source { block: block.clone(), tree: self.tree, proved, known: None, early: Arc::default() }
+        let (block, cuts_finer) = (block.clone(), self.cuts_finer && !self.is_shared());
+        Source { block, tree: self.tree, proved, known: None, early: Arc::default(), cuts_finer }
     }
 
     /// The overlay of `point`, which is here. `changes` are the net ones since `before`.

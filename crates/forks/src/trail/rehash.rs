@@ -16,6 +16,8 @@ const HASHES_PER_WEIGHT: usize = 3;
 const JOB_WEIGHT: usize = 256 * OLD_LEAF_WEIGHT;
 /// The least that is worth a core of its own. Fewer leaves would leave vector lanes empty.
 const PIECE_WEIGHT: usize = 24 * OLD_LEAF_WEIGHT;
+/// The same for a source that cuts finer: nearly one wide vector.
+const FINE_PIECE_WEIGHT: usize = 14 * OLD_LEAF_WEIGHT;
 /// Subtrees are this much smaller than jobs, so that jobs can be filled evenly.
 const SUBTREES_PER_JOB: usize = 4;
 
@@ -32,7 +34,8 @@ pub(super) async fn rehash(
         changes.len() + (OLD_LEAF_WEIGHT - 1) * changes.partition_point(|c| c.index < old_size)
     };
     let weight = weigh(&changes);
-    let pieces = (weight / PIECE_WEIGHT).min(1 + sched::idle_cores());
+    let piece_weight = if source.cuts_finer { FINE_PIECE_WEIGHT } else { PIECE_WEIGHT };
+    let pieces = (weight / piece_weight).min(1 + sched::idle_cores());
     let job_weight = weight.div_ceil(pieces.max(1)).min(JOB_WEIGHT);
     if weight <= job_weight {
         let plan = Plan::new(count, 0, vec![whole], &changes, &source.early);

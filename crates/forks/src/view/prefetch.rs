@@ -91,7 +91,7 @@ impl View {
 
     /// Hashing new leaves needs the nodes beside the tree's end. Only the base's last stripe has
     /// any.
-    fn beside_end(&self, tree: TreeId) -> Option<Query> {
+    pub(crate) fn beside_end(&self, tree: TreeId) -> Option<Query> {
         self.block.forest.base.position_query(tree, self.block.size(tree), true)
     }
 

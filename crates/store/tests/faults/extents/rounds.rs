@@ -96,6 +96,44 @@ async fn every_key_shape_takes_one_round_a_request_and_few_leaves_a_key() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_builder_s_notes_are_hashed_before_any_holder_has_answered() {
+    let mut history = History::new(64, 30_000, 4, 100, Field::from_noise).await;
+    // The notes then end past the base's last stripe, as they do behind a window of any size.
+    let notes = (3_000_000..3_004_200).map(|n| Field::from_noise(n).into());
+    history.push_items(TreeId::NOTES, notes.collect()).await;
+    let mut site = Site::spread(history).await;
+    site.run_to(5).await;
+    let (store, reference) = (&site.stores[&7], &site.history.reference);
+    let hashes = |store: &Store| {
+        store.snapshot(store.tip().number).unwrap().0.block.forest.trail_hashes.load(Relaxed)
+    };
+    let ops = |number: u64| {
+        let keys = || (0..50).map(|n| Field::from_noise(4_000_000 + 100 * number + n));
+        let write = Write::default().with(TreeId::NOTES, keys()).with(TreeId::NULLIFIERS, keys());
+        [Op::from(write), Read::Path { tree: TreeId::NOTES, index: LeafIndex(7) }.into()]
+    };
+    let (mut fork, mut whole) = (store.fork(None).unwrap(), reference.fork(None).unwrap());
+    assert_eq!(fork.run(&ops(0)).await, whole.run(&ops(0)).await);
+    let before = hashes(reference);
+    let (expected, next) = (whole.run(&ops(1)).await, ops(1));
+    let all = hashes(store) + hashes(reference) - before;
+    assert!(all > hashes(store));
+
+    let gate = Arc::new(tokio::sync::RwLock::new(()));
+    let closed = gate.clone().write_owned().await;
+    let hook = move |_, _| gate.clone().read_owned().map(|_| Ok(())).boxed();
+    *site.fleet.net.hook.lock() = Some(Arc::new(hook));
+    let open = async {
+        eventually("the notes are hashed", async || hashes(store) == all).await;
+        drop(closed);
+    };
+    assert_eq!(tokio::join!(fork.run(&next), open).0, expected);
+    assert_eq!(hashes(store), all);
+    drop(fork);
+    site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_proofs_of_old_new_and_absent_keys_take_one_round() {
     let mut site = Site::spread(History::new(63, 30_000, 8, 500, Field::from_noise).await).await;
     site.run_to(8).await;

@@ -1,0 +1,143 @@
+//! The base is whole here, and a yield stands for the round.
+
+use super::*;
+use crate::testing::TestChain;
+use forkwood_state::options::Options;
+use forkwood_trees::{Code, Field, LeafIndex};
+use std::sync::atomic::Ordering::Relaxed;
+
+const TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
+
+fn write(number: u64, items: u64) -> Write {
+    let keys = || (0..items).map(|n| Field::from_noise((1 << 40) + (number << 20) + n));
+    let write = Write::default().with(TreeId::NOTES, keys()).with(TreeId::NULLIFIERS, keys());
+    write.with(TreeId::PUBLIC_DATA, keys().map(|key| Item { key, value: key }))
+}
+
+fn path(tree: TreeId) -> Op {
+    Read::Path { tree, index: LeafIndex(7) }.into()
+}
+
+/// A block whose trees all end past the last stripe of the base.
+async fn block_past_the_base() -> (TestChain, View) {
+    let chain = TestChain::seeded(100_000, Options::default());
+    let mut written = chain.start.clone();
+    written.write(&write(0, 4200).into()).await.unwrap();
+    let block = chain.commit(&chain.start, written).await;
+    (chain, block)
+}
+
+/// A fork that has made three writes, and hashed none.
+async fn fork_of(block: &View, owner: Owner) -> State {
+    let mut state = State::new(block.clone(), None, Arc::default());
+    state.set_owner(owner).unwrap();
+    let writes = [1, 2, 3].map(|number| Op::from(write(number, 50)));
+    state.run(&writes, &mut Vec::new()).await.unwrap();
+    state
+}
+
+async fn builder(block: &View, name: &str) -> State {
+    fork_of(block, Owner::Builder(name.into())).await
+}
+
+#[derive(Debug)]
+struct Ran {
+    answers: Vec<Result<Answer>>,
+    in_round: u64,
+    in_series: u64,
+}
+
+async fn run(state: &mut State, ops: &[Op], has_idle_core: fn() -> bool) -> Ran {
+    let forest = state.view.block.forest.clone();
+    let hashes = || forest.trail_hashes.swap(0, Relaxed);
+    let (mut meanwhile, mut answers) = (Meanwhile::of(state, ops, has_idle_core), Vec::new());
+    hashes();
+    if let Some(meanwhile) = &mut meanwhile {
+        meanwhile.during(tokio::task::yield_now()).await;
+        meanwhile.return_hashes(state);
+    }
+    let in_round = hashes();
+    state.run(ops, &mut answers).await.unwrap();
+    meanwhile.inspect(|it| it.charge_if_refused(state, &answers));
+    Ran { answers, in_round, in_series: hashes() }
+}
+
+#[tokio::test]
+async fn only_the_paths_of_a_request_s_own_low_leaves_are_hashed_after_its_round() {
+    let (_chain, block) = block_past_the_base().await;
+    for tree in TREES {
+        let ops = [Op::Checkpoint, write(4, 50).into(), path(tree)];
+        let reader = Owner::Reader(format!("{tree:?}"));
+        let plain = run(&mut fork_of(&block, reader).await, &ops, || true).await;
+        assert_eq!(plain.in_round, 0);
+
+        let mut hashed_before = fork_of(&block, Owner::Reader("before".into())).await;
+        run(&mut hashed_before, &[path(tree)], || true).await;
+        let own = run(&mut hashed_before, &ops, || true).await.in_series;
+
+        let mut state = builder(&block, "builder").await;
+        let ran = run(&mut state, &ops, || true).await;
+        assert_eq!(ran.answers, plain.answers);
+        let all = ran.in_round + ran.in_series;
+        if tree == TreeId::NOTES {
+            assert_eq!((ran.in_series, all), (0, plain.in_series));
+        } else {
+            assert!(ran.in_series == own && 2 * own < plain.in_series, "{own}, {ran:?}");
+            assert!(all < plain.in_series * 5 / 4, "{all} for {}", plain.in_series);
+        }
+        // A followed segment would keep every point.
+        assert!(!state.view.cursors.iter().any(Cursor::is_shared));
+        assert_eq!(state.bytes(), hashed_before.bytes());
+    }
+}
+
+#[tokio::test]
+async fn a_busy_server_does_in_the_round_only_what_it_would_do_after_it() {
+    let (_chain, block) = block_past_the_base().await;
+    let roots = Op::from(Read::Roots);
+    for (ops, is_all_early) in
+        [(vec![roots.clone()], true), (vec![write(4, 50).into(), roots], false)]
+    {
+        let plain = run(&mut fork_of(&block, Owner::anyone()).await, &ops, || false).await;
+        let ran = run(&mut builder(&block, &ops.len().to_string()).await, &ops, || false).await;
+        assert_eq!(ran.answers, plain.answers);
+        assert_eq!(ran.in_round + ran.in_series, plain.in_series);
+        assert!(ran.in_round > 0 && (ran.in_series == 0) == is_all_early, "{ran:?}");
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_done_early_on_a_shared_trail_or_for_a_moment_that_may_not_come() {
+    let (_chain, block) = block_past_the_base().await;
+    let (next, read) = (Op::from(write(4, 50)), path(TreeId::NULLIFIERS));
+    let mut state = builder(&block, "builder").await;
+    let reverting = [Op::Revert, next.clone(), read.clone()];
+    let many_moments = [next.clone(), read.clone(), write(5, 50).into(), read.clone()];
+    assert!(Meanwhile::of(&mut state, &reverting, || true).is_none());
+    assert!(Meanwhile::of(&mut state, &many_moments, || true).is_none());
+    let _follower = builder(&block, "builder").await;
+    assert!(Meanwhile::of(&mut state, &[next, read], || true).is_none());
+}
+
+#[tokio::test]
+async fn a_refused_write_leaves_nothing_of_its_notes_but_their_charge() {
+    let (_chain, block) = block_past_the_base().await;
+    let no_such_tree = write(4, 1000).with(TreeId(99), [Field::from(1)]);
+    let duplicate = write(4, 1000).with(TreeId::NULLIFIERS, [Field::from_noise((1 << 40) + 1)]);
+    for (refused, code) in [(no_such_tree, Code::InvalidArgument), (duplicate, Code::DuplicateKey)]
+    {
+        let mut state = builder(&block, "builder").await;
+        let mut plain = fork_of(&block, Owner::Reader(format!("{code}"))).await;
+        let (ops, bytes) =
+            ([refused.into(), path(TreeId::NOTES), Read::Sizes.into()], state.bytes());
+        let ran = run(&mut state, &ops, || true).await;
+        assert_eq!(ran.answers[0].as_ref().unwrap_err().code, code);
+        assert_eq!(ran.answers, run(&mut plain, &ops, || true).await.answers);
+        assert!(state.bytes() > bytes + 1000 * 100, "{bytes}, then {}", state.bytes());
+
+        let ops = [write(4, 50).into(), path(TreeId::NOTES)];
+        let ran = run(&mut state, &ops, || true).await;
+        assert_eq!(ran.answers, run(&mut plain, &ops, || true).await.answers);
+        assert_eq!(state.view.roots().await, plain.view.roots().await);
+    }
+}
