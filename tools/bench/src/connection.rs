@@ -3,8 +3,10 @@
 use crate::message::{Assignment, News, Notice};
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use forkwood_chaos::history::Recorder;
 use futures::{SinkExt, Stream, StreamExt};
 use serde::{Serialize, de::DeserializeOwned};
+use std::{sync::Arc, time::Instant};
 use tokio::{net::TcpStream, sync::mpsc};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
@@ -12,6 +14,9 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// A host that takes no data for this long is lost. By default TCP waits a quarter of an hour.
 #[cfg(target_os = "linux")]
 const SILENCE_TIMEOUT_MS: u32 = 30_000;
+
+/// Of so many readings of the coordinator's clock, the one that came back soonest counts.
+const CLOCK_READINGS: usize = 16;
 
 pub struct Connection(Framed<TcpStream, LengthDelimitedCodec>);
 
@@ -38,11 +43,16 @@ impl Connection {
     pub async fn relay(
         mut self,
         assignment: Assignment,
+        clock: Arc<Recorder>,
         mut notices: mpsc::Receiver<Vec<Notice>>,
         news: mpsc::Sender<News>,
     ) -> Result<()> {
         self.0.codec_mut().set_max_frame_length(MAX_MESSAGE_BYTES);
         self.send(&Welcome::Ok(assignment)).await?;
+        for _ in 0..CLOCK_READINGS {
+            self.receive::<()>().await?;
+            self.send(&clock.now_us()).await?;
+        }
         loop {
             tokio::select! {
                 batch = notices.recv() => self.send(&batch.context("it fell too far behind")?).await?,
@@ -56,6 +66,20 @@ impl Connection {
                 }
             }
         }
+    }
+
+    /// What follows a worker's welcome. Gives a moment, and the coordinator's time then, to within
+    /// half a round trip.
+    pub async fn read_clock(&mut self) -> Result<(Instant, u64)> {
+        let mut readings = Vec::new();
+        for _ in 0..CLOCK_READINGS {
+            let sent = Instant::now();
+            self.send(&()).await?;
+            let us: u64 = self.receive().await?;
+            readings.push((sent.elapsed(), sent, us));
+        }
+        let (round_trip, sent, us) = readings.into_iter().min().expect("it has read the clock");
+        Ok((sent + round_trip / 2, us))
     }
 
     /// A worker's end: the notices, and a future that sends the news until there is no more.
@@ -77,4 +101,22 @@ impl Connection {
         };
         (frames.map(|frame| Ok(postcard::from_bytes(&frame?)?)), sending)
     }
+}
+
+#[tokio::test]
+async fn a_process_takes_the_coordinators_time_however_far_off_its_own_is() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let dialed = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let [mut worker, coordinator] = [dialed, listener.accept().await.unwrap().0]
+        .map(|socket| Connection::new(socket, MAX_MESSAGE_BYTES).unwrap());
+    let in_1970 = Arc::new(Recorder::in_memory(0).unwrap().with_clock((Instant::now(), 1 << 40)));
+    let assignment = Assignment { actors: Vec::new(), pause: <_>::default(), records: true };
+    let ((_notify, notices), (news, _heard)) = (mpsc::channel(1), mpsc::channel(1));
+    tokio::spawn(coordinator.relay(assignment, in_1970.clone(), notices, news));
+
+    worker.receive::<Welcome>().await.unwrap().unwrap();
+    let started = Instant::now();
+    let own = Recorder::in_memory(1).unwrap().with_clock(worker.read_clock().await.unwrap());
+    let difference = own.now_us().abs_diff(in_1970.now_us());
+    assert!(u128::from(difference) <= started.elapsed().as_micros(), "{difference}");
 }

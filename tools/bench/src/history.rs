@@ -28,10 +28,10 @@ pub struct RecordedFork {
 }
 
 impl History {
-    pub fn new(process: u32, slot_period: Duration) -> anyhow::Result<Arc<Self>> {
-        let recorder = Arc::new(Recorder::in_memory(process)?);
+    pub fn new(recorder: Recorder, slot_period: Duration) -> Arc<Self> {
+        let recorder = Arc::new(recorder);
         let caller = Caller { recorder: recorder.clone(), server: None };
-        Ok(Arc::new(Self { recorder, caller, meter: Meter::new(slot_period) }))
+        Arc::new(Self { recorder, caller, meter: Meter::new(slot_period) })
     }
 
     pub async fn tip(&self, client: &Client) -> Result<Header> {

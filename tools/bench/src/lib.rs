@@ -2,7 +2,7 @@
 //!
 //! A coordinator keeps the clock and counts votes. Workers, in its own process and in any number of
 //! others, play the builders, validators and readers. Every answer is held to what the generator
-//! knows of it, and after the run a sample is checked against an independent reference.
+//! knows of it, and a sample from the whole run is checked against an independent reference.
 
 mod assignment;
 mod audit;
@@ -53,6 +53,7 @@ pub use workload::{Execution, KeyShape, Pace, Span, WARM_UP_SLOTS, WitnessMode, 
 
 use anyhow::{Context, Result, ensure};
 use coordinator::Coordinator;
+use forkwood_chaos::history::Recorder;
 use forkwood_client::{Client, ClientConfig, TlsFiles};
 use forkwood_trees::Answer;
 use history::History;
@@ -117,7 +118,7 @@ pub async fn run(workload: &Workload, config: &ClientConfig, options: &Options) 
     options.validate(workload)?;
     let client = Client::connect(config).await.context("connecting to the cluster")?;
     let origin = Arc::new(Origin::new(client.genesis())?);
-    let history = History::new(0, workload.period())?;
+    let history = History::new(Recorder::in_memory(0)?, workload.period());
     let coordinator = Coordinator::new(workload, options, client, origin.clone(), history.clone());
     let coordinator = Arc::new(coordinator.await?);
     let mut connections = BTreeMap::new();
@@ -146,7 +147,8 @@ pub async fn run(workload: &Workload, config: &ClientConfig, options: &Options) 
     let mut own_notices = coordinator.workers.register(0, own.clone());
     for ((process, connection), actors) in connections.into_iter().zip(assignments) {
         let notices = coordinator.workers.register(process, actors.clone());
-        let relayed = connection.relay(assign(&actors), notices, news.clone());
+        let relayed =
+            connection.relay(assign(&actors), history.recorder.clone(), notices, news.clone());
         let coordinator = coordinator.clone();
         tasks.spawn(async move {
             relayed.await.unwrap_or_else(|why| coordinator.lost(process, &actors, &why))
@@ -169,9 +171,11 @@ pub async fn assist(workload: &Workload, config: &ClientConfig, options: &Option
     let team = team.context("only a team's processes after the first assist")?;
     let client = connect_with_retries(config).await.context("connecting to the cluster")?;
     let origin = Arc::new(Origin::new(client.genesis())?);
-    let history = History::new(team.process, workload.period())?;
     drop(client);
-    let (connection, assignment) = team.join(workload, options).await?;
+    let (mut connection, assignment) = team.join(workload, options).await?;
+    let clock = connection.read_clock().await.context("reading the coordinator's clock")?;
+    let recorder = Recorder::in_memory(team.process)?.with_clock(clock);
+    let history = History::new(recorder, workload.period());
     let clients = assignment.actors.len();
     (options.progress)(&format!(
         "process {} has joined the run with {clients} clients",

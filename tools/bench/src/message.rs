@@ -1,6 +1,6 @@
 //! What the processes of a run tell each other: slots, proposals, votes and results.
 //!
-//! Only a history carries points in time, so the report does not need the hosts' clocks to agree.
+//! Only a history carries points in time, and those are by the coordinator's clock.
 
 use crate::chain::{Advance, Pending};
 use crate::{assignment::Actor, recipe::Recipe, split::Split, tally::Tally};

@@ -40,6 +40,11 @@ impl Recorder {
         Self::new(Sink::Memory(Vec::new()), host)
     }
 
+    /// Tells the time by another host's clock, which showed `us` at that moment.
+    pub fn with_clock(self, (moment, us): (Instant, u64)) -> Self {
+        Self { origin: (moment, us), ..self }
+    }
+
     fn new(sink: Sink, host: u32) -> anyhow::Result<Self> {
         let origin = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64);
         let labels = (u64::from(host) << 32).into();
