@@ -16,8 +16,14 @@ client = forkwood.connect(sys.argv[1])
 client.expect_no_building()
 with client.view(proposal["parent"]) as view:
     view.load(proposal["keys"])
-    for transfer in proposal["transfers"]:
-        execute(view, Transfer(*transfer))
+    transfers = [Transfer(*transfer) for transfer in proposal["transfers"]]
+    relies_on_list = True
+    for at, transfer in enumerate(transfers):
+        # Each key that the builder has left out would take a round trip of its own.
+        if relies_on_list and view.fetches.misses > 0:
+            view.dry_run(transfers[at:], execute)
+            relies_on_list = False
+        execute(view, transfer)
     if view.roots() != claimed:
         sys.exit("the proposal's roots are wrong")
 print(f"the proposal on block {proposal['parent']} is valid")

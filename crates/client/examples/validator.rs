@@ -19,7 +19,13 @@ async fn main() -> Result<(), Box<dyn Error>> {
     // Named by number, the base is right even if the tip has moved on.
     let view = ExecutorView::open(&client, Some(base)).await?;
     view.load(&keys).await;
-    for transfer in &transfers {
+    let mut relies_on_list = true;
+    for (at, transfer) in transfers.iter().enumerate() {
+        // Each key that the builder has left out would take a round trip of its own.
+        if relies_on_list && view.fetches().misses > 0 {
+            view.dry_run(&transfers[at..], execute).await?;
+            relies_on_list = false;
+        }
         execute(view.clone(), transfer).await?;
     }
     if view.roots().await? != roots {

@@ -53,6 +53,11 @@ impl Block {
         for transfer in &self.transfers {
             self.execute_one(state, transfer).await?;
         }
+        self.close(state)
+    }
+
+    /// What follows the last transaction.
+    pub fn close(&self, state: &mut impl State) -> Result<()> {
         let closing = Recipe { txs: 0, ..self.recipe }.write(&self.origin, 0..1);
         for (tree, items) in closing.trees {
             items.into_iter().try_for_each(|item| state.append(tree, item.key))?;

@@ -10,17 +10,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Flat out, with a deadline that no machine misses.
-const SMALL: &str = "initial_leaves = 20000\npace = 'flat'\nslot_period_ms = 600000\nslots = 4\n\
+pub const SMALL: &str = "initial_leaves = 20000\npace = 'flat'\nslot_period_ms = 600000\nslots = 4\n\
     txs_per_block = 60\nvalidators = 6\nbuilders = 2\nhold_ms = 20\n";
 
-fn shell() -> Shell {
+pub fn shell() -> Shell {
     let shell = Shell::with_cluster("--leaves 20000 --history-blocks 12");
     shell.write("w.toml", SMALL);
     shell
 }
 
 #[track_caller]
-fn assert_clean(report: &Value) {
+pub fn assert_clean(report: &Value) {
     for key in ["wrong", "missed_slots", "late_validators"] {
         assert_eq!(report[key], 0, "{key} in {report}");
     }
@@ -217,6 +217,10 @@ fn transfers_take_a_few_round_trips_with_prefetching_and_one_a_miss_without() {
     let [[builds, round_trips, misses], [validations, loads, validators_misses]] = fetches("");
     assert_eq!((round_trips, misses, validators_misses), (2 * builds, 0, 0));
     assert!((validations..=2 * validations).contains(&loads), "{loads} for {validations}");
+    // One transfer's four reads, the list in two steps, and a dry run of two levels.
+    let [_, [validations, round_trips, misses]] = fetches("--set divergent_share=1");
+    assert!((1..=4 * validations).contains(&misses), "{misses} for {validations}");
+    assert!(round_trips <= (4 + 2 + 2) * validations, "{round_trips} for {validations}");
     for [executions, round_trips, misses] in fetches("--set prefetch=false --set slots=1") {
         assert!(round_trips == misses && misses > 400 * executions, "{round_trips}, {misses}");
     }

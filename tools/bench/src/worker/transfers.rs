@@ -2,7 +2,7 @@
 
 use super::{script::ExecutionOptions, shared::Shared};
 use crate::outcome::{Kind, Outcome};
-use crate::transfers::State;
+use crate::transfers::{Block, State, Transfer};
 use crate::{Execution, recipe::Recipe, sample::Sample};
 use forkwood_client::{ExecutorView, KeyList};
 use forkwood_trees::{Answer, Field, Read, Result, TreeId, TreeState};
@@ -24,15 +24,18 @@ pub async fn execute(
         match keys {
             _ if !shared.workload.prefetch => {}
             Some(keys) => state.request(view.load(keys).map(Ok)).await?,
-            None => {
-                let block = &block;
-                let dry = |view, transfer| async move {
-                    block.execute_one(&mut Metered::new(shared, view, false), transfer).await
-                };
-                state.request(view.dry_run(&block.transfers, dry)).await?;
-            }
+            None => state.dry_run(&block, &block.transfers).await?,
         }
-        block.execute(&mut state).await?;
+        // A list has only the keys of its builder's transactions, if it has all of those.
+        let mut relies_on_list = shared.workload.prefetch && keys.is_some();
+        for (at, transfer) in block.transfers.iter().enumerate() {
+            if relies_on_list && view.fetches().misses > 0 {
+                state.dry_run(&block, &block.transfers[at..]).await?;
+                relies_on_list = false;
+            }
+            block.execute_one(&mut state, transfer).await?;
+        }
+        block.close(&mut state)?;
         state.is_timed = false;
         state.request(view.roots()).await
     };
@@ -66,6 +69,13 @@ struct Metered<'a> {
 impl<'a> Metered<'a> {
     fn new(shared: &'a Shared, view: ExecutorView, is_timed: bool) -> Self {
         Self { shared, view, is_timed, reads: 0, misses: 0 }
+    }
+
+    async fn dry_run(&self, block: &Block, transfers: &[Transfer]) -> Result<()> {
+        let dry = |view, transfer| async move {
+            block.execute_one(&mut Metered::new(self.shared, view, false), transfer).await
+        };
+        self.request(self.view.dry_run(transfers, dry)).await.map(drop)
     }
 
     async fn request<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
