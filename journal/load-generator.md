@@ -16,6 +16,7 @@ alone would miss a rare fault, so every read is also held to what needs no tree.
 link, low leaf, `find`, witness, path and root, and each is caught.
 
 What it cannot prove is that a value is absent from an append-only tree. That rests on the generator's own knowledge alone.
+How it reaches blocks that are pruned before the run ends is in [auditing-fast-runs](auditing-fast-runs.md).
 
 ## What failed used to drop out of the report
 

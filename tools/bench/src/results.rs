@@ -1,13 +1,10 @@
 //! What the coordinator has gathered so far, for the report.
 
 use crate::{latencies::millis, split::Chains, steps::Steps};
-use crate::{sample::Sample, tally::Tally, workload::WARM_UP_SLOTS};
+use crate::{tally::Tally, workload::WARM_UP_SLOTS};
 use forkwood_trees::BlockNumber;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, time::Duration};
-
-/// The audit needs readable bases, so only the newest slots' samples are kept.
-const SAMPLED_SLOTS: usize = 256;
 
 #[derive(Default)]
 pub struct Results {
@@ -16,9 +13,6 @@ pub struct Results {
     pub tallies: BTreeMap<u32, Tally>,
     /// The warm-up and the audit, of which only wrong answers are reported.
     pub unmeasured: Tally,
-    samples: BTreeMap<u32, Vec<Sample>>,
-    /// The recipes that became blocks, by id.
-    pub committed: BTreeSet<u64>,
     /// By server, the new blocks that it could not fork when first asked, though it answered.
     pub lagging: BTreeMap<u64, BTreeSet<BlockNumber>>,
     /// By server, the new blocks for which nobody waited, since it was silent or draining.
@@ -30,16 +24,8 @@ pub struct Results {
 }
 
 impl Results {
-    pub fn add(&mut self, slot: u32, mut tally: Tally) {
-        self.samples.entry(slot).or_default().append(&mut tally.samples);
-        if self.samples.len() > SAMPLED_SLOTS {
-            self.samples.pop_first();
-        }
-        self.of_slot(slot).add(&tally);
-    }
-
-    pub fn take_samples(&mut self) -> Vec<Sample> {
-        std::mem::take(&mut self.samples).into_values().flatten().collect()
+    pub fn add(&mut self, slot: u32, tally: &Tally) {
+        self.of_slot(slot).add(tally);
     }
 
     fn of_slot(&mut self, slot: u32) -> &mut Tally {

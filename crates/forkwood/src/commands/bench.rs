@@ -66,7 +66,7 @@ pub struct Args {
     /// Which of them this one is, from 0. Process 0 keeps the clock and prints the report
     #[arg(long, value_name = "K", requires = "meet")]
     process: Option<u32>,
-    /// Falsify each path that a fork returns, to see that the checks notice
+    /// Falsify each path and balance that a fork returns, to see that the checks notice
     #[arg(long)]
     plant_wrong_answers: bool,
     #[command(flatten)]
@@ -137,10 +137,13 @@ impl Args {
             }
         }
         let team = self.meet.clone().zip(self.processes.zip(self.process));
-        let falsify: Tamper = Arc::new(|answer| {
-            if let Answer::Path(path) = answer {
-                path[0] = Field::from(1);
+        let falsify: Tamper = Arc::new(|answer| match answer {
+            Answer::Path(path) => path[0] = Field::from(1),
+            // Transfers read no path. All their executors err alike, so only the reference can tell.
+            Answer::Values(values) => {
+                *values = values.iter().map(|value| value.and(Some(Field::from(1)))).collect();
             }
+            _ => {}
         });
         Ok(Options {
             identities,

@@ -3,6 +3,7 @@
 mod archive;
 mod backup;
 mod backup_shares;
+mod bench_audit;
 mod bench_runs;
 mod certificates;
 mod conformance;

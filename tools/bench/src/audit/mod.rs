@@ -1,9 +1,15 @@
-//! Checking sampled answers after the run, by executing their blocks again on a reference.
+//! Checking sampled answers, by executing their blocks again on a reference.
 //!
 //! The reference needs no copy of the state. It asks the cluster for the leaves and paths that a
 //! block touches in its base, checks that they hash to the base's roots, and goes on from there.
+//!
+//! A base that will not outlive the run is read while it lasts. All else waits until the slots have
+//! ended, the hashing above all, so that it takes none of their time.
 
+mod base;
+mod case;
 mod plain;
+mod pool;
 mod sponge;
 mod spot;
 mod tree;
@@ -11,35 +17,41 @@ mod tree;
 pub use spot::spot_check;
 
 use crate::recipe::{Origin, Recipe, STATE_TREES};
-use crate::sample::Sample;
-use crate::{Execution, Workload, rng::SeededRng, tally::Tally, transfers::Block};
-use anyhow::bail;
+use crate::{WARM_UP_SLOTS, Workload, rng::SeededRng, sample::Sample, tally::Tally};
+use base::Base;
+use case::Case;
 use forkwood_client::Client;
-use forkwood_trees::{
-    Answer, BlockNumber, Code, Field, Header, LeafIndex, Read, Result, TreeId, TreeSpec, Write,
-};
-use futures::{StreamExt, TryStreamExt, stream};
+use forkwood_trees::{BlockNumber, Code, Error, Result};
+use parking_lot::Mutex;
+use pool::Pool;
 use serde::Serialize;
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tree::{Evidence, PartialTree};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
-/// Blocks are executed again until they hold this many leaves, which takes some seconds.
+/// Blocks are executed again until they hold this many leaves, which takes some seconds. The last
+/// window has that much. Each slot before it has its even share of as much again.
 const LEAF_BUDGET: u64 = 200_000;
 /// Counted against the budget for each block, however small.
 const MIN_LEAVES_PER_BLOCK: u64 = 1000;
 /// An audit of fewer answers proves nothing, unless the run had hardly more.
 const LEAST_ANSWERS: u64 = 100;
-const READS_PER_REQUEST: usize = 1000;
-const REQUESTS_AT_ONCE: usize = 8;
+/// A longer window counts as this long, which bounds the samples that wait.
+const LONGEST_WINDOW: u64 = 256;
 
 /// How much the reference checked.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Audited {
+    /// The checked samples, and the values that the reference read to execute transfers.
     pub answers: u64,
-    /// Blocks, committed or not, and past states that those answers came from.
+    /// The answers that the clients kept for the audit, and those of them that it did not check.
+    pub samples: u64,
+    pub samples_unchecked: u64,
+    /// Blocks, committed or not, and past states that the checked answers came from.
     pub views: u64,
-    /// Views whose base had been pruned.
+    /// Those whose base was read during the run.
+    pub views_read_early: u64,
+    /// Views that were picked, but whose base had been pruned, or was out of reach during the run.
     pub views_unreadable: u64,
     /// Why other views could not be checked. Each fails the run.
     pub failures: Vec<String>,
@@ -49,199 +61,177 @@ pub struct Audited {
     pub spot_checked_leaves: u64,
 }
 
-/// Checks as many samples as the budget allows, and counts the wrong ones in `tally`.
-pub async fn audit(
-    client: &Client,
-    (workload, origin): (&Workload, &Arc<Origin>),
-    samples: Vec<Sample>,
-    committed: &BTreeSet<u64>,
-    oldest_readable: BlockNumber,
-    mut rng: SeededRng,
-    tally: &mut Tally,
-) -> Audited {
-    let least_answers = (samples.len() as u64 / 2).clamp(1, LEAST_ANSWERS);
-    // Taking the kinds in turn keeps the many losing blocks from crowding out the others.
-    let mut kinds: [BTreeMap<_, Vec<Sample>>; 4] = Default::default();
-    for sample in samples {
-        let Recipe { base, id, detour, .. } = sample.recipe;
-        let kind = match detour {
-            None if committed.contains(&id) => 0,
-            _ if sample.recipe.txs == 0 => 1,
-            None => 2,
-            Some(_) => 3,
-        };
-        kinds[kind].entry((base, id, detour)).or_default().push(sample);
+pub struct Auditor {
+    client: Client,
+    workload: Workload,
+    origin: Arc<Origin>,
+    window: u64,
+    pool: Mutex<Pool>,
+    progress: watch::Sender<Progress>,
+    slots_ended: CancellationToken,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    slots: u64,
+    /// The newest block that a slot has committed.
+    tip: u64,
+}
+
+/// What has been read so far.
+#[derive(Default)]
+pub struct Gathered {
+    unchecked: Vec<Case>,
+    samples: u64,
+    audited: Audited,
+}
+
+impl Auditor {
+    pub fn new(client: Client, workload: Workload, origin: Arc<Origin>, window: u64) -> Arc<Self> {
+        Arc::new(Self {
+            pool: Pool::new(SeededRng::new(workload.seed).named("audit")).into(),
+            client,
+            workload,
+            origin,
+            window: window.min(LONGEST_WINDOW),
+            progress: <_>::default(),
+            slots_ended: <_>::default(),
+        })
     }
-    let mut kinds = kinds.map(|views| views.into_values().collect::<Vec<_>>());
-    let mut audited = Audited { least_answers, ..Audited::default() };
-    let mut leaves = 0;
-    for views in &mut kinds {
-        let pruned = views.extract_if(.., |view| view[0].recipe.base < oldest_readable);
-        audited.views_unreadable += pruned.count() as u64;
+
+    pub fn add(&self, samples: Vec<Sample>) {
+        self.pool.lock().add(samples);
     }
-    for kind in [0, 1, 2, 3, 0, 1].into_iter().cycle() {
-        if leaves >= LEAF_BUDGET || kinds.iter().all(Vec::is_empty) {
-            break;
-        }
-        let count = kinds[kind].len();
-        if count == 0 {
-            continue;
-        }
-        // The newest block first, since its base is the likeliest to be readable.
-        let place = if leaves == 0 { count - 1 } else { rng.below(count as u64) as usize };
-        let view = kinds[kind].swap_remove(place);
-        let recipe = view[0].recipe;
-        let checked = async {
-            let base = client.header(recipe.base).await?;
-            let steps = steps_of(client, (workload, origin), &base, view).await?;
-            Result::<_>::Ok((steps.len() as u64, audit_view(client, origin, base, steps).await?))
-        };
-        match checked.await {
-            Ok((answers, faults)) => {
-                audited.answers += answers;
-                faults.into_iter().for_each(|fault| tally.found_wrong(fault));
-            }
-            Err(error) if error.code == Code::BlockPruned => {
-                audited.views_unreadable += 1;
-                leaves += MIN_LEAVES_PER_BLOCK / 10;
+
+    pub fn note_committed(&self, recipe: &Recipe) {
+        self.pool.lock().note_committed(recipe);
+    }
+
+    /// A slot has ended, with this block.
+    pub fn note_slot(&self, block: Option<BlockNumber>) {
+        self.progress.send_modify(|it| {
+            (it.slots, it.tip) = (it.slots + 1, it.tip.max(block.map_or(0, |block| block.0)));
+        });
+        let oldest = (self.progress.borrow().tip + 1).saturating_sub(self.window);
+        self.pool.lock().forget_bases_before(BlockNumber(oldest));
+    }
+
+    pub fn note_slots_ended(&self) {
+        self.slots_ended.cancel();
+    }
+
+    /// Until the slots have ended, reads views whose bases will have left the window by then.
+    pub async fn gather_early(self: Arc<Self>) -> Gathered {
+        let all_slots = u64::from(WARM_UP_SLOTS + self.workload.slots);
+        let budget_by =
+            |slots: u64| LEAF_BUDGET * slots.min(all_slots.saturating_sub(self.window)) / all_slots;
+        let (mut gathered, mut progress) = (Gathered::default(), self.progress.subscribe());
+        // It saves up for a large view, or small ones would always come first.
+        let (mut spent, mut needed) = (0, MIN_LEAVES_PER_BLOCK);
+        while !self.slots_ended.is_cancelled() {
+            let Progress { slots, tip } = *progress.borrow_and_update();
+            let (left, most) = (budget_by(slots), budget_by(all_slots));
+            let (left, most) = (left.saturating_sub(spent), most.saturating_sub(spent));
+            // The oldest quarter of the window may be gone before a fork can pin it.
+            let oldest = (tip + 1 + self.window / 4).saturating_sub(self.window);
+            let newest = tip.min((tip + all_slots).saturating_sub(slots + self.window));
+            let may_be_paid_for = left >= needed;
+            let is_paid_for = |recipe: &Recipe| {
+                let cost = cost_of(recipe);
+                needed = if cost <= most { cost } else { MIN_LEAVES_PER_BLOCK };
+                cost <= left
+            };
+            let view = match may_be_paid_for {
+                true => self.pool.lock().take(oldest..=newest, is_paid_for),
+                false => None,
+            };
+            let Some(view) = view else {
+                self.slots_ended.run_until_cancelled(progress.changed()).await;
                 continue;
+            };
+            needed = MIN_LEAVES_PER_BLOCK;
+            let (recipe, samples) = (view[0].recipe, view.len());
+            let case = async {
+                let pin = self.client.fork(Some(recipe.base)).await?;
+                self.gather(&Base::Pinned(&pin, &self.slots_ended), view).await
+            };
+            // Servers may be failing on purpose while the slots run.
+            let passing =
+                [Code::BlockPruned, Code::ForkNotFound, Code::Unavailable, Code::Overloaded];
+            spent += gathered.add(&recipe, samples, case.await, &passing);
+        }
+        gathered.audited.views_read_early = gathered.audited.views;
+        gathered
+    }
+
+    /// Checks what was gathered and as much of the last window as the budget allows, and counts the
+    /// wrong answers in `tally`.
+    pub async fn finish(
+        &self,
+        mut gathered: Gathered,
+        oldest_readable: BlockNumber,
+        tally: &mut Tally,
+    ) -> Audited {
+        let mut spent = 0;
+        loop {
+            for case in gathered.unchecked.drain(..) {
+                case.check().await.into_iter().for_each(|fault| tally.found_wrong(fault));
+            }
+            let is_paid_for = |_: &Recipe| spent < LEAF_BUDGET;
+            let view = self.pool.lock().take(oldest_readable.0..=u64::MAX, is_paid_for);
+            let Some(view) = view else { break };
+            let (recipe, samples) = (view[0].recipe, view.len());
+            let case = async {
+                let header = self.client.header(recipe.base).await?;
+                self.gather(&Base::Block(&self.client, &header), view).await
+            };
+            spent += gathered.add(&recipe, samples, case.await, &[Code::BlockPruned]);
+        }
+        let samples = self.pool.lock().sampled;
+        Audited {
+            samples,
+            samples_unchecked: samples - gathered.samples,
+            least_answers: (samples / 2).clamp(1, LEAST_ANSWERS),
+            ..gathered.audited
+        }
+    }
+
+    async fn gather(&self, base: &Base<'_>, view: Vec<Sample>) -> Result<Case> {
+        Case::gather((&self.workload, &self.origin), base, view).await
+    }
+}
+
+impl Gathered {
+    /// Gives what the attempt takes from the budget. Only the `excused` errors fail no run.
+    fn add(
+        &mut self,
+        recipe: &Recipe,
+        samples: usize,
+        case: Result<Case>,
+        excused: &[Code],
+    ) -> u64 {
+        match case {
+            Ok(case) => {
+                self.samples += samples as u64;
+                self.audited.answers += case.answers();
+                self.audited.views += 1;
+                self.unchecked.push(case);
+                cost_of(recipe)
+            }
+            Err(Error { code, .. }) if excused.contains(&code) => {
+                self.audited.views_unreadable += 1;
+                MIN_LEAVES_PER_BLOCK / 10
             }
             Err(error) => {
-                audited.failures.push(format!("block {}: {error}", recipe.base));
-                leaves += LEAF_BUDGET / 4;
-                continue;
+                self.audited.failures.push(format!("block {}: {error}", recipe.base));
+                LEAF_BUDGET / 4
             }
         }
-        audited.views += 1;
-        let added = STATE_TREES.map(|tree| recipe.leaves_before(tree, recipe.txs));
-        leaves += added.iter().sum::<u64>().max(MIN_LEAVES_PER_BLOCK);
     }
-    audited
 }
 
-/// The samples of one recipe in order, each with what was written since the one before.
-async fn steps_of(
-    client: &Client,
-    (workload, origin): (&Workload, &Arc<Origin>),
-    base: &Header,
-    mut samples: Vec<Sample>,
-) -> Result<Vec<(Write, Sample)>> {
-    let Sample { recipe, execution, .. } = samples[0];
-    if execution == Execution::Transfers {
-        let block = Block::new(origin.clone(), recipe, workload.revert_share());
-        let (values, mut write) = plain::execute(client, base, &block, &samples[0]).await?;
-        let before = values.into_iter().map(|sample| (Write::default(), sample));
-        let after = samples.into_iter().map(|sample| (std::mem::take(&mut write), sample));
-        return Ok(before.chain(after).collect());
-    }
-    samples.sort_by_key(|sample| sample.txs);
-    let mut written = 0;
-    let mut write_up_to = |txs| recipe.write(origin, std::mem::replace(&mut written, txs)..txs);
-    Ok(samples.into_iter().map(|sample| (write_up_to(sample.txs), sample)).collect())
-}
-
-/// What is wrong among these steps.
-async fn audit_view(
-    client: &Client,
-    origin: &Origin,
-    base: Header,
-    steps: Vec<(Write, Sample)>,
-) -> Result<Vec<String>> {
-    let block = base.number;
-    let mut given = Vec::new();
-    for (tree, spec) in origin.genesis.iter() {
-        let (mut keys, mut indices) = (Vec::new(), BTreeSet::new());
-        for (write, sample) in &steps {
-            let items = write.trees.iter().filter(|(to, _)| *to == tree && spec.kind.is_indexed());
-            keys.extend(items.flat_map(|(_, items)| items).map(|item| item.key));
-            match &sample.read {
-                Read::Leaf { tree: of, index } | Read::Path { tree: of, index } if *of == tree => {
-                    indices.insert(index.0);
-                }
-                Read::LowLeaf { tree: of, key } if *of == tree => keys.push(*key),
-                Read::Find { tree: of, values: more, .. }
-                | Read::Values { tree: of, keys: more }
-                    if *of == tree =>
-                {
-                    keys.extend(more)
-                }
-                _ => {}
-            }
-        }
-        keys.sort_unstable();
-        keys.dedup();
-        given.push((spec.clone(), evidence(client, &base, tree, spec, keys, indices).await?));
-    }
-
-    let check = move || -> anyhow::Result<Vec<String>> {
-        let trees = given.into_iter().zip(&base.trees);
-        let trees = trees.map(|((spec, evidence), state)| {
-            let proven = PartialTree::proven(&spec, *state, evidence);
-            proven.map_err(|fault| fault.context(spec.name))
-        });
-        let mut trees = trees.collect::<anyhow::Result<Vec<_>>>()?;
-        let mut faults = Vec::new();
-        for (write, Sample { txs, read, answer, .. }) in steps {
-            for (tree, items) in write.trees {
-                items.into_iter().try_for_each(|item| trees[tree.at()].write(item))?;
-            }
-            let right = match &read {
-                Read::Roots => Answer::Roots(trees.iter_mut().map(PartialTree::state).collect()),
-                Read::Leaf { tree, .. }
-                | Read::Path { tree, .. }
-                | Read::LowLeaf { tree, .. }
-                | Read::Values { tree, .. }
-                | Read::Find { tree, .. } => trees[tree.at()].answer(&read)?,
-                _ => bail!("{read:?} is never sampled"),
-            };
-            if answer != right {
-                faults.push(format!(
-                    "after {txs} transactions on block {block}, {read:?} gave {answer:?}, not {right:?}"
-                ));
-            }
-        }
-        Ok(faults)
-    };
-    let checked = tokio::task::spawn_blocking(check).await.expect("the reference does not panic");
-    Ok(checked.unwrap_or_else(|fault| vec![format!("block {block}: {fault:#}")]))
-}
-
-/// The leaves and paths in `base` of these indices, of these keys and of the first free index.
-async fn evidence(
-    client: &Client,
-    base: &Header,
-    tree: TreeId,
-    spec: &TreeSpec,
-    keys: Vec<Field>,
-    mut indices: BTreeSet<u64>,
-) -> Result<Vec<Evidence>> {
-    let look_up = |key| match spec.kind.is_indexed() {
-        true => Read::LowLeaf { tree, key },
-        false => Read::Find { tree, values: vec![key], from: LeafIndex(0) },
-    };
-    for answer in read_all(client, base, keys.into_iter().map(look_up).collect()).await? {
-        match answer {
-            Answer::LowLeaf(low) => indices.extend([low.index.0]),
-            Answer::Find(found) => indices.extend(found.into_iter().flatten().map(|at| at.0)),
-            _ => {}
-        }
-    }
-    let size = base.trees[tree.at()].size;
-    indices.retain(|&index| index < size);
-    indices.insert(size.min(spec.capacity() - 1));
-    let reads = indices.iter().map(|&index| LeafIndex(index));
-    let reads = reads.flat_map(|index| [Read::Leaf { tree, index }, Read::Path { tree, index }]);
-    let mut answers = read_all(client, base, reads.collect()).await?.into_iter();
-    let evidence = |index| match (answers.next(), answers.next()) {
-        (Some(Answer::Leaf(leaf)), Some(Answer::Path(path))) => Evidence { index, leaf, path },
-        // The reference refuses an empty path.
-        _ => Evidence { index, leaf: None, path: Vec::new() },
-    };
-    Ok(indices.into_iter().map(evidence).collect())
-}
-
-async fn read_all(client: &Client, base: &Header, reads: Vec<Read>) -> Result<Vec<Answer>> {
-    let requests: Vec<_> = reads.chunks(READS_PER_REQUEST).map(<[Read]>::to_vec).collect();
-    let requests = stream::iter(requests).map(|reads| client.read(base.number, reads));
-    requests.buffered(REQUESTS_AT_ONCE).flat_map(stream::iter).try_collect().await
+/// In leaves of the budget.
+fn cost_of(recipe: &Recipe) -> u64 {
+    let added = STATE_TREES.map(|tree| recipe.leaves_before(tree, recipe.txs));
+    added.iter().sum::<u64>().max(MIN_LEAVES_PER_BLOCK)
 }

@@ -1,10 +1,9 @@
 //! Executing a block of transfers on plain maps, with none of the client's view.
 
-use super::read_all;
+use super::base::Base;
 use crate::sample::Sample;
 use crate::transfers::{Block, State};
-use forkwood_client::Client;
-use forkwood_trees::{Answer, Code, Field, Header, Item, Read, Result, TreeId, Write};
+use forkwood_trees::{Answer, Code, Field, Item, Read, Result, TreeId, Write};
 use std::collections::{BTreeMap, BTreeSet};
 
 type Key = (TreeId, Field);
@@ -21,8 +20,7 @@ struct PlainMaps<'a> {
 
 /// The block's one write, and the base's values that it rests on as samples for the reference.
 pub async fn execute(
-    client: &Client,
-    base: &Header,
+    base: &Base<'_>,
     block: &Block,
     like: &Sample,
 ) -> Result<(Vec<Sample>, Write)> {
@@ -38,7 +36,7 @@ pub async fn execute(
             return Ok((samples, Write { trees }));
         }
         let read = |&(tree, key): &Key| Read::Values { tree, keys: vec![key] };
-        let answers = read_all(client, base, unknown.iter().map(read).collect()).await?;
+        let answers = base.read_all(unknown.iter().map(read).collect()).await?;
         for (key, answer) in unknown.into_iter().zip(answers) {
             let Answer::Values(given) = &answer else {
                 return Err(Code::Unavailable.because("the server gave the wrong kind of answer"));

@@ -3,7 +3,7 @@
 //! The audit executes only some blocks, and asks whichever server the client picks. This covers
 //! every block and every server, at the cost of a hundred reads on each.
 
-use super::{evidence, tree::PartialTree};
+use super::{base::Base, tree::PartialTree};
 use crate::recipe::{Origin, STATE_TREES};
 use crate::rng::SeededRng;
 use crate::{meter::Meter, outcome::Kind};
@@ -34,7 +34,9 @@ pub async fn spot_check(
             let (client, mut given) = (client.on(server), Vec::new());
             for (tree, indices) in asked.clone() {
                 let spec = &origin.genesis.trees[tree.at()];
-                given.push(evidence(&client, block, tree, spec, Vec::new(), indices).await?);
+                given.push(
+                    Base::Block(&client, block).evidence(tree, spec, Vec::new(), indices).await?,
+                );
             }
             Result::Ok(given)
         };

@@ -15,7 +15,7 @@ use crate::recipe::Origin;
 use crate::report::{Report, Run, cost::Reading};
 use crate::results::Results;
 use crate::workload::WARM_UP_SLOTS;
-use crate::{Options, Pace, Workload, audit::audit, chain::Chain, rng::SeededRng};
+use crate::{Options, Pace, Workload, audit::Auditor, chain::Chain, rng::SeededRng};
 use anyhow::{Context, Result, ensure};
 use forkwood_chaos::history::Call;
 use forkwood_client::Client;
@@ -53,6 +53,7 @@ pub struct Coordinator {
     /// Where each open round takes its news, stamped on arrival.
     rounds: Mutex<HashMap<Round, mpsc::Sender<(Instant, Progress)>>>,
     results: Mutex<Results>,
+    auditor: Arc<Auditor>,
     spot_checks: TaskTracker,
 }
 
@@ -67,8 +68,10 @@ impl Coordinator {
         let create =
             |path| File::create_new(path).with_context(|| format!("cannot create {path:?}"));
         let mut statuses = client.status().await.into_iter().flat_map(|(_, status)| status);
+        let history_blocks = statuses.next().context("no server gave its status")?.history_blocks;
         Ok(Self {
-            history_blocks: statuses.next().context("no server gave its status")?.history_blocks,
+            auditor: Auditor::new(client.clone(), workload.clone(), origin.clone(), history_blocks),
+            history_blocks,
             workload: workload.clone(),
             options: options.clone(),
             client,
@@ -97,7 +100,10 @@ impl Coordinator {
                 News::Done(process) => {
                     membership.send_modify(|all| _ = all.working.remove(&process))
                 }
-                News::Tally(slot, tally) => self.results.lock().add(slot, *tally),
+                News::Tally(slot, tally) => {
+                    self.results.lock().add(slot, &tally);
+                    self.auditor.add(tally.samples);
+                }
                 News::Recorded(lines) => {
                     if let Some(Err(why)) = self.record.as_ref().map(|mut to| to.write_all(&lines))
                     {
@@ -146,7 +152,9 @@ impl Coordinator {
         let first_tip = self.follow_tip().await.context("reading the chain")?;
         let window_full = self.full_blocks().await + u64::from(WARM_UP_SLOTS) >= history_blocks;
 
+        let auditing = AbortOnDropHandle::new(tokio::spawn(self.auditor.clone().gather_early()));
         let (readings, measured) = self.run_slots().await?;
+        self.auditor.note_slots_ended();
         if self.workload.ahead > 0
             && let Err(error) = self.commit_the_rest().await
         {
@@ -162,14 +170,9 @@ impl Coordinator {
 
         self.say("checking sampled answers against the reference");
         let mut results = std::mem::take(&mut *self.results.lock());
-        let samples = results.take_samples();
-        let rng = SeededRng::new(self.workload.seed).named("audit");
         let oldest = readings.last().map_or(0, |last| last.max(|status| status.oldest_readable));
-        let (committed, tally) = (&results.committed, &mut results.unmeasured);
-        let client = &self.client;
-        let given = (&self.workload, &self.origin);
-        let oldest = BlockNumber(oldest);
-        let mut audited = audit(client, given, samples, committed, oldest, rng, tally).await;
+        let (early, tally) = (auditing.await?, &mut results.unmeasured);
+        let mut audited = self.auditor.finish(early, BlockNumber(oldest), tally).await;
         audited.spot_checked_leaves = results.spot_checked;
         let run = Run {
             processes,
@@ -238,6 +241,7 @@ impl Coordinator {
             None => format!("warm-up {}/{WARM_UP_SLOTS}", first.slot + 1),
         };
         self.say(&format!("{label}: {times}"));
+        self.auditor.note_slot(times.block);
         if let Some(block) = times.block {
             let this = self.clone();
             let check = async move { timeout(SPOT_CHECK_TIMEOUT, this.spot_check(block)).await };

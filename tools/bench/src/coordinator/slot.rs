@@ -133,7 +133,7 @@ impl Coordinator {
                 _ => {}
             }
             if state.committed.is_some() {
-                self.results.lock().committed.insert(recipe.id);
+                self.auditor.note_committed(recipe);
             }
         }
         state

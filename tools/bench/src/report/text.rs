@@ -109,6 +109,16 @@ impl Report {
                 ),
             ),
             (
+                "unchecked",
+                format!(
+                    "{} of {} sampled answers; {} views were read during the run, and {} could not be",
+                    audited.samples_unchecked,
+                    audited.samples,
+                    audited.views_read_early,
+                    audited.views_unreadable
+                ),
+            ),
+            (
                 "load",
                 format!(
                     "{:.0} reads/s, {:.0} writes/s, {} bulk writes, {} replays",
