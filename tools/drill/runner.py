@@ -60,6 +60,8 @@ class Runner:
         for server in w.cluster.servers:
             server.stop()
         for server in [it for it in w.cluster.servers if it.disk is Disk.SOUND]:
+            if server.is_archive and w.model.may_have_gaps:
+                continue  # It rightly misses what it had kept under its mount point.
             if not (done := w.host.run(w.program, "verify", "--config", server.config)).ok:
                 raise Violation("a sound disk does not verify", f"{server}: {done}")
 
