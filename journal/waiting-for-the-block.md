@@ -47,6 +47,18 @@ Every reader waits, in 3 or 4 slots of each:
 | | Open early | 2,972 (2,756 to 3,073) | 476 | 6.8 |
 | | Both | 3,061 (2,833 to 3,404) | 749 | 6.6 |
 
+Again with 17 validators, in 5, 3 and 3 slots of each. No answer was wrong in any run.
+
+| Run | Validation before, ms | Now | CPU before, s | Now |
+|---|---|---|---|---|
+| Every reader waits | 6,490 (3,965 to 8,162) | 4,579 (3,641 to 4,644) | 16.6 | 11.2 |
+| The same, and a fifth diverge in the first twentieth of the block | 9,648 (7,718 to 10,635) | 6,896 (5,693 to 7,074) | 24.6 | 14.8 |
+| **The kept rule,** with two racers | 6,402 (4,694 to 6,965) | 3,703 (3,366 to 4,065) | 14.5 | 10.5 |
+
+Other programs took part of the two cores, which hurts the old rule most, so a quiet machine will show less. The kept rule was not timed with one validator.
+
+A validator still loses 0.5 to 0.7 s at the start, where the steps alone are there after 20 ms. The multiproof comes after 0.2 s, and most of the rest is hashing it to the old root. Only a design that leaves that to the origin removes it.
+
 ## Wrong guesses
 
 - That waiting always pays. It breaks even at about two validators a core, where the holders are idle. So 15 validators on eight cores will gain little time in their own server. What they spare the holders, 89 queries a request against 8, needs separate machines to measure.
