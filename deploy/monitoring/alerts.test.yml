@@ -47,6 +47,7 @@ tests:
       - { series: forkwood_forks_opened_total, values: 0+100x60 }
       - { series: forkwood_forks_lost_total, values: 0+10x60 }
       - { series: forkwood_blocks_rehashed_total, values: 0+10x60 }
+      - { series: forkwood_publications_refused_total, values: 0+1x60 }
       - { series: forkwood_uptime_seconds, values: 0+60x60 }
       - { series: forkwood_repairs_total, values: 0+0x30 1+0x30 }
       - { series: forkwood_layers, values: 1000x60 }
@@ -77,6 +78,7 @@ tests:
           - { labels: '{alertname="ForkwoodReadsSlow"}', value: 1 }
           - { labels: '{alertname="ForkwoodForksLost"}', value: 1 }
           - { labels: '{alertname="ForkwoodBlocksRehashed"}', value: 1 }
+          - { labels: '{alertname="ForkwoodBlocksNotShared"}', value: 1 }
           - { labels: '{alertname="ForkwoodDiskDamaged"}', value: 1 }
           - { labels: '{alertname="ForkwoodFoldingBehind"}', value: 1 }
           - { labels: '{alertname="ForkwoodWindowTooShort"}', value: 1 }

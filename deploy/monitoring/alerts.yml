@@ -79,6 +79,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hashes blocks again, as no peer gives it their layers"
           action: Check its link to the other servers.
+      - alert: ForkwoodBlocksNotShared
+        expr: increase(forkwood_publications_refused_total[10m]) > 2
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no memory for published blocks, so its validators repeat their work"
+          action: Raise `forks_budget_bytes`, or add memory. `forkwood forks` lists who holds it.
       - alert: ForkwoodDiskDamaged
         expr: increase(forkwood_repairs_total[1h]) > 0
         labels: { severity: warning }

@@ -7,7 +7,12 @@ import { errorNamed, ForkwoodError } from './errors.js';
 import type { Field } from './field.js';
 import type { Tree, TreeState } from './types.js';
 
-type Check<T> = (witness: Uint8Array, trees: readonly Tree[], parent: TreeState[]) => Promise<T>;
+type Check<T> = (
+  witness: Uint8Array,
+  trees: readonly Tree[],
+  parent: TreeState[],
+  memoryBytes: number,
+) => Promise<T>;
 
 export interface Addon {
   /** The sponge of two to five fields, laid end to end. */

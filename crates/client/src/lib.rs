@@ -62,3 +62,4 @@ pub use proto::{ForkInfo, Server, ServerStatus, admin_request::Command as AdminC
 pub use publishes::Publishes;
 pub use replay::ReplayableFork;
 pub use timing::RequestTimes;
+pub use witnesses::verifier_memory_bytes;

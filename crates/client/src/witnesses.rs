@@ -3,11 +3,24 @@
 use crate::{Client, connection::Failure, servers::Purpose, turns::Turn};
 use forkwood_proto::wire::{self, Broken};
 use forkwood_trees::{Code, Field, KeysDigest, Result, SharedKeys, TreeState, WitnessRequest};
-use forkwood_witness::{MAX_WITNESS_BYTES, PartialState};
-use std::sync::Arc;
+use forkwood_witness::{MAX_MEMORY_BYTES, PartialState, longest_within};
+use std::sync::{Arc, LazyLock};
+use sysinfo::System;
 
 /// A shorter list is sent at once, since its digest could cost a round trip.
 const LEAST_NAMED_KEYS: usize = 256;
+
+/// What a verifier here may take for one witness: half the memory of the machine or the container,
+/// and at least 1 GiB.
+pub fn verifier_memory_bytes() -> u64 {
+    static BYTES: LazyLock<u64> = LazyLock::new(|| {
+        let mut system = System::new();
+        system.refresh_memory();
+        let bytes = system.cgroup_limits().map_or(system.total_memory(), |it| it.total_memory);
+        MAX_MEMORY_BYTES.max(bytes / 2)
+    });
+    *BYTES
+}
 
 impl Client {
     /// A block's witness, as its server gave it: **nothing is checked**. The bytes can be saved or
@@ -27,7 +40,12 @@ impl Client {
         let check = |witness: Vec<u8>| {
             let (client, parent, reads) = (self.clone(), parent.to_vec(), request.reads.clone());
             wire::off_thread_if_large(16 * witness.len(), move || {
-                let state = PartialState::verify(&witness, client.genesis(), &parent)?;
+                let state = PartialState::verify_within(
+                    &witness,
+                    client.genesis(),
+                    &parent,
+                    verifier_memory_bytes(),
+                )?;
                 for (tree, keys) in reads {
                     let lacking = keys.iter().find_map(|key| state.get(tree, *key).err());
                     lacking.map_or(Ok(()), |it| Err(Code::Corrupt.because(it.message)))?;
@@ -77,12 +95,15 @@ async fn fetch(turn: &Turn, request: bytes::Bytes) -> Result<Option<Vec<u8>>, Fa
         call.unanswered_bytes = 0;
         match wire::decode_witness_piece(&piece).map_err(|error| broken(&error.message))? {
             None => knows_keys = false,
-            Some((bytes, _)) if witness.len() + bytes.len() > MAX_WITNESS_BYTES => {
-                return Err(broken("the witness is too long"));
-            }
             Some((bytes, total_bytes)) => {
-                let total_bytes = total_bytes.min(MAX_WITNESS_BYTES as u64) as usize;
-                witness.reserve_exact(total_bytes.saturating_sub(witness.len()));
+                let total_bytes = total_bytes.max((witness.len() + bytes.len()) as u64);
+                let most = longest_within(verifier_memory_bytes());
+                if total_bytes > most as u64 {
+                    return Err(Failure::Refused(Code::Overloaded.because(format!(
+                        "the witness has {total_bytes} bytes, and this machine can verify {most}"
+                    ))));
+                }
+                witness.reserve_exact(total_bytes as usize - witness.len());
                 witness.extend_from_slice(bytes);
             }
         }

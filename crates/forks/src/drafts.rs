@@ -1,5 +1,6 @@
 //! The layers of blocks that have no verdict yet, finished or still being made.
 
+use crate::weight::Weight;
 use forkwood_sched::{self as sched, Background};
 use forkwood_state::keys::PreparedKeys;
 use forkwood_state::layer::digest::LayerDigest;
@@ -73,6 +74,7 @@ impl Draft {
 pub struct Drafting {
     pub(crate) base: Parent,
     pub(crate) trees: Vec<TreeState>,
+    pub weight: Weight,
     pub job: Background<Result<Arc<Draft>>>,
 }
 
@@ -206,7 +208,7 @@ impl Drafts {
     }
 
     pub fn sweep(&self) {
-        self.remove(|since, _| since.elapsed() > DRAFT_LIFETIME);
+        self.remove(|since, drafting| since.elapsed() > drafting.weight.stretch(DRAFT_LIFETIME));
     }
 
     fn remove(&self, goes: impl Fn(Instant, &Drafting) -> bool) {

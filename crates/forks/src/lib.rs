@@ -7,6 +7,7 @@
 // What all of a store's views share: its trees, and the layers that have no verdict yet.
 pub mod drafts;
 pub mod forest;
+pub mod weight;
 
 // Reading a block, and writing on top of it.
 pub mod block;

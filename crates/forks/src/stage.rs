@@ -5,6 +5,7 @@
 use crate::block::Block;
 use crate::drafts::{Draft, Staged};
 use crate::view::View;
+use crate::weight::Weight;
 use bytes::Bytes;
 use forkwood_sched as sched;
 use forkwood_state::layer::links::{self, ParentTree};
@@ -40,7 +41,8 @@ async fn stage(
 ) -> Result<Staged> {
     let mut pieces = write::body_of(number, parent.header.number, &draft.bodies);
     pieces.extend(parent.if_still_valid(link(parent, number, trees, draft.positions()).await)?);
-    if !parent.forest.drafts.can_spare(pieces.iter().map(|piece| piece.len() as u64).sum()) {
+    let bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
+    if !parent.forest.drafts.can_spare(bytes) {
         return Err(Code::Storage.because("the disk has no room to spare"));
     }
     let files = parent.forest.layer_files.clone();
@@ -48,10 +50,12 @@ async fn stage(
     let place = Arc::new(place);
     let writing = Arc::downgrade(&place);
     let written = sched::off_thread(move || files.stage(number, &pieces, place));
-    let file = sched::timeout(WRITE_TIMEOUT, written).await.ok_or_else(|| {
-        parent.forest.drafts.stage_none_while(writing);
-        Code::Storage.because("the disk is too slow")
-    })??;
+    let file = sched::timeout(Weight::of(bytes).stretch(WRITE_TIMEOUT), written)
+        .await
+        .ok_or_else(|| {
+            parent.forest.drafts.stage_none_while(writing);
+            Code::Storage.because("the disk is too slow")
+        })??;
     let index_tree = |tree: TreeId| {
         let (forest, layer) = (parent.forest.clone(), file.layer().clone());
         sched::run_by_cost(layer.key_count(tree), move || forest.window_keys(tree).prepare(&layer))

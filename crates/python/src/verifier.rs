@@ -6,7 +6,7 @@ use crate::errors::raise;
 use crate::genesis::Genesis;
 use crate::results::ByTree;
 use crate::waiting::Mode;
-use forkwood_client::ExecutorView;
+use forkwood_client::{ExecutorView, verifier_memory_bytes};
 use forkwood_trees::{Code, Error};
 use forkwood_witness::{PartialState, Replay as RustReplay};
 use parking_lot::Mutex;
@@ -25,7 +25,12 @@ pub fn verify_async(witness: &[u8], genesis: &Genesis, parent: &Bound<PyAny>) ->
 fn verifying_view(witness: Vec<u8>, context: Context, parent: &Bound<PyAny>) -> Returned {
     let (header, genesis) = (arguments::header(parent, &context.genesis)?, context.genesis.clone());
     let check = move || {
-        let state = PartialState::verify(&witness, &genesis, &header.trees)?;
+        let state = PartialState::verify_within(
+            &witness,
+            &genesis,
+            &header.trees,
+            verifier_memory_bytes(),
+        )?;
         Ok(ExecutorView::verifying(state, header))
     };
     context.wait(parent.py(), async {
@@ -50,7 +55,9 @@ impl Replay {
     fn new(py: Python, witness: &[u8], genesis: &Genesis, parent: &Bound<PyAny>) -> PyResult<Self> {
         let context = genesis.context(Mode::Blocking)?;
         let parent = arguments::roots(parent, &context.genesis)?;
-        let replay = py.detach(|| RustReplay::start(witness, &context.genesis, &parent));
+        let replay = py.detach(|| {
+            RustReplay::start_within(witness, &context.genesis, &parent, verifier_memory_bytes())
+        });
         Ok(Self { context, replay: Mutex::new(Some(replay.map_err(raise)?)) })
     }
 

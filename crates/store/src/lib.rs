@@ -43,6 +43,7 @@ pub use forkwood_forks::owner::Owner;
 pub use forkwood_forks::proposal::{ProposalLease, PublishedProposals};
 pub use forkwood_forks::publish::PublicationId;
 pub use forkwood_forks::view::{ChangeCounts, MAX_WRITE_ITEMS, Snapshot};
+pub use forkwood_forks::weight::Weight;
 pub use forkwood_forks::witness::{Making, Transition};
 pub use forkwood_holder::{
     BackupShare, Condition, ExtentReport, Fit, Holder, HolderStats, VerifiedHolder,

@@ -40,6 +40,8 @@ pub struct Stats {
     pub blocks_rehashed: u64,
     /// Blocks that were published on another server, and were proved and run here.
     pub previews: u64,
+    /// Published blocks that there was no memory for, whose validators here shared no work.
+    pub publications_refused: u64,
     /// Times that this store's records did not hash to their block's root.
     pub proofs_failed: u64,
     /// Pieces of the base, layers and indexes that were found damaged and replaced.
@@ -103,6 +105,7 @@ impl Store {
             blocks_adopted: inner.counters.blocks_adopted.load(Relaxed),
             blocks_pulled: inner.counters.blocks_pulled.load(Relaxed),
             previews: inner.publications.runs.load(Relaxed),
+            publications_refused: inner.publications.refusals.load(Relaxed),
             proofs_failed: forest.proofs_failed.load(Relaxed),
             blocks_rehashed: inner.counters.blocks_rehashed.load(Relaxed),
         }

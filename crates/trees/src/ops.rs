@@ -133,8 +133,8 @@ pub struct TreeDigest {
 }
 
 impl TreeDigest {
-    /// A digest of more steps matches nothing.
-    pub const MAX_STEPS: u64 = 1 << 18;
+    /// A digest of more steps matches nothing. No block has more in one tree.
+    pub const MAX_STEPS: u64 = 1 << 25;
 }
 
 /// One operation on a fork.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// The most keys in the reads of one witness.
-pub const MAX_WITNESS_KEYS: usize = 1 << 18;
+pub const MAX_WITNESS_KEYS: usize = 1 << 21;
 
 /// The block that a witness is of.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

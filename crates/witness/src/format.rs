@@ -12,9 +12,15 @@ const KINDS: [TreeKind; 3] = [TreeKind::AppendOnly, TreeKind::IndexedSet, TreeKi
 const MAX_TREES: u8 = 16;
 
 /// The longest witness.
-pub const MAX_WITNESS_BYTES: usize = 128 << 20;
-/// A witness whose [`Claim::memory_bytes`] is above this is refused before any of it is taken.
+pub const MAX_WITNESS_BYTES: usize = 1 << 30;
+/// Unless its verifier allows more, a witness whose [`Claim::memory_bytes`] is above this is refused
+/// before any of it is taken.
 pub const MAX_MEMORY_BYTES: u64 = 1 << 30;
+
+/// No longer witness can be verified in this much memory, so there is no use in fetching one.
+pub fn longest_within(memory_bytes: u64) -> usize {
+    (memory_bytes / 8).min(MAX_WITNESS_BYTES as u64) as usize
+}
 
 // The terms of `Claim::memory_bytes`. Each allows for a list that has just doubled, beside its old
 // copy.
@@ -165,6 +171,17 @@ impl<'a> Parts<'a> {
             return Err(bad("has bytes after its end"));
         }
         Ok(parts)
+    }
+
+    pub fn check_fits(&self, allowed_bytes: u64) -> Result<()> {
+        let bytes = self.claim.memory_bytes;
+        if bytes > allowed_bytes {
+            return Err(Code::Overloaded.because(format!(
+                "the witness could take {bytes} bytes of memory, and its verifier may have \
+                 {allowed_bytes}"
+            )));
+        }
+        Ok(())
     }
 
     fn take_tree(&mut self, rest: &mut &'a [u8]) -> Result<()> {

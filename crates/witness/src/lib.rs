@@ -22,6 +22,7 @@
 //! |---|---|
 //! | `corrupt` | The bytes are no witness, or what they say is false |
 //! | `unavailable` | The witness lacks what was asked for. It says nothing about the state |
+//! | `overloaded` | It needs more memory than was allowed. It may well be true |
 //! | Any other | What a fork would have answered |
 
 #![warn(missing_docs)]
@@ -35,6 +36,6 @@ mod state;
 pub mod steps;
 mod tree;
 
-pub use format::{Claim, MAX_MEMORY_BYTES, MAX_WITNESS_BYTES, TreeProof, encode};
+pub use format::{Claim, MAX_MEMORY_BYTES, MAX_WITNESS_BYTES, TreeProof, encode, longest_within};
 pub use replay::Replay;
 pub use state::PartialState;

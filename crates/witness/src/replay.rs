@@ -24,11 +24,21 @@ struct Remaining {
 impl Replay {
     /// [`PartialState::verify`] for a witness that has the block's writes.
     pub fn start(witness: &[u8], genesis: &Genesis, parent: &[TreeState]) -> Result<Self> {
+        Self::start_within(witness, genesis, parent, crate::MAX_MEMORY_BYTES)
+    }
+
+    /// [`PartialState::verify_within`] for a witness that has the block's writes.
+    pub fn start_within(
+        witness: &[u8],
+        genesis: &Genesis,
+        parent: &[TreeState],
+        memory_bytes: u64,
+    ) -> Result<Self> {
         let parts = Parts::of(witness)?;
         if parts.claim.items.is_none() {
             return Err(Code::Unavailable.because("the witness was made without the writes"));
         }
-        let state = PartialState::of(&parts, genesis, parent)?;
+        let state = PartialState::of(&parts, genesis, parent, memory_bytes)?;
         let mut trees = Vec::new();
         for (spec, mut bytes) in genesis.trees.iter().zip(parts.steps) {
             let reader = StepReader::start(spec.kind, &mut bytes)?;

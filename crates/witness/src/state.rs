@@ -26,10 +26,25 @@ impl PartialState {
     /// from a source that you trust. The witness's own writes are not looked at: see
     /// [`crate::Replay`].
     pub fn verify(witness: &[u8], genesis: &Genesis, parent: &[TreeState]) -> Result<Self> {
-        Self::of(&Parts::of(witness)?, genesis, parent)
+        Self::verify_within(witness, genesis, parent, MAX_MEMORY_BYTES)
     }
 
-    pub(crate) fn of(parts: &Parts, genesis: &Genesis, parent: &[TreeState]) -> Result<Self> {
+    /// [`PartialState::verify`], which may take this much memory in place of [`MAX_MEMORY_BYTES`].
+    pub fn verify_within(
+        witness: &[u8],
+        genesis: &Genesis,
+        parent: &[TreeState],
+        memory_bytes: u64,
+    ) -> Result<Self> {
+        Self::of(&Parts::of(witness)?, genesis, parent, memory_bytes)
+    }
+
+    pub(crate) fn of(
+        parts: &Parts,
+        genesis: &Genesis,
+        parent: &[TreeState],
+        memory_bytes: u64,
+    ) -> Result<Self> {
         let claim = &parts.claim;
         let shape = |it: &TreeSpec| (it.kind, it.height, it.node_separator, it.leaf_separator);
         let is_same = |(a, b): (&TreeSpec, &TreeSpec)| a.name == b.name && shape(a) == shape(b);
@@ -41,9 +56,7 @@ impl PartialState {
         if claim.before != parent {
             return Err(bad("starts from other roots or sizes than the parent's"));
         }
-        if claim.memory_bytes > MAX_MEMORY_BYTES {
-            return Err(bad(format!("could take over {MAX_MEMORY_BYTES} bytes of memory")));
-        }
+        parts.check_fits(memory_bytes)?;
         let tree = |at: usize| Tree::verify(claim.trees[at].clone(), parent[at], parts.proof(at)?);
         let trees = (0..parent.len()).map(tree).collect::<Result<_>>()?;
         let (name, aztec_padding) = (String::new(), genesis.aztec_padding);

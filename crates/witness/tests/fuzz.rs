@@ -268,3 +268,18 @@ fn a_witness_that_could_take_too_much_memory_is_refused_before_it_takes_any() {
     });
     assert!(refusal.message.contains("memory") && peak_bytes < 16 << 10, "{refusal}");
 }
+
+#[test]
+fn a_witness_is_taken_just_if_its_verifier_allows_its_memory() {
+    let whole = Whole::new(40, 2);
+    let witness = whole.witness(&[1], &Vec::from_iter((0..1 << 17).map(|n| (vec![100 + n], 254))));
+    let bytes = Claim::read(&witness).unwrap().memory_bytes;
+    assert!(bytes > MAX_MEMORY_BYTES);
+    let within = |bytes| {
+        let (genesis, parent) = (&whole.genesis, &whole.states);
+        let verified = PartialState::verify_within(&witness, genesis, parent, bytes).map(drop);
+        assert_eq!(verified, Replay::start_within(&witness, genesis, parent, bytes).map(drop));
+        verified.map_err(|error| error.code)
+    };
+    assert_eq!([bytes - 1, bytes].map(within), [Err(Code::Overloaded), Ok(())]);
+}

@@ -8,7 +8,7 @@ use napi::bindgen_prelude::{AsyncTask, Buffer, Env, Result, Task, ToNapiValue, T
 use napi_derive::napi;
 use std::panic::catch_unwind;
 
-type Check<T> = fn(&[u8], &Genesis, &[TreeState]) -> forkwood_trees::Result<T>;
+type Check<T> = fn(&[u8], &Genesis, &[TreeState], u64) -> forkwood_trees::Result<T>;
 
 /// The check of a witness, on one of Node's threads.
 pub struct Checking<T> {
@@ -16,6 +16,7 @@ pub struct Checking<T> {
     witness: Vec<u8>,
     genesis: Genesis,
     parent: Vec<TreeState>,
+    memory_bytes: u64,
     check: Check<T>,
 }
 
@@ -24,10 +25,17 @@ impl<T: ToNapiValue + TypeName + Send + 'static> Checking<T> {
         witness: &[u8],
         trees: Vec<Tree>,
         parent: &[State],
+        memory_bytes: f64,
         check: Check<T>,
     ) -> Result<AsyncTask<Self>> {
         let (genesis, parent) = (convert::genesis(trees)?, convert::tree_states(parent)?);
-        Ok(AsyncTask::new(Self { witness: witness.into(), genesis, parent, check }))
+        Ok(AsyncTask::new(Self {
+            witness: witness.into(),
+            genesis,
+            parent,
+            memory_bytes: memory_bytes as u64,
+            check,
+        }))
     }
 }
 
@@ -36,9 +44,11 @@ impl<T: ToNapiValue + TypeName + Send + 'static> Task for Checking<T> {
     type JsValue = T;
 
     fn compute(&mut self) -> Result<T> {
-        let Self { witness, genesis, parent, check } = &*self;
+        let Self { witness, genesis, parent, memory_bytes, check } = &*self;
         let panicked = |_| Err(Code::Corrupt.because("the verifier has failed on this witness"));
-        catch_unwind(|| check(witness, genesis, parent)).unwrap_or_else(panicked).map_err(thrown)
+        catch_unwind(|| check(witness, genesis, parent, *memory_bytes))
+            .unwrap_or_else(panicked)
+            .map_err(thrown)
     }
 
     fn resolve(&mut self, _: Env, checked: T) -> Result<T> {
@@ -58,9 +68,12 @@ pub fn verify(
     witness: &[u8],
     trees: Vec<Tree>,
     parent: Vec<State>,
+    memory_bytes: f64,
 ) -> Result<AsyncTask<Checking<PartialState>>> {
-    Checking::start(witness, trees, &parent, |witness, genesis, parent| {
-        Ok(PartialState(Some(witness::PartialState::verify(witness, genesis, parent)?)))
+    Checking::start(witness, trees, &parent, memory_bytes, |witness, genesis, parent, bytes| {
+        Ok(PartialState(Some(witness::PartialState::verify_within(
+            witness, genesis, parent, bytes,
+        )?)))
     })
 }
 
@@ -125,9 +138,10 @@ pub fn replay(
     witness: &[u8],
     trees: Vec<Tree>,
     parent: Vec<State>,
+    memory_bytes: f64,
 ) -> Result<AsyncTask<Checking<Replay>>> {
-    Checking::start(witness, trees, &parent, |witness, genesis, parent| {
-        Ok(Replay(Some(witness::Replay::start(witness, genesis, parent)?)))
+    Checking::start(witness, trees, &parent, memory_bytes, |witness, genesis, parent, bytes| {
+        Ok(Replay(Some(witness::Replay::start_within(witness, genesis, parent, bytes)?)))
     })
 }
 

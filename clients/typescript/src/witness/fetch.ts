@@ -11,9 +11,12 @@ import type { CallOn } from '../transport/cluster.js';
 import { decode, encode } from '../transport/codec.js';
 import type { Link } from '../transport/link.js';
 import type { Roots } from '../types.js';
+import { verifierMemoryBytes } from './trusted.js';
 
 /** The verifier refuses a longer one. */
-const MAX_WITNESS_BYTES = 128 << 20;
+const MAX_WITNESS_BYTES = 2 ** 30;
+/** Verifying takes over this many times a witness's length in memory. */
+const MEMORY_PER_BYTE = 8;
 /** A shorter list is sent at once, since its digest could cost a round trip. */
 const LEAST_NAMED_KEYS = 256;
 
@@ -82,13 +85,17 @@ async function download(
   call.send([request], true);
   try {
     const pieces: Buffer[] = [];
+    const most = Math.min(MAX_WITNESS_BYTES, Math.floor(verifierMemoryBytes() / MEMORY_PER_BYTE));
     for (let received = 0; ; ) {
       const { bytes, totalBytes, keysUnknown } = decode(proto.WitnessPiece, await call.expect());
       call.unansweredBytes = 0;
       if (keysUnknown) return undefined;
       received += bytes.length;
-      if (bytes.length === 0 || Math.max(received, totalBytes) > MAX_WITNESS_BYTES) {
-        throw new ForkwoodError('corrupt', 'the witness is too long, or has an empty piece');
+      if (bytes.length === 0) throw new ForkwoodError('corrupt', 'the witness has an empty piece');
+      const length = Math.max(received, totalBytes);
+      if (length > most) {
+        const why = `the witness has ${length} bytes, and this machine can verify ${most}`;
+        throw new ForkwoodError('overloaded', why);
       }
       pieces.push(bytes);
       if (received >= totalBytes) return Buffer.concat(pieces);

@@ -1,5 +1,6 @@
 // What a witness is checked against.
 
+import { totalmem } from 'node:os';
 import { type Addon, loadAddon, rethrow } from '../addon.js';
 import { Genesis } from '../genesis.js';
 import { invalid, list, options } from '../input.js';
@@ -13,6 +14,11 @@ export interface Trusted {
   parent: Roots;
 }
 
+/** @internal For one witness: half the memory of the machine or container, and at least 1 GiB. */
+export function verifierMemoryBytes(): number {
+  return Math.max(2 ** 30, Math.min(totalmem(), process.constrainedMemory() || Infinity) / 2);
+}
+
 /** @internal Has the addon check a witness in one of its two ways. */
 export async function check<Way extends 'verify' | 'replay'>(
   way: Way,
@@ -23,7 +29,8 @@ export async function check<Way extends 'verify' | 'replay'>(
   if (!(witness instanceof Uint8Array)) throw invalid('a witness must be a buffer');
   const genesis = new Genesis(list('`trees`', trees));
   try {
-    const checked = await loadAddon()[way](witness, trees, genesis.inOrder(parent));
+    const roots = genesis.inOrder(parent);
+    const checked = await loadAddon()[way](witness, trees, roots, verifierMemoryBytes());
     return [genesis, checked as Awaited<ReturnType<Addon[Way]>>];
   } catch (error) {
     rethrow(error);

@@ -6,9 +6,10 @@ use crate::drafts::{Draft, Drafting};
 use crate::forest::charge::Charge;
 use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
-use crate::publish::{Patience, Publications, PublishedCopy};
+use crate::publish::{Patience, Publications, PublishedCopy, check_size};
 use crate::trail::{Cursor, Holding, UndoneHashes};
 use crate::view::{Deferred, LookAhead, MAX_CHANGES, View};
+use crate::weight::Weight;
 use bytes::Bytes;
 use forkwood_sched::{Background, Share, TimeSlice};
 use forkwood_state::base::fetched::Retained;
@@ -314,6 +315,7 @@ impl State {
     async fn publish(&mut self) -> Result<()> {
         let is_done = self.is_published && self.drafting.strong_count() > 0;
         let Some(publisher) = self.owner.publisher().filter(|_| !is_done) else { return Ok(()) };
+        check_size(&self.view)?;
         let trees = self.view.roots().await?;
         let published = self.publications.publish(&self.view, trees, publisher, Share::current());
         if let Some((drafting, copy)) = published.await {
@@ -356,7 +358,8 @@ impl State {
         let (view, states) = (self.view.clone(), trees.clone());
         let job = Background::start(None, async move { view.prove(&states).await.map(Arc::new) });
         let (block, states) = (&self.view.block, trees.clone());
-        let drafting = Drafting { base: block.name(), trees: states, job };
+        let weight = Weight::of(self.view.bytes());
+        let drafting = Drafting { base: block.name(), trees: states, weight, job };
         let drafting = block.forest.drafts.add(drafting);
         self.drafting = Arc::downgrade(&drafting);
         let draft = drafting.job.wait().await?;

@@ -21,6 +21,7 @@ use crate::owner::Owner;
 use crate::publish::{Publications, PublishedCopy};
 use crate::trail::{Cursor, Holding, TrailedBlock};
 use crate::view::View;
+use crate::weight::Weight;
 use arc_swap::ArcSwap;
 use content::{Content, Source};
 use forkwood_sched::{self as sched, Background, Share};
@@ -147,6 +148,10 @@ impl Sealed {
         digests.iter().all(|it| it.steps < TreeDigest::MAX_STEPS).then(|| digests.clone())
     }
 
+    pub fn weight(&self) -> Weight {
+        self.writes().map_or(Weight::ORDINARY, |(view, _)| Weight::of(view.bytes()))
+    }
+
     pub fn is_committed(&self) -> bool {
         matches!(**self.content.source.load(), Source::Committed(_))
     }
@@ -268,13 +273,13 @@ impl Sealed {
         let Source::Committed(tip) = &**parent.content.source.load() else { return };
         layer.is_staged = true;
         let (tip, proving) = (tip.clone(), layer.drafting.clone());
-        let (base, trees) = (proving.base, proving.trees.clone());
+        let (base, trees, weight) = (proving.base, proving.trees.clone(), proving.weight);
         let job = Background::start(None, async move {
             let draft = proving.job.wait().await?;
             tip.stage(&draft, &proving.trees).await;
             Ok(draft)
         });
-        layer.drafting = Arc::new(Drafting { base, trees, job });
+        layer.drafting = Arc::new(Drafting { base, trees, weight, job });
     }
 
     /// The memory that the proposal cannot do without, with that of its ancestors.

@@ -5,7 +5,7 @@
 
 use super::compare::goes_along;
 use super::sketch::{self, STEPS_PER_SAMPLE};
-use super::{LIFETIME, Publication, Publications};
+use super::{Publication, Publications};
 use crate::drafts::Drafting;
 use crate::owner::Owner;
 use crate::trail::Cursor;
@@ -205,9 +205,9 @@ impl Publications {
     }
 }
 
-/// Its steps, unless they are still missing when it is `limit` old.
+/// Its steps, unless they are still missing when an ordinary one would be `limit` old.
 async fn steps_within(publication: &Publication, limit: Duration) -> Option<Bytes> {
-    let left = limit.saturating_sub(publication.timing.age());
+    let left = publication.weight().stretch(limit).saturating_sub(publication.timing.age());
     sched::timeout(left, publication.steps.as_ref()?.wait()).await?.ok()
 }
 
@@ -232,7 +232,8 @@ async fn until_open(view: &View, publication: &Publication, running: &Drafting, 
 fn is_coming(publication: &Publication) -> bool {
     let age = publication.timing.age();
     let is_supplied = || publication.steps.as_ref().is_some_and(|it| it.finished().is_some());
-    age < ORIGIN_TIMEOUT || (age < LIFETIME && is_supplied())
+    age < publication.weight().stretch(ORIGIN_TIMEOUT)
+        || (!publication.has_expired() && is_supplied())
 }
 
 /// A long request is about to ask for the roots. Where those rest on this server's disk, it loses

@@ -27,28 +27,30 @@ mod transfer;
 pub use abridge::PublicationId;
 pub use copies::PublishedCopy;
 pub(crate) use follow::Patience;
+pub(crate) use room::check_size;
 
 use crate::drafts::{Draft, Drafting};
 use crate::forest::Forest;
 use crate::forest::charge::Charge;
 use crate::trail::{Cursor, Holding};
 use crate::view::View;
+use crate::weight::Weight;
 use bytes::Bytes;
 use forkwood_sched::{self as sched, Background, Share};
 use forkwood_transfer::peers::Link;
 use forkwood_transfer::peers::publication::{Announcement, Content, Offer, SliceId};
-use forkwood_trees::{BlockNumber, Code, Error, Parent, Result, ServerId, TreeState};
+use forkwood_trees::{BlockNumber, Code, Error, Header, Parent, Result, ServerId};
 use parking_lot::Mutex;
-use room::{admit, has_room};
+use room::{admit, is_in_the_way};
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use timing::{Part, Step, Timing, Totals};
 use tokio::sync::watch;
 use transfer::{Offered, Transfer};
 
-/// A publication is kept for two slots. A segment that forks are on lives for as long as they do.
+/// An ordinary publication is kept for two slots. A segment that forks are on lives for as long as they do.
 const LIFETIME: Duration = Duration::from_secs(12);
 
 #[derive(Default)]
@@ -67,6 +69,8 @@ pub struct Publications {
     runs_in_demand: AtomicU32,
     /// How many publications of other servers have been run here.
     pub runs: Arc<AtomicU64>,
+    /// How many there was no memory for.
+    pub refusals: AtomicU64,
     times: Totals,
 }
 
@@ -75,7 +79,7 @@ struct Publication {
     timing: Arc<Timing>,
     share: Share,
     source: Source,
-    /// The steps of every tree, as a log entry has them. `None` if the block is too large to send.
+    /// The steps of every tree, as a log entry has them. `None` on a store without peers.
     steps: Option<Encoded>,
     /// [`Content::NewSteps`], if it extends a publication that is here.
     new_steps: OnceLock<Encoded>,
@@ -89,13 +93,15 @@ struct Publication {
     running: Mutex<Weak<Drafting>>,
     /// Set once this server has started to fetch the origin's layer.
     fetching_layer: OnceLock<Weak<Drafting>>,
+    /// When its block or a rival was committed. Only late validators need it after that.
+    spent: OnceLock<Instant>,
     charge: Charge,
 }
 
 type Encoded = Background<Result<Bytes>>;
 
 enum Source {
-    /// What other servers can fetch, which is nothing if the block is too large to send.
+    /// What other servers can fetch, which is nothing on a store without peers.
     Here(HashMap<Content, Offered>),
     Elsewhere(Arc<Transfer>),
 }
@@ -122,7 +128,17 @@ impl Publication {
             early_readers: Arc::default(),
             running: Mutex::default(),
             fetching_layer: OnceLock::new(),
+            spent: OnceLock::new(),
         })
+    }
+
+    fn weight(&self) -> Weight {
+        Weight::of(self.announcement.segments_bytes)
+    }
+
+    fn has_expired(&self) -> bool {
+        self.timing.age() >= self.weight().stretch(LIFETIME)
+            || self.spent.get().is_some_and(|since| since.elapsed() >= LIFETIME)
     }
 }
 
@@ -187,9 +203,15 @@ impl Publications {
         removed.map(discard).unwrap_or_default()
     }
 
-    /// Call it once a block with these `trees` is visible. `base` is its parent, as it was forked.
-    pub fn note_commit(&self, base: Parent, trees: &[TreeState]) {
-        let live = self.live.lock();
+    /// Call it once the block `tip` is visible. `base` is its parent, as it was forked.
+    pub fn note_commit(&self, base: Parent, tip: &Header) {
+        let (live, trees) = (self.live.lock(), &tip.trees[..]);
+        for Publication { announcement: it, spent, .. } in live.iter().map(|it| &**it) {
+            let is_passed = matches!(it.base, Parent::Block(block) if block < tip.number);
+            if is_passed || it.base == base || it.trees == trees {
+                spent.get_or_init(Instant::now);
+            }
+        }
         let same =
             |it: &&Arc<Publication>| it.announcement.base == base && it.announcement.trees == trees;
         let Some(publication) = live.iter().find(same).cloned() else { return };
@@ -208,11 +230,11 @@ impl Publications {
         self.times.counters()
     }
 
-    pub fn sweep(&self) {
-        let mut live = self.live.lock();
-        let old = live.partition_point(|publication| publication.timing.age() >= LIFETIME);
-        if old > 0 {
-            sched::discard(live.drain(..old).collect::<Vec<_>>());
+    pub fn sweep(&self, forest: &Forest) {
+        let goes = |it: &mut Arc<Publication>| it.has_expired() || is_in_the_way(it, forest);
+        let old = Vec::from_iter(self.live.lock().extract_if(.., goes));
+        if !old.is_empty() {
+            sched::discard(old);
         }
     }
 }

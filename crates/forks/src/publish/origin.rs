@@ -2,12 +2,12 @@
 
 use super::extension::{Earlier, with_checksum};
 use super::payload::encode_proof;
+use super::room::Need;
 use super::sketch;
 use super::timing::{Step, Timing};
 use super::transfer::{Offered, choose_relays};
 use super::{
     Announcement, Content, Encoded, Publication, Publications, PublishedCopy, Source, admit, gone,
-    has_room,
 };
 use crate::drafts::{Draft, Drafting};
 use crate::proof::TrailProof;
@@ -26,10 +26,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use tokio::sync::{oneshot, watch};
 
-/// A larger block is bulk work for other servers, and waits for its commit. Padding counts a
-/// quarter, since it takes memory until it is run.
-const MAX_SENT_CHANGES: u64 = 1 << 18;
-
 impl Publications {
     /// Publishes a view that is hashed and has these `trees`. On return every fork of this server
     /// can follow it. Gives the making of its layer, and the published copy of its trails, or
@@ -42,13 +38,9 @@ impl Publications {
         share: Share,
     ) -> Option<(Arc<Drafting>, Arc<PublishedCopy>)> {
         let (block, forest) = (&view.block, &view.block.forest);
-        let (base, counts) = (block.name(), view.change_counts());
-        if !has_room(&self.live.lock(), forest, counts.proof_bytes) {
-            tracing::warn!(publisher, %base, "a block was not published, for want of memory");
-            return None;
-        }
+        let (base, need) = (block.name(), Need::of(view));
+        self.make_room(&mut self.live.lock(), forest, publisher, need).ok()?;
         let link = self.link.get();
-        let link = link.filter(|_| counts.changes + counts.padding / 4 <= MAX_SENT_CHANGES);
         let steps = link.map(|_| start_encoding_steps(view, &share));
         let earlier = self.extended_by(view, publisher).await;
         let new_steps = (earlier.as_ref().zip(steps.clone()))
@@ -62,8 +54,8 @@ impl Publications {
             base,
             extends: earlier.map(|earlier| earlier.publication.announcement.id),
             trees: trees.clone(),
-            bytes: counts.proof_bytes,
-            segments_bytes: view.bytes(),
+            bytes: need.bytes,
+            segments_bytes: need.segments_bytes,
             sketch: sketch::of(view).await,
             digests: if peers.is_empty() { Vec::new() } else { view.digests().await },
             relays: choose_relays(&peers, |it| link.is_some_and(|(_, to)| to.peers.is_unwell(it))),
@@ -97,7 +89,8 @@ impl Publications {
         let is_checked = publication.is_checked.clone();
         let proving = prove(copy, trees.clone(), proofs, has_made, is_checked, timing);
         let job = self.start(view, share, proving);
-        let drafting = forest.drafts.add(Drafting { base, trees, job });
+        let drafting =
+            forest.drafts.add(Drafting { base, trees, weight: publication.weight(), job });
         *publication.running.lock() = Arc::downgrade(&drafting);
         Some((drafting, self.note_copy(publisher, ends)))
     }

@@ -4,7 +4,7 @@ use super::extension::fetch_steps;
 use super::run::run;
 use super::timing::{Step, Timing};
 use super::transfer::Transfer;
-use super::{Announcement, Content, Publication, Publications, Source, admit, gone, has_room};
+use super::{Announcement, Content, Publication, Publications, Source, admit, gone};
 use crate::drafts::{Draft, Drafting};
 use crate::forest::Forest;
 use crate::view::View;
@@ -26,9 +26,7 @@ impl Publications {
             return Err(gone());
         }
         let mut live = self.live.lock();
-        if !has_room(&live, forest, announcement.bytes) {
-            return Err(Code::Overloaded.because("there is no memory to spare for a publication"));
-        }
+        self.make_room(&mut live, forest, &announcement.publisher, announcement.into())?;
         let earlier = live.iter().find(|it| it.announcement.publisher == announcement.publisher);
         let share = earlier.map_or_else(Share::default, |earlier| earlier.share.clone());
         let Announcement { id, origin, relays, .. } = announcement.clone();
@@ -109,6 +107,7 @@ impl Publications {
         Arc::downgrade(&view.block.forest.drafts.add(Drafting {
             base: *base,
             trees: trees.clone(),
+            weight: publication.weight(),
             job,
         }))
     }

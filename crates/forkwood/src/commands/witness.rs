@@ -5,6 +5,7 @@ use crate::arguments::{ClusterArg, GenesisArgs};
 use crate::{output, script::reply::Trees};
 use anyhow::{Context, Result, ensure};
 use forkwood_access::target::connect;
+use forkwood_client::verifier_memory_bytes;
 use forkwood_trees::{BlockNumber, Field, Genesis, ProposalId, TreeState};
 use forkwood_trees::{WitnessOf, WitnessRequest};
 use forkwood_witness::{Claim, MAX_WITNESS_BYTES, Replay};
@@ -114,7 +115,8 @@ impl Check {
         let witness = read_witness(&self.file).with_context(name)?;
         let claim = Claim::read(&witness).with_context(name)?;
         let (genesis, [before, after]) = self.trusted(&claim).await?;
-        let replayed = Replay::start(&witness, &genesis, &before).and_then(Replay::finish);
+        let replayed = Replay::start_within(&witness, &genesis, &before, verifier_memory_bytes())
+            .and_then(Replay::finish);
         let by_rules = || format!("{}, by the trees of {:?}", name(), genesis.name);
         ensure!(
             replayed.with_context(by_rules)? == after,

@@ -10,7 +10,7 @@ use prost::encoding::{WireType, encode_key, encode_varint};
 
 /// The HTTP/2 path of the call that gives a witness.
 pub const WITNESS_PATH: &str = "/forkwood.v1.Forkwood/GetWitness";
-const MAX_LISTS: usize = 64;
+const MAX_LISTS: usize = 128;
 /// Well under what gRPC's libraries take by default.
 const PIECE_BYTES: usize = 1 << 20;
 

@@ -8,7 +8,7 @@ use crate::{
 };
 use forkwood_proto::proto::WitnessRequest;
 use forkwood_trees::{BlockNumber, Code, Genesis, Header, Result, ServerId};
-use forkwood_witness::{MAX_WITNESS_BYTES, Replay};
+use forkwood_witness::{MAX_MEMORY_BYTES, Replay, longest_within};
 use futures::future::try_join_all;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -74,7 +74,7 @@ async fn fetch(node: &Node, archive: ServerId, block: BlockNumber) -> Result<Vec
     let mut witness = Vec::new();
     while let Some(piece) = pieces.message().await.map_err(mirror::error_in)? {
         witness.extend(piece.bytes);
-        if witness.len() > MAX_WITNESS_BYTES {
+        if witness.len() > longest_within(MAX_MEMORY_BYTES) {
             return Err(Code::InvalidArgument.because("its witness is too long"));
         }
     }

@@ -36,6 +36,7 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("blocks_pulled", Counter, "blocks_pulled", "Blocks whose hashes came from a peer"),
     ("blocks_rehashed", Counter, "blocks_rehashed", "Blocks that had to be hashed again"),
     ("previews", Counter, "previews", "Blocks published on other servers that were proved and run here"),
+    ("publications_refused", Counter, "publications_refused", "Published blocks that there was no memory for"),
     ("proofs_failed", Counter, "proofs_failed", "Times that records here missed their root"),
     ("folded_bytes", Counter, "folded_bytes", "Bytes written to the base"),
     ("scrubs", Counter, "scrubs", "Finished passes of the scrub over the disk"),

@@ -199,6 +199,7 @@ fn add_store(status: &mut ServerStatus, store: &Store) {
             ("blocks_pulled", stats.blocks_pulled),
             ("blocks_rehashed", stats.blocks_rehashed),
             ("previews", stats.previews),
+            ("publications_refused", stats.publications_refused),
             ("proofs_failed", stats.proofs_failed),
         ],
     );

@@ -6,7 +6,7 @@
 use crate::admission::{Admission, Holder, Permit, SharedPermit};
 use crate::transport::outbox::holding;
 use bytes::Bytes;
-use forkwood_store::Making;
+use forkwood_store::{Making, Weight};
 use forkwood_trees::{KeysDigest, Result, WitnessRequest};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -14,10 +14,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 
-/// Two slots, as for a publication.
+/// Two slots, as for a publication, and longer for a large one.
 const LIFE: Duration = Duration::from_secs(12);
 const MAX_KEPT: usize = 64;
-/// They take at most this part of what may last.
+/// They take at most this part of what may last, unless the newest alone takes more.
 const SHARE_OF_MEMORY: u64 = 16;
 /// Each maps its block's file of writes, and Linux gives a process 65,530 mappings by default.
 const MAX_IN_PROGRESS: usize = 4096;
@@ -31,6 +31,7 @@ type Keep = Box<dyn FnOnce(Vec<u8>) -> Result<Bytes> + Send>;
 pub(crate) struct Witness {
     making: Making,
     memory: Arc<OnceLock<SharedPermit>>,
+    work_bytes: u64,
 }
 
 impl Witness {
@@ -41,13 +42,13 @@ impl Witness {
         make: impl FnOnce(Keep) -> Making,
     ) -> Self {
         let memory = Arc::new(OnceLock::new());
-        let of_result = memory.clone();
+        let (of_result, work_bytes) = (memory.clone(), work.bytes());
         let making = make(Box::new(move |bytes| {
             drop(turns);
             let _it_was_empty = of_result.set(work.into_shared(bytes.capacity() as u64)?);
             Ok(bytes.into())
         }));
-        Self { making, memory }
+        Self { making, memory, work_bytes }
     }
 
     /// Waits for the bytes, which count against `holder` for as long as any of them exist.
@@ -90,15 +91,20 @@ impl WitnessCache {
 
     pub fn sweep(&self, admission: &Admission) {
         let budget_bytes = admission.sizes().lasting_bytes / SHARE_OF_MEMORY;
-        let mut room_bytes = if admission.waiters() > 0 { 0 } else { budget_bytes };
+        let is_wanted = admission.waiters() > 0;
         let mut kept = self.kept.lock();
+        let newest = kept.iter().rev().find_map(|(_, it, _)| it.making.finished()?.ok());
+        let newest_bytes = newest.map_or(0, |it| it.len() as u64);
+        let mut room_bytes = if is_wanted { 0 } else { budget_bytes.max(newest_bytes) };
         for at in (0..kept.len()).rev() {
             let (_, witness, since) = &kept[at];
             let left_bytes = match witness.making.finished() {
                 None => Some(room_bytes),
                 Some(made) => made.ok().and_then(|it| room_bytes.checked_sub(it.len() as u64)),
             };
-            match left_bytes.filter(|_| since.elapsed() < LIFE) {
+            // Its work takes about four times the memory of its block.
+            let life = Weight::of(witness.work_bytes / 4).stretch(LIFE);
+            match left_bytes.filter(|_| since.elapsed() < life) {
                 Some(left_bytes) => room_bytes = left_bytes,
                 None => drop(kept.remove(at)),
             }

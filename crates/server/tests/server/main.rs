@@ -15,6 +15,7 @@ mod failover;
 mod fork_order;
 mod held_heads;
 mod keepers;
+mod large_blocks;
 mod large_views;
 mod last_resort;
 mod limits;

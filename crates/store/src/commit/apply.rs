@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-/// How long a commit waits for its publication, whose origin may have died since.
+/// How long an ordinary commit waits for its publication, whose origin may have died since.
 pub(crate) const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The layer of the candidate that is likely to win next, adopted from local forks or proposals.
@@ -202,7 +202,9 @@ impl Inner {
     /// here.
     async fn local_draft(&self, candidate: &Candidate, command: &Command) -> Option<Arc<Draft>> {
         if let Some(started) = self.drafting_of(candidate, command)
-            && let Some(Ok(draft)) = sched::timeout(PUBLICATION_TIMEOUT, started.job.wait()).await
+            && let Some(Ok(draft)) =
+                sched::timeout(started.weight.stretch(PUBLICATION_TIMEOUT), started.job.wait())
+                    .await
             && (draft.is_proved || Some(draft.digest) == LayerDigest::split_off(&candidate.steps).0)
         {
             return Some(draft);
@@ -289,7 +291,7 @@ impl Inner {
 
         if has_block {
             self.publications
-                .note_commit(links.parent.map_or(tip.parent.into(), Parent::from), &tip.trees);
+                .note_commit(links.parent.map_or(tip.parent.into(), Parent::from), &tip);
         }
         absorbed.iter().filter_map(|id| self.proposals.get(*id)).for_each(|it| it.drop_layer());
         let passed = links.parent.filter(|_| has_block).into_iter().chain(absorbed);

@@ -9,6 +9,7 @@ use crate::{Inner, Store};
 use bytes::Bytes;
 use forkwood_forks::owner::Owner;
 use forkwood_forks::publish::PublicationId;
+use forkwood_forks::weight::Weight;
 use forkwood_sched::{self as sched, Share};
 use forkwood_state::command::Candidate;
 use forkwood_state::disk_state::DiskState;
@@ -148,6 +149,8 @@ impl Inner {
             Parent::Block(_) => BASE_TIMEOUT,
             Parent::Proposal(_) => PROPOSAL_TIMEOUT,
         };
+        // Its base is likely to be as large.
+        let limit = Weight::of(announcement.segments_bytes).stretch(limit);
         // A server that is catching up has no time for the publication, and no use.
         let Ok(base) = tokio::time::timeout(limit, base).await else { return Ok(()) };
         let (view, proposal) = base?;

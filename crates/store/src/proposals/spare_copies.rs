@@ -4,6 +4,7 @@ use crate::Inner;
 use crate::proposals::Found;
 use forkwood_forks::owner::Owner;
 use forkwood_forks::proposal::Sealed;
+use forkwood_forks::weight::Weight;
 use forkwood_sched::Share;
 use forkwood_transfer::peers::{Link, Request};
 use forkwood_trees::{Code, ProposalId, Result, SPARE_COPIES, ServerId};
@@ -76,6 +77,7 @@ impl Inner {
         let mut peers = Some(link.peers.ids()).filter(|peers| !peers.is_empty())?;
         peers.sort_unstable_by_key(|peer| peer.0.wrapping_sub(me.0));
         let (id, drafting) = (sealed.id(), sealed.drafting());
+        let weight = sealed.weight();
         Some(link.runtime.clone().spawn(async move {
             // By then the peers will have run its publication.
             if let Some(drafting) = drafting {
@@ -86,25 +88,31 @@ impl Inner {
             let ask = async {
                 let mut pauses = PAUSES.into_iter();
                 loop {
-                    ask_in_turn(&link, peers.clone(), &request, &mut copies).await;
+                    ask_in_turn(&link, peers.clone(), &request, weight, &mut copies).await;
                     let Some(pause) = pauses.next().filter(|_| copies == 0) else { return };
                     sleep(pause).await;
                 }
             };
-            let _ = timeout(COPIES_TIMEOUT, ask).await;
+            let _ = timeout(weight.stretch(COPIES_TIMEOUT), ask).await;
             copies
         }))
     }
 }
 
 /// Goes through `peers` until enough of them have said yes, and counts those in `copies`.
-async fn ask_in_turn(link: &Link, peers: Vec<ServerId>, request: &Request, copies: &mut usize) {
+async fn ask_in_turn(
+    link: &Link,
+    peers: Vec<ServerId>,
+    request: &Request,
+    weight: Weight,
+    copies: &mut usize,
+) {
     // Each request is a task, so that a slow peer still gets its copy.
     let mut unasked =
         peers.into_iter().map(|peer| link.runtime.spawn(link.ask::<()>(peer, request)));
     let mut asked: FuturesUnordered<_> = unasked.by_ref().take(SPARE_COPIES).collect();
     while *copies < SPARE_COPIES {
-        match timeout(PATIENCE, asked.next()).await {
+        match timeout(weight.stretch(PATIENCE), asked.next()).await {
             Ok(Some(Ok(Ok(())))) => *copies += 1,
             Ok(Some(_failed)) => asked.extend(unasked.next()),
             Ok(None) => return,

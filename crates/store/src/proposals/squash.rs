@@ -129,7 +129,9 @@ struct SubBlock {
 impl SubBlock {
     async fn layer(self) -> Result<Arc<Draft>> {
         if let Some(started) = self.drafting
-            && let Some(Ok(draft)) = sched::timeout(PUBLICATION_TIMEOUT, started.job.wait()).await
+            && let Some(Ok(draft)) =
+                sched::timeout(started.weight.stretch(PUBLICATION_TIMEOUT), started.job.wait())
+                    .await
         {
             return Ok(draft);
         }

@@ -209,7 +209,8 @@ impl Inner {
         let mut view = start.clone();
         if !follow_published(&mut view, digests.as_deref()).await {
             if let Some(drafting) = &drafting {
-                let _ = timeout(PUBLICATION_TIMEOUT, drafting.job.wait()).await;
+                let _ = timeout(drafting.weight.stretch(PUBLICATION_TIMEOUT), drafting.job.wait())
+                    .await;
             }
             if !follow_published(&mut view, digests.as_deref()).await {
                 let room = room.await?;

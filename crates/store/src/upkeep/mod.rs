@@ -108,7 +108,7 @@ impl Inner {
         self.watch_pile();
         self.sessions.end_idle();
         self.bases.sweep();
-        self.publications.sweep();
+        self.publications.sweep(&self.forest);
         self.forest.drafts.sweep();
         self.proposals.sweep(self.forest.options.budgets().lease);
         self.renew_spare_copies();

@@ -7,7 +7,7 @@ use crate::history::RETRY_PAUSE;
 use crate::message::Proposal;
 use crate::outcome::Kind;
 use crate::split::Split;
-use forkwood_client::{Client, ExecutorView};
+use forkwood_client::{Client, ExecutorView, verifier_memory_bytes};
 use forkwood_trees::{Header, Result, TreeState, WitnessOf, WitnessRequest};
 use forkwood_witness::PartialState;
 use std::sync::{Arc, LazyLock};
@@ -58,7 +58,12 @@ pub async fn validate(
         let (own, client) = (shared.clone(), client.clone());
         let check = tokio::task::spawn_blocking(move || {
             let (_core, before) = (core, thread_cpu());
-            let state = PartialState::verify(&witness, client.genesis(), &base.trees)?;
+            let state = PartialState::verify_within(
+                &witness,
+                client.genesis(),
+                &base.trees,
+                verifier_memory_bytes(),
+            )?;
             let view = ExecutorView::verifying(state, base);
             let roots = runtime.block_on(transfers::execute(&own, &view, recipe, options, None))?;
             Ok((roots, Some(thread_cpu() - before)))

@@ -1,0 +1,49 @@
+# Large blocks on the servers
+
+## Problem
+
+An independent model tester found that 36,000 transfers cost 4.4 times the CPU of 30,000, with 24
+validators. A constant kept any block of over 262,144 changes on its own server, with no error. Every
+other server's validators then ran the block themselves, and the server pulled the layer after the
+commit. The same number capped a digest's steps and a witness's keys.
+
+The roofline is a straight line: a block is looked up and hashed once on each server, so the cost of
+a transfer should not rise with the block. It should fall a little, as paths share more nodes.
+
+## What stood behind the first cliff
+
+Deleting the constant was not enough. Reading for every fixed number on a block's way found these.
+
+| Limit | Where it bit | Now |
+|---|---|---|
+| Publications share M/6, or M/24 once forks have that much, and each stayed for 12 s | The last block's publication left no room for the next. The origin logged that, and peers said nothing | Those of decided blocks give way. Then the block may take the rest of `forks_budget_bytes` |
+| A digest has 262,144 steps | Validators uploaded the writes. A copy of a proposal was fetched and run again | 2^25, the most that a block has |
+| A commit waits 1.5 s for the publication, a copy as long, staging 1 s, a publication 0.5 s for its base, a publish 5 s for spare copies, and publications, drafts and witnesses last 12 s | Whoever gave up did the work again, beside it | Each grows in step with the block past 64 MiB of changes (`Weight`) |
+| A witness has 262,144 keys, 128 MiB, and 1 GiB for its verifier | Valid blocks could not be verified. The last two said `corrupt` | 2,097,152 keys and 1 GiB. The verifier is told how much memory it may take, and says `overloaded` |
+| Kept witnesses share a sixteenth of the account | A larger one was made again for each late validator | The newest is kept whatever its size, until a claim waits for memory |
+
+Left alone, since 200,000 transfers fit them on 8 GiB: the commit's budget, the cache of writes, the
+answers to key lists (a million keys), and peers' messages, which were already cut into slices.
+
+## Options
+
+- **A larger constant** only moves the cliff, and is wrong for small servers.
+- **Waiting without a limit** for a publication would stop commits when its origin dies. Waiting
+  while it makes progress is better than a stretched limit, but nothing reports a job's progress.
+  The price of stretching: after an origin's death, a commit of 200,000 transfers can wait about
+  13 s, where it waited 1.5.
+- **Failing `publish` whenever a server lacks room.** The origin does not wait for its peers, and a
+  shortage that passes would fail a block that can be committed. So it refuses only what could never
+  fit. Any other refusal is logged and counted, and has an alert.
+- **A fixed 8 GiB for verifiers** would let a lying server exhaust a small one. Asking the system
+  inside `forkwood-witness` would end its promise of no I/O. So its callers pass the allowance. A
+  mirror keeps the old one, since it shares its machine with its clients.
+
+## Numbers
+
+@NUMBERS@
+
+## Tests
+
+`large_blocks::*` in the server's tests, the last four of `leftovers` in the store's, and
+`a_witness_is_taken_just_if_its_verifier_allows_its_memory`. The stretched waits have only the sweep.
