@@ -41,7 +41,29 @@ answers to key lists (a million keys), and peers' messages, which were already c
 
 ## Numbers
 
-@NUMBERS@
+Three voters of 6 or 8 GiB, 2 million leaves, 1 builder and 24 validators with skewed transfers. All
+processes and the generator shared four cores of a machine whose load was 100 to 330. Each row is one
+run of two slots, in a release build without LTO, so take a fifth as noise. At 200,000 the generator's
+views had a larger cache of keys. The spread run of that size shared its cores with tests, and reached
+its time limit during the audit, so it is **unaudited**, and gives only its two slots. `wrong` was 0
+in the others, which the next paragraph is about.
+
+| Transfers | Whole: slot, µs each | CPU, µs each | MB between servers | Spread: slot, µs each | CPU, µs each |
+|---|---|---|---|---|---|
+| 8,000 | 178; 157 | 417; 341 | 5 | 250; 223 | 538; 570 |
+| 36,000 | 128 | 280 | 23 | 192 | 419 |
+| 90,000 | 111 | 254 | 58 | 159 | 362 |
+| 200,000 | 123 | 245 | 127 | 172 and 216 | Not counted |
+
+No layer was pulled or hashed again, no digest missed, and no publication was refused. A server's
+memory peaked at 3.5 of 8 GiB. Version 0.5.0 sent 161 MB at 36,000 and 373 at 90,000 on a whole
+state, and pulled the layer on both other servers. At 90,000, building ahead on a spread state took
+426 µs of CPU a transfer, and with verifying validators each server made each witness once.
+
+The changes were timed only together. Not run: a tree of billions, where proofs are twice as large.
+
+Two fixed waits remain. A reader that sends a large block in short requests waits 2 s in all for its
+publication, and then works by itself until that is open. A witness waits 3 s for a block's steps.
 
 ## Tests
 
