@@ -17,6 +17,20 @@ The reference trusts only the base's roots, so the leaves and paths prove as muc
 - A fork pins the base while it is read, so the reads need not race the pruning. One request of 250 reads is out, for at most a quarter of the time.
 - A fork that is lost, or a cluster that is unavailable, fails no run while the slots go on, since faults may be injected then. Any other error does.
 
+**What it costs the slots.** Mean slots in ms, of 1,000 transfers with 8 validators, 4 builders and a window of 16, with and without early reads in turn. The servers were 0.5.0's, and shared four cores with a development build of the generator, on a machine whose load was 75 to 160.
+
+| Slots in the run, and of those timed | Without | With |
+|---|---|---|
+| 300 and 60, on three voters | 374; 435; 496 | 401; 488; 443 |
+| The same with three holders | 723; 582; 704 | 693; 695; 689 |
+| 60 and 30 | 419; 428; 412; 336 | 396; 320; 481; 397 |
+| 1,000 and 30 | The row above | 319; 357; 405; 342 |
+| 60 and 60, while the load fell from 118 to 77 | 285 | 500 |
+
+So no slowing shows above the noise, but that noise would hide a tenth. A quiet machine has yet to settle it. The reads are not free, and a short run has them closest together: the last row read 12 views early, and its servers sent 2.1 MB a slot against 1.2. If that matters, cap a slot's share by its block's size.
+
+With `--plant-wrong-answers`, 100 slots of 50 transfers every 200 ms had 575 of 618 samples checked, and all were found wrong. Of the 171 views, 141 were read early.
+
 **What it does not do.** It checks no more of a fast run than of a slow one: 1,000 slots of 1,000 transfers get about 90 views. `samples_unchecked` says how many answers were left out. A block of over 200,000 leaves is never read early, and a window of under three blocks is gone before its samples arrive.
 
 **A find on the way.** `--plant-wrong-answers` falsified only paths, and transfers read none, so it planted nothing there. It now falsifies their values too, alike in all executors, which only the reference can see.
