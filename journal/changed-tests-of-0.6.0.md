@@ -23,7 +23,7 @@ The first four were unit tests of the inference from issuers' names. They and th
 
 | Test | Now | Verdict |
 |---|---|---|
-| `cli::kept_authorities::a_config_that_names_no_cluster_is_refused_if_its_servers_are_of_two` | `a_config_that_names_no_cluster_is_refused_wherever_it_could_mean_two` | **Weaker in one point.** It no longer asks for the words "two clusters". One of the two is restored, which is refused anyway if it answers first. So only by a race does it test that the Rust client compares its seeds. The same holds for the seed that has revoked the client. TypeScript's test still asks for the words |
+| `cli::kept_authorities::a_config_that_names_no_cluster_is_refused_if_its_servers_are_of_two` | `a_config_that_names_no_cluster_is_refused_wherever_it_could_mean_two` | As strict together with `cli::retired_keys::a_config_that_names_no_cluster_is_refused_if_a_seed_is_of_another_or_has_revoked_it`, which was added for this. Alone it is weaker in one point. It no longer asks for the words "two clusters". One of the two is restored, which is refused anyway if it answers first. So only by a race does it test that the Rust client compares its seeds. The same holds for the seed that has revoked the client. TypeScript's test still asks for the words |
 | `cli::kept_authorities::an_import_does_not_pass_for_the_data_that_has_the_revocations` | The same | Stricter, by one refusal |
 
 ## [A key ends with its membership](bugs/cut-removal-leaves-key-valid.md) (7f0d6810)

@@ -1,5 +1,7 @@
 //! A key has no more rights than its owner's place in this cluster gives it.
 
+mod starts;
+
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use crate::survivors::{kill_after, refound, voters};
 use forkwood_client::{Client, ClientConfig, TlsFiles};
@@ -349,4 +351,29 @@ fn a_server_keeps_its_certificate_in_place_of_one_that_its_peers_would_refuse() 
     eventually("the follower has the block", || {
         shell.json(&format!("status --json {cluster}"))["servers"][1]["tip"].as_u64() > Some(0)
     });
+}
+
+/// Neither was restored, so only the comparison of the seeds can refuse.
+#[test]
+fn a_config_that_names_no_cluster_is_refused_if_a_seed_is_of_another_or_has_revoked_it() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("issue client bob --role reader --dir c");
+    shell.ok(&format!("init --dir other {}", voters::<1>()));
+    shell.ok("found --config other/node-1/server.toml");
+    shell.sh(".", "cat c/ca.pem >> other/node-1/ca.pem; cat other/ca.pem >> c/clients/bob/ca.pem");
+    let running = [shell.serve("other/node-1")];
+    let [bob, other] = ["c/clients/bob", "other"]
+        .map(|dir| ClientConfig::load(shell.path(dir).join("client.toml")).unwrap());
+    eventually("it serves", || {
+        shell.output("tip --cluster other/client.toml", b"").status.success()
+    });
+    let servers = [bob.servers.clone(), other.servers].concat();
+    let both = ClientConfig { cluster: None, servers, liveness_ms: 30_000, ..bob };
+    shell.write("both.toml", both.to_toml().unwrap());
+    shell.fails("tip --cluster both.toml", &["two clusters", "set `cluster`"]);
+    shell.ok("admin revoke bob --cluster other/client.toml");
+    // The refusal comes second, or it would end the command by itself.
+    let id = running[0].id();
+    shell.sh(".", &format!("kill -STOP {id}; (sleep 3; kill -CONT {id}) > /dev/null 2>&1 &"));
+    shell.fails("tip --cluster both.toml", &["revoked"]);
 }

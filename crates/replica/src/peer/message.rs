@@ -89,14 +89,16 @@ pub enum Request {
     Roster,
     /// [`Request::Roster`], with all that was acknowledged before the request.
     CurrentRoster,
-    /// The newest in a voter's log, committed or not: `Voters`.
-    LoggedVoters,
+    /// A voter's `Standing`, for one that takes no part in elections by it.
+    Standing,
     /// `Option<Bytes>`: the whole request's reply, or `None` if the receiver lacks some steps.
     Abridged(Abridged),
     /// The receiver's own, by its config: `String`.
     Address,
     /// The leader, at this address, has not heard lately that the receiver is ready: `()`.
     Hail { address: String },
+    /// From a voter at this address that cannot catch up, so that the receiver can ask it: `()`.
+    Introduce { address: String },
     /// For `admin lost`, to that run of the receiver: its `Standing`, once it has synced the vote.
     Fence { run: u64, vote: Vote },
     /// Drops what that run has logged after `kept`: its `Standing`, once that is synced.

@@ -7,7 +7,7 @@ use super::{
     evidence::Told,
     intake::Intake,
     probe, stopped,
-    survey::{Floor, Standing},
+    survey::{Floor, Heard, Standing},
     tally::Tally,
     voters_file::{self, Recorded},
 };
@@ -85,6 +85,8 @@ pub struct Incarnation {
     /// The room that the next probe asks each voter to reserve.
     pub(super) to_reserve: Mutex<HashMap<ServerId, u64>>,
     pub(super) unapplied_commands: Arc<Semaphore>,
+    /// The answers with which its survey ended.
+    pub(super) surveyed: OnceLock<Heard>,
     raft: OnceLock<Raft>,
     floor: Mutex<Option<Floor>>,
     intact: bool,
@@ -141,6 +143,7 @@ impl Incarnation {
             intake: Mutex::default(),
             to_reserve: Mutex::default(),
             unapplied_commands: Arc::new(Semaphore::new(MOST_UNAPPLIED_COMMANDS)),
+            surveyed: OnceLock::new(),
             raft: OnceLock::new(),
             floor: Mutex::default(),
             caught_up: AtomicBool::new(false),

@@ -1,5 +1,6 @@
 //! One run of Raft on a voter: the survey before it, the gate in front of it, and its adapters.
 
+pub mod admission;
 mod backlog;
 pub mod chosen;
 mod deliveries;
@@ -31,7 +32,8 @@ pub use survey::{Floor, Standing};
 pub use verifying::verify_log;
 pub use witnesses::Witnesses;
 
-use crate::{ReplicaConfig, schema::consensus::Types, state::node::Node};
+use crate::{ReplicaConfig, Role, schema::consensus::Types, state::node::Node};
+use admission::Admission;
 use forkwood_trees::{Code, Error, Result, ServerId};
 use network::Network;
 use openraft::{LogIdOptionExt, SnapshotPolicy};
@@ -44,12 +46,29 @@ pub type Raft = openraft::Raft<Types, StateMachine>;
 /// A node, with the run of Raft that it has while it is a voter. Raft itself sees only the node.
 pub struct Host {
     pub shared: Arc<Node>,
+    pub admission: Arc<Admission>,
     run: Mutex<Option<Arc<Incarnation>>>,
 }
 
 impl Host {
     pub fn new(node: Node) -> Self {
-        Self { shared: Arc::new(node), run: Mutex::default() }
+        Self { shared: Arc::new(node), admission: Arc::default(), run: Mutex::default() }
+    }
+
+    /// [`Admission::check`]. A voter counts its own log too, and what its survey has heard: those
+    /// voters may have died since, and left it a majority only with one that needs its state.
+    pub fn admit(&self, caller: ServerId) -> Result<()> {
+        if self.admission.is_open() || caller == self.me.id {
+            return Ok(());
+        }
+        let run = self.run();
+        if let Ok(run) = &run {
+            self.admission.note(self.me.id, run.standing(self, 0));
+            run.surveyed.get().inspect(|heard| self.admission.fill_in(heard));
+        }
+        // A log that does not open is the cause that an operator can act on.
+        let cause = run.err().filter(|_| self.me.role == Role::Voter);
+        self.admission.check(caller).map_err(|refusal| cause.unwrap_or(refusal))
     }
 
     pub fn run(&self) -> Result<Arc<Incarnation>> {
@@ -76,6 +95,7 @@ impl Deref for Host {
 /// Until this returns, the voter neither votes nor acknowledges.
 pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Incarnation>) -> Result<&'a Raft> {
     let (floor, heard) = probe::survey(node, run).await;
+    let heard = run.surveyed.get_or_init(|| heard);
     let log = run.log.clone();
     // A log that was opened on a full disk is not yet known to be durable.
     log.flush().await?;
@@ -84,7 +104,7 @@ pub async fn start<'a>(node: &Arc<Node>, run: &'a Arc<Incarnation>) -> Result<&'
     }
 
     let is_below = log.index().last() < floor.last;
-    let holder = if is_below { tail::source(node, run, floor, &heard).await } else { None };
+    let holder = if is_below { tail::source(node, run, floor, heard).await } else { None };
     // Raft needs a state that reaches its log.
     let needed = log.index().purged.next_index().max(1);
     node.applier.want(needed);
@@ -140,7 +160,7 @@ async fn a_newcomer_with_the_longest_log_votes_for_any_that_has_its_voters() {
         consensus::{self, Vote},
         position::Position,
     };
-    use crate::{Member, Role, durable::log::tests::entry};
+    use crate::{Member, durable::log::tests::entry};
     use openraft::{EntryPayload, Membership, raft::VoteRequest, storage::RaftLogStorageExt};
     let (dir, id) = (tempfile::tempdir().unwrap(), ServerId(4));
     let members = vec![Member { id, address: "a.invalid:1".into(), role: Role::Voter }];

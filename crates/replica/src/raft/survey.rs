@@ -91,6 +91,11 @@ impl Standing {
             && last >= *self.voters.log_id()
     }
 
+    /// Its voters file stands in for a state that it has lost, and has yet to be given again.
+    pub fn with_voters_from_its_file(self) -> Self {
+        if self.knows_voters() { self } else { Self { voters: self.recorded.clone(), ..self } }
+    }
+
     pub fn leaves_out(&self, id: ServerId) -> bool {
         self.knows_voters() && self.voters.get_node(&id).is_none()
     }
@@ -168,6 +173,14 @@ pub fn is_vouched_for(heard: &Heard) -> bool {
         });
     leader_is_heard
         && longest(heard).is_ok_and(|it| meets_every_majority(heard, it, |s| s.caught_up))
+}
+
+/// Whether `id` is a voter or is being added, by logs that have every change that was committed before
+/// the first of these answers.
+pub fn shows_member(heard: &Heard, id: ServerId) -> bool {
+    longest(heard).is_ok_and(|it| {
+        it.voters.get_node(&id).is_some() && meets_every_majority(heard, it, Standing::is_sound)
+    })
 }
 
 /// The newest entry in any of the logs.

@@ -2,6 +2,7 @@
 //! leader.
 
 pub mod admin;
+pub mod admission;
 pub mod backup_service;
 pub mod confirm;
 pub mod control;

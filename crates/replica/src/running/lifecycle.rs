@@ -5,7 +5,7 @@ use crate::{
     durable::directory,
     raft::Host,
     roles::{
-        confirm, control,
+        admission, confirm, control,
         enlist::{declare_archive, enlist, keep_archive_declared, name_first_archives},
         feed,
         holder::Holding,
@@ -15,7 +15,10 @@ use crate::{
         copy,
         store_peers::{lacks_history, open_store},
     },
-    state::node::{Node, blocking},
+    state::{
+        node::{Node, blocking},
+        roster::Roster,
+    },
     upkeep::{agreement, disk_watch, expulsion, gossip, relay, reserve, scrub},
 };
 use forkwood_store::{Inspected, OpenError, Store, finish_copy};
@@ -50,7 +53,8 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
         }
     }
     // The applier tells the limits for both roles, and a roster may be older than it.
-    let holding = Holding::start(ReplicaConfig { take_limits: None, ..unclaimed }).await?;
+    let as_holder = ReplicaConfig { take_limits: None, ..unclaimed };
+    let holding = Holding::start(as_holder, node.admission.clone()).await?;
     let holder = holding.as_ref().map(|it| it.0.clone());
     if let (node, Some(holder)) = (node.clone(), holder.clone()) {
         node.clone().spawn(async move { node.halt(holder.stopped().await) });
@@ -60,6 +64,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
             node.progress.lock().waiting = Some("it is reading its log".into());
             node.tasks.spawn(voter::supervise(node.clone()));
             node.tasks.spawn(voter::give_way_to_later_voters(node.clone()));
+            node.spawn(admission::introduce_while_stuck(node.clone()));
             node.spawn(scrub::scrub_log(node.shared.clone()));
         }
         Role::Follower => {
@@ -82,6 +87,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
         node.spawn(receipts::run(node.shared.clone()));
         return Ok(None);
     }
+    node.spawn(admission::open(node.clone()));
     node.spawn(gossip::run(node.shared.clone()));
     node.spawn(gossip::hail_lost_followers(node.shared.clone()));
     node.spawn(keep_archive_declared(node.clone()));
@@ -126,6 +132,7 @@ async fn become_current(node: Arc<Host>) {
         stores.mark_unchanged();
         node.applier.reach(node.read_index.count().await).await;
         if !node.config.store.mirror {
+            node.admission.open(&Roster::of(&node.applier.position(), &node.config), &node.config);
             revoke::reconcile(&node).await;
             if !std::mem::replace(&mut listed, true) {
                 enlist(&node).await;

@@ -29,6 +29,7 @@ impl Answerer for Host {
         if self.me.role == Role::Voter {
             self.strangers.admit(&self.applier.position(), from, &request)?;
         }
+        admit(&self, from, &request)?;
         answer(&self, from, request).await
     }
 }
@@ -61,9 +62,7 @@ impl Answerer for Roles {
     }
 
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
-        if matches!(request, Request::Store(_)) && from != self.host.me.id {
-            self.holder.admission.check(from)?;
-        }
+        admit(&self.host, from, &request)?;
         match (request, self.holder.store()) {
             (Request::Store(request), Ok(holder)) => match self.host.applier.store() {
                 Ok(store) => holder.answer_beside(&store, request).await,
@@ -79,6 +78,18 @@ impl Answerer for Roles {
             }
             (request, _) => answer(&self.host, from, request).await,
         }
+    }
+}
+
+/// Refuses state and blocks to a caller whose revocation this server may have missed.
+fn admit(node: &Host, from: ServerId, request: &Request) -> Result<()> {
+    match request {
+        Request::Store(_)
+        | Request::StoreAfter { .. }
+        | Request::ChainRecords { .. }
+        | Request::Entries { .. } => node.admit(from),
+        Request::Abridged(whole) => admit(node, from, &whole.request),
+        _ => Ok(()),
     }
 }
 
@@ -110,7 +121,8 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             tokio::time::timeout(HEARTBEAT_PERIOD, caught_up).await.map_err(late)?;
             encode(&Roster::of(&node.applier.position(), &node.config))
         }
-        Request::LoggedVoters => encode(&node.run()?.voters(node)),
+        Request::Standing => encode(&node.run()?.standing(node, 0)),
+        Request::Introduce { address } => encode(&node.admission.meet(&node.links, from, &address)),
         Request::Hail { address } => encode(&gossip::hailed(node, from, &address).await),
         Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
         Request::HasHad { state, block } => encode(&voter::has_had(node, state, block).await?),

@@ -1,15 +1,16 @@
 //! A holder's heartbeat: what it reports, and what it learns from the reply.
 
 use super::{
-    admission::{learn_revocations, save_revocations},
     duties::have,
     node::HolderNode,
+    revocations::{learn_revocations, save_revocations},
     status::{self, Contents},
 };
 use crate::{
     durable::backup::SHOW_PERIOD,
     peer::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, Request, ToLeader},
-    schema::{codec, consensus::LogId, leaps},
+    raft::admission,
+    schema::{consensus::LogId, leaps},
     state::{node::blocking, roster::Roster},
 };
 use forkwood_control::{Capacity, Heartbeat, HolderReport, Orders, Version};
@@ -20,7 +21,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Instant,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 /// For a server that only holds.
 pub async fn run(node: Arc<HolderNode>) {
@@ -208,7 +209,5 @@ pub async fn ask<T: DeserializeOwned>(
     to: ServerId,
     request: Request,
 ) -> Result<T> {
-    let late = |_| Code::Unavailable.because(format!("server {to} does not answer"));
-    let reply = timeout(2 * HEARTBEAT_PERIOD, node.links.ask(to, &request)).await.map_err(late)?;
-    codec::decode("a peer's reply", &reply?)
+    admission::ask(&node.links, to, request).await
 }

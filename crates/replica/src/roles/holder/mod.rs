@@ -1,10 +1,10 @@
 //! A holder of extents. It follows no log, and does what the leader's orders say.
 
-mod admission;
 pub mod beating;
 mod duties;
 mod fold_turns;
 mod node;
+mod revocations;
 mod service;
 mod stall;
 mod stamp;
@@ -17,6 +17,7 @@ use crate::{
     ReplicaConfig,
     durable::directory,
     peer::{HEARTBEAT_PERIOD, PeerService},
+    raft::admission::Admission,
     state::node::blocking,
     upkeep::disk_watch,
 };
@@ -37,10 +38,10 @@ impl Drop for Holding {
 
 impl Holding {
     /// `None` unless the config is a holder's. The caller has claimed the data directory with other
-    /// options than these, and sends the heartbeats.
-    pub async fn start(config: ReplicaConfig) -> Result<Option<Self>> {
+    /// options than these, sends the heartbeats, and opens the admission.
+    pub async fn start(config: ReplicaConfig, admission: Arc<Admission>) -> Result<Option<Self>> {
         let Some(own) = config.holder.clone() else { return Ok(None) };
-        let holding = Self(Arc::new(HolderNode::new(config, own)));
+        let holding = Self(Arc::new(HolderNode::new(config, own, admission)));
         let (node, config) = (&holding.0, holding.0.config.clone());
         if Holder::exists(&config.extents_dir()) {
             let open = move || Holder::open(&config.extents_dir(), config.store.clone());
@@ -49,7 +50,6 @@ impl Holding {
                 opened => node.install(opened?)?,
             }
         }
-        node.spawn(admission::open(node.clone()));
         node.spawn(duties::run(node.clone()));
         let watched = node.clone();
         node.spawn(async move {
@@ -72,7 +72,8 @@ impl HolderServer {
         let _claim = claiming.store.claim(&config.data_dir)?;
         blocking(move || directory::check_is_own(&claiming)).await??;
         let unset = || Code::InvalidArgument.because("a holder's config needs its zone");
-        let holding = Holding::start(config).await?.ok_or_else(unset)?;
+        let holding = Holding::start(config, Arc::default()).await?.ok_or_else(unset)?;
+        holding.0.spawn(revocations::open_admission(holding.0.clone()));
         holding.0.spawn(beating::run(holding.0.clone()));
         Ok(Self { holding, _claim })
     }

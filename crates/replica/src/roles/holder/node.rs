@@ -1,10 +1,10 @@
 //! What a holder's tasks share.
 
-use super::{admission::Admission, stall::Stall, stamp::Stamp};
+use super::{stall::Stall, stamp::Stamp};
 use crate::{
     HolderConfig, ReplicaConfig, Role,
     peer::{Links, Request},
-    raft::evidence::Furthest,
+    raft::{admission::Admission, evidence::Furthest},
     schema::{codec, consensus::LogId, known_revocations::KnownRevocations, position::Position},
     state::roster::HeardRoster,
 };
@@ -47,7 +47,8 @@ pub struct HolderNode {
     pub own: HolderConfig,
     pub links: Links,
     pub roster: HeardRoster,
-    pub admission: Admission,
+    /// One for both roles, if it has both.
+    pub admission: Arc<Admission>,
     /// A hint: the last leader that answered or hailed it.
     pub leader: Mutex<Option<ServerId>>,
     /// The fork servers that the leader has said to ask last.
@@ -82,7 +83,7 @@ pub struct HolderNode {
 }
 
 impl HolderNode {
-    pub fn new(config: ReplicaConfig, own: HolderConfig) -> Self {
+    pub fn new(config: ReplicaConfig, own: HolderConfig, admission: Arc<Admission>) -> Self {
         let (config, position) = (Arc::new(config), watch::Sender::default());
         let stamp = Stamp::new(&config);
         Self {
@@ -90,7 +91,7 @@ impl HolderNode {
             config,
             own,
             roster: HeardRoster::default(),
-            admission: Admission::default(),
+            admission,
             leader: Mutex::default(),
             unwell: Mutex::default(),
             store: watch::Sender::default(),

@@ -39,6 +39,10 @@ impl Answerer for HolderNode {
                 *self.leader.lock() = Some(from);
                 Ok(Bytes::new())
             }
+            Request::Introduce { address } => {
+                self.admission.meet(&self.links, from, &address);
+                Ok(Bytes::new())
+            }
             Request::Status => blocking(move || status(&self).encode_to_vec().into()).await,
             Request::Drain { attempt, is_draining } => {
                 let mut drains = self.drains.lock();

@@ -1,0 +1,116 @@
+//! Whom a server serves between its start and the moment when it has the revocations.
+
+use super::holder_admits;
+use crate::support::{CLUSTER, Shell, eventually, free_addresses};
+use forkwood_client::{Client, ClientConfig};
+use forkwood_server::ServerConfig;
+use forkwood_trees::{BlockNumber, LeafIndex, Read, TreeId};
+use std::process::Child;
+
+/// Has `c/client.toml` name only this server.
+fn use_only(shell: &Shell, id: u64) -> ClientConfig {
+    let server = ServerConfig::load(shell.path(format!("c/node-{id}/server.toml"))).unwrap();
+    let servers = vec![server.member().unwrap().address.clone()];
+    let config =
+        ClientConfig { servers, ..ClientConfig::load(shell.path("c/client.toml")).unwrap() };
+    shell.write("c/client.toml", config.to_toml().unwrap());
+    config
+}
+
+fn signal(shell: &Shell, name: &str, id: u64) {
+    shell.sh(".", &format!("kill -{name} $(cat c/node-{id}/pid)"));
+}
+
+fn kill(shell: &Shell, ids: &[u64]) {
+    ids.iter().for_each(|id| shell.kill(&format!("c/node-{id}/pid")));
+}
+
+fn end(shell: &Shell, name: &str, mut server: Child) {
+    shell.sh(".", &format!("kill -{name} {}", server.id()));
+    server.wait().unwrap();
+}
+
+/// Starts the next server as a voter, and returns its address.
+fn new_voter(shell: &Shell, id: u64) -> (Child, String) {
+    let [address] = free_addresses();
+    shell.ok(&format!("issue server {address} --voter --dir c"));
+    (shell.serve(&format!("c/node-{id}")), address)
+}
+
+#[test]
+fn a_holder_whose_voters_were_all_replaced_serves_a_voter_that_needs_leaves_to_catch_up() {
+    let shell = Shell::with_cluster("--voters 1 --holders 1 --copies 1 --leaves 20000");
+    let (voter, address) = new_voter(&shell, 3);
+    shell.ok(&format!("admin replace-voter 1 3 {address} {CLUSTER}"));
+    kill(&shell, &[1]);
+    use_only(&shell, 3);
+    end(&shell, "TERM", voter);
+    shell.sh("c/node-3", "mkdir old && cp -a data/chain data/layers old");
+    let voter = shell.serve("c/node-3");
+    let height = || shell.output(&format!("tip {CLUSTER} --json"), b"");
+    eventually("it serves", || height().status.success());
+    shell.commit_blocks(CLUSTER, 1..=3);
+    end(&shell, "KILL", voter);
+    kill(&shell, &[2]);
+
+    // As after a power cut, the blocks are only in the log.
+    shell.sh("c/node-3", "rm -r data/chain data/layers && mv old/* data");
+    let _servers = [shell.serve("c/node-3"), shell.serve("c/node-2")];
+    eventually("the cluster is back", || height().status.success());
+    assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["height"], 3);
+}
+
+/// Voter 1 is replaced in its sleep and while holder 4 is down. Only an emptied voter is with it then.
+#[test]
+fn an_emptied_voter_does_not_make_a_holder_serve_a_revoked_one() {
+    let shell = Shell::with_cluster("--voters 3 --holders 1 --copies 1 --leaves 20000");
+    shell.ok(&format!("admin hand-over 3 {CLUSTER}"));
+    let (newcomer, address) = new_voter(&shell, 5);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let config = ClientConfig { retry_ms: 0, ..use_only(&shell, 1) };
+    let client = runtime.block_on(Client::connect(&config)).unwrap();
+    let reads = |index| {
+        let leaf = vec![Read::Leaf { tree: TreeId::NOTES, index: LeafIndex(index) }];
+        runtime.block_on(client.on(1).read(BlockNumber(0), leaf))[0].is_ok()
+    };
+    eventually("voter 1 reads", || reads(0));
+
+    use_only(&shell, 3);
+    kill(&shell, &[4]);
+    signal(&shell, "STOP", 1);
+    shell.ok(&format!("admin replace-voter 1 5 {address} --drop-copies {CLUSTER}"));
+    kill(&shell, &[2, 3]);
+    end(&shell, "KILL", newcomer);
+    shell.sh("c/node-2", "rm -r data");
+    let _emptied = [shell.serve("c/node-2")];
+    signal(&shell, "CONT", 1);
+    let _holder = [shell.serve("c/node-4")];
+    eventually("the holder listens", || holder_admits(&shell, 4, 2));
+    for at in 1..=5 {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        assert!(!reads(at * 1000), "the holder serves a revoked voter");
+    }
+}
+
+#[test]
+fn a_voter_that_was_down_gives_no_copy_to_a_server_that_was_revoked_meanwhile() {
+    let shell = Shell::with_cluster("--voters 3 --followers 1");
+    shell.ok(&format!("admin hand-over 1 {CLUSTER}"));
+    use_only(&shell, 1);
+    shell.commit_blocks(CLUSTER, 1..=2);
+    kill(&shell, &[3, 4]);
+    shell.ok(&format!("admin remove 4 {CLUSTER}"));
+    kill(&shell, &[1, 2]);
+    shell.sh("c/node-4", "rm -r data");
+    let _servers = [shell.serve("c/node-3"), shell.serve("c/node-4")];
+    let has_logged = |words| shell.read("c/node-4/log").contains(words);
+    eventually("it has tried", || has_logged("who is revoked") || has_logged("copied the state"));
+    assert!(!has_logged("copied the state"), "a revoked server was given the state");
+
+    // A voter that is emptied meanwhile still gets its copy.
+    shell.sh("c/node-2", "rm -r data");
+    let _voters = [shell.serve("c/node-1"), shell.serve("c/node-2")];
+    eventually("voter 2 has a copy", || shell.read("c/node-2/log").contains("copied the state"));
+    shell.commit_blocks(CLUSTER, 3..=3);
+    assert!(!has_logged("copied the state"), "a revoked server was given the state");
+}

@@ -1,0 +1,40 @@
+//! A fork server's part in [admission](crate::raft::admission): its own, and that of the servers it needs.
+
+use crate::{
+    peer::{HEARTBEAT_PERIOD, Request},
+    raft::{Host, admission::ask},
+    upkeep::relay,
+};
+use futures::future::join_all;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
+
+pub async fn open(node: Arc<Host>) {
+    let voters = || {
+        let position = node.applier.position();
+        let peers = relay::upstream(&node).into_iter();
+        peers.filter(|id| !position.followers.contains_key(id)).collect()
+    };
+    node.admission.ask_around(&node.links, &node.config, voters).await;
+}
+
+/// A voter that cannot catch up may be refused by a server that has just started, and all of whose voters
+/// have been replaced. No hail is sure to come: there may be no leader, or it may be stuck too.
+pub async fn introduce_while_stuck(node: Arc<Host>) {
+    let mut committed = 0;
+    loop {
+        tokio::time::sleep(HEARTBEAT_PERIOD).await;
+        let position = node.applier.position();
+        let is_stuck = position.applied() < committed || !node.progress.lock().current;
+        committed = node.run().map_or(0, |run| run.committed.load(SeqCst));
+        if is_stuck {
+            let others = position.followers.keys().chain(position.map.holders.keys());
+            let others = BTreeSet::from_iter(others.filter(|id| **id != node.me.id));
+            let request = Request::Introduce { address: node.me.address.clone() };
+            join_all(others.into_iter().map(|id| ask::<()>(&node.links, *id, request.clone())))
+                .await;
+        }
+    }
+}
