@@ -33,3 +33,14 @@ The first four were unit tests of the inference from issuers' names. They and th
 | `cli::retired_keys::a_holder_that_was_down_admits_no_server_that_was_revoked_meanwhile`, which was expected to fail | `a_holder_that_was_down_serves_no_server_that_was_revoked_meanwhile` | As strict for the promise, which is about reads, and it asks for real leaves. It does not ask that the connection be refused, and such a holder still answers pings and gives its status |
 | `restore_after_a_late_revocation` in `cli::retired_keys` | The same | As strict. It also shows that no trace of the revocation is left |
 | The stored bytes of `IdentityEntry::Leaver` in `golden.rs` | Another tag | Sound. No release has stored it |
+
+## Large blocks, in [views](large-and-deep-blocks-in-views.md) (655f0d9c) and [on the servers](large-blocks.md) (e04fb641)
+
+[Waiting for the block](waiting-for-the-block.md) (7c3ec2ab) and [hashing in the round](hashing-in-the-round.md) (75d12669) only added tests.
+
+| Test | Now | Verdict |
+|---|---|---|
+| `server::verifying_view::a_list_has_each_key_once_so_its_bound_counts_different_keys` | `a_list_has_each_key_once`, and `a_list_is_whole_or_refused_and_its_notes_stay_bounded` in `keys_read.rs` | As strict together. A branch's misses now turn the cache over, since a dry run no longer does. The first no longer reaches the bound, and the second shows that repeats do not count towards it |
+| `it_keeps_the_keys_in_use_and_no_more_than_twice_its_size` in `cache.rs`, and the model in `server::branches` | The same | No assertion changed in meaning. They follow new return types |
+| The helper of the unit tests in `publish/room.rs` | It calls `make_room` | No assertion changed |
+| `witnesses`' refusal of `MAX_WITNESS_KEYS + 1` keys | The same, at eight times the size | As strict for the refusal. It asks only for the words "at most", which other limits use too |
