@@ -44,3 +44,19 @@ The first four were unit tests of the inference from issuers' names. They and th
 | `it_keeps_the_keys_in_use_and_no_more_than_twice_its_size` in `cache.rs`, and the model in `server::branches` | The same | No assertion changed in meaning. They follow new return types |
 | The helper of the unit tests in `publish/room.rs` | It calls `make_room` | No assertion changed |
 | `witnesses`' refusal of `MAX_WITNESS_KEYS + 1` keys | The same, at eight times the size | As strict for the refusal. It asks only for the words "at most", which other limits use too |
+
+## Readiness, histories, farewells and calls (b4fbe5e5 to 602eaa98)
+
+| Test | Now | Verdict |
+|---|---|---|
+| All that use `cluster up` | It waits until each server serves | As strict as in 0.5.0, whose `ready` meant that. A test that needs a holder's extents must wait for them itself |
+| `faults::forgetful_voter`, `server::draining`, and "it is cut off" in `cli::mirror` | They ask that the server does not serve | Stricter than "not ready", which one that serves may now be |
+| `cli::migration::one_copy_may_be_dead`, `cli::old_data::clients_miss_an_archive_that_the_log_has_never_listed` | The client's config gains `cluster` after the removal | No assertion changed. The old config is refused by design, and the changelog gives that step |
+| `cli::old_data::a_voter_that_was_an_archive_is_missed_while_it_is_down_or_its_disk_is_late` | The voter is also killed after its copy | Stricter |
+| `released_cluster` in `cli::nameless_certificates` | Its authority is made for the cluster | **Weaker.** The four tests of upgrades had an authority that was not, and only unit tests do now. `voters_of_which_only_one_names_the_cluster_meet_at_their_first_start_after_the_upgrade` no longer holds under such a one: on real processes, no voter gets ready |
+| `an_empty_server_that_names_its_cluster_asks_nameless_peers_and_answers_none` | It asks only `Forkwood new` | Stricter, by two refusals |
+| `cli::mirror::a_mirror_that_has_lost_some_of_its_files_takes_no_state_on_trust` | The layers are left last, where the base was | **Weaker in one point.** No step leaves only the base, so no test needs `BASE` among the entries that `has_had_a_store` lists |
+| `restore_after_a_late_revocation` in `cli::retired_keys` | It expects a trace if the revocation was made from the authority's directory | As strict. The case with no trace still shows that it has none |
+| `cli::lasting_clients::a_commit_behind_any_refusal_is_no_repeat_of_a_frozen_fork_s` | It also reads `earlier` | Stricter |
+| `cli::followed_backup`, `cli::restoring_from_several`, `server::{events, support}`, `golden.rs`, the unit tests of `histories.rs`, and the planted `mirror-copies-again` | They follow a format or a signature | No assertion changed |
+| The script that showed [a late server's need of `[migration]`](bugs/late-server-needs-deleted-table.md) | It sets `dead_after_ms` to 10 s | As strict. It still fails on 0.4.0, with the same error |
