@@ -67,6 +67,12 @@ impl Args {
                      `is_restored` out of it",
                     layout::HOLDERS_FILE
                 )
+            } else if first.cluster.is_none() && store.tip().height.0 > 0 {
+                format!(
+                    "{dir} has blocks, and only {} says which servers were restored with it. Put \
+                     the one that `init` wrote beside the config",
+                    layout::HOLDERS_FILE
+                )
             } else {
                 return Ok(());
             };

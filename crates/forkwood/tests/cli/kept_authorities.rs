@@ -63,6 +63,20 @@ fn an_import_does_not_pass_for_the_data_that_has_the_revocations() {
 }
 
 #[test]
+fn a_restored_state_is_not_founded_without_the_list_of_its_fellows() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.commit_blocks(CLUSTER, 1..=1);
+    shell.ok(&format!("backup {CLUSTER} --to saved"));
+    shell.ok(&format!("init --dir new {}", voters::<1>()));
+    shell.ok("restore --from saved --config new/node-1/server.toml");
+    let found = "found --config new/node-1/server.toml";
+    shell.sh("new/node-1", "mv first-holders.toml aside");
+    shell.fails(found, &["first-holders.toml"]);
+    shell.sh("new/node-1", "mv aside first-holders.toml");
+    shell.ok(found);
+}
+
+#[test]
 fn no_server_starts_with_a_certificate_that_its_peers_would_refuse() {
     let shell = Shell::with_cluster("--voters 1 --followers 1");
     shell.ok(&format!("backup {CLUSTER} --to saved"));
