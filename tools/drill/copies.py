@@ -101,11 +101,10 @@ def survivors(w: World, dice: Dice) -> tuple[list[Server], Model]:
     return chosen, model
 
 
-def found(w: World, dice: Dice, new: Cluster, server: Server) -> bool:
+def found(w: World, dice: Dice, server: Server) -> bool:
     """A file may not have reached the hosts. If that is noticed, the operator copies it."""
     files = [it.name for it in server.dir.glob("*.toml") if it != server.config]
-    # Only some founders of a spread cluster notice, and the others then rightly refuse them.
-    if files and not new.having("holder") and dice.chance("forgotten", 40):
+    if files and dice.chance("forgotten", 40):
         file = server.dir / dice.pick("file", files)
         w.host.say(f"forget to copy {file}")
         aside = file.rename(w.host.new_path("aside"))
@@ -117,9 +116,9 @@ def found(w: World, dice: Dice, new: Cluster, server: Server) -> bool:
     return done.ok or (done.has_met_fault and "belongs to a server already" in done.err)
 
 
-def set_up(w: World, dice: Dice, sources: list[Path], new: Cluster, server: Server) -> bool:
+def set_up(w: World, dice: Dice, sources: list[Path], server: Server) -> bool:
     is_restored = restore_from(w, dice.sub(server), sources, server.data, "--config", server.config)
-    return is_restored and found(w, dice, new, server)
+    return is_restored and found(w, dice, server)
 
 
 def new_cluster(w: World, dice: Dice, is_spread: bool, has_history: bool) -> Cluster:
@@ -180,7 +179,7 @@ def restore(w: World, dice: Dice) -> None:
     is_spread = dice.chance("spread", 60 if holders else 25)
     new = new_cluster(w, dice, is_spread, bool(model.kept) and dice.chance("archive", 85))
     for server in new.servers:
-        if not set_up(w, dice, sources, new, server):
+        if not set_up(w, dice, sources, server):
             if is_sound and len(sources) == 1:
                 raise Violation("a sound source does not restore", f"onto {server}")
             return carry_on(w, dice)
@@ -201,7 +200,7 @@ def restore_keeping_holders(w: World, dice: Dice) -> None:
     for old, server in zip(holders, new.having("holder"), strict=True):
         old.data.rename(server.data)
     for server in new.servers:
-        if not set_up(w, dice, [it.data for it in source], new, server):
+        if not set_up(w, dice, [it.data for it in source], server):
             raise Violation("a sound source does not restore", f"onto {server}")
     move_to(w, dice, new, model)
 
@@ -220,7 +219,7 @@ def export(w: World, dice: Dice) -> None:
         words = ("import", "--from", leaves, "--data", server.data, *window)
         if not w.offline(dice.sub(server), *words, into=server.data).ok:
             raise Violation("an export does not import", str(leaves))
-        if not found(w, dice, new, server):
+        if not found(w, dice, server):
             return carry_on(w, dice)
     model = w.model.snapshot()
     model.chain = [Block(0, model.tip.questions, model.tip.answers)]
