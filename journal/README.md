@@ -36,6 +36,7 @@ manual](../README.md#documentation) describes the product as it is today.
 |---|---|---|
 | Hashing | [hash-kernel](hash-kernel.md) | How to make 440,000 Poseidon2 hashes a block cheap |
 | | [builders](builders.md) | What a builder's hashing must cost, and what is done while its client is away |
+| | [hashing-in-the-round](hashing-in-the-round.md) | What a builder's server does while it waits for the holders, and a design for the rest |
 | | [many-moments](many-moments.md) | How a prover's witnesses fill the vector lanes |
 | | [stored-levels](stored-levels.md) | Which levels to store, and which to recompute |
 | | [padding](padding.md) | How to make Aztec's empty leaves nearly free |
@@ -95,6 +96,8 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [sliced-delivery](sliced-delivery.md) | How a published block reaches 48 servers, and what those without validators skip |
 | | [last-write-to-commit](last-write-to-commit.md) | What is in series between a builder's last write and the commit, and how a slot is timed |
 | | [validators-before-the-block](validators-before-the-block.md) | Why validators asked the holders, and uploaded what was published |
+| | [waiting-for-the-block](waiting-for-the-block.md) | Which forks wait for a published block, for how long, and why it opens before its roots |
+| | [large-blocks](large-blocks.md) | Which fixed limits made large blocks slow on the servers, and what sizes them now |
 | | [around-unwell-servers](around-unwell-servers.md) | How published blocks and holders' slices avoid slow and silent servers |
 | | [lazy-layers](lazy-layers.md) | How a new follower serves before it has the layers |
 | Extents | [extents](extents.md), [slices](slices.md) | How to cut a base so that growth moves nothing, and what a holder gets of a block |
@@ -112,6 +115,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [typescript-execution](typescript-execution.md) | How TypeScript executors and Aztec's callers avoid round trips |
 | | [python-package](python-package.md) | How Python gets blocking and asyncio calls from the Rust client |
 | | [executor-view](executor-view.md) | How an executor's dependent reads take two round trips a block |
+| | [large-and-deep-blocks-in-views](large-and-deep-blocks-in-views.md) | How a view's cache, key list and dry run are sized by need |
 | | [branches](branches.md) | How a builder tries many ways on from a half-built block for the traffic of one |
 | | [round-trips](round-trips.md) | Where a distant slot's round trips went, and how windows grow with the link |
 | | [lone-requests](lone-requests.md) | What the client spends on a request that comes alone |
@@ -128,8 +132,10 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [batched-folds](batched-folds.md) | How to fold a large base with half the writes |
 | | [format-2](format-2.md) | Stored leaf hashes, pages for cold reads, and how to upgrade |
 | Checking | [conformance](conformance.md), [model-tests](model-tests.md) | Whether the answers are Aztec's, and a naive model's |
+| | [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which tests were replaced, and whether each replacement is as strict |
 | | [certificates-name-their-cluster](certificates-name-their-cluster.md) | Why a server's certificate must name its cluster, and how an upgraded cluster pins its members' keys |
 | | [chaos](chaos.md) | Whether the guarantees hold under faults, and the bugs found |
+| | [operator-generator](operator-generator.md) | How operators' actions are generated and judged, which known bugs that found, and how it was tuned |
 | | [long-faults](long-faults.md) | Full and hung disks, lost zones and holders, on real processes |
 | | [library-assumptions](library-assumptions.md) | Whether the libraries do what we assume |
 | | [local-clusters](local-clusters.md) | How tests start and stop real servers |
@@ -138,6 +144,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [six-crates](six-crates.md) | Where the store was cut into crates, and which words were kept |
 | | [folders](folders.md) | How the replica, the server and the tools were laid out |
 | Measuring | [load-generator](load-generator.md) | How to load a cluster and check its answers |
+| | [auditing-fast-runs](auditing-fast-runs.md) | How to check blocks that are pruned before the run ends, and whose clock a history keeps |
 | | [live-servers](live-servers.md) | Whether a slot waits for a server that is still copying |
 | | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md), [figures-before-0.4.0](figures-before-0.4.0.md) | What the first version did, and the releases |
 | | [slot-on-separate-machines](slot-on-separate-machines.md), [scaling-out](scaling-out.md), [its figures](figures-of-the-strided-base.md), [rehearsals](rehearsals.md), [large-run](large-run.md), [cost-of-the-last-features](cost-of-the-last-features.md) | Where a slot's time goes on five machines, and on many |

@@ -16,6 +16,6 @@ There were three causes.
 
 **A sibling.** Any error in reading `receipt-key` made a new key. Now only a missing or damaged file does.
 
-**Not covered.** The unused bytes of a part's files (the padding of a set's page, and the gaps at its right edge) are still not checked. No start, read or restore looks at them, and to check them would need a repair of its own. `in_the_bytes_of_a_part_that_no_record_uses` is expected to fail. A flip that hits the top's gaps while a fold is under way shows only after that fold.
+**Not covered.** The unused bytes of a part's files (the padding of a set's page, and the gaps at its right edge) are still not checked. No start, read or restore looks at them, and to check them would need a repair of its own. `in_the_bytes_of_a_part_that_no_record_uses` is expected to fail. Nor are some bytes of a spread backup's top, which a restore does not need, as [the drill](../operator-generator.md) found. A flip that hits the top's gaps while a fold is under way shows only after that fold.
 
 **Tests.** `cli::small_files`, which flips bits in every file of up to 300 bytes of a voter, an archive, a mirror, a holder, a share and a followed backup; and the unit test in `note.rs`.
