@@ -5,7 +5,7 @@
 
 use super::compare::goes_along;
 use super::sketch::{self, STEPS_PER_SAMPLE};
-use super::{Publication, Publications};
+use super::{Publication, Publications, Source};
 use crate::drafts::Drafting;
 use crate::owner::Owner;
 use crate::trail::Cursor;
@@ -230,6 +230,9 @@ async fn until_open(view: &View, publication: &Publication, running: &Drafting, 
 /// A publication that is only slow is still the quickest way. If its waiters gave up, each would
 /// add a whole block's work to the load that delays it, and then the next one.
 fn is_coming(publication: &Publication) -> bool {
+    if matches!(&publication.source, Source::Elsewhere(it) if it.has_a_silent_origin()) {
+        return false;
+    }
     let age = publication.timing.age();
     let is_supplied = || publication.steps.as_ref().is_some_and(|it| it.finished().is_some());
     age < publication.weight().stretch(ORIGIN_TIMEOUT)

@@ -102,6 +102,10 @@ fn sources(slice: SliceId, origin: ServerId, relays: &[ServerId]) -> Vec<ServerI
 }
 
 impl Transfer {
+    pub fn has_a_silent_origin(&self) -> bool {
+        self.link.peers.has_fallen_silent(self.origin)
+    }
+
     pub fn new(
         (me, link): &(ServerId, Link),
         publication: u128,

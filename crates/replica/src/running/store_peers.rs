@@ -113,6 +113,10 @@ impl Peers for StorePeers {
         self.node.upgrade().is_some_and(says_so)
     }
 
+    fn has_fallen_silent(&self, peer: ServerId) -> bool {
+        self.node.upgrade().is_some_and(|node| node.load_reports.has_fallen_silent(peer))
+    }
+
     fn ask(
         &self,
         to: ServerId,

@@ -30,6 +30,8 @@ pub struct Net {
     pub away: Arc<Mutex<Option<ServerId>>>,
     /// A server that all others know to be slow.
     pub unwell: Arc<Mutex<Option<ServerId>>>,
+    /// A server that no other has heard of for long.
+    pub silent: Arc<Mutex<Option<ServerId>>>,
     /// Shared by the requests that are being answered.
     answering: Arc<tokio::sync::RwLock<()>>,
 }
@@ -74,6 +76,10 @@ impl Peers for Port {
 
     fn is_unwell(&self, peer: ServerId) -> bool {
         *self.0.unwell.lock() == Some(peer)
+    }
+
+    fn has_fallen_silent(&self, peer: ServerId) -> bool {
+        *self.0.silent.lock() == Some(peer)
     }
 
     fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>> {

@@ -57,6 +57,11 @@ pub trait Peers: Send + Sync + 'static {
         false
     }
 
+    /// Whether nothing has been heard of a peer for so long that it is not merely slow.
+    fn has_fallen_silent(&self, _peer: ServerId) -> bool {
+        false
+    }
+
     /// Dropping the future gives the request up. The caller sets the deadline.
     fn ask(&self, peer: ServerId, lane: Lane, request: Bytes) -> BoxFuture<'static, Result<Bytes>>;
 

@@ -285,6 +285,24 @@ async fn of_blocks_with_one_sketch_each_reader_waits_for_its_own() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_long_request_does_not_sit_out_the_publication_of_a_silent_origin() {
+    let pair = Pair::new(95).await;
+    let builder = pair.publish("builder", &block()).await;
+    pair.hold_proofs(1).await;
+    let silent = &pair.site.fleet.net.silent;
+    *silent.lock() = Some(forkwood_trees::ServerId(ORIGIN));
+    let whole = WRITES as usize;
+    let answers = send(&mut fork_of(pair.runner(), reader(1)), &block(), whole).await;
+    assert_eq!(answers, pair.expected(&block(), whole).await);
+    // The publication has not expired, so readers wait for it once its origin is heard again.
+    *silent.lock() = None;
+    pair.start_racers().await;
+    assert_eq!(pair.validate([reader(2)], (&block(), 1), async {}).await, WAITED);
+    drop(builder);
+    pair.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_reader_gets_its_answers_though_the_steps_or_the_proofs_never_come() {
     for has_steps in [false, true] {
         let pair = Pair::new(94).await;
