@@ -6,7 +6,7 @@
 
 **Cause.** Names were learned only by dialling, and otherwise guessed.
 
-**Rule.** A follower that is caught up logs its own name, within a second, if the log has another.
+**Rule.** A follower logs its own name if the log has another: before it is listed or ready, and within a second of a renewal. A first version did so only on that timer, and a tester removed one within the second.
 
 **What needs a step.** Such a follower of an earlier release has no logged name and cannot be pinned, so an upgraded cluster refuses it. The changelog says to renew its certificate.
 

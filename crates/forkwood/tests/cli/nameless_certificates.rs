@@ -154,8 +154,10 @@ fn a_removal_ends_the_key_of_a_follower_that_no_leader_can_dial() {
         shell.serve(&format!("c/node-{id}"))
     });
     eventually("its key works", || admits(&shell, "c", "c/node-2/node-2"));
-    // It looks at its name once a second.
-    std::thread::sleep(std::time::Duration::from_secs(5));
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    shell
+        .write("c/own.toml", ClientConfig { servers: vec![follower], ..config }.to_toml().unwrap());
+    eventually("it serves", || shell.output("tip --cluster c/own.toml", b"").status.success());
     shell.ok(&format!("admin remove 2 --drop-history {CLUSTER}"));
     eventually("its key has ended", || !admits(&shell, "c", "c/node-2/node-2"));
 }

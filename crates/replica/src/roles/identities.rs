@@ -35,7 +35,10 @@ pub async fn run(node: Arc<Host>) {
         for _ in 0..ROUNDS_PER_SURVEY {
             sleep(ROUND).await;
             if !leads() {
-                log_own_name(&node).await;
+                let is_listed = node.applier.position().member_ids().contains(&node.me.id);
+                if is_listed && node.progress.lock().current {
+                    log_own_name(&node).await;
+                }
             } else {
                 let unheard = &node.applier.position().counted_on() - &heard;
                 let hear = async |id| learn_name(&node, id).await.ok().flatten().map(|_| id);
@@ -46,11 +49,9 @@ pub async fn run(node: Arc<Host>) {
 }
 
 /// No leader may be able to dial a follower, whose removal must still end the right name.
-async fn log_own_name(node: &Host) {
+pub async fn log_own_name(node: &Host) {
     let (position, id) = (node.applier.position(), node.me.id);
     if let Some(name) = node.config.own_name.as_ref().map(|own| own())
-        && node.progress.lock().current
-        && position.member_ids().contains(&id)
         && !position.is_voter(id)
         && name != position.registry.identities.name_of(id)
     {

@@ -135,6 +135,7 @@ async fn become_current(node: Arc<Host>) {
             node.admission.open(&Roster::of(&node.applier.position(), &node.config), &node.config);
             revoke::reconcile(&node).await;
             if !std::mem::replace(&mut listed, true) {
+                identities::log_own_name(&node).await;
                 enlist(&node).await;
             }
             name_first_archives(&node).await;
