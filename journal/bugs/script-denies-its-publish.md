@@ -6,6 +6,6 @@
 
 **Cause.** A script holds back a publish behind a refused change by itself, so the fork's record of its publishes was never asked.
 
-**Rule.** A publish that is not sent because its fork is lost goes by that record, as one on a closed fork does.
+**Rule.** A publish that is not sent goes by that record. A first version asked it only if the fork was lost, and a tester got the same denial behind a mistyped write.
 
-**Test.** `cli::lasting_clients::a_script_does_not_deny_a_publish_behind_a_write_that_its_lost_fork_refused`.
+**Tests.** `a_refusal_denies_no_publish_that_is_in_doubt`, in `client/src/publishes.rs`, and `cli::lasting_clients::a_script_does_not_deny_a_publish_behind_a_write_that_its_lost_fork_refused`.

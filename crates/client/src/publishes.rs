@@ -39,6 +39,17 @@ impl Publishes {
         }
     }
 
+    /// The answer to a further publish that a wrapper does not send because of `refusal`.
+    pub fn answer_if_unsent(&self, refusal: Error) -> Error {
+        match refusal.code {
+            Code::ForkNotFound => self.answer_once_closed(refusal),
+            _ if self.0.lock().has_doubt_before(u64::MAX) => {
+                Code::OutcomeUnknown.because(refusal.message)
+            }
+            _ => refusal,
+        }
+    }
+
     pub(crate) fn call(&self, ops: &[Op]) -> Calls {
         let places = (0..ops.len()).filter(|at| matches!(ops[*at], Op::Publish));
         Calls(places.map(|at| (at, self.start())).collect())
@@ -92,4 +103,13 @@ impl Drop for Call {
             record.last_in_doubt = record.last_in_doubt.max(self.serial);
         }
     }
+}
+
+#[test]
+fn a_refusal_denies_no_publish_that_is_in_doubt() {
+    let publishes = Publishes::default();
+    let answer = || publishes.answer_if_unsent(Code::InvalidArgument.because("a slip")).code;
+    assert_eq!(answer(), Code::InvalidArgument);
+    publishes.note_doubt();
+    assert_eq!(answer(), Code::OutcomeUnknown);
 }

@@ -183,10 +183,8 @@ impl Fork {
     /// The answer to a publish that is not sent because of `refusal`, which must deny no earlier one.
     pub fn answer_to_unsent_publish(&self, refusal: Error) -> Error {
         match self {
-            Self::Cluster(fork) if refusal.code == Code::ForkNotFound => {
-                fork.publishes().answer_once_closed(refusal)
-            }
-            _ => refusal,
+            Self::Embedded(_) => refusal,
+            Self::Cluster(fork) => fork.publishes().answer_if_unsent(refusal),
         }
     }
 

@@ -591,7 +591,9 @@ impl Ledger {
         let own_bytes = bytes_of(client);
         let holds_most =
             self.clients.keys().chain(extra_bytes.keys()).all(|it| bytes_of(*it) <= own_bytes);
-        let lacking = self.excess(Level::Everyone).filter(|_| holds_most);
+        // A large block's publication may take what another identity's fork then needs.
+        let is_large = extra_bytes.get(&client) > Some(&(self.limit_bytes(Level::Everyone) / 12));
+        let lacking = self.excess(Level::Everyone).filter(|_| holds_most || is_large);
         let past_share = own_bytes.saturating_sub(self.limit_bytes(Level::Client(client)));
         (past_share, lacking.map_or(0, |shortage| shortage.bytes))
     }

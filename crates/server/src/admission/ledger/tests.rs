@@ -392,3 +392,14 @@ fn requests_that_wait_for_running_work_break_no_stream_whose_bytes_arrive() {
         assert_eq!(std::iter::from_fn(arrives).count(), arrived_mib);
     }
 }
+
+#[test]
+fn a_large_publication_gives_way_before_the_fork_of_one_who_holds_more() {
+    let (mut ledger, rival) = (ledger(), ClientId { number: 5, is_reader: false });
+    let all_bytes = ledger.limit_bytes(Level::Everyone);
+    grow_to_the_limit(&mut ledger, BUILDER);
+    ledger.note_growth(BUILDER, MIB, all_bytes + 10 * MIB);
+    let lacking = |bytes| ledger.excess_with(rival, &[(rival, bytes)].into()).1;
+    assert_eq!(lacking(MIB), 0);
+    assert!(lacking(all_bytes / 8) > 0);
+}
