@@ -6,6 +6,6 @@
 
 **Cause.** Whether a request may have arrived was kept for one call only.
 
-**Rule.** A client counts, for each proposal, the publishes whose callers have had no sure answer. While there is one, a failure is `outcome_unknown`. `fork_not_found` stays, since a lost proposal is lost whether or not it was published. Rust, Python and TypeScript do the same.
+**Rule.** A client counts, for each proposal, the publishes whose callers have had no sure answer. While there is one, `unavailable` and `overloaded` become `outcome_unknown`. Final answers stay, since a proposal that is lost, or whose base is pruned, is so whether or not it was published. A first version changed `block_pruned` too, which an existing test caught. Rust, Python and TypeScript do the same.
 
 **Test.** The call rule "nor is its repeat that reaches no server", in all three languages.

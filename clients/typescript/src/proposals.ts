@@ -84,8 +84,9 @@ export class Proposals {
         const others = (unsure.get(name) ?? 1) - 1;
         if (others > 0) unsure.set(name, others);
         else unsure.delete(name);
-        // That the proposal is lost is true either way.
-        if (others === 0 || hasCode(error, 'fork_not_found')) throw error;
+        // That the proposal is lost, or can never be published, is true either way.
+        const mayPass = hasCode(error, 'unavailable') || hasCode(error, 'overloaded');
+        if (others === 0 || !mayPass) throw error;
       }
       // No log decides this, so no refusal says what became of an earlier copy or call.
       throw error instanceof ForkwoodError

@@ -46,10 +46,11 @@ impl Client {
         remembered.note_publishing(id);
         let published = self.send_home_first::<proto::Empty>(id, "PublishProposal", &request).await;
         // No log decides this, so no refusal says what became of an earlier copy or call. That the
-        // proposal is lost is true either way.
+        // proposal is lost, or can never be published, is true either way.
         published.map_err(|failed| {
             let is_unsure = failed.may_have_happened
-                || remembered.note_not_published(id) && failed.error.code != Code::ForkNotFound;
+                || remembered.note_not_published(id)
+                    && matches!(failed.error.code, Code::Unavailable | Code::Overloaded);
             match is_unsure {
                 true => Code::OutcomeUnknown.because(failed.error.message),
                 false => failed.error,

@@ -114,7 +114,8 @@ fn chain<'a>(imports: &'a Imports, from: &'a str, to: &str) -> Option<Vec<&'a st
 fn modules_import_one_way() {
     let mut faults = Vec::new();
     let workspace = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap();
-    for package in ["crates", "tools"].into_iter().flat_map(|dir| entries(&workspace.join(dir))) {
+    let folders = ["crates", "tools"].into_iter().flat_map(|dir| entries(&workspace.join(dir)));
+    for package in folders.filter(|folder| folder.join("Cargo.toml").exists()) {
         let src = package.join("src");
         for dir in groups(&src).chain([src.clone()]) {
             let imports = imports_in(&src, &dir);
