@@ -98,6 +98,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [validators-before-the-block](validators-before-the-block.md) | Why validators asked the holders, and uploaded what was published |
 | | [waiting-for-the-block](waiting-for-the-block.md) | Which forks wait for a published block, for how long, and why it opens before its roots |
 | | [large-blocks](large-blocks.md) | Which fixed limits made large blocks slow on the servers, and what sizes them now |
+| | [slot-after-the-cliffs](slot-after-the-cliffs.md) | What those changes gained together, run by run, and what limits the slot on one machine |
 | | [around-unwell-servers](around-unwell-servers.md) | How published blocks and holders' slices avoid slow and silent servers |
 | | [lazy-layers](lazy-layers.md) | How a new follower serves before it has the layers |
 | Extents | [extents](extents.md), [slices](slices.md) | How to cut a base so that growth moves nothing, and what a holder gets of a block |
@@ -133,6 +134,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [format-2](format-2.md) | Stored leaf hashes, pages for cold reads, and how to upgrade |
 | Checking | [conformance](conformance.md), [model-tests](model-tests.md) | Whether the answers are Aztec's, and a naive model's |
 | | [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which tests were replaced, and whether each replacement is as strict |
+| | [fixes-of-0.6.0](fixes-of-0.6.0.md) | What the fixes of rank 1 cost users, and which bugs they bred |
 | | [certificates-name-their-cluster](certificates-name-their-cluster.md) | Why a server's certificate must name its cluster, and how an upgraded cluster pins its members' keys |
 | | [chaos](chaos.md) | Whether the guarantees hold under faults, and the bugs found |
 | | [operator-generator](operator-generator.md) | How operators' actions are generated and judged, which known bugs that found, and how it was tuned |

@@ -60,3 +60,18 @@ The first four were unit tests of the inference from issuers' names. They and th
 | `cli::lasting_clients::a_commit_behind_any_refusal_is_no_repeat_of_a_frozen_fork_s` | It also reads `earlier` | Stricter |
 | `cli::followed_backup`, `cli::restoring_from_several`, `server::{events, support}`, `golden.rs`, the unit tests of `histories.rs`, and the planted `mirror-copies-again` | They follow a format or a signature | No assertion changed |
 | The script that showed [a late server's need of `[migration]`](bugs/late-server-needs-deleted-table.md) | It sets `dead_after_ms` to 10 s | As strict. It still fails on 0.4.0, with the same error |
+
+## The testers' older scripts
+
+Of 251 scripts of bugs that earlier releases fixed, 245 held unchanged on 602eaa98. Four others rest on behaviour that was changed on purpose, and hold with the edit below. The one who made the changes also made these edits, except for the last, which two independent model testers wrote and checked.
+
+| Script | Why it no longer passes | Edit |
+|---|---|---|
+| known-10-archive-start-waits | It takes `/ready` to show that a new archive serves while it copies. Such an archive still serves, but is [not ready](bugs/damaged-archive-is-ready.md) | "It has yet to copy" counts as serving |
+| emptied-archive-is-believed-again | Its set-up waits for an archive to be ready while only a stopped twin has its gap's blocks | The same |
+| holder-exits-for-donors-cut | Its client's config [names no cluster](bugs/nameless-config-takes-either-cluster.md), and the cluster was restored | The config has `cluster` |
+| late-server-needs-deleted-table | It kills a server once all are ready, which now comes after the extents are assigned. The migration then waits `dead_after_ms` for it, as in 0.5.0 | `dead_after_ms` is 10 s |
+
+Two gave no verdict. rewind-old-verdict needs a release build's libraries, and hung-leader-outgrows-memory ran out of time on a debug build at a load of over 100.
+
+**The independent checker** failed on all three seeds, in its Python client. That sends some writes as single `put`s, padding included, and `put(0, 0)` is now [refused](bugs/slot-zero-is-not-cleared.md). The rest of such a write was then half applied, which showed as wrong roots. With one line changed, so that a write with padding goes through `write`, the same seeds were run again, and passed, with 234,805 answers on the layouts `holders`, `holders5` and `change5` (a debug build of e242b3b2). No check was changed.
