@@ -28,7 +28,7 @@ A refusal is not free. These four break something that worked, and each has a st
 
 | Refusal | Who meets it |
 |---|---|
-| A config without `cluster` that lists a removed server | Clients that 0.3.0 set up, perhaps long after the upgrade. Two of our own tests did |
+| A config without `cluster` that lists a removed server | Clients that 0.3.0 set up, perhaps long after the upgrade. Three of our own tests did, one of them only when the removed server had just stopped answering |
 | `put(0, 0)` | Whoever sent Aztec's padding item by item, as the independent checker did |
 | A nameless peer of a foreign authority, to an empty server | Operators with their own authority, until they renew |
 | State for a follower, from a server that has just started | Followers, until there is a leader |

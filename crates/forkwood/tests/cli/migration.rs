@@ -2,7 +2,7 @@
 
 use crate::old_data::{
     Release, WITH_PARTS, WITH_TIES, assert_released_answers, assert_released_answers_after_a_leap,
-    move_to_addresses, ready_servers, unpack_file,
+    move_to_addresses, name_the_cluster, ready_servers, unpack_file,
 };
 use crate::restoring_holders::{found_and_serve, init, mv, restore};
 use crate::support::{Shell, eventually, free_addresses};
@@ -151,9 +151,7 @@ fn one_copy_may_be_dead() {
     old.shell.ok(&format!("admin set dead_after_ms=20000 {CLIENT}"));
     // It may be an archive, so until it goes no block is called pruned.
     old.shell.ok(&format!("admin remove 6 --drop-history --drop-copies {CLIENT}"));
-    // The changelog's step for a config that lists a server which is no member.
-    old.shell.sh("", "grep '^cluster = ' spread/node-1/server.toml | cat - client.toml >named");
-    old.shell.write("client.toml", old.shell.read("named"));
+    name_the_cluster(&old.shell, "spread/node-1");
     old.assert_migrates_to(3);
 }
 
@@ -254,6 +252,7 @@ fn a_leader_that_has_joined_meanwhile_lets_no_server_go_with_its_parts() {
     old.shell.ok(&format!("admin hand-over 1 {CLIENT}"));
     old.shell.fails(&format!("admin remove 2 {CLIENT}"), &["server 2 may have parts"]);
     old.shell.ok(&format!("admin remove 2 --drop-copies {CLIENT}"));
+    name_the_cluster(&old.shell, "spread/node-1");
     old.shell.fails(&format!("admin remove 3 --drop-copies {CLIENT}"), &["has no copy"]);
     old.until_status_says("has 1 copies on the servers that answer");
 }

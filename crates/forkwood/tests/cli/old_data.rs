@@ -69,10 +69,7 @@ fn clients_miss_an_archive_that_the_log_has_never_listed() {
     shell.write("hasty.toml", shell.read("client.toml") + "\nretry_ms = 3000");
     assert_eq!(shell.script("--cluster hasty.toml", question)[0]["error"], "unavailable");
     shell.ok("admin remove 2 --drop-history --cluster client.toml");
-    // A config that lists a server that has gone must name its cluster.
-    let config: toml::Table = shell.read("archive/node-1/server.toml").parse().unwrap();
-    let named = format!("cluster = {}\n{}", config["cluster"], shell.read("client.toml"));
-    shell.write("client.toml", named);
+    name_the_cluster(&shell, "archive/node-1");
     assert_eq!(shell.script("--cluster client.toml", question)[0]["error"], "block_pruned");
 }
 
@@ -120,6 +117,7 @@ fn a_voter_that_was_an_archive_is_missed_while_it_is_down_or_its_disk_is_late() 
         assert_eq!(error_at(1), Value::Null);
         // The others have said that they have none, so a dead one may go.
         drop(others.pop());
+        name_the_cluster(&shell, &dirs[0]);
         let remove = format!("admin remove 3 {cluster}");
         eventually("it may go", || shell.output(&remove, b"").status.success());
     }
@@ -450,6 +448,13 @@ pub fn first_change(release: Release) -> usize {
         .iter()
         .position(|question| question["op"] == "rewind")
         .unwrap()
+}
+
+/// The changelog's step for `client.toml`, which it needs once it lists a server that is removed.
+pub fn name_the_cluster(shell: &Shell, server: &str) {
+    let config: toml::Table = shell.read(&format!("{server}/server.toml")).parse().unwrap();
+    let named = format!("cluster = {}\n{}", config["cluster"], shell.read("client.toml"));
+    shell.write("client.toml", named);
 }
 
 pub fn ready_servers(shell: &Shell, config: &str) -> usize {
