@@ -2,9 +2,9 @@
 
 use crate::Store;
 use forkwood_sched as sched;
+use forkwood_spread::Route;
 use forkwood_state::base::{Cut, Floor};
 use forkwood_state::layer::Layer;
-use forkwood_transfer::spread::Route;
 use forkwood_trees::{BlockNumber, Code, ExtentLevel, Result};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 

@@ -69,6 +69,7 @@ pub use forkwood_state::options::{
 };
 pub use forkwood_state::verify::Verified;
 // These are only for tests and tools.
+pub use forkwood_spread::Route;
 #[doc(hidden)]
 pub use forkwood_state::{base, keys, layer, record};
 pub use forkwood_transfer::copy::{
@@ -77,7 +78,6 @@ pub use forkwood_transfer::copy::{
     repair_store,
 };
 pub use forkwood_transfer::peers;
-pub use forkwood_transfer::spread::Route;
 pub use forkwood_trees::MAX_INSERT_ITEMS;
 pub use history::{CHANGES_PAGE_LEAVES, ChainCheck, EVENTS_PER_PAGE};
 pub use open::OpenError;
@@ -94,13 +94,13 @@ use forkwood_forks::publish::Publications;
 use forkwood_forks::trail::TrailedBlock;
 use forkwood_forks::view::View;
 use forkwood_sched::{self as sched, Background};
+use forkwood_spread::Reader;
 use forkwood_state::chain::{Chain, Lookup};
 use forkwood_state::chain_log::ChainLog;
 use forkwood_state::layer::files::LayerFiles;
 use forkwood_state::orders::Orders;
 use forkwood_transfer::copy::CopySessions;
 use forkwood_transfer::peers::Link;
-use forkwood_transfer::spread::Reader;
 use forkwood_trees::{
     AttemptId, BlockNumber, Code, Error, Genesis, Header, HeaderKey, Height, Result,
 };

@@ -1,4 +1,4 @@
-//! Moving state between servers: to read it, to repair it, or to copy it.
+//! Moving state between servers: to repair it, or to copy it.
 //!
 //! What arrives is proved against a block's root before it is written. The network belongs to
 //! whoever implements [`peers::Peers`]. Programs use this crate through `forkwood-store`.
@@ -9,10 +9,9 @@
 pub mod donors;
 pub mod peers;
 
-// Replacing damaged records, bringing holders up to date, and reading from holders.
+// Replacing damaged records, and bringing holders up to date.
 pub mod repair;
 pub mod slice;
-pub mod spread;
 
 // Copying a whole state or an archive.
 pub mod copy;

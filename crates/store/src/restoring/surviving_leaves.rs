@@ -3,9 +3,9 @@
 use crate::Store;
 use bytes::Bytes;
 use forkwood_holder::{Fit, Holder};
+use forkwood_spread::Route;
 use forkwood_state::command::{Command, NoPeers, Setting};
 use forkwood_transfer::peers::{Lane, Peers};
-use forkwood_transfer::spread::Route;
 use forkwood_trees::{AttemptId, BlockNumber, Code, ExtentLevel, Result, ServerId, TreeId};
 use futures::future::BoxFuture;
 use std::collections::BTreeMap;

@@ -58,7 +58,7 @@ impl Link {
     }
 
     /// See [`Peers::post`].
-    pub(crate) fn post(&self, peer: ServerId, size: RoundSize, request: &Request, then: OnReply) {
+    pub fn post(&self, peer: ServerId, size: RoundSize, request: &Request, then: OnReply) {
         let bytes = postcard::experimental::serialized_size(request).unwrap_or_default();
         self.peers.post(peer, size, encode_into(bytes, request).into(), &self.runtime, then);
     }

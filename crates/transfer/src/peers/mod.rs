@@ -7,7 +7,7 @@ mod request;
 
 pub use link::{Link, with_link};
 pub use request::{Request, SliceRequest, answer_read, decode, encode, layer_request};
-pub(crate) use request::{decode_reply, encode_queries};
+pub use request::{decode_reply, encode_queries};
 
 use bytes::Bytes;
 use forkwood_trees::{Code, Denials, ProposalId, Result, ServerId};

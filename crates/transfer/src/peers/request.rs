@@ -158,7 +158,7 @@ fn malformed(error: postcard::Error) -> Error {
 }
 
 /// One of the lists of a [`Request::Read`].
-pub(crate) fn encode_queries(queries: &[Query]) -> Bytes {
+pub fn encode_queries(queries: &[Query]) -> Bytes {
     encode_into(size_of_val(queries), &queries).into()
 }
 
@@ -184,7 +184,7 @@ pub async fn answer_read(here: &HeldParts, lists: &[Bytes]) -> Result<Bytes> {
     Ok(message.into())
 }
 
-pub(crate) fn decode_reply(message: &Bytes) -> Result<Reply> {
+pub fn decode_reply(message: &Bytes) -> Result<Reply> {
     let (reply, records) = postcard::take_from_bytes(message).map_err(malformed)?;
     Ok(Reply { records: message.slice_ref(records), ..reply })
 }

@@ -4,13 +4,13 @@
 //! it, and otherwise, like a value of an append-only tree, once every part of its tree has been
 //! searched.
 
-use crate::peers::encode_queries;
 use bytes::Bytes;
 use forkwood_state::base::fetched::{Answers, Found};
 use forkwood_state::base::layout::Layout;
 use forkwood_state::base::parts::PartSet;
 use forkwood_state::base::query::{Query, Reply, Wanted};
 use forkwood_state::base::{Cut, Effort, Folding, manifest::Manifest};
+use forkwood_transfer::peers::encode_queries;
 use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId, TreeId};
 use parking_lot::Mutex;
 use smallvec::SmallVec;

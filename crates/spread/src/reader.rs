@@ -2,13 +2,13 @@
 
 use super::batcher::{Batcher, Wire};
 use super::routes::{Holder, Routes};
-use crate::donors::Holdings;
-use crate::peers::Link;
 use arc_swap::ArcSwap;
 use forkwood_state::base::parts::PartSet;
 use forkwood_state::base::{Base, Cut, Effort, Holders, PartId, fetched::Answers, query::Query};
 use forkwood_state::chain::Chain;
 use forkwood_state::piece::Piece;
+use forkwood_transfer::donors::Holdings;
+use forkwood_transfer::peers::Link;
 use forkwood_trees::{Code, ExtentId, ExtentLevel, Result, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
@@ -19,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 /// One holder, and the extents that it serves.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Route {
-    /// It is reached by [`crate::peers::Peers::ask`], even if it is the asking server itself.
+    /// It is reached by [`forkwood_transfer::peers::Peers::ask`], even if it is the asking server itself.
     pub holder: ServerId,
     /// In any order.
     pub extents: Vec<ExtentId>,
