@@ -156,7 +156,7 @@ impl Args {
             let spec = &trees[tree.at()];
             fields.copy_from_slice(&[spec.prefilled_root(), spec.prefill.into()]);
         }
-        Field::from_trusted_bytes(forkwood_hash::hash(&header.map(Field::to_bytes)))
+        Field::new(forkwood_hash::hash(&header.map(Field::to_bytes)))
     }
 }
 

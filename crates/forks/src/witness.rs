@@ -143,7 +143,7 @@ fn visit_keys(
     mut visit: impl FnMut(TreeId, Field),
 ) -> Result<()> {
     for (tree, spec) in genesis.iter() {
-        let mut reader = StepReader::start(spec.kind, &mut steps)?;
+        let mut reader = StepReader::start(spec, &mut steps)?;
         while let Some(step) = reader.next(&mut steps)? {
             if let (Step::Item(item), true) = (step, spec.kind.is_indexed()) {
                 visit(tree, item.key);
@@ -162,6 +162,7 @@ fn keys_by_tree(
     let mut trees = vec![Vec::new(); genesis.trees.len()];
     for (tree, keys) in reads {
         genesis.tree(*tree)?.check_indexed()?;
+        genesis.hash().check(keys.iter())?;
         trees[tree.at()].extend_from_slice(keys);
     }
     visit_keys(genesis, steps, |tree, key| trees[tree.at()].push(key))?;

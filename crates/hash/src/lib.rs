@@ -4,6 +4,8 @@
 //! Field elements are 32 big-endian bytes. Outputs are canonical. Inputs are read modulo `p`,
 //! so `x` and `x + p` hash alike: reject untrusted values with [`is_canonical`].
 //! The code indexes tables by data and is not meant for secrets.
+//!
+//! [`bytewise`] has the other hashes that a tree can have.
 
 /// Repeats a block for each listed index, so that arrays of vectors stay in registers.
 #[cfg(target_arch = "x86_64")]
@@ -15,6 +17,7 @@ macro_rules! each {
 mod adx;
 #[cfg(target_arch = "x86_64")]
 mod avx2;
+pub mod bytewise;
 mod constants;
 mod field;
 #[cfg(target_arch = "x86_64")]

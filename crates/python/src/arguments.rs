@@ -61,7 +61,7 @@ impl FromPython for Field {
         })?;
         let bytes = to_bytes.bind(py).call1((integer(object)?, 32));
         let bytes = bytes.map_err(|_| invalid("a field is negative, or has over 256 bits"))?;
-        Self::from_bytes(bytes.cast::<PyBytes>()?.as_bytes().try_into()?).map_err(raise)
+        Ok(Self::new(bytes.cast::<PyBytes>()?.as_bytes().try_into()?))
     }
 }
 

@@ -6,7 +6,9 @@
 use crate::chain::refusal::Refusal;
 use crate::chain::{Event, Record};
 use crate::command::{Candidate, Command, Links, Setting, Squash};
-use forkwood_trees::{AttemptId, BlockNumber, Field, Genesis, Header, Height, ProposalId};
+use forkwood_trees::{
+    AttemptId, BlockNumber, Field, Genesis, HashFunction, Header, Height, ProposalId,
+};
 use forkwood_trees::{Item, Seed, TreeKind, TreeSpec, TreeState};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -75,6 +77,7 @@ fn the_founding_event_and_its_genesis() {
         name: "t".into(),
         kind: TreeKind::IndexedMap,
         height: 40,
+        hash: HashFunction::Poseidon2,
         node_separator: Some(3),
         leaf_separator: Some(4),
         prefill: 5,
@@ -87,6 +90,13 @@ fn the_founding_event_and_its_genesis() {
         let bare = Genesis { name: "g".into(), trees: vec![], seed, aztec_padding };
         assert_stored_as(bare, &format!("016700{stored}"));
     }
+    assert_stored_as(HashFunction::ALL, "00010203");
+    let bare = vec![TreeSpec { leaves: vec![], ..tree.clone() }];
+    let hashed = Genesis { name: "g".into(), trees: bare, seed, aztec_padding: false };
+    assert_stored_as(
+        hashed.with_hash(HashFunction::Keccak256),
+        "01670101740228010301040500030300010607",
+    );
     let genesis =
         Box::new(Genesis { name: "g".into(), trees: vec![tree], seed, aztec_padding: true });
     let (trees, stored_trees) = trees();

@@ -353,7 +353,7 @@ const fn leaf_bytes(kind: TreeKind) -> usize {
 /// The field at the start of `bytes`.
 #[inline]
 pub fn field(bytes: &[u8]) -> Field {
-    Field::from_trusted_bytes(*bytes.first_chunk().expect("records are made of whole fields"))
+    Field::new(*bytes.first_chunk().expect("records are made of whole fields"))
 }
 
 #[cold]

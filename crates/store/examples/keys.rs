@@ -32,7 +32,7 @@ const SHAPES: [(&str, Shape); 5] = [
     ("clustered", |n| {
         let mut bytes = Field::from_noise(mix(1, n) % 16).to_bytes();
         bytes[24..].copy_from_slice(&mix(2, n).to_be_bytes());
-        Field::from_trusted_bytes(bytes)
+        Field::new(bytes)
     }),
     ("repeated", |n| Field::from_noise(if n % 2 == 0 { n % 8 } else { n })),
 ];

@@ -46,7 +46,7 @@ impl HeaderKey {
     /// Refuses a key that no block of this genesis can have.
     pub fn check(&self, genesis: &Genesis) -> Result<()> {
         match self {
-            Self::Root(tree, _) => genesis.tree(*tree).map(drop),
+            Self::Root(tree, root) => genesis.tree(*tree)?.hash.check([root]),
             Self::Metadata(bytes) if bytes.len() <= MAX_METADATA_BYTES => Ok(()),
             Self::Metadata(bytes) => Err(Code::InvalidArgument.because(format!(
                 "metadata has at most {MAX_METADATA_BYTES} bytes, and this has {}",

@@ -1,10 +1,10 @@
-//! Elements of the BN254 scalar field.
+//! The words that trees are made of: keys, values and hashes.
 
 use crate::{Code, Error, Result};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::{cmp::Ordering, fmt, str::FromStr};
 
-/// An integer below the field's modulus, held as 32 big-endian bytes.
+/// An integer of 32 big-endian bytes. A tree's hash says which of them it takes.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Field(pub(crate) [u8; 32]);
 
@@ -12,18 +12,14 @@ impl Field {
     /// Also the hash of padding and of an unfilled position.
     pub const ZERO: Self = Self([0; 32]);
 
-    /// Refuses a value that is not below the modulus, since it would hash like a smaller one.
+    /// Any 32 bytes. A tree with Poseidon2 refuses those that are outside its field.
     #[inline]
-    pub fn from_bytes(bytes: [u8; 32]) -> Result<Self> {
-        // The modulus starts with 0x30, so one byte settles nearly every case.
-        if bytes[0] < 0x30 || forkwood_hash::is_canonical(&bytes) {
-            Ok(Self(bytes))
-        } else {
-            Err(Code::InvalidArgument.because(format!("{} is outside the field", Self(bytes))))
-        }
+    pub const fn new(bytes: [u8; 32]) -> Self {
+        Self(bytes)
     }
 
-    /// For bytes that came from [`Field::to_bytes`] and have passed a checksum since.
+    /// What programs before 0.6.0 call [`Field::new`].
+    #[doc(hidden)]
     #[inline]
     pub const fn from_trusted_bytes(bytes: [u8; 32]) -> Self {
         Self(bytes)
@@ -91,7 +87,7 @@ impl FromStr for Field {
         let (mut padded, mut bytes) = ([b'0'; 64], [0; 32]);
         padded[64 - digits.len()..].copy_from_slice(digits);
         hex::decode_to_slice(padded, &mut bytes).map_err(|_| malformed())?;
-        Self::from_bytes(bytes)
+        Ok(Self(bytes))
     }
 }
 
@@ -133,11 +129,10 @@ impl Serialize for Field {
 
 impl<'de> Deserialize<'de> for Field {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let field = if deserializer.is_human_readable() {
-            String::deserialize(deserializer)?.parse()
-        } else {
-            Self::from_bytes(Deserialize::deserialize(deserializer)?)
-        };
-        field.map_err(|error| de::Error::custom(error.message))
+        if !deserializer.is_human_readable() {
+            return Deserialize::deserialize(deserializer).map(Self);
+        }
+        let text = String::deserialize(deserializer)?;
+        text.parse().map_err(|error: Error| de::Error::custom(error.message))
     }
 }

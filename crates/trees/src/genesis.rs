@@ -1,6 +1,6 @@
 //! The genesis file: which trees exist and what they hold at block 0.
 
-use crate::{BadSetting, Code, Field, Item, Leaf, LeafIndex, Result, TreeId};
+use crate::{BadSetting, Code, Field, HashFunction, Item, Leaf, LeafIndex, Result, TreeId};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeMap;
 
@@ -57,6 +57,9 @@ pub struct TreeSpec {
     pub kind: TreeKind,
     /// The levels between the leaves and the root, from 4 to 52. A path has this many siblings.
     pub height: u8,
+    /// The genesis's hash, which all its trees have. It is written once, with the genesis.
+    #[serde(skip)]
+    pub hash: HashFunction,
     /// Hashed in front of each node's children.
     pub node_separator: Option<u64>,
     /// Hashed in front of each indexed leaf's fields.
@@ -99,6 +102,18 @@ impl Genesis {
         })
     }
 
+    /// The hash of its trees.
+    #[inline]
+    pub fn hash(&self) -> HashFunction {
+        self.trees.first().map(|tree| tree.hash).unwrap_or_default()
+    }
+
+    /// The same trees with another hash.
+    pub fn with_hash(mut self, hash: HashFunction) -> Self {
+        self.trees.iter_mut().for_each(|tree| tree.hash = hash);
+        self
+    }
+
     /// Parses and validates the text of a genesis file. An error names the line at fault.
     pub fn from_toml(text: &str) -> Result<Self> {
         crate::parse_settings(text, Self::validate)
@@ -125,6 +140,7 @@ impl Genesis {
         let leaves: usize = self.trees.iter().map(|tree| tree.leaves.len()).sum();
         let mut text = String::with_capacity(4096 + leaves * LEAF_TEXT_BYTES);
         text += &setting("name", &self.name);
+        text.extend(self.stated_hash().map(|hash| setting("hash", &hash)));
         text.extend(aztec_padding.map(|pads| setting("aztec_padding", &pads)));
         for tree in &self.trees {
             let (first, others) = tree.leaves.split_at(tree.leaves.len().min(1));
@@ -144,6 +160,8 @@ impl Genesis {
     pub fn validate(&self) -> Result<(), BadSetting> {
         let count_fits = (1..=MAX_TREES).contains(&self.trees.len());
         BadSetting::unless(count_fits, "trees", format!("must list 1 to {MAX_TREES} trees"))?;
+        let has_one_hash = self.trees.iter().all(|tree| tree.hash == self.hash());
+        BadSetting::unless(has_one_hash, "hash", "must be the same for all trees")?;
         self.iter().try_for_each(|(id, tree)| {
             let is_first = self.tree_named(&tree.name) == Ok(id);
             let fault = if is_first { tree.fault() } else { Some("two trees are named so") };
@@ -219,6 +237,8 @@ impl TreeSpec {
             "prefill must be at most 2^height and at most 2^20"
         } else if self.leaves.len() as u64 > self.prefill {
             "prefill must be at least the number of leaves"
+        } else if self.check_words(&self.leaves).is_err() {
+            "a key or a value is outside the field of poseidon2"
         } else if indexed && self.prefill < 2 {
             // Alone, the leaf of key 0 could not be told from padding.
             "an indexed tree needs a prefill of at least 2"

@@ -1,14 +1,11 @@
 //! How one tree hashes its leaves and nodes. Every call takes a batch, to fill the vector lanes.
 
-use crate::{Field, Leaf, TreeKind, TreeSpec};
-use forkwood_hash::{Bytes, Kernel};
+use crate::{Field, HashFunction, Leaf, TreeKind, TreeSpec};
 
-/// Hashes staged on the stack at a time: the widest kernel's batch. Every call clears that room.
-const STAGED: usize = 16;
-
-/// The hashing rules of one tree: its kind, its separators and its empty subtrees.
+/// The hashing rules of one tree: its hash, its kind, its separators and its empty subtrees.
 #[derive(Clone, Debug)]
 pub struct TreeHasher {
+    hash: HashFunction,
     kind: TreeKind,
     node_separator: Option<Field>,
     leaf_separator: Option<Field>,
@@ -20,6 +17,7 @@ impl TreeHasher {
     /// Hashes the empty subtree of every level, so make one hasher a tree and keep it.
     pub fn new(spec: &TreeSpec) -> Self {
         let mut hasher = Self {
+            hash: spec.hash,
             kind: spec.kind,
             node_separator: spec.node_separator.map(Field::from),
             leaf_separator: spec.leaf_separator.map(Field::from),
@@ -30,6 +28,12 @@ impl TreeHasher {
             hasher.zeros.push(hasher.node(zero, zero));
         }
         hasher
+    }
+
+    /// The tree's hash, which also decides the words that it takes.
+    #[inline]
+    pub fn function(&self) -> HashFunction {
+        self.hash
     }
 
     /// The tree's kind, which decides the fields that a leaf's hash covers.
@@ -63,8 +67,10 @@ impl TreeHasher {
     /// The parent of each pair of children.
     pub fn nodes(&self, pairs: &[[Field; 2]]) -> Vec<Field> {
         match self.node_separator {
-            None => sponge(pairs, |pair| *pair),
-            Some(separator) => sponge(pairs, |&[left, right]| [separator, left, right]),
+            None => self.hash.hash_each(pairs, |pair| *pair),
+            Some(separator) => {
+                self.hash.hash_each(pairs, |&[left, right]| [separator, left, right])
+            }
         }
     }
 
@@ -72,12 +78,14 @@ impl TreeHasher {
     pub fn nodes_of_trees(pairs: &[(&Self, [Field; 2])]) -> Vec<Field> {
         let is_plain = |(hasher, _): &(&Self, _)| hasher.node_separator.is_none();
         let hash_run = |run: &[(&Self, [Field; 2])]| match is_plain(&run[0]) {
-            true => sponge(run, |(_, pair)| *pair),
-            false => sponge(run, |&(hasher, [left, right])| {
+            true => run[0].0.hash.hash_each(run, |(_, pair)| *pair),
+            false => run[0].0.hash.hash_each(run, |&(hasher, [left, right])| {
                 [hasher.node_separator.expect("the run has separators"), left, right]
             }),
         };
-        pairs.chunk_by(|a, b| is_plain(a) == is_plain(b)).flat_map(hash_run).collect()
+        let is_alike =
+            |a: &(&Self, _), b: &(&Self, _)| is_plain(a) == is_plain(b) && a.0.hash == b.0.hash;
+        pairs.chunk_by(is_alike).flat_map(hash_run).collect()
     }
 
     /// [`TreeHasher::nodes`] for children at `level`, without hashing empty subtrees again.
@@ -93,16 +101,18 @@ impl TreeHasher {
         skipping(leaves, &Leaf::EMPTY, Field::ZERO, |leaves| {
             match (self.kind, self.leaf_separator) {
                 (TreeKind::AppendOnly, _) => leaves.iter().map(|leaf| leaf.key).collect(),
-                (TreeKind::IndexedSet, None) => sponge(leaves, |l| [l.key, l.next_key, next(l)]),
+                (TreeKind::IndexedSet, None) => {
+                    self.hash.hash_each(leaves, |l| [l.key, l.next_key, next(l)])
+                }
                 (TreeKind::IndexedSet, Some(separator)) => {
-                    sponge(leaves, |l| [separator, l.key, l.next_key, next(l)])
+                    self.hash.hash_each(leaves, |l| [separator, l.key, l.next_key, next(l)])
                 }
                 (TreeKind::IndexedMap, None) => {
-                    sponge(leaves, |l| [l.key, l.value, l.next_key, next(l)])
+                    self.hash.hash_each(leaves, |l| [l.key, l.value, l.next_key, next(l)])
                 }
-                (TreeKind::IndexedMap, Some(separator)) => {
-                    sponge(leaves, |l| [separator, l.key, l.value, l.next_key, next(l)])
-                }
+                (TreeKind::IndexedMap, Some(separator)) => self
+                    .hash
+                    .hash_each(leaves, |l| [separator, l.key, l.value, l.next_key, next(l)]),
             }
         })
     }
@@ -140,18 +150,4 @@ fn skipping<T: Copy + PartialEq>(
     let mut hashes = hash(&filled).into_iter();
     let mut next = || hashes.next().expect("one hash for each filled input");
     inputs.iter().map(|input| if input == empty { known } else { next() }).collect()
-}
-
-fn sponge<T, const K: usize>(inputs: &[T], fields: impl Fn(&T) -> [Field; K]) -> Vec<Field> {
-    let mut hashes = Vec::with_capacity(inputs.len());
-    let (mut staged, mut out): ([[Bytes; K]; STAGED], _) =
-        ([[[0; 32]; K]; STAGED], [[0; 32]; STAGED]);
-    for inputs in inputs.chunks(STAGED) {
-        for (staged, input) in staged.iter_mut().zip(inputs) {
-            *staged = fields(input).map(Field::to_bytes);
-        }
-        Kernel::Auto.hash_batch(&staged[..inputs.len()], &mut out[..inputs.len()]);
-        hashes.extend(out[..inputs.len()].iter().copied().map(Field));
-    }
-    hashes
 }

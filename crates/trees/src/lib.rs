@@ -15,6 +15,7 @@ mod field;
 mod genesis;
 mod genesis_form;
 mod get;
+mod hash_function;
 mod hasher;
 mod hold;
 mod ids;
@@ -40,6 +41,7 @@ pub use field::Field;
 pub use forkwood_hash::Kernel as HashKernel;
 pub use genesis::{Genesis, MAX_TREE_SIZE, Seed, TreeKind, TreeSpec};
 pub use get::{Entry, KeysDigest, SharedKeys, Values};
+pub use hash_function::HashFunction;
 pub use hasher::TreeHasher;
 pub use hold::{ChainMarks, ChainVersion, HeadHold};
 pub use ids::{

@@ -83,6 +83,26 @@ pub enum Read {
     },
 }
 
+impl Read {
+    /// The keys or values that it looks for, if it lists any.
+    pub fn keys(&self) -> &[Field] {
+        match self {
+            Self::LowLeaf { key, .. } => std::slice::from_ref(key),
+            Self::Find { values: keys, .. }
+            | Self::Get { keys, .. }
+            | Self::Values { keys, .. }
+            | Self::Multiproof { keys, .. } => keys,
+            Self::SharedValues { keys: SharedKeys::Listed(keys), .. } => keys,
+            Self::SharedValues { keys: SharedKeys::Named(_), .. }
+            | Self::Roots
+            | Self::Sizes
+            | Self::Leaf { .. }
+            | Self::Path { .. }
+            | Self::LeafBlock { .. } => &[],
+        }
+    }
+}
+
 /// Items for any number of trees, applied atomically.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {

@@ -23,7 +23,10 @@ impl Witness {
     /// Whether the tree with this root holds exactly this leaf at this index.
     pub fn proves_leaf(&self, tree: &TreeHasher, root: Field) -> bool {
         let fits = self.path.len() == tree.height() as usize && self.index.0 >> tree.height() == 0;
-        self.leaf.is_all_hashed(tree.kind()) && fits && self.root(tree) == root
+        self.leaf.is_all_hashed(tree.kind())
+            && fits
+            && tree.function().takes(&root)
+            && self.root(tree) == root
     }
 
     /// Whether the tree holds `key` (in an append-only tree, that value). Padding proves nothing.
@@ -34,7 +37,8 @@ impl Witness {
     /// Whether the indexed tree lacks `key`, because this low leaf's link passes over it.
     pub fn proves_non_membership(&self, tree: &TreeHasher, root: Field, key: Field) -> bool {
         let passes_over = self.leaf.is_low_leaf_of(&key) && self.leaf.key != key;
-        tree.kind().is_indexed() && passes_over && self.proves_leaf(tree, root)
+        let can_be_key = tree.kind().is_indexed() && tree.function().takes(&key);
+        can_be_key && passes_over && self.proves_leaf(tree, root)
     }
 
     fn root(&self, tree: &TreeHasher) -> Field {

@@ -25,13 +25,14 @@ impl Genesis {
     }
 
     /// The same for a call that writes one item. A map skips padding, so whoever sets one slot
-    /// cannot mean that, whatever the genesis.
+    /// cannot mean that, whatever the genesis. It also refuses words that the hash does not take.
     #[inline]
     pub fn check_single(&self, tree: &TreeSpec, item: Item) -> Result<()> {
         if tree.kind == TreeKind::IndexedMap && item.is_empty() {
             let why = format!("{}: slot 0 cannot be set to 0, as that is padding", tree.name);
             return Err(Code::InvalidArgument.because(why));
         }
+        tree.check_words(&[item])?;
         self.check_padding(tree, &[item])
     }
 }
@@ -46,9 +47,16 @@ impl TreeSpec {
         Err(Code::InvalidArgument.because(format!("{} is not an indexed tree", self.name)))
     }
 
-    /// Refuses values for a tree that has none.
+    /// Refuses a key or a value that the tree's hash does not take.
+    #[inline]
+    pub fn check_words(&self, items: &[Item]) -> Result<()> {
+        items.iter().try_for_each(|item| self.hash.check([&item.key, &item.value]))
+    }
+
+    /// Refuses such words, and values for a tree that has none.
     #[inline]
     pub fn check_items(&self, items: &[Item]) -> Result<()> {
+        self.check_words(items)?;
         if self.kind == TreeKind::IndexedMap || items.iter().all(|item| item.value.is_zero()) {
             return Ok(());
         }

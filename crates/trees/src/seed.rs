@@ -4,6 +4,8 @@
 //! point of stratum `r`, so ranks are in key order. A permutation scatters ranks over leaf
 //! indices, as if the keys had arrived in random order. Any leaf, its link and the low leaf of any
 //! key therefore take constant time, and no state is needed to load, query or check a tree.
+//!
+//! Every hash gets the same leaves, so they are all in Poseidon2's field.
 
 use crate::{Code, Field, Genesis, Leaf, LeafIndex, Result, Seed, TreeId, TreeKind};
 use std::ops::Range;
@@ -89,7 +91,7 @@ impl SeededTree {
         let generated = seed.leaves_in(&spec.name);
         let prefilled = spec.prefilled_leaves();
         let largest = prefilled.last().filter(|_| spec.kind.is_indexed());
-        let first_word = largest.map_or(0, |leaf| leaf.key.word(0)) + 1;
+        let first_word = largest.map_or(0, |leaf| leaf.key.word(0)).saturating_add(1);
         let stratum = Field::FIRST_WORD_LIMIT.saturating_sub(first_word) / generated.max(1);
         if generated > spec.capacity() - spec.prefill || (generated > 0 && stratum == 0) {
             let message = format!("tree {:?} has no room for {generated} seeded leaves", spec.name);

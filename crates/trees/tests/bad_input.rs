@@ -1,17 +1,21 @@
 //! A malformed field or genesis is refused with a message that says what is wrong.
 
-use forkwood_trees::{Code, Field, Genesis, Item, Seed};
+use forkwood_trees::{Code, Field, Genesis, HashFunction, Item, Seed};
 
 const MODULUS: &str = "0x30644e72e131a029b85045b68181585d2833e84879b9709143e1f593f0000001";
 
 #[test]
-fn a_field_is_1_to_64_hex_digits_below_the_modulus() {
+fn a_field_is_1_to_64_hex_digits() {
     let largest = format!("{}0", &MODULUS[..65]);
     assert_eq!(largest.parse::<Field>().unwrap().to_string(), largest);
     assert_eq!("0xAbC".parse(), Ok(Field::from(0xabc)));
     let (too_long, all_ones) = (format!("0x{}", "0".repeat(65)), format!("0x{}", "f".repeat(64)));
-    for text in ["", "0x", "12", "0X1", "0x-1", "0xg", "0xé", " 0x1", MODULUS, &too_long, &all_ones]
-    {
+    for text in [MODULUS, &all_ones] {
+        let word: Field = text.parse().unwrap();
+        assert_eq!(Field::from_bytes(word.to_bytes()).unwrap_err().code, Code::InvalidArgument);
+        assert_eq!(HashFunction::ALL.map(|hash| hash.takes(&word)), [false, true, true, true]);
+    }
+    for text in ["", "0x", "12", "0X1", "0x-1", "0xg", "0xé", " 0x1", &too_long] {
         assert_eq!(text.parse::<Field>().unwrap_err().code, Code::InvalidArgument, "{text}");
     }
 }
@@ -22,7 +26,10 @@ fn a_genesis_survives_being_written_out() {
         let mut genesis = Genesis::profile(name).unwrap();
         genesis.trees[1].leaf_separator = Some(u64::from(u32::MAX));
         genesis.trees[1].node_separator = Some(u64::MAX);
-        assert_eq!(Genesis::from_toml(&genesis.to_toml()), Ok(genesis));
+        for genesis in HashFunction::ALL.map(|hash| genesis.clone().with_hash(hash)) {
+            assert_eq!(genesis.to_toml().contains("hash = "), genesis.hash() != <_>::default());
+            assert_eq!(Genesis::from_toml(&genesis.to_toml()), Ok(genesis));
+        }
     }
 }
 
@@ -73,6 +80,8 @@ fn a_bad_genesis_is_refused_for_its_own_reason() {
     let set = |rest: &str| tree("indexed_set", &format!("height = 4\n{rest}"));
     let cases = [
         ("trees = []".into(), "1 to 16 trees"),
+        (format!("hash = 'sha3'\n{}", list("")), "keccak256"),
+        (list("hash = 'blake3'"), "unknown field"),
         (list("").repeat(17), "1 to 16 trees"),
         (list("").repeat(2), "two trees are named"),
         (tree("sparse", "height = 4"), "unknown variant"),

@@ -16,6 +16,7 @@ fn tree(kind: TreeKind) -> Tree {
         name: "tree".into(),
         kind,
         height: 3,
+        hash: Default::default(),
         node_separator: None,
         leaf_separator: None,
         prefill: 4,

@@ -1,13 +1,16 @@
 //! A witness's bytes, as docs/reference/formats.md specifies them.
 
-use crate::steps::{Step, StepReader, cut_short, take_count, take_field, take_item};
+use crate::steps::{Step, StepReader, corrupt, cut_short, take_count, take_field, take_item};
 use bytes::{Buf, BufMut};
 use forkwood_trees::multiproof::Shape;
 use forkwood_trees::{Code, Error, Field, Genesis, Leaf, LeafIndex, Result};
-use forkwood_trees::{TreeKind, TreeSpec, TreeState};
+use forkwood_trees::{HashFunction, TreeKind, TreeSpec, TreeState};
 
 const MAGIC: &[u8; 8] = b"FKWDWTNS";
-const VERSION: u8 = 1;
+/// The format of a witness with Poseidon2.
+const PLAIN: u8 = 1;
+/// The same with a byte for the hash, which is its place in [`HashFunction::ALL`].
+const HASHED: u8 = 2;
 const KINDS: [TreeKind; 3] = [TreeKind::AppendOnly, TreeKind::IndexedSet, TreeKind::IndexedMap];
 const MAX_TREES: u8 = 16;
 
@@ -31,7 +34,7 @@ const BYTES_PER_NODE: u64 = 256;
 /// What a witness says of itself. **None of it is checked** against anything that you trust.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Claim {
-    /// Each tree's name, kind, height and separators, and nothing of its content at genesis.
+    /// Each tree's name, kind, height, hash and separators, and nothing of its content at genesis.
     pub trees: Vec<TreeSpec>,
     /// The state of the block's parent.
     pub before: Vec<TreeState>,
@@ -86,7 +89,11 @@ pub fn encode(
     let capacity = 64 + trees().map(proof_bytes).sum::<usize>() + steps.map_or(0, <[u8]>::len);
     let mut out = Vec::with_capacity(capacity);
     out.put_slice(MAGIC);
-    out.put_slice(&[VERSION, genesis.trees.len() as u8, steps.is_some().into()]);
+    match genesis.hash() {
+        HashFunction::Poseidon2 => out.put_u8(PLAIN),
+        hash => out.put_slice(&[HASHED, hash as u8]),
+    }
+    out.put_slice(&[genesis.trees.len() as u8, steps.is_some().into()]);
     for ((spec, (before, proof)), after) in trees().zip(after) {
         out.put_u32_le(spec.name.len() as u32);
         out.put_slice(spec.name.as_bytes());
@@ -153,7 +160,8 @@ impl Claim {
 
 impl<'a> Parts<'a> {
     pub fn of(bytes: &'a [u8]) -> Result<Self> {
-        let rest = &mut body_of(bytes)?;
+        let (hash, mut body) = body_of(bytes)?;
+        let rest = &mut body;
         let (count, has_writes) = (take_byte(rest)?, take_flag(rest)?);
         if !(1..=MAX_TREES).contains(&count) {
             return Err(bad(format!("has {count} trees")));
@@ -163,7 +171,7 @@ impl<'a> Parts<'a> {
         let (leaves, siblings, items) = (0, 0, has_writes.then_some(0));
         let claim = Claim { trees, before, after, leaves, siblings, items, memory_bytes };
         let mut parts = Self { claim, proofs: Vec::new(), steps: Vec::new() };
-        (0..count).try_for_each(|_| parts.take_tree(rest))?;
+        (0..count).try_for_each(|_| parts.take_tree(hash, rest))?;
         if has_writes {
             (0..count.into()).try_for_each(|tree| parts.take_steps(tree, rest))?;
         }
@@ -184,8 +192,8 @@ impl<'a> Parts<'a> {
         Ok(())
     }
 
-    fn take_tree(&mut self, rest: &mut &'a [u8]) -> Result<()> {
-        let spec = take_spec(rest)?;
+    fn take_tree(&mut self, hash: HashFunction, rest: &mut &'a [u8]) -> Result<()> {
+        let spec = take_spec(hash, rest)?;
         let (before, after) = (take_state(&spec, rest)?, take_state(&spec, rest)?);
         let leaves = take_list(rest, leaf_bytes(spec.kind, before.size))?;
         let siblings = take_list(rest, 32)?;
@@ -206,7 +214,7 @@ impl<'a> Parts<'a> {
 
     fn take_steps(&mut self, tree: usize, rest: &mut &'a [u8]) -> Result<()> {
         let (claim, start) = (&mut self.claim, *rest);
-        let mut reader = StepReader::start(claim.trees[tree].kind, rest)?;
+        let mut reader = StepReader::start(&claim.trees[tree], rest)?;
         while let Some(step) = reader.next(rest)? {
             match step {
                 Step::Item(item) if item.is_empty() => return Err(bad("has an empty item")),
@@ -245,8 +253,8 @@ impl<'a> Parts<'a> {
     }
 }
 
-/// What lies between the version and the checksum.
-fn body_of(bytes: &[u8]) -> Result<&[u8]> {
+/// The hash that it names, and what lies between that and the checksum.
+fn body_of(bytes: &[u8]) -> Result<(HashFunction, &[u8])> {
     if !bytes.starts_with(MAGIC) {
         return Err(Code::Corrupt.because("these bytes are not a witness"));
     }
@@ -257,12 +265,16 @@ fn body_of(bytes: &[u8]) -> Result<&[u8]> {
     let (body, _) = whole.ok_or_else(|| bad("is damaged or cut short: its checksum is wrong"))?;
     let mut rest = body.get(MAGIC.len()..).unwrap_or_default();
     match take_byte(&mut rest)? {
-        VERSION => Ok(rest),
-        other => Err(bad(format!("has format {other}, and this build reads {VERSION}"))),
+        PLAIN => Ok((HashFunction::Poseidon2, rest)),
+        HASHED => match HashFunction::ALL.get(usize::from(take_byte(&mut rest)?)) {
+            None | Some(HashFunction::Poseidon2) => Err(bad("names a hash that this build lacks")),
+            Some(hash) => Ok((*hash, rest)),
+        },
+        other => Err(bad(format!("has format {other}, and this build reads up to {HASHED}"))),
     }
 }
 
-fn take_spec(rest: &mut &[u8]) -> Result<TreeSpec> {
+fn take_spec(hash: HashFunction, rest: &mut &[u8]) -> Result<TreeSpec> {
     let name =
         str::from_utf8(take_list(rest, 1)?).map_err(|_| bad("has a name that is not text"))?;
     let (kind, height) = (KINDS.get(usize::from(take_byte(rest)?)), take_byte(rest)?);
@@ -272,11 +284,12 @@ fn take_spec(rest: &mut &[u8]) -> Result<TreeSpec> {
         || take_flag(rest)?.then(|| rest.try_get_u64_le().map_err(cut_short)).transpose();
     let (node_separator, leaf_separator) = (separator()?, separator()?);
     let (name, prefill, leaves) = (name.into(), 0, Vec::new());
-    Ok(TreeSpec { name, kind, height, node_separator, leaf_separator, prefill, leaves })
+    Ok(TreeSpec { name, kind, height, hash, node_separator, leaf_separator, prefill, leaves })
 }
 
 fn take_state(spec: &TreeSpec, rest: &mut &[u8]) -> Result<TreeState> {
     let (root, size) = (take_field(rest)?, rest.try_get_u64_le().map_err(cut_short)?);
+    spec.hash.check([&root]).map_err(corrupt)?;
     if size > spec.capacity() {
         return Err(bad(format!("has more leaves in {} than it holds", spec.name)));
     }

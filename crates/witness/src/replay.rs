@@ -41,7 +41,7 @@ impl Replay {
         let state = PartialState::of(&parts, genesis, parent, memory_bytes)?;
         let mut trees = Vec::new();
         for (spec, mut bytes) in genesis.trees.iter().zip(parts.steps) {
-            let reader = StepReader::start(spec.kind, &mut bytes)?;
+            let reader = StepReader::start(spec, &mut bytes)?;
             trees.push(Remaining { reader, bytes: bytes.into(), read_bytes: 0 });
         }
         Ok(Self { state, after: parts.claim.after, trees, failure: None })

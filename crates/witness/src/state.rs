@@ -53,6 +53,14 @@ impl PartialState {
         {
             return Err(bad("is of other trees"));
         }
+        if let Some((its, own)) =
+            claim.trees.iter().zip(&genesis.trees).find(|it| it.0.hash != it.1.hash)
+        {
+            return Err(bad(format!(
+                "is hashed with {}, and these trees with {}",
+                its.hash, own.hash
+            )));
+        }
         if claim.before != parent {
             return Err(bad("starts from other roots or sizes than the parent's"));
         }
@@ -79,6 +87,7 @@ impl PartialState {
     #[inline]
     pub fn get(&self, tree: TreeId, key: Field) -> Result<Option<Field>> {
         let own = self.indexed(tree)?;
+        own.spec.hash.check([&key])?;
         if let Some(value) = self.held.value(tree, key) {
             return Ok(Some(value));
         }
@@ -191,6 +200,7 @@ impl PartialState {
     }
 
     fn read(&mut self, read: &Read) -> Result<Answer> {
+        self.genesis.hash().check(read.keys())?;
         Ok(match read {
             Read::Roots => Answer::Roots(self.roots()?),
             Read::Sizes => Answer::Sizes(self.trees.iter().map(|tree| tree.size).collect()),

@@ -5,7 +5,7 @@
 //! padding that follows. Counts take four bytes, least significant first.
 
 use bytes::Buf;
-use forkwood_trees::{Code, Error, Field, Item, Result, TreeKind};
+use forkwood_trees::{Code, Error, Field, HashFunction, Item, Result, TreeKind, TreeSpec};
 
 /// The most steps in one tree of one block.
 pub const MAX_STEPS: u64 = 1 << 25;
@@ -22,6 +22,7 @@ pub enum Step {
 /// A place among one tree's steps.
 #[derive(Clone, Copy)]
 pub struct StepReader {
+    hash: HashFunction,
     kind: TreeKind,
     runs_left: u32,
     /// `None` between two runs.
@@ -31,8 +32,9 @@ pub struct StepReader {
 
 impl StepReader {
     /// Starts on the tree whose steps are at the front of `bytes`.
-    pub fn start(kind: TreeKind, bytes: &mut &[u8]) -> Result<Self> {
-        Ok(Self { kind, runs_left: take_count(bytes)?, items_left: None, taken: 0 })
+    pub fn start(tree: &TreeSpec, bytes: &mut &[u8]) -> Result<Self> {
+        let (hash, kind) = (tree.hash, tree.kind);
+        Ok(Self { hash, kind, runs_left: take_count(bytes)?, items_left: None, taken: 0 })
     }
 
     /// Takes a step off the front of `bytes`, unless the tree has no more.
@@ -51,7 +53,9 @@ impl StepReader {
             Step::Padding(positions)
         } else {
             self.taken += 1;
-            Step::Item(take_item(self.kind, bytes)?)
+            let item = take_item(self.kind, bytes)?;
+            self.hash.check([&item.key, &item.value]).map_err(corrupt)?;
+            Step::Item(item)
         };
         if self.taken > MAX_STEPS {
             return Err(Code::Corrupt.because("a block has more steps than a fork can"));
@@ -67,12 +71,16 @@ pub(crate) fn take_item(kind: TreeKind, bytes: &mut &[u8]) -> Result<Item> {
     Ok(Item { key, value })
 }
 
-/// Takes 32 bytes off the front, which must be below the field's modulus.
+/// Takes 32 bytes off the front. Whoever hashes them finds out if its tree cannot have them.
 #[inline]
 pub fn take_field(bytes: &mut &[u8]) -> Result<Field> {
     let mut field = [0; 32];
     bytes.try_copy_to_slice(&mut field).map_err(cut_short)?;
-    Field::from_bytes(field).map_err(|error| Code::Corrupt.because(error.message))
+    Ok(Field::new(field))
+}
+
+pub(crate) fn corrupt(error: Error) -> Error {
+    Code::Corrupt.because(error.message)
 }
 
 pub(crate) fn take_count(bytes: &mut &[u8]) -> Result<u32> {

@@ -60,7 +60,17 @@ impl Whole {
             let leaves = (1..size).map(|n| Item { key: Field::from(10 * n), value: value(n) });
             let (name, leaves) = (format!("{kind:?}"), leaves.collect());
             let (node_separator, leaf_separator) = (kind.is_indexed().then_some(3), None);
-            TreeSpec { name, kind, height, node_separator, leaf_separator, prefill: size, leaves }
+            let hash = Default::default();
+            TreeSpec {
+                name,
+                kind,
+                height,
+                hash,
+                node_separator,
+                leaf_separator,
+                prefill: size,
+                leaves,
+            }
         };
         let genesis =
             Genesis { name: "small".into(), trees: kinds.map(spec).into(), ..Genesis::default() };

@@ -215,6 +215,6 @@ impl Traffic {
             _ => [noise >> 3, 0, 0, 0],
         };
         let bytes = words.map(u64::to_be_bytes);
-        Field::from_trusted_bytes(bytes.as_flattened().try_into().expect("four words are 32 bytes"))
+        Field::new(bytes.as_flattened().try_into().expect("four words are 32 bytes"))
     }
 }

@@ -49,6 +49,7 @@ pub fn genesis(trees: Vec<Tree>) -> Result<Genesis> {
             name: tree.name,
             kind,
             height: tree.height,
+            hash: Default::default(),
             node_separator: tree.node_separator.map(separator).transpose()?,
             leaf_separator: tree.leaf_separator.map(separator).transpose()?,
             prefill: 0,

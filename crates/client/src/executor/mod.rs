@@ -206,6 +206,7 @@ impl ExecutorView {
         self.check_sound()?;
         let base = &self.0.base;
         base.check_kind(tree, &[TreeKind::IndexedSet, TreeKind::IndexedMap])?;
+        base.genesis().hash().check([&key])?;
         if let Some(verifying) = self.as_verifying() {
             return verifying.call(|state| state.get(tree, key)).map(Got::Here);
         }

@@ -158,7 +158,10 @@ impl ExecutorView {
             self.note_revertible_keys(overlay);
         }
         match &op {
-            Op::Read(read) => self.note_keys_asked(read),
+            Op::Read(read) => {
+                self.0.base.genesis().hash().check(read.keys())?;
+                self.note_keys_asked(read);
+            }
             Op::Write(write) if may_be_reverted => self.note_keys_of(write),
             _ => {}
         }
@@ -209,7 +212,8 @@ impl ExecutorView {
 
     fn note_keys_of(&self, write: &Write) {
         for (tree, items) in &write.trees {
-            let filled = items.iter().filter(|item| !item.is_empty());
+            let hash = self.0.base.genesis().hash();
+            let filled = items.iter().filter(|item| !item.is_empty() && hash.takes(&item.key));
             self.note_needed(*tree, filled.map(|item| item.key));
         }
     }
@@ -245,7 +249,7 @@ impl ExecutorView {
     fn will_take(&self, tree: TreeId, items: &[Item]) -> bool {
         let genesis = self.0.base.genesis();
         genesis.tree(tree).is_ok_and(|spec| match spec.kind {
-            _ if genesis.check_padding(spec, items).is_err() => false,
+            _ if genesis.check_padding(spec, items).and(spec.check_words(items)).is_err() => false,
             TreeKind::IndexedMap => true,
             TreeKind::IndexedSet => items.iter().all(Item::is_empty),
             TreeKind::AppendOnly => items.iter().all(|item| item.value.is_zero()),

@@ -3,7 +3,7 @@
 use crate::trail::Cursor;
 use crate::view::{View, steps_by_tree};
 use forkwood_sched::TimeSlice;
-use forkwood_trees::{Item, TreeKind, Write};
+use forkwood_trees::{Item, TreeKind, TreeSpec, Write};
 use forkwood_witness::steps::{Step, StepReader};
 
 const STEPS_PER_SLICE: usize = 2048;
@@ -16,12 +16,12 @@ pub(super) async fn goes_along<'a>(
 ) -> bool {
     let Some(trees) = steps_by_tree(&view.block.forest.genesis, encoded) else { return false };
     for (cursor, bytes) in view.cursors.iter().zip(trees) {
-        let kind = view.block.hasher(cursor.tree).kind();
+        let spec = &view.block.forest.genesis.trees[cursor.tree.at()];
         let mut lists = Vec::new();
         for write in writes.clone() {
             lists.extend(write.trees.iter().filter(|it| it.0 == cursor.tree).map(|it| &it.1[..]));
         }
-        if !tree_goes_along(cursor, lists, Published::new(kind, bytes)).await {
+        if !tree_goes_along(cursor, lists, Published::new(spec, bytes)).await {
             return false;
         }
     }
@@ -59,9 +59,9 @@ struct Published<'a> {
 }
 
 impl<'a> Published<'a> {
-    fn new(kind: TreeKind, mut bytes: &'a [u8]) -> Self {
-        let reader = StepReader::start(kind, &mut bytes).ok();
-        Self { kind, bytes, reader, padding: 0 }
+    fn new(spec: &TreeSpec, mut bytes: &'a [u8]) -> Self {
+        let reader = StepReader::start(spec, &mut bytes).ok();
+        Self { kind: spec.kind, bytes, reader, padding: 0 }
     }
 
     fn goes_on_with<'s>(&mut self, steps: impl Iterator<Item = &'s Item>) -> bool {

@@ -11,9 +11,9 @@ use forkwood_trees::{Field, Leaf};
 const FEWEST_KEYS: usize = 256;
 /// The filter is made again, with four times as many, when it has fewer bits than this for a key.
 const FEWEST_BITS_PER_KEY: usize = 16;
-const FIELD_BITS: u32 = 254;
-/// The bits of a key's first word that a field can have.
-const WORD_BITS: u32 = FIELD_BITS - 3 * u64::BITS;
+/// The filter spans the keys of Poseidon2's field, or all those added if some are above it. A key
+/// past its end always passes.
+const LEAST_SPAN: u64 = Field::FIRST_WORD_LIMIT;
 
 /// Each bit stands for an equal range of keys. It is set if the range meets the *gap* of an added
 /// leaf: from its key to the next key that it had then. A gap only ever narrows.
@@ -35,9 +35,10 @@ impl Gaps {
             self.set(&changes[changes.len() - 1].leaf);
         } else if self.keys >= FEWEST_KEYS {
             let bits = 1_usize << (4 * FEWEST_BITS_PER_KEY * self.keys).ilog2();
-            (self.words, self.shift) = (vec![0; bits / 64], WORD_BITS - bits.ilog2());
-            self.open_from = bits;
             let adds = changes.iter().filter(|change| change.effect == Effect::Add);
+            let span = adds.clone().fold(LEAST_SPAN, |span, add| span | add.leaf.key.word(0));
+            (self.words, self.shift) = (vec![0; bits / 64], span.ilog2() + 1 - bits.ilog2());
+            self.open_from = bits;
             adds.for_each(|add| self.set(&add.leaf));
         }
     }
@@ -81,7 +82,7 @@ fn every_key_in_a_gap_passes_at_any_size_and_few_others_do() {
     let key = |word: u64| {
         let mut bytes = [0; 32];
         bytes[..8].copy_from_slice(&word.to_be_bytes());
-        Field::from_bytes(bytes).unwrap()
+        Field::new(bytes)
     };
     let (mut gaps, mut changes) = (Gaps::default(), Vec::new());
     let mut add = |from: u64, to: u64| {

@@ -129,8 +129,8 @@ fn name_of(changes: &[Change], place: u32) -> Name {
     (change.leaf.key, change.index)
 }
 
-/// The top bits of a key. They are never the largest value, since a field has 254 bits.
+/// The top bits of a key. They are kept below the largest value, which marks a free place.
 #[inline]
 fn top(key: &Field) -> u32 {
-    (key.word(0) >> 32) as u32
+    ((key.word(0) >> 32) as u32).min(u32::MAX - 1)
 }

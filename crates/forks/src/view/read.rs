@@ -117,6 +117,7 @@ impl View {
     }
 
     fn check(&self, read: &Read) -> Result<()> {
+        self.block.forest.genesis.hash().check(read.keys())?;
         match read {
             Read::Roots | Read::Sizes => Ok(()),
             Read::Leaf { tree, index } | Read::Path { tree, index } => {

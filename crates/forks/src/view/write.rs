@@ -7,7 +7,9 @@ use crate::forest::Forest;
 use crate::trail::{Change, Cursor, StepList, TrailedBlock};
 use bytes::Bytes;
 use forkwood_sched::{self as sched, TimeSlice};
-use forkwood_trees::{Code, Field, Genesis, Item, Result, TreeDigest, TreeId, TreeKind, Write};
+use forkwood_trees::{
+    Code, Field, Genesis, Item, Result, TreeDigest, TreeId, TreeKind, TreeSpec, Write,
+};
 use forkwood_witness::steps::{MAX_STEPS, Step, StepReader};
 use futures::future::try_join_all;
 use smallvec::SmallVec;
@@ -238,12 +240,12 @@ pub async fn join_steps(forest: Arc<Forest>, parts: Vec<Bytes>, bytes: Vec<u8>) 
 }
 
 pub fn decode_steps(genesis: &Genesis, mut bytes: &[u8]) -> Result<Vec<StepList>> {
-    genesis.trees.iter().map(|spec| decode_tree_steps(spec.kind, &mut bytes)).collect()
+    genesis.trees.iter().map(|spec| decode_tree_steps(spec, &mut bytes)).collect()
 }
 
 /// Takes one tree's steps off the front of `bytes`.
-fn decode_tree_steps(kind: TreeKind, bytes: &mut &[u8]) -> Result<StepList> {
-    let (mut steps, mut reader) = (StepList::default(), StepReader::start(kind, bytes)?);
+fn decode_tree_steps(spec: &TreeSpec, bytes: &mut &[u8]) -> Result<StepList> {
+    let (mut steps, mut reader) = (StepList::default(), StepReader::start(spec, bytes)?);
     while let Some(step) = reader.next(bytes)? {
         match step {
             Step::Item(item) => steps.extend([item]),

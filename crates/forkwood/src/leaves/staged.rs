@@ -99,7 +99,7 @@ impl StagedTree {
     }
 
     fn cell(&self, at: usize) -> Field {
-        Field::from_trusted_bytes(self.cells.as_chunks().0[at])
+        Field::new(self.cells.as_chunks().0[at])
     }
 }
 
@@ -126,7 +126,8 @@ fn convert(
             ensure!(is_in_order, "index: this row is leaf {leaves}, not {index:.80?}");
         }
         for (column, &place) in wanted.iter().zip(&header.wanted) {
-            match cells[place].parse::<Field>() {
+            let parsed = cells[place].parse::<Field>();
+            match parsed.and_then(|field| spec.hash.check([&field]).map(|()| field)) {
                 Ok(field) => put(field)?,
                 Err(error) => bail!("{column}: {}", error.message),
             }

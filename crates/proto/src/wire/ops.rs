@@ -96,7 +96,7 @@ fn decode_read(tag: u64, body: &[u8]) -> Result<Read> {
     })
 }
 
-/// Reads the `Write` message that [`WireOp::Write`] holds, and refuses a number outside the field.
+/// Reads the `Write` message that [`WireOp::Write`] holds.
 pub fn decode_write(message: &[u8]) -> Result<Write> {
     parse_exactly::<1>(message)?;
     Ok(Write { trees: list(message, 1, MAX_LISTS, decode_items)? })
@@ -113,8 +113,8 @@ pub(super) fn decode_items(message: &[u8]) -> Result<(TreeId, Vec<Item>)> {
     }
     let mut items = Vec::with_capacity(keys.len());
     for (at, key) in keys.iter().enumerate() {
-        let value = values.get(at).map_or(Ok(Field::ZERO), |value| Field::from_bytes(*value))?;
-        items.push(Item { key: Field::from_bytes(*key)?, value });
+        let value = values.get(at).map_or(Field::ZERO, |value| Field::new(*value));
+        items.push(Item { key: Field::new(*key), value });
     }
     Ok((TreeId(small(tree, "tree")?), items))
 }

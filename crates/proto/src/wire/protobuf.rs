@@ -48,12 +48,7 @@ impl<'a> Value<'a> {
     }
 
     pub fn fields(self) -> Result<Vec<Field>> {
-        let packed = self.packed()?;
-        let mut fields = Vec::with_capacity(packed.len());
-        for bytes in packed {
-            fields.push(Field::from_bytes(*bytes)?);
-        }
-        Ok(fields)
+        Ok(self.packed()?.iter().copied().map(Field::new).collect())
     }
 
     pub fn message<M: prost::Message + Default>(self) -> Result<M> {
@@ -63,7 +58,7 @@ impl<'a> Value<'a> {
 
 pub fn field_from_bytes(bytes: &[u8]) -> Result<Field> {
     match bytes.try_into() {
-        Ok(bytes) => Field::from_bytes(bytes),
+        Ok(bytes) => Ok(Field::new(bytes)),
         Err(_) if bytes.is_empty() => Ok(Field::ZERO),
         Err(_) => Err(malformed("a field takes 32 bytes")),
     }

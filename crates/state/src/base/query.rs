@@ -51,7 +51,7 @@ mod key_bytes {
 
     pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Field, D::Error> {
         let bytes = <&[u8]>::deserialize(deserializer)?.try_into().map_err(Error::custom)?;
-        Field::from_bytes(bytes).map_err(Error::custom)
+        Ok(Field::new(bytes))
     }
 }
 

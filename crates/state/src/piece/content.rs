@@ -114,7 +114,7 @@ pub fn take_leaf(rest: &mut &[u8], kind: TreeKind) -> Option<Option<Leaf>> {
     fn take<const N: usize>(rest: &mut &[u8]) -> Option<[u8; N]> {
         rest.split_off(..N)?.try_into().ok()
     }
-    let field = |rest: &mut &[u8]| Field::from_bytes(take(rest)?).ok();
+    let field = |rest: &mut &[u8]| take(rest).map(Field::new);
     match take(rest)? {
         [UNREADABLE] => Some(None),
         [PADDING] => Some(Some(Leaf::EMPTY)),

@@ -145,7 +145,7 @@ fn first_short(keys: &FoldedKeys, leaves: &[(LeafIndex, &Leaf)]) -> Result<Optio
         let Some(at) = bytes.iter().rposition(|&byte| byte != 0) else { return leaf.key };
         bytes[at] -= 1;
         bytes[at + 1..].fill(u8::MAX);
-        Field::from_trusted_bytes(bytes)
+        Field::new(bytes)
     };
     let asked: Vec<Field> = leaves.iter().map(|(_, leaf)| last_in_gap(leaf)).collect();
     let mut found = leaves.iter().zip(block_on(keys.candidates(Search::Low, &asked))?);

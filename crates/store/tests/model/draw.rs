@@ -53,6 +53,7 @@ impl Draw {
                 kind,
                 height,
                 leaves: leaves.collect(),
+                hash: Default::default(),
                 node_separator: self.pick(&[None, Some(0), Some(2_982_624_097)]),
                 leaf_separator: self.pick(&[None, Some(7)]).filter(|_| kind.is_indexed()),
                 prefill,

@@ -4,7 +4,7 @@ mod shape;
 
 pub use shape::{Row, Shape};
 
-use crate::{Entry, Field, Leaf, LeafIndex, TreeHasher, TreeKind, Witness};
+use crate::{Entry, Field, HashFunction, Leaf, LeafIndex, TreeHasher, TreeKind, Witness};
 use serde::{Deserialize, Serialize};
 
 /// Some leaves of one tree, with the siblings that lead from them to its root.
@@ -22,6 +22,7 @@ pub struct Multiproof {
 
 /// The leaves of a multiproof that has been checked against a root.
 pub struct ProvedLeaves {
+    hash: HashFunction,
     kind: TreeKind,
     /// By ascending key, and then by descending index. None is padding.
     leaves: Vec<(LeafIndex, Leaf)>,
@@ -48,15 +49,16 @@ impl Multiproof {
 
     /// `None` unless the tree with this root holds all the leaves at their indices.
     pub fn verify(&self, tree: &TreeHasher, root: Field) -> Option<ProvedLeaves> {
-        let (kind, top) = (tree.kind(), tree.height());
+        let (hash, kind, top) = (tree.function(), tree.kind(), tree.height());
         let mut positions = Vec::from_iter(self.leaves.iter().map(|(index, _)| index.0));
         let leaves = Vec::from_iter(self.leaves.iter().map(|(_, leaf)| *leaf));
         let is_well_formed = self.size <= 1 << top
+            && hash.takes(&root)
             && positions.iter().chain([&self.size]).is_sorted_by(|a, b| a < b)
             && leaves.iter().all(|leaf| leaf.is_all_hashed(kind));
         is_well_formed.then_some(())?;
         if leaves.is_empty() {
-            let none = ProvedLeaves { kind, leaves: Vec::new(), rows: Vec::new() };
+            let none = ProvedLeaves { hash, kind, leaves: Vec::new(), rows: Vec::new() };
             return (self.siblings == [root]).then_some(none);
         }
         let shape = Shape { lowest: 0, top, size: self.size };
@@ -69,7 +71,7 @@ impl Multiproof {
         let mut leaves = self.leaves.clone();
         leaves.retain(|(_, leaf)| !leaf.is_empty());
         leaves.sort_unstable_by_key(|&(index, leaf)| (leaf.key, std::cmp::Reverse(index)));
-        (hashes == [root]).then_some(ProvedLeaves { kind, leaves, rows })
+        (hashes == [root]).then_some(ProvedLeaves { hash, kind, leaves, rows })
     }
 }
 
@@ -93,6 +95,7 @@ impl ProvedLeaves {
     }
 
     fn leaf(&self, key: Field) -> Option<&(LeafIndex, Leaf)> {
+        self.hash.takes(&key).then_some(())?;
         let at_most = &self.leaves[..self.leaves.partition_point(|(_, leaf)| leaf.key <= key)];
         let passes_over = |leaf: &Leaf| self.kind.is_indexed() && leaf.is_low_leaf_of(&key);
         at_most.last().filter(|(_, leaf)| leaf.key == key || passes_over(leaf))

@@ -37,7 +37,7 @@ impl PartialTree {
     /// The evidence must cover each leaf that will be read or changed, and the first free index.
     pub fn proven(spec: &TreeSpec, state: TreeState, evidence: Vec<Evidence>) -> Result<Self> {
         let height = usize::from(spec.height);
-        let above = |&below: &Field| Some(hash(spec.node_separator, &[below, below]));
+        let above = |&below: &Field| Some(hash(spec.hash, spec.node_separator, &[below, below]));
         let mut tree = Self {
             spec: spec.clone(),
             size: state.size,
@@ -50,6 +50,9 @@ impl PartialTree {
         for Evidence { index, leaf, path } in &evidence {
             ensure!(path.len() == height, "the path of {index} has {} entries", path.len());
             ensure!(leaf.is_some() == (*index < state.size), "leaf {index} is {leaf:?}");
+            // This reference would take `x + p` for `x`.
+            let words = leaf.iter().flat_map(|it| [&it.key, &it.value, &it.next_key]);
+            spec.hash.check(words.chain(path))?;
             for (level, sibling) in path.iter().enumerate() {
                 tree.nodes[level].insert(index >> level ^ 1, *sibling);
             }
@@ -148,16 +151,16 @@ impl PartialTree {
     fn compute(&self, level: usize, at: u64) -> Field {
         if level > 0 {
             let children = [self.node(level - 1, 2 * at), self.node(level - 1, 2 * at + 1)];
-            return hash(self.spec.node_separator, &children);
+            return hash(self.spec.hash, self.spec.node_separator, &children);
         }
         let leaf @ Leaf { key, value, next_key, next_index } = self.leaves[&at];
-        let separator = self.spec.leaf_separator;
+        let hash = |fields: &[Field]| hash(self.spec.hash, self.spec.leaf_separator, fields);
         let next_index = Field::from(next_index.0);
         match self.spec.kind {
             TreeKind::AppendOnly => key,
             _ if leaf == Leaf::EMPTY => Field::ZERO,
-            TreeKind::IndexedSet => hash(separator, &[key, next_key, next_index]),
-            TreeKind::IndexedMap => hash(separator, &[key, value, next_key, next_index]),
+            TreeKind::IndexedSet => hash(&[key, next_key, next_index]),
+            TreeKind::IndexedMap => hash(&[key, value, next_key, next_index]),
         }
     }
 }

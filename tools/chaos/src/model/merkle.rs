@@ -1,6 +1,6 @@
 //! A persistent binary Merkle tree with every level stored, hashed one node at a time.
 
-use forkwood_trees::{Field, Leaf, TreeKind, TreeSpec};
+use forkwood_trees::{Field, HashFunction, Leaf, TreeKind, TreeSpec};
 use std::sync::{Arc, OnceLock};
 
 type Link = Option<Arc<Node>>;
@@ -24,7 +24,7 @@ pub struct Merkle {
 
 impl Merkle {
     pub fn new(spec: &TreeSpec) -> Self {
-        let above = |&zero: &Field| Some(hash(spec.node_separator, &[zero, zero]));
+        let above = |&zero: &Field| Some(hash(spec.hash, spec.node_separator, &[zero, zero]));
         let zeros = std::iter::successors(Some(Field::ZERO), above).take(spec.height as usize + 1);
         Self { spec: Arc::new(spec.clone()), zeros: zeros.collect(), root: None }
     }
@@ -64,21 +64,19 @@ impl Merkle {
             Content::Leaf(leaf) => self.hash_leaf(leaf),
             Content::Children(children) => {
                 let children = children.each_ref().map(|child| self.hash_of(child, level - 1));
-                hash(self.spec.node_separator, &children)
+                hash(self.spec.hash, self.spec.node_separator, &children)
             }
         })
     }
 
     fn hash_leaf(&self, leaf: &Leaf) -> Field {
-        let separator = self.spec.leaf_separator;
+        let hash = |fields: &[Field]| hash(self.spec.hash, self.spec.leaf_separator, fields);
         let next_index = Field::from(leaf.next_index.0);
         match self.spec.kind {
             _ if leaf.is_empty() => Field::ZERO,
             TreeKind::AppendOnly => leaf.key,
-            TreeKind::IndexedSet => hash(separator, &[leaf.key, leaf.next_key, next_index]),
-            TreeKind::IndexedMap => {
-                hash(separator, &[leaf.key, leaf.value, leaf.next_key, next_index])
-            }
+            TreeKind::IndexedSet => hash(&[leaf.key, leaf.next_key, next_index]),
+            TreeKind::IndexedMap => hash(&[leaf.key, leaf.value, leaf.next_key, next_index]),
         }
     }
 }
@@ -98,13 +96,13 @@ fn with_leaf(link: &Link, level: u8, index: u64, leaf: Leaf) -> Link {
     Some(Arc::new(Node { content, hash: OnceLock::new() }))
 }
 
-fn hash(separator: Option<u64>, fields: &[Field]) -> Field {
+fn hash(function: HashFunction, separator: Option<u64>, fields: &[Field]) -> Field {
     let inputs = separator.map(Field::from).into_iter().chain(fields.iter().copied());
-    Field::from_trusted_bytes(match inputs.map(Field::to_bytes).collect::<Vec<_>>()[..] {
-        [a, b] => forkwood_hash::hash(&[a, b]),
-        [a, b, c] => forkwood_hash::hash(&[a, b, c]),
-        [a, b, c, d] => forkwood_hash::hash(&[a, b, c, d]),
-        [a, b, c, d, e] => forkwood_hash::hash(&[a, b, c, d, e]),
+    match inputs.collect::<Vec<_>>()[..] {
+        [a, b] => function.hash([a, b]),
+        [a, b, c] => function.hash([a, b, c]),
+        [a, b, c, d] => function.hash([a, b, c, d]),
+        [a, b, c, d, e] => function.hash([a, b, c, d, e]),
         _ => unreachable!("a node or leaf has two to four fields and at most one separator"),
-    })
+    }
 }
