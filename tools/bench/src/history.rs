@@ -149,6 +149,10 @@ impl Opened for AnyFork {
 }
 
 impl RecordedFork {
+    pub fn rebuilds(&mut self) -> u64 {
+        self.fork.rebuilds()
+    }
+
     pub fn base(&self) -> &Header {
         &self.base
     }

@@ -26,6 +26,7 @@ mod round;
 mod sample;
 mod split;
 mod steps;
+mod tails;
 mod tally;
 mod targets;
 mod transfers;
@@ -48,6 +49,7 @@ pub use outcome::Kind;
 pub use rendezvous::Team;
 pub use report::{Operations, Report, SlotRow};
 pub use split::{Chains, Split};
+pub use tails::{Finish, Tail, Tails};
 pub use tally::Fetched;
 pub use workload::{Execution, KeyShape, Pace, Span, WARM_UP_SLOTS, WitnessMode, Workload};
 

@@ -1,10 +1,11 @@
 //! What the coordinator has gathered so far, for the report.
 
-use crate::{latencies::millis, split::Chains, steps::Steps};
+use crate::{latencies::millis, split::Chains, steps::Steps, tails::Tail};
 use crate::{tally::Tally, workload::WARM_UP_SLOTS};
 use forkwood_trees::BlockNumber;
 use std::collections::{BTreeMap, BTreeSet};
-use std::{fmt, time::Duration};
+use std::fmt;
+use std::time::{Duration, SystemTime};
 
 #[derive(Default)]
 pub struct Results {
@@ -39,6 +40,7 @@ impl Results {
 
 #[derive(Clone, Debug)]
 pub struct SlotTimes {
+    pub due: SystemTime,
     /// For a slot that never finished, the time until it was given up.
     pub slot: Duration,
     pub build: Duration,
@@ -56,6 +58,10 @@ pub struct SlotTimes {
     pub chains: Option<Chains>,
     /// `None` unless it finished.
     pub steps: Option<Steps>,
+    pub votes: Tail,
+    pub forkable: Tail,
+    /// The last server that could fork the block.
+    pub last_to_fork: Option<u64>,
 }
 
 impl fmt::Display for SlotTimes {

@@ -1,7 +1,7 @@
 //! What one process counted during one slot, in a form that adds up across processes.
 
 use crate::outcome::{Ended, Kind};
-use crate::{latencies::Percentiles, sample::Sample};
+use crate::{latencies::Percentiles, sample::Sample, tails::Finish};
 use forkwood_client::Fetches;
 use forkwood_trees::{Code, Error};
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,7 @@ pub struct Tally {
     pub witnesses: Witnesses,
     /// By server id.
     pub hosted: BTreeMap<(u64, Kind), Hosted>,
+    pub finishes: Vec<Finish>,
     pub refusals: BTreeMap<Code, u64>,
     /// The first message that came with each code.
     pub refusal_examples: BTreeMap<Code, String>,
@@ -139,6 +140,7 @@ impl Tally {
         for (&(server, kind), &hosted) in &other.hosted {
             self.add_hosted(server, kind, hosted);
         }
+        self.finishes.extend(&other.finishes);
         for (code, count) in &other.refusals {
             *self.refusals.entry(*code).or_default() += count;
         }

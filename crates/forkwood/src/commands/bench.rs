@@ -50,6 +50,9 @@ pub struct Args {
     /// Record all processes' calls about the chain in this new file, for `forkwood chaos --check`
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
+    /// Also write a line of JSON for each builder and validator in each slot, with its server and its times
+    #[arg(long, value_name = "FILE")]
+    finishes: Option<PathBuf>,
     /// First commit full blocks until the history window is full, so that folding runs
     #[arg(long)]
     fill_window: bool,
@@ -84,7 +87,8 @@ impl Args {
             return until_stopped(forkwood_bench::assist(&workload, &config, &options)).await;
         }
         // A path that cannot be written is better found before the run than after it.
-        self.write_html("")?;
+        write_if_asked(&self.html, "")?;
+        write_if_asked(&self.finishes, "")?;
         let report = match &self.cluster {
             Some(path) => {
                 let config = ClientConfig::load(path)?;
@@ -95,7 +99,9 @@ impl Args {
             None => until_stopped(self.run_on_temporary_cluster(workload, options)).await?,
         };
         if self.json { output::json(&report) } else { output::line(&report) }?;
-        self.write_html(&report.to_html())?;
+        write_if_asked(&self.html, &report.to_html())?;
+        let lines = report.finishes.iter().map(|finish| Ok(serde_json::to_string(finish)? + "\n"));
+        write_if_asked(&self.finishes, &lines.collect::<Result<String>>()?)?;
         report.failure().map_or(Ok(()), |why| bail!(why))
     }
 
@@ -196,11 +202,11 @@ impl Args {
         let layer_bytes = layers * block_leaves * LAYER_BYTES_PER_LEAF;
         Ok(bytes_per_server.saturating_sub(layer_bytes) / BASE_BYTES_PER_LEAF)
     }
+}
 
-    fn write_html(&self, page: &str) -> Result<()> {
-        let Some(path) = &self.html else { return Ok(()) };
-        std::fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))
-    }
+fn write_if_asked(path: &Option<PathBuf>, text: &str) -> Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Issues the clients' certificates into a temporary directory. They trust what `config` trusts.

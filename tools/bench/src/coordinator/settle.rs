@@ -7,8 +7,8 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 impl Coordinator {
-    /// Gives the moment at which the last live server could fork the new block.
-    pub(super) async fn settle(&self, block: BlockNumber) -> Instant {
+    /// Gives the moment at which the last live server could fork the new block, and each one's.
+    pub(super) async fn settle(&self, block: BlockNumber) -> (Instant, Vec<(Instant, u64)>) {
         let acknowledged = Instant::now();
         let advance = async {
             self.follow_tip().await?;
@@ -16,14 +16,19 @@ impl Coordinator {
         };
         // The meter has counted a failure to advance, and the next slot tries again.
         let (forked, _) = tokio::join!(self.forkable_everywhere(block), advance);
-        forked.unwrap_or(acknowledged)
+        (forked.iter().map(|(at, _)| *at).max().unwrap_or(acknowledged), forked)
     }
 
-    /// `None` if no server is live.
-    pub(super) async fn forkable_everywhere(&self, block: BlockNumber) -> Option<Instant> {
+    /// When each live server could fork the block, with its id.
+    pub(super) async fn forkable_everywhere(&self, block: BlockNumber) -> Vec<(Instant, u64)> {
         let servers = self.client.servers();
         let forks = join_all(servers.iter().map(|server| self.forkable_on(server.id, block)));
-        forks.await.into_iter().flatten().max()
+        forks
+            .await
+            .into_iter()
+            .zip(servers.iter())
+            .filter_map(|(at, on)| Some((at?, on.id)))
+            .collect()
     }
 
     /// Asks until the server has the block. `None` if it is not live: it does not answer, is being

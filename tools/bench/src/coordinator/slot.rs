@@ -5,11 +5,13 @@ use crate::message::{Entry, Notice, Progress, Proposal, Round};
 use crate::results::SlotTimes;
 use crate::split::{Chains, Split};
 use crate::steps::{Seen, Steps};
+use crate::tails::Tail;
 use crate::{Workload, assignment::Role, history::RETRY_PAUSE};
 use forkwood_trees::{BlockNumber, Code, TreeState};
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use std::sync::atomic::Ordering::SeqCst;
-use std::{collections::HashSet, pin::pin, time::Duration};
+use std::time::{Duration, SystemTime};
+use std::{collections::HashSet, pin::pin};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -31,6 +33,8 @@ struct RoundState {
     entries: Vec<Entry>,
     committed: Option<(Instant, Duration, BlockNumber)>,
     forkable: Option<Instant>,
+    /// When each live server could fork the block, with its id.
+    forked: Vec<(Instant, u64)>,
 }
 
 /// Stops the round's clients when dropped, unless the round ran to its end.
@@ -97,7 +101,9 @@ impl Coordinator {
                                    state.entries.push(entry);
                                }
                            },
-                           forkable = &mut settling, if !settling.is_terminated() => state.forkable = Some(forkable),
+                           (forkable, forked) = &mut settling, if !settling.is_terminated() => {
+                               (state.forkable, state.forked) = (Some(forkable), forked);
+                           }
                            // Once the commit is on its way, only its verdict tells whose block the
                            // tip is.
                            Ok(()) = tip.changed(), if state.racers.is_none() => {
@@ -218,7 +224,9 @@ impl RoundState {
             None => Some(due),
         };
         let proposed = self.proposal.as_ref().map_or(now, |(at, _)| *at);
+        let committed = self.committed.map_or(now, |(at, ..)| at);
         SlotTimes {
+            due: SystemTime::now() - (now - due),
             slot: self.forkable.unwrap_or(now).max(most_voted.unwrap_or(now)) - due,
             finished: self.forkable.is_some() && most_voted.is_some(),
             block: self.committed.map(|(.., block)| block),
@@ -231,6 +239,9 @@ impl RoundState {
             restarts,
             chains: self.proposal.as_ref().map(|(_, its)| Chains::new(*its.split, &self.splits)),
             steps: most_voted.and_then(|most_voted| self.steps(due, most_voted)),
+            votes: Tail::of_durations(self.votes.iter().map(|at| *at - proposed)),
+            forkable: Tail::of_durations(self.forked.iter().map(|(at, _)| *at - committed)),
+            last_to_fork: self.forked.iter().max().map(|(_, server)| *server),
         }
     }
 

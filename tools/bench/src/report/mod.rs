@@ -11,6 +11,7 @@ use crate::outcome::{Ended, Kind};
 use crate::results::{Results, SlotTimes};
 use crate::split::Chains;
 use crate::steps::Steps;
+use crate::tails::{Finish, Tail, Tails};
 use crate::tally::{Fetched, Tally};
 use crate::{Workload, audit::Audited, workload::WARM_UP_SLOTS};
 use cost::{Reading, growth};
@@ -19,7 +20,7 @@ use forkwood_trees::{BlockNumber, Code, Header};
 use published::{ServerStep, server_steps};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -46,6 +47,11 @@ pub struct Report {
     /// The mean over the slots that finished.
     pub steps: Steps,
     pub server_steps: Vec<ServerStep>,
+    /// The mean over the slots.
+    pub tails: Tails,
+    /// Those of the measured slots. They are too many for the report's JSON.
+    #[serde(skip)]
+    pub finishes: Vec<Finish>,
     /// The mean over the slots.
     pub chains: Chains,
     /// By server id: the builders and the validators that it took.
@@ -128,12 +134,17 @@ impl From<&Ended> for Operations {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct SlotRow {
+    /// By the coordinator's clock, to match the slot with what machines have measured.
+    pub due_unix_ms: f64,
     pub slot_ms: f64,
     pub build_ms: f64,
     pub validate_ms: f64,
     pub commit_ms: Option<f64>,
     pub steps: Option<Steps>,
     pub chains: Option<Chains>,
+    pub tails: Tails,
+    /// The last server that could fork the block.
+    pub last_to_fork: Option<u64>,
     pub finished: bool,
     pub missed: bool,
     pub late_validators: u32,
@@ -171,7 +182,10 @@ impl Report {
         let times = || results.times.range(WARM_UP_SLOTS..).map(|(_, times)| times);
         let mut total = Tally::default();
         results.tallies.values().for_each(|tally| total.add(tally));
-        let per_slot = rows(&run.readings, &results);
+        let mut finishes = std::mem::take(&mut total.finishes);
+        finishes.retain(|finish| finish.slot >= WARM_UP_SLOTS);
+        finishes.sort_by_key(|finish| (finish.slot, finish.kind, finish.client));
+        let per_slot = rows(&run.readings, &results, &finishes);
         let blocks_committed = times().filter(|times| times.block.is_some()).count() as u64;
         let unfinished_slots = times().filter(|times| !times.finished).count() as u64;
         // A slot that is dropped half done costs less, so dividing by all would reward overload.
@@ -205,6 +219,8 @@ impl Report {
             history_read_ms: total.percentiles(Kind::HistoryRead),
             steps: Steps::mean(&times().filter_map(|times| times.steps).collect::<Vec<_>>()),
             server_steps: server_steps(&run.readings),
+            tails: Tails::mean(per_slot.iter().map(|row| row.tails)),
+            finishes,
             chains: Chains::mean(&times().filter_map(|times| times.chains).collect::<Vec<_>>()),
             placement: placement(&total, slots),
             late_builders: total.late_builders,
@@ -328,7 +344,8 @@ impl Report {
     }
 }
 
-fn rows(readings: &[Reading], results: &Results) -> Vec<SlotRow> {
+/// `finishes` are sorted by slot and kind.
+fn rows(readings: &[Reading], results: &Results, finishes: &[Finish]) -> Vec<SlotRow> {
     let cpu_s = growth(readings, |status| status.cpu_s);
     let bytes_sent = growth(readings, |status| status.bytes_sent as f64);
     let nothing = Tally::default();
@@ -336,13 +353,20 @@ fn rows(readings: &[Reading], results: &Results) -> Vec<SlotRow> {
         let place = (slot - WARM_UP_SLOTS) as usize;
         let tally = results.tallies.get(slot);
         let (after, tally) = (&readings[place + 1], tally.unwrap_or(&nothing));
+        let first = finishes.partition_point(|finish| finish.slot < *slot);
+        let builds =
+            finishes[first..].iter().take_while(|it| (it.slot, it.kind) == (*slot, Kind::Build));
+        let builds = Tail::of(builds.map(|finish| finish.split.total_ms));
         SlotRow {
+            due_unix_ms: millis(times.due.duration_since(UNIX_EPOCH).unwrap_or_default()),
             slot_ms: millis(times.slot),
             build_ms: millis(times.build),
             validate_ms: millis(times.slot - times.build),
             commit_ms: times.block.and(times.commit).map(millis),
             steps: times.steps,
             chains: times.chains,
+            tails: Tails { builds, votes: times.votes, forkable: times.forkable },
+            last_to_fork: times.last_to_fork,
             finished: times.finished,
             missed: times.missed,
             late_validators: times.late_validators,

@@ -1,7 +1,7 @@
 //! What the servers did between a block's publication and its commit, from their own counters.
 
 use super::cost::{Reading, growth_by_server};
-use crate::split::mean;
+use crate::{split::mean, tails::Tail};
 use forkwood_client::ServerStatus;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -15,7 +15,9 @@ pub struct ServerStep {
     /// How many servers took it in a slot.
     pub servers: f64,
     pub mean_ms: f64,
-    /// The mean over the slots of the last server's time.
+    /// The means over the slots of when half of those servers had ended it, nine tenths, and all.
+    pub p50_ms: f64,
+    pub p90_ms: f64,
     pub slowest_ms: f64,
 }
 
@@ -42,13 +44,15 @@ fn step(readings: &[Reading], name: &str) -> Option<ServerStep> {
         Vec::from_iter(took.map(|(count, sum_us)| sum_us / count / 1e3))
     };
     let slots = Vec::from_iter(counts.iter().zip(&sums_us).map(of_slot));
-    let slowest = Vec::from_iter(slots.iter().filter_map(|ms| ms.iter().copied().reduce(f64::max)));
-    let (part, step) = name.split_once('.').filter(|_| !slowest.is_empty())?;
+    let (part, step) = name.split_once('.').filter(|_| slots.iter().any(|ms| !ms.is_empty()))?;
+    let tail = Tail::mean(slots.iter().cloned().map(Tail::of));
     Some(ServerStep {
         part: part.into(),
         step: step.into(),
         servers: mean(counts.iter().map(|slot| slot.iter().sum())),
         mean_ms: mean(slots.concat().into_iter()),
-        slowest_ms: mean(slowest.into_iter()),
+        p50_ms: tail.p50_ms,
+        p90_ms: tail.p90_ms,
+        slowest_ms: tail.last_ms,
     })
 }

@@ -2,7 +2,7 @@
 
 use super::{Operations, Report};
 use crate::tally::Witnesses;
-use crate::{latencies::Percentiles, outcome::Kind};
+use crate::{latencies::Percentiles, outcome::Kind, tails::Tails};
 use std::fmt;
 
 /// Figures with a name for each row. The first column's name is the table's.
@@ -33,13 +33,20 @@ impl Report {
         let steps = self.steps.rows().map(|(name, ms)| (name.into(), vec![ms]));
         let on_servers = self.server_steps.iter().map(|it| {
             let name = format!("{}: {}", it.part, it.step.replace('_', " "));
-            (name, vec![it.servers, it.mean_ms, it.slowest_ms])
+            (name, vec![it.servers, it.mean_ms, it.p90_ms, it.slowest_ms])
         });
+        let Tails { builds, votes, forkable } = self.tails;
+        let tails = [("built", builds), ("voted", votes), ("forkable", forkable)]
+            .map(|(name, it)| (name.into(), vec![it.p50_ms, it.p90_ms, it.last_ms]));
         let chains = self.chains.rows().into_iter().map(|(name, ms)| (name.into(), ms.into()));
         let mut tables = vec![
             Table { columns: &["a slot's steps", "mean ms"], rows: steps.into() },
             Table {
-                columns: &["since the announcement", "servers", "mean ms", "slowest ms"],
+                columns: &["a slot's tails", "half ms", "90% ms", "last ms"],
+                rows: tails.into(),
+            },
+            Table {
+                columns: &["since the announcement", "servers", "mean ms", "90% ms", "slowest ms"],
                 rows: on_servers.collect(),
             },
             Table {

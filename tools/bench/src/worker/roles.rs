@@ -8,8 +8,8 @@ use super::shared::Shared;
 use super::verify;
 use crate::message::{Entry, News, Progress, Proposal, Round};
 use crate::outcome::{Kind, Outcome};
-use crate::tally::Hosted;
 use crate::{WitnessMode, Workload, fork::AnyFork, recipe::Recipe, rng::SeededRng};
+use crate::{split::Split, tails::Finish, tally::Hosted};
 use forkwood_client::{Client, KeyList};
 use forkwood_trees::{Code, Header, Result};
 use std::{sync::Arc, time::Duration};
@@ -45,6 +45,8 @@ impl Turn {
         let building = execute(shared, &self.client, None, recipe_on, options, None, &mut rng);
         let Some(mut built) = measured(shared, Kind::Build, building).await else { return };
         if !proposes {
+            let split = built.split(&self.client);
+            self.finished(Kind::Build, &mut built, *split).await;
             return shared.retire(built.live, built.roots, &mut rng);
         }
 
@@ -67,8 +69,10 @@ impl Turn {
             _ = shared.meter().measure(Kind::Publish, built.live.fork.publish()).await;
         }
         let (split, publishing) = (built.split(&self.client), has_roots.elapsed());
+        let chain = *split;
         let proposal = Proposal { recipe, roots, keys, split, publishing, sealed: sealed.clone() };
         self.tell(Progress::Proposed(proposal)).await;
+        self.finished(Kind::Build, &mut built, chain).await;
         self.agreed_racers().await;
         let due = Instant::now();
         if let Some(sealed) = sealed {
@@ -136,16 +140,24 @@ impl Turn {
         let options = ExecutionOptions { echoes, ..options };
         let validating =
             execute(shared, &self.client, base, |_| recipe, options, Some(&recording), &mut rng);
-        let Some(done) = measured(shared, Kind::Validation, validating).await else {
+        let Some(mut done) = measured(shared, Kind::Validation, validating).await else {
             return self.give_up().await;
         };
         let (roots, split) = (done.roots.clone(), done.split(&self.client));
-        self.tell(Progress::Voted { validator: self.number, roots, split }).await;
+        self.tell(Progress::Voted { validator: self.number, roots, split: split.clone() }).await;
+        self.finished(Kind::Validation, &mut done, *split).await;
         if workload.racers > 1 && self.agreed_racers().await.contains(&self.number) {
             let due = Instant::now();
             return self.raced(commit(shared, &done).await, due).await;
         }
         shared.retire(done.live, done.roots, &mut rng);
+    }
+
+    async fn finished(&self, kind: Kind, done: &mut Executed, split: Split) {
+        let (server, moves) = (done.live.fork.server().await, done.live.fork.rebuilds());
+        let (slot, client) = (self.round.slot, self.number);
+        let finish = Finish { slot, kind, client, server, moves, split };
+        self.shared.meter().tally().finishes.push(finish);
     }
 
     async fn give_up(&self) {
