@@ -26,6 +26,7 @@ mod page_read;
 mod place;
 mod prefetch;
 mod pressure;
+mod probe;
 mod reserve;
 mod resident;
 mod scratch;
@@ -42,6 +43,7 @@ pub use gather::Gather;
 pub use journal::Journal;
 pub use map::{Map, PAGE_BYTES, is_churning, read_ahead};
 pub use prefetch::Prefetch;
+pub use probe::{is_dir, is_file, is_link, may_exist};
 pub use reserve::{Reserve, Volume};
 pub use scratch::Scratch;
 pub use sim::{Harm, Moment, Simulator, WriteFault};
@@ -73,10 +75,4 @@ fn parent(path: &Path) -> &Path {
         Some(parent) if parent.as_os_str().is_empty() => Path::new("."),
         parent => parent.unwrap_or(path),
     }
-}
-
-/// Whether anything may have this name. If that cannot be found out, opening it tells why.
-pub fn may_exist(path: &Path) -> bool {
-    use io::ErrorKind::{NotADirectory, NotFound};
-    !path.symlink_metadata().is_err_and(|error| matches!(error.kind(), NotFound | NotADirectory))
 }

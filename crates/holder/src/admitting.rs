@@ -68,7 +68,7 @@ impl Inner {
     /// Open files outlive their directory, so no read notices its loss. The caller holds `work`.
     pub(crate) fn give_up_on_the_missing(&self) -> Result<()> {
         for ExtentCopy { extent, place, .. } in self.copies(|it| it.standing == Standing::Good) {
-            if !self.files.has(extent, place) {
+            if self.files.has(extent, place) == Ok(false) {
                 self.give_up_on(extent, Code::Corrupt.because("its directory is missing"))?;
             }
         }

@@ -128,8 +128,9 @@ impl Files {
         })
     }
 
-    pub fn has(&self, extent: ExtentId, place: Place) -> bool {
-        self.path(extent, place).exists()
+    pub fn has(&self, extent: ExtentId, place: Place) -> Result<bool> {
+        let unreadable = |error| Code::Storage.because(format!("{extent} cannot be read: {error}"));
+        self.path(extent, place).try_exists().map_err(unreadable)
     }
 
     pub fn clear(&self, extent: ExtentId, place: Place) -> Result<()> {
@@ -138,7 +139,7 @@ impl Files {
 
     /// Durably moves what is at `from`, if anything is.
     pub fn relocate(&self, extent: ExtentId, from: Place, to: Place) -> Result<()> {
-        if self.has(extent, from) {
+        if self.has(extent, from)? {
             self.clear(extent, Place::Leaving)?;
             self.disk.rename(&self.path(extent, from), &self.path(extent, to))?;
             self.disk.sync_dir(&self.dir)?;

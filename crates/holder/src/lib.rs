@@ -14,6 +14,7 @@
 //! | `repairing`, `verifying` | Finding damage, and repairing it |
 //! | `backing_up`, `restoring`, `local_store` | Backups, and the stores in the same process |
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 #![warn(missing_docs)]
 
 mod admitting;

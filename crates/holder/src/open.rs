@@ -3,8 +3,9 @@
 use crate::copies::{Entry, ExtentCopy, Standing};
 use crate::files::{Crowns, Files, Identity, Journal, Place, Saved};
 use crate::{Holder, Inner, Upkeep};
+use forkwood_disk::may_exist;
 use forkwood_sched::Threads;
-use forkwood_state::base::{Cut, HeldParts, manifest, part::Part};
+use forkwood_state::base::{Cut, HeldParts, index::keys_path, manifest, part::Part};
 use forkwood_state::options::Options;
 use forkwood_trees::{Code, Error, ExtentId, Result};
 use std::path::Path;
@@ -18,7 +19,7 @@ impl Holder {
     /// Whether `dir` is that of a holder whose creation has finished, or cannot be looked at, which
     /// [`Holder::open`] then reports.
     pub fn exists(dir: &Path) -> bool {
-        forkwood_disk::may_exist(&dir.join(Identity::NAME))
+        may_exist(&dir.join(Identity::NAME))
     }
 
     /// Opens a holder for this process alone. Damage to an extent costs at most that extent.
@@ -83,9 +84,6 @@ impl Inner {
             faults.push(Code::Corrupt.because(format!("{} is missing", lost.extent)));
         }
         for extent in extents {
-            if let Err(error) = self.files.path(extent, Place::Home).try_exists() {
-                faults.push(Code::Storage.because(format!("{extent} cannot be read: {error}")));
-            }
             let Some(entry) = self.find_entry(extent, &crowns) else { continue };
             if let Standing::Unusable(error) = &entry.standing {
                 faults.push(error.clone());
@@ -104,8 +102,7 @@ impl Inner {
             let served = copies.iter().filter(|copy| proved_at(copy) == Some(block));
             served.clone().for_each(|it| self.here.set_part(it.part.id, Some(it.part.clone())));
             let started = served.map(|copy| copy.folding().started).fold(block, Ord::max);
-            let has_index =
-                |tree| forkwood_state::base::index::keys_path(self.here.dir(), tree).exists();
+            let has_index = |tree| may_exist(&keys_path(self.here.dir(), tree));
             faults.extend(self.here.open_indexes(started, has_index));
         }
         *self.work.lock() = journal;
@@ -118,10 +115,12 @@ impl Inner {
 
     fn find_entry(&self, extent: ExtentId, crowns: &Crowns) -> Option<Entry> {
         let is_complete =
-            self.files.path(extent, Place::Incoming).join(manifest::FILE_NAME).exists();
+            may_exist(&self.files.path(extent, Place::Incoming).join(manifest::FILE_NAME));
         let incoming = is_complete.then(|| self.open_copy(extent, Place::Incoming));
-        let at_home =
-            || self.files.has(extent, Place::Home).then(|| self.open_copy(extent, Place::Home));
+        let at_home = || match self.files.has(extent, Place::Home) {
+            Ok(has) => has.then(|| self.open_copy(extent, Place::Home)),
+            Err(error) => Some(Err(error)),
+        };
         let opened = match incoming {
             Some(Ok(copy)) => Some(Ok(copy)),
             failed => at_home().or(failed),

@@ -130,14 +130,15 @@ fn make<T>(
     let (disk, marker) = (&lock.anchored(&options.disk), dir.join(UNFINISHED));
     let mut names = disk.list(dir)?;
     names.retain(|name| ![LOST_AND_FOUND, UNFINISHED].contains(&&**name) && !is_tie(name));
-    if let Some(name) = names.first().filter(|_| !marker.exists()) {
+    let is_begun = marker.try_exists()?;
+    if let Some(name) = names.first().filter(|_| !is_begun) {
         let why = format!("a holder needs an empty directory, but {} has {name}", dir.display());
         return Err(Code::InvalidArgument.because(why));
     }
     names.iter().try_for_each(|name| disk.remove_all(&dir.join(name)))?;
     let (files, salt) = (Files::new(disk, dir), Salt::random());
     let identity = Identity::new(salt, level, genesis);
-    let draft = if marker.exists() { disk.open(&marker)? } else { disk.create(&marker)? };
+    let draft = if is_begun { disk.open(&marker)? } else { disk.create(&marker)? };
     draft.set_len(0)?;
     draft.write_at(&identity.sealed(), 0)?;
     draft.sync()?;

@@ -130,7 +130,7 @@ impl Inner {
     pub(crate) fn abandon_fetch(&self, extent: ExtentId) -> Result<()> {
         self.files.discard(extent, Place::Incoming)?;
         self.files.discard(extent, Place::Spool)?;
-        match self.files.has(extent, Place::Home) {
+        match self.files.has(extent, Place::Home)? {
             true => self.update(extent, |entry| (entry.is_partial, entry.pulled) = (false, None)),
             false => drop(self.entries.lock().remove(&extent)),
         }

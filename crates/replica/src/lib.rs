@@ -1,6 +1,8 @@
 //! Keeps a store in step with its cluster: Raft among the voters, a relayed feed for followers,
 //! and recovery for both. [`Replica`] is the way in; `docs/cluster.md` gives the design.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 // The modules are listed lowest first. None imports from a later one.
 
 mod schema;

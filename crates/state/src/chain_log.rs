@@ -82,6 +82,18 @@ impl ChainLog {
         self.unsaved.lock().stamp.clone()
     }
 
+    /// Whether any durable event has had such a stamp. It reads the whole file.
+    pub fn has_had_stamp(&self, is_it: impl Fn(&[u8]) -> Result<bool>) -> Result<bool> {
+        let (file, mut stamp) = (self.saved()?, Vec::new());
+        for record in Journal::records(&file, 0) {
+            Record::decode(record?.1)?.restamp(&mut stamp)?;
+            if !stamp.is_empty() && is_it(&stamp)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Queues an event, with its layer's file if it has one, for the next [`ChainLog::sync`].
     pub fn add(&self, event: Event, stamp: Vec<u8>, layer: Option<File>) {
         let mut unsaved = self.unsaved.lock();

@@ -2,6 +2,8 @@
 //!
 //! Nothing here knows of a fork or of a peer. Programs use it through `forkwood-store`.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 // The modules are in groups, lowest first. None imports from a later group.
 
 // The plain data of records and commands.

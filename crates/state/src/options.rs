@@ -207,7 +207,7 @@ impl Options {
     /// lock, one at a time. A missing directory is made, unless the disk is only for reading.
     pub fn claim(&mut self, dir: &Path) -> Result<Arc<Claim>> {
         match Inspected::of(dir)? {
-            _ if dir.exists() => {}
+            _ if dir.try_exists()? => {}
             missing if self.disk.is_read_only() => missing.check_has_store()?,
             _ => self.disk.create_dir(dir)?,
         }

@@ -14,6 +14,7 @@
 //! sched     sharing the cores
 //! ```
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 #![warn(missing_docs)]
 
 // Changing the chain, and what waits to be committed.

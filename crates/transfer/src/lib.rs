@@ -3,6 +3,8 @@
 //! What arrives is proved against a block's root before it is written. The network belongs to
 //! whoever implements [`peers::Peers`]. Programs use this crate through `forkwood-store`.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 // The modules are in groups, lowest first. None imports from a later group.
 
 // The messages, and getting proved pieces of a base from whichever peers have them.

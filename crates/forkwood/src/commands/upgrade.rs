@@ -64,7 +64,7 @@ impl Args {
 fn upgrade_data(share: &Share, cluster: &str) -> Result<()> {
     let found = Inspected::of(&share.data_dir)?;
     found.check_is_finished()?;
-    let will_be_copied = found.contents != Contents::Store && found.has_a_cut_copy();
+    let will_be_copied = found.contents != Contents::Store && found.has_a_cut_copy()?;
     // Such as a holder's extents, or the log or the history of a server that is yet to copy the state.
     let has_no_state = matches!(&found.contents, Contents::Remains(names) if !names.contains(&BASE))
         && found.check_is_replaceable(cluster).is_ok();

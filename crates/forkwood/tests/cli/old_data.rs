@@ -149,6 +149,27 @@ fn so_is_one_that_stayed_down_while_a_later_release_changed_the_voters() {
     }
 }
 
+/// Its store is then a peer's, and those releases left no trace of the copy.
+#[test]
+fn and_one_that_such_a_release_has_filled_on_an_empty_mount_point() {
+    let shell = unpack_file(Release("0.5.0"), "promoted.tar.xz", &[]);
+    let dirs = [1, 2, 5, 4].map(|id| format!("promoted/node-{id}"));
+    let addresses = free_addresses::<4>();
+    move_to_addresses(&shell, &dirs, &addresses);
+    shell.write("client.toml", format!("servers = {addresses:?}\nretry_ms = 3000"));
+    let cluster = "--cluster client.toml";
+    let error_at_1 =
+        || shell.script(cluster, &[json!({"op": "roots", "block": 1})])[0]["error"].take();
+    shell.sh(&dirs[3], "mv data ../../unmounted && cp -a ../node-5/data . && rm -r data/raft");
+    let _servers = dirs.each_ref().map(|dir| Running(shell.serve(dir)));
+    eventually("all serve", || ready_servers(&shell, "client.toml") == 4);
+    assert_eq!(error_at_1(), "unavailable");
+    shell.fails(&format!("backup --to b {cluster}"), &["--allow-missing-history"]);
+
+    shell.sh(&dirs[3], "touch data/ended-history");
+    eventually("it is given up", || error_at_1() == "block_pruned");
+}
+
 #[test]
 fn a_released_archives_history_outlives_its_data_directory_after_its_first_start() {
     for release in OF_FORMAT_2 {

@@ -175,6 +175,12 @@ fn restored_with_an_archive() -> (Shell, Running) {
 }
 
 fn restored_from(shell: Shell, archives: u64) -> (Shell, Running) {
+    restore_and_found(&shell, archives);
+    let voter = serve_the_voter(&shell);
+    (shell, voter)
+}
+
+fn restore_and_found(shell: &Shell, archives: u64) {
     let [voter] = free_addresses();
     shell.ok(&format!("backup {CLUSTER} --to b"));
     shell.ok(&format!("init --dir new --voters {voter}"));
@@ -187,8 +193,6 @@ fn restored_from(shell: Shell, archives: u64) -> (Shell, Running) {
         shell.ok(&restore("b", "new", id));
         shell.ok(&format!("found --config new/node-{id}/server.toml"));
     }
-    let voter = serve_the_voter(&shell);
-    (shell, voter)
 }
 
 fn serve_the_voter(shell: &Shell) -> Running {
@@ -240,6 +244,28 @@ fn so_it_is_until_it_has_run_with_the_history_that_it_was_founded_with() {
     let _archive = serve_the_archive();
     assert_eq!([error_at(1), error_at(4)], [json!("block_pruned"), Value::Null]);
     assert!(shell.ok(&format!("backup {NEW} --to later")).contains("its history from block 2"));
+}
+
+#[test]
+fn on_an_empty_mount_point_it_calls_no_block_pruned_at_any_moment_of_its_first_start() {
+    let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    restore_and_found(&shell, 1);
+    shell.sh("new/node-2", "mkdir volume && mv data history-of-* volume");
+    let question = json!({"op": "roots", "block": 1}).to_string();
+    let said =
+        || String::from_utf8(shell.output(&format!("run {NEW}"), question.as_bytes()).stdout);
+    shell.sh("new", "sed -i 's/^retry_ms.*/retry_ms = 300/' client.toml");
+    let _servers = [2, 1].map(|id| Running(shell.serve(&format!("new/node-{id}"))));
+    // Four at once, since the moment is short.
+    let ask_until_it_answers = || {
+        eventually("the archive answers", || {
+            let said = said().unwrap();
+            assert!(!said.contains("block_pruned"), "{said}");
+            said.contains("may be in a history")
+        })
+    };
+    std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(ask_until_it_answers))));
 }
 
 #[test]

@@ -71,14 +71,14 @@ impl Files {
 
     /// Whether the log that was set aside is sound after all, and has all that this voter has logged.
     pub fn may_take_log_back(&self) -> bool {
-        self.dir.join(WAS_INTACT).exists()
-            && !self.is_intact()
+        matches!(self.dir.join(WAS_INTACT).try_exists(), Ok(true))
+            && matches!(self.is_intact(), Ok(false))
             && matches!(log::is_unreplaced(&self.dir), Ok(true))
             && log::verify(&self.disk, &self.dir.join(DAMAGED_LOG)).is_ok()
     }
 
     fn set_log_aside(&self) -> io::Result<()> {
-        if self.is_intact() {
+        if self.is_intact()? {
             self.disk.remove_all(&self.dir.join(DAMAGED_LOG))?;
             self.disk.sync_dir(&self.dir)?;
             self.rename(INTACT, WAS_INTACT)?;
@@ -111,8 +111,8 @@ impl Files {
             && self.disk.list(&self.dir)?.iter().all(is_made_at_a_start))
     }
 
-    pub fn is_intact(&self) -> bool {
-        self.dir.join(INTACT).exists()
+    pub fn is_intact(&self) -> io::Result<bool> {
+        self.dir.join(INTACT).try_exists()
     }
 
     pub fn mark_intact(&self) -> io::Result<()> {

@@ -122,7 +122,7 @@ impl Incarnation {
         Ok(Self {
             id: rand::random_range(0..1 << 53),
             log,
-            intact: files.is_intact() && has_record,
+            intact: files.is_intact()? && has_record,
             tally: watch::Sender::default(),
             told: Told::new(&config.cluster, files.receipt_key()),
             files,

@@ -57,6 +57,12 @@ impl Incarnation {
         let Some(raft) = self.raft().ok().filter(|_| is_open && is_vouched()) else {
             return Ok(false);
         };
+        // A follower is current once it has enlisted, and must then know what is expected of it.
+        if matches!(submission.action, Action::Enlist { .. })
+            && !node.applier.position().unnamed_archives(&node.config).is_empty()
+        {
+            return Ok(false);
+        }
         let Some(charge) = self.charge(node, leader, &submission.action).await else {
             return Ok(false);
         };

@@ -8,8 +8,8 @@ use crate::{
     roles::submit::submit,
     state::node::blocking,
 };
-use forkwood_store::ENDED_HISTORY;
-use forkwood_trees::{Code, Error};
+use forkwood_store::{ENDED_HISTORY, Store};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use std::{sync::Arc, time::Duration};
 
 const NAMESAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -129,10 +129,14 @@ async fn news_of_archive(node: &Host) -> Option<Action> {
     let shown = if is_archive { store.inventory().await.ok() } else { None };
     store.expect_blocks(position.may_have(id, shown.as_ref()).blocks);
     // A store that was copied onto an empty mount point cannot say that the history has gone.
-    let has_ended = || node.config.data_dir.join(ENDED_HISTORY).exists();
+    let has_ended = || node.config.data_dir.join(ENDED_HISTORY).try_exists().unwrap_or(false);
     let is_listed = position.archives.contains(&id);
     if position.is_unheard_voter(id) {
-        let is_archive = is_archive || (is_listed || began_empty(&node.config)) && !has_ended();
+        let is_archive = is_archive
+            || !has_ended()
+                && (is_listed
+                    || began_empty(&node.config)
+                    || has_followed(id, store).await.ok()?);
         return Some(Action::SetArchive { id, is_archive });
     }
     if is_listed != is_archive {
@@ -143,4 +147,11 @@ async fn news_of_archive(node: &Host) -> Option<Action> {
     let known = position.registry.histories.get(&id);
     let is_news = known.is_none_or(|known| known.after(&declared, Some(&intake)) != *known);
     is_news.then_some(Action::HistoryHas { id, declared, intake })
+}
+
+/// Whether this voter was once a follower, as every archive of the old releases was. Those left no
+/// trace of having copied the state onto an empty mount point, so no disk of theirs is believed.
+async fn has_followed(id: ServerId, store: Store) -> Result<bool> {
+    let lists_it = move |stamp: &[u8]| Ok(Position::from_stamp(stamp)?.followers.contains_key(&id));
+    blocking(move || store.has_had_stamp(lists_it)).await?
 }

@@ -9,7 +9,7 @@ use crate::{
 };
 use bytes::Bytes;
 use forkwood_store::{
-    Floor, OpenError, Options, Store, lacks_archive,
+    BlockSet, Floor, OpenError, Options, Store, lacks_archive,
     peers::{self, Peers},
 };
 use forkwood_trees::{Code, Denials, ProposalId, Result, ServerId};
@@ -44,6 +44,11 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
                  from an archive"
             ))));
         }
+        // Until it has heard the present log, an archive cannot tell what it has had on other disks.
+        store.expect_blocks(match store.is_archive() && !config.store.mirror {
+            true => BlockSet::since(Default::default()),
+            false => position.may_have(config.id, None).blocks,
+        });
         Ok((store, position))
     });
     let (store, position) = opened.await.map_err(OpenError::Refused)??;

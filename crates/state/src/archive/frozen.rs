@@ -94,7 +94,7 @@ impl Span {
     pub(super) fn install(self, path: &Path, seed: &Seed) -> Result<Self> {
         let (disk, draft, store) = (self.disk.clone(), self.dir.clone(), self.store);
         drop(self);
-        if path.exists() {
+        if path.try_exists()? {
             disk.remove_all(&path.join(NEW_BASE))?;
             disk.rename(&draft.join(BASE), &path.join(NEW_BASE))?;
             disk.sync_dir(path)?;

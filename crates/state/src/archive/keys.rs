@@ -38,7 +38,7 @@ impl Span {
     /// Reads every page of the indexes that it has of its own. It blocks.
     pub fn verify_keys(&self) -> Result<()> {
         let dirs = self.base.layouts.iter().map(|layout| self.keys_dir(layout.tree));
-        dirs.filter(|dir| dir.exists())
+        dirs.filter(|dir| forkwood_disk::may_exist(dir))
             .try_for_each(|dir| FoldedKeys::open(&self.disk, &dir)?.scrub(&mut |_| Ok(())))
     }
 

@@ -35,7 +35,7 @@ impl Archive {
 
 /// Whether each entry of `dir` is an archive's. A plain file in its place is not.
 fn each(disk: &Disk, dir: &Path, is_own: fn(&Disk, &Path, &str) -> bool) -> Result<Vec<bool>> {
-    if !dir.is_dir() {
+    if !forkwood_disk::is_dir(dir)? {
         return Ok(vec![false]);
     }
     Ok(disk.list(dir)?.iter().map(|name| is_own(disk, dir, name)).collect())

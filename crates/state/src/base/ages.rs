@@ -225,7 +225,7 @@ impl AgeLog {
     pub fn extended(&self, tables: &[&PageAges], pages: u64, written: &Written) -> Result<Self> {
         let limit = MIN_COMPACTED_BYTES.max(pages * MAX_LOG_BYTES_PER_PAGE);
         let path = self.path(self.end.name);
-        let (mut log, file) = if (1..=limit).contains(&self.end.bytes) && path.exists() {
+        let (mut log, file) = if (1..=limit).contains(&self.end.bytes) && path.try_exists()? {
             (self.clone(), self.disk.open(&path)?)
         } else {
             self.compacted(tables)?

@@ -1,7 +1,7 @@
 //! Which parts of a strided base a directory should have, so that a check can miss one.
 
 use super::{Base, PartId};
-use forkwood_disk::Disk;
+use forkwood_disk::{Disk, may_exist};
 use forkwood_trees::{Code, Result};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -21,7 +21,7 @@ impl Base {
         let indexed = self.parts_ever_indexed();
         let had_all = indexed.len() == self.cut().parts().into();
         self.is_a_share()
-            && self.cut().ids().any(|id| !self.part_dir(id).exists())
+            && self.cut().ids().any(|id| !may_exist(&self.part_dir(id)))
             && (!had_all || check(self.dir(), None, indexed).is_ok())
     }
 }
@@ -41,8 +41,9 @@ pub fn check(
              with --config"
         }
     };
-    let is_missing =
-        |id: &PartId| !dir.join(id.to_string()).exists() && !handed_over_path(dir, *id).exists();
+    let is_missing = |id: &PartId| {
+        !may_exist(&dir.join(id.to_string())) && !may_exist(&handed_over_path(dir, *id))
+    };
     match known.unwrap_or(presumed).into_iter().find(is_missing) {
         Some(id) => Err(Code::Corrupt.because(format!("the base's {id} is missing; {remark}"))),
         None => Ok(()),

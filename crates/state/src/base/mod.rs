@@ -110,7 +110,9 @@ impl Base {
             floor: Mutex::default(),
         };
         let is_whole = cut == Cut::Whole;
-        for id in cut.ids().filter(|id| is_whole || dir.join(id.to_string()).exists()) {
+        for id in
+            cut.ids().filter(|id| is_whole || forkwood_disk::may_exist(&dir.join(id.to_string())))
+        {
             match base.take_in(id) {
                 Err(error) if !is_whole && error.code == Code::Corrupt => {
                     base.part_fault = Some(error)
@@ -127,7 +129,7 @@ impl Base {
 
     /// Refuses a base that lacks a part. It is damaged if it is known to have been whole.
     pub fn check_is_complete(&self, was_whole: bool) -> Result<()> {
-        let are_all_here = self.cut().ids().all(|id| self.part_dir(id).exists());
+        let are_all_here = self.cut().ids().all(|id| forkwood_disk::may_exist(&self.part_dir(id)));
         if self.is_complete() {
             Ok(())
         } else if was_whole || are_all_here && self.cut() != Cut::TopOnly {

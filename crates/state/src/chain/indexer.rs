@@ -86,7 +86,7 @@ impl Indexer {
     pub(crate) fn open(disk: &Disk, dir: &Path, journal: &Bytes) -> Self {
         let (saved, found_damaged) = Default::default();
         let mut indexer = Self { disk: disk.clone(), dir: dir.into(), saved, found_damaged };
-        if dir.join(CHECKPOINT).exists() {
+        if forkwood_disk::may_exist(&dir.join(CHECKPOINT)) {
             match indexer.load(journal) {
                 Ok(saved) => indexer.saved = saved,
                 Err(error) => {

@@ -5,7 +5,7 @@ use super::{
     CHAIN, CHAIN_DRAFT, EXTENTS, Inspected, OTHER_NAMES, RAFT, VOLUMES, Work, entries, last_user,
 };
 use crate::archive::ARCHIVE;
-use forkwood_disk::{Anchor, Disk, Fence, Scratch};
+use forkwood_disk::{Anchor, Disk, Fence, Scratch, is_dir};
 use forkwood_trees::{Code, Error, Result};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -82,7 +82,7 @@ impl Claim {
             Volumes::of(&self.dir)?.disown(&self.disk)?;
         }
         let marker = self.dir.join(work.marker());
-        if marker.is_dir() {
+        if is_dir(&marker)? {
             self.disk.remove_all(&marker)?;
         }
         self.disk.write_atomic(&marker, source.as_bytes())?;
@@ -206,7 +206,7 @@ impl DirectoryLock {
 
     /// Locks a directory that must hold a finished store.
     pub fn of_store(dir: &Path, disk: &Disk, held: &Weak<Claim>) -> Result<(Self, Inspected)> {
-        if !dir.is_dir() {
+        if !is_dir(dir)? {
             Inspected::of(dir)?.check_has_store()?;
         }
         let lock = Self::new(dir, disk, held)?;

@@ -3,7 +3,7 @@
 use super::inspect::server_name;
 use super::{DRAFT, HAS_HISTORY, NEW_HISTORY, entries};
 use crate::archive::{ARCHIVE, Archive};
-use forkwood_disk::{Disk, is_attached};
+use forkwood_disk::{Disk, is_attached, is_link};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::path::{Path, PathBuf};
@@ -33,7 +33,7 @@ impl HistoryPlace {
 
     /// Gives a data directory that has no `archive` a link to this place, which it makes if need be.
     pub fn link(&self, disk: &Disk) -> Result<()> {
-        if disk.is_simulated() || self.link.is_symlink() || self.link.try_exists()? {
+        if disk.is_simulated() || is_link(&self.link)? || self.link.try_exists()? {
             return Ok(());
         }
         if !self.path.try_exists()? {
@@ -67,7 +67,7 @@ impl HistoryPlace {
             return Ok(());
         }
         let move_out = || {
-            if self.path.is_symlink() || self.path.try_exists()? {
+            if is_link(&self.path)? || self.path.try_exists()? {
                 return Err(self.refusal("something else is there"));
             }
             if entries(&self.link)?.iter().any(|name| is_attached(&self.link.join(name))) {
@@ -132,7 +132,7 @@ impl HistoryPlace {
     /// For a server that has had a history: refuses a link to an empty directory that is no mount,
     /// unless it has just made that. A volume that came late would hide all that was archived.
     pub fn check_awaits_no_volume(&self) -> Result<()> {
-        let target = self.link.is_symlink().then(|| self.link.canonicalize()).transpose()?;
+        let target = is_link(&self.link)?.then(|| self.link.canonicalize()).transpose()?;
         let is_new = self.data_dir.join(NEW_HISTORY).try_exists()?;
         let Some(target) = target.filter(|it| !is_new || *it != self.path) else { return Ok(()) };
         if is_attached(&target) || !Disk::read_only().list(&target)?.is_empty() {

@@ -11,7 +11,7 @@ use crate::archive::{ARCHIVE, Archive};
 use crate::base::{PartId, manifest};
 use crate::layer::files::LAYERS;
 use crate::names::{ORDERS, is_tie, share_named};
-use forkwood_disk::{Disk, is_attached};
+use forkwood_disk::{Disk, is_attached, is_dir, is_file};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -165,17 +165,17 @@ impl Inspected {
     }
 
     /// Whether a server was stopped here while it copied the state.
-    pub fn has_a_cut_copy(&self) -> bool {
-        let in_copy = |name| self.dir.join(INCOMING).join(name).is_file();
-        in_copy(PROGRESS)
-            || in_copy(CHECKED)
-            || self.has_a_cut_copy_of_format_1()
-            || self.has_only_a_copys_places()
+    pub fn has_a_cut_copy(&self) -> Result<bool> {
+        let in_copy = |name| is_file(&self.dir.join(INCOMING).join(name));
+        Ok(in_copy(PROGRESS)?
+            || in_copy(CHECKED)?
+            || self.has_a_cut_copy_of_format_1()?
+            || self.has_only_a_copys_places())
     }
 
-    fn has_a_cut_copy_of_format_1(&self) -> bool {
-        matches!(self.contents, Contents::Remains(_) | Contents::CutCreation)
-            && self.dir.join(FORMAT_1_PROGRESS).is_file()
+    fn has_a_cut_copy_of_format_1(&self) -> Result<bool> {
+        Ok(matches!(self.contents, Contents::Remains(_) | Contents::CutCreation)
+            && is_file(&self.dir.join(FORMAT_1_PROGRESS))?)
     }
 
     /// A copy makes its directories before it saves any progress, also each time that it starts anew.
@@ -278,7 +278,7 @@ impl Inspected {
         // without a top is of no use to any.
         let top = self.dir.join(BASE).join(PartId::TOP.to_string()).join(manifest::FILE_NAME);
         let has_no_volumes = || TIED.iter().all(|name| !is_attached(&self.dir.join(name)));
-        if self.has_a_cut_copy_of_format_1()
+        if self.has_a_cut_copy_of_format_1()?
             && (has_no_volumes()
                 || !top.try_exists()? && entries(&self.dir.join(LAYERS))?.is_empty())
         {
@@ -296,13 +296,13 @@ impl Inspected {
             };
         }
         // Servers of 0.2.0 and earlier left no marker, but nobody else leaves a log or a copy.
-        let has_log = self.dir.join(RAFT).join(RAFT_LOG).is_dir();
+        let has_log = is_dir(&self.dir.join(RAFT).join(RAFT_LOG))?;
         let may_stay = |name: &str| {
             [ARCHIVE, EXTENTS, RAFT].contains(&name)
                 || ([HAS_HISTORY, ORDERS].contains(&name) && self.has(ARCHIVE))
         };
         match &self.contents {
-            _ if has_log || self.has_a_cut_copy() => Ok(()),
+            _ if has_log || self.has_a_cut_copy()? => Ok(()),
             Contents::Empty | Contents::OtherFiles => Ok(()),
             Contents::Remains(names) if names.iter().all(|it| may_stay(it)) => Ok(()),
             _ => Err(self.refusal(&format!(

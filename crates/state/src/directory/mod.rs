@@ -83,7 +83,7 @@ pub(crate) fn entries(dir: &Path) -> Result<Vec<String>> {
 
 /// A link to a volume that is not mounted must not pass for a name that was never there.
 fn check_leads_somewhere(path: &Path) -> Result<()> {
-    if path.is_symlink() && !path.try_exists()? {
+    if forkwood_disk::is_link(path)? && !path.try_exists()? {
         return Err(Code::InvalidArgument.because(format!(
             "{} is a link that leads nowhere. Mount its volume, or put {} back",
             path.display(),

@@ -10,7 +10,9 @@ pub(super) fn are_a_strangers(orders: &Path, is_a_servers: bool) -> Result<bool>
     let mut has_a_strangers = false;
     for name in entries(orders)? {
         let (stem, path) = (name.trim_end_matches(".tmp"), orders.join(&name));
-        if !stem.parse().is_ok_and(|block: u64| block.to_string() == stem) || path.is_dir() {
+        if !stem.parse().is_ok_and(|block: u64| block.to_string() == stem)
+            || forkwood_disk::is_dir(&path)?
+        {
             has_a_strangers = true;
             continue;
         }

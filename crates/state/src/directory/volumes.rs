@@ -208,7 +208,7 @@ impl Volumes {
             !pair.iter().all(|name| ties.contains(name)) || ties.iter().any(is_former)
         };
         let put_in = |place: &Path, ties: &[String]| {
-            let mut missing = pair.iter().map(|name| place.join(name)).filter(|it| !it.exists());
+            let mut missing = pair.iter().map(|name| place.join(name)).filter(|it| !may_exist(it));
             missing.try_for_each(|path| disk.create(&path).map(drop))?;
             disk.sync_dir(place)?;
             remove(disk, place, &Vec::from_iter(ties.iter().filter(|it| is_former(it)).cloned()))

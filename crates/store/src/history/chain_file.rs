@@ -40,6 +40,12 @@ impl Store {
         Ok(ChainCheck::SoundToTheEnd)
     }
 
+    /// Whether it has ever saved such a stamp. It reads the whole file.
+    #[doc(hidden)]
+    pub fn has_had_stamp(&self, is_it: impl Fn(&[u8]) -> Result<bool>) -> Result<bool> {
+        self.inner.chain_log.has_had_stamp(is_it)
+    }
+
     /// Some sound records from `from` on, for a peer's [`Store::repair_chain_file`].
     pub fn chain_records(&self, from: u64) -> Result<Vec<Vec<u8>>> {
         let file = self.inner.chain_log.saved()?;

@@ -14,7 +14,7 @@ fn options() -> Options {
 }
 
 /// Every call that follows `path` fails during `work`, as all do in a process that is out of files.
-async fn while_failing<T>(path: &Path, work: impl AsyncFnOnce() -> T) -> T {
+pub async fn while_failing<T>(path: &Path, work: impl AsyncFnOnce() -> T) -> T {
     let aside = tempdir().unwrap();
     fs::rename(path, aside.path().join("file")).unwrap();
     std::os::unix::fs::symlink(path, path).unwrap();

@@ -63,6 +63,6 @@ impl Replaced<'_> {
     fn is_cut_alike(&self) -> Result<bool> {
         let sector = read_sealed(self.disk, &self.dir.join(manifest::FILE_NAME))?;
         let old = Manifest::decode(&sector, self.part).ok();
-        Ok(self.dir.exists() && old.is_none_or(|old| old.cut == self.cut))
+        Ok(self.dir.try_exists()? && old.is_none_or(|old| old.cut == self.cut))
     }
 }

@@ -27,7 +27,7 @@ pub(super) struct Staging<'a> {
 
 /// Whether `dir` holds a copy that was begun and not finished, beside an older store or not.
 pub fn is_being_copied(dir: &Path) -> bool {
-    dir.join(INCOMING).exists()
+    forkwood_disk::may_exist(&dir.join(INCOMING))
 }
 
 /// Puts a checked copy in place, if a crash interrupted that. It needs no peer, and blocks.
@@ -109,7 +109,7 @@ impl<'a> Staging<'a> {
 
     /// Makes room by removing all of the old store but the records of its base.
     pub fn give_up_old_store(&self) -> Result<()> {
-        if self.old.chain.exists() {
+        if self.old.chain.try_exists()? {
             tracing::warn!("the disk cannot hold two states, so the old one is replaced in pieces");
         }
         self.remove_chain(&self.old)?;

@@ -458,7 +458,7 @@ impl StateCopy<'_> {
             let [dir, _] = dirs(part);
             part.manifest.folding.started = started;
             // An earlier call may have folded the part since it wrote the manifest.
-            if !dir.join(manifest::FILE_NAME).exists() {
+            if !dir.join(manifest::FILE_NAME).try_exists()? {
                 PartCopy::finish(disk, &dir, &part.manifest)?;
             }
         }

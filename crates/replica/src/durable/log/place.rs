@@ -54,7 +54,7 @@ fn names_in(dir: &Path) -> io::Result<Option<Vec<String>>> {
     match Disk::read_only().list(dir) {
         Ok(names) => Ok(Some(names.into_iter().filter(|name| name != LOST_AND_FOUND).collect())),
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            Ok(dir.is_symlink().then(Vec::new))
+            Ok(forkwood_disk::is_link(dir)?.then(Vec::new))
         }
         Err(error) => Err(error),
     }

@@ -104,7 +104,7 @@ async fn catch_up(node: &Host, run: &Incarnation, raft: &Raft) -> Result<()> {
         run.log.note_chosen(entry).await?;
     }
     run.log.flush().await?;
-    if !run.files.is_intact() {
+    if !run.files.is_intact()? {
         let files = run.files.clone();
         blocking(move || files.mark_intact()).await??;
     }

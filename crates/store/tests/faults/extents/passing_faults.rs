@@ -175,3 +175,19 @@ async fn a_fetch_that_has_lost_a_file_begins_again() {
     assert_eq!(site.state(11, notes).unwrap().0, Condition::Serving);
     site.end().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_extent_whose_directory_cannot_be_looked_at_is_not_taken_for_missing() {
+    let history = History::new(72, 300, 16, 12, Field::from_noise).await;
+    let mut site = Site::with_copies(history, 12, &[11]).await;
+    site.stop(WHOLE).await;
+    site.run_to(8).await;
+    let dir = site.fleet.disks[&11].0.path().join(extent(TreeId::NULLIFIERS, 0).to_string());
+    let follow = async || site.fleet.holder(11).follow(site.fleet.floor).await;
+    let _it_may_fail = crate::failed_look_ups::while_failing(&dir, follow).await;
+    follow().await.unwrap();
+    let extents = site.fleet.holder(11).extents();
+    assert!(extents.iter().all(|it| it.condition == Condition::Serving), "{extents:?}");
+    site.run_to(16).await;
+    site.check().await;
+}
