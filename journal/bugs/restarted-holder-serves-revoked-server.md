@@ -11,7 +11,7 @@
 1. It serves all once a voter has given it a roster with every entry that was acknowledged before the request. That takes a leader, so a revoked server has none to give.
 2. Until then it serves only voters, by the longest log of those that answer, and only once [sound logs](emptied-voter-vouches-for-revoked.md) from every majority have. A voter may need leaves to apply its log after a restart of all. This step takes no leader and no applied entry, so neither waits for the other.
 
-It asks the voters of its config, those that they name, and any server that hails it or [introduces itself](replaced-voters-deadlock-a-restart.md). Pings and status are answered throughout, and the holder is not ready.
+It asks the voters of its config and those that they name. With no voters saved, it also asks any server that hails it or [introduces itself](replaced-voters-deadlock-a-restart.md). Pings and status are answered throughout, and the holder is not ready.
 
 **Why 0.5.0 called it unfixable.** It compared two histories in which the holder's voters are silent: server 4 has replaced them, or was revoked. But 4 does not say the same in both. Only a leader with a majority confirms a roster.
 
@@ -26,9 +26,6 @@ It asks the voters of its config, those that they name, and any server that hail
 
 **Cost.** Two calls to each voter at a start. A holder that starts while there is no majority serves no reads until there is one. The holders that kept running do, as before.
 
-**What it does not stop.** A program that forges a voter's answers with a revoked key. This entry first said that no rule could, and an independent model tester showed that to be true of one case only.
-
-- **No fix:** the server was down over the change, and the revoked keys are a majority of the voters that it knows, as a lone voter's is. It hears just what it would if nothing had changed. The leader could wait with a removal until every holder has saved it, but then no dead voter could be replaced while a holder is down.
-- **A fix exists, and is not built:** any other revoked key. One current roster opens the server, from any voter that it knows or whoever hails it, and step 2 goes by the id that a caller gives. The server would have to save its voters, and open only on the word of a majority of them, and of each later set that they name, each under its own certificate's name. If all of those are gone, an operator would have to name a live voter. `a_revoked_key_that_forges_a_voters_answer_is_not_served` is expected to fail.
+**A program that forges a voter's answers** with a revoked key still got past this. [That has a rule of its own](starting-server-believes-a-forger.md).
 
 **Tests.** `cli::retired_keys::a_holder_that_was_down_serves_no_server_that_was_revoked_meanwhile` failed before. It replaces one that was expected to fail, which asked only whether a connection was taken. Also `a_holder_that_starts_serves_a_voter_that_needs_leaves_to_catch_up`, `a_holder_that_was_down_learns_a_revocation_from_a_voter_that_has_no_leader`, and the unit tests in `admission.rs`.

@@ -61,6 +61,9 @@ pub trait Answerer: Send + Sync {
 
     fn stop(&self) -> &CancellationToken;
 
+    /// Refuses what a caller with this name in its certificate may not ask yet.
+    fn screen(&self, from: ServerId, name: Option<&str>, request: &Request) -> Result<()>;
+
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes>;
 }
 
@@ -183,6 +186,13 @@ impl Links {
         self.with(ReplicaConfig { admit_peer: Some(admit), ..(*self.config).clone() })
     }
 
+    /// Links of their own, which look for `id` at this address, or where the config says to dial it.
+    pub fn dialling(&self, id: ServerId, address: &str) -> Self {
+        let mut dial = self.config.dial.clone();
+        dial.entry(id).or_insert_with(|| address.into());
+        self.with(ReplicaConfig { dial, ..(*self.config).clone() })
+    }
+
     fn with(&self, config: ReplicaConfig) -> Self {
         let links = Self::new(config.into(), self.position.clone(), self.runtime.clone());
         Self { names: self.names.clone(), heard_of: self.heard_of.lock().clone().into(), ..links }
@@ -288,7 +298,7 @@ impl Links {
         }
     }
 
-    fn address(&self, id: ServerId) -> Option<String> {
+    pub fn address(&self, id: ServerId) -> Option<String> {
         (self.config.dial.get(&id).cloned())
             .or_else(|| self.position.borrow().address_of(id, &self.config))
             .or_else(|| self.heard_of.lock().get(&id).cloned())

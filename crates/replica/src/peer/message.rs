@@ -89,7 +89,8 @@ pub enum Request {
     Roster,
     /// [`Request::Roster`], with all that was acknowledged before the request.
     CurrentRoster,
-    /// A voter's `Standing`, for one that takes no part in elections by it.
+    /// A voter's `Standing`, for one that takes no part in elections by it, and the name in its
+    /// certificate: `(Standing, Option<String>)`.
     Standing,
     /// `Option<Bytes>`: the whole request's reply, or `None` if the receiver lacks some steps.
     Abridged(Abridged),

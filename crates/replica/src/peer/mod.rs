@@ -14,7 +14,7 @@ pub use dial::Socket;
 pub use frames::RPC_MARK;
 pub use links::{Answerer, Incoming, Lane, Links};
 pub use message::{Abridged, Asker, Ballot, Feed, Footprint, Health, LOG_HOLD, Receipt, Request};
-pub use serving::PeerService;
+pub use serving::{PeerName, PeerService};
 
 #[allow(clippy::all)]
 pub mod proto {

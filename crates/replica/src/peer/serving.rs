@@ -18,11 +18,23 @@ use tonic::{Response, Status, Streaming, service::Routes};
 
 /// Answers the other servers of the cluster.
 #[derive(Clone)]
-pub struct PeerService(Arc<dyn Answerer>);
+pub struct PeerService {
+    answerer: Arc<dyn Answerer>,
+    caller: Option<PeerName>,
+}
+
+/// The name in a caller's certificate. A request over HTTP/2 may have it as an extension.
+#[derive(Clone)]
+pub struct PeerName(pub Arc<str>);
 
 impl PeerService {
     pub(crate) fn new(answerer: Arc<dyn Answerer>) -> Self {
-        Self(answerer)
+        Self { answerer, caller: None }
+    }
+
+    /// For one caller's connection.
+    pub fn for_caller(&self, name: Option<PeerName>) -> Self {
+        Self { answerer: self.answerer.clone(), caller: name.or_else(|| self.caller.clone()) }
     }
 
     /// For connections that speak HTTP/2.
@@ -33,23 +45,25 @@ impl PeerService {
     /// Answers on this task. The socket's first byte, still unread, is [`crate::RPC_MARK`].
     pub async fn serve_rpc(&self, socket: impl Socket) -> std::io::Result<()> {
         let answers = serve_rpc(socket, |envelope| self.serve(envelope));
-        self.0.stop().run_until_cancelled(answers).await.unwrap_or(Ok(()))
+        self.answerer.stop().run_until_cancelled(answers).await.unwrap_or(Ok(()))
     }
 
     pub(crate) async fn reply(&self, envelope: Envelope) -> Result<Bytes, Status> {
-        let id = self.0.links().config.id;
+        let id = self.answerer.links().config.id;
         let stopped = || Err(Code::Unavailable.because(format!("server {id} has stopped")));
-        let reply = self.0.stop().run_until_cancelled(self.serve(envelope)).await;
+        let reply = self.answerer.stop().run_until_cancelled(self.serve(envelope)).await;
         reply.unwrap_or_else(stopped).map_err(|error| {
             Status::with_details(tonic::Code::Aborted, &error.message, codec::encode(&error).into())
         })
     }
 
     pub(crate) async fn serve(&self, envelope: Envelope) -> Result<Bytes> {
-        admit(self.0.links(), &envelope)?;
+        admit(self.answerer.links(), &envelope)?;
         let request = codec::decode("a peer's request", &envelope.body)?;
-        let reply = self.0.clone().answer(ServerId(envelope.from), request).await?;
-        self.0.links().sent_bytes.fetch_add(reply.len() as u64, Ordering::Relaxed);
+        let from = ServerId(envelope.from);
+        self.answerer.screen(from, self.caller.as_ref().map(|name| &*name.0), &request)?;
+        let reply = self.answerer.clone().answer(from, request).await?;
+        self.answerer.links().sent_bytes.fetch_add(reply.len() as u64, Ordering::Relaxed);
         Ok(reply)
     }
 }
@@ -62,6 +76,7 @@ impl Peer for PeerService {
         &self,
         request: tonic::Request<Streaming<Envelope>>,
     ) -> Result<Response<Piece>, Status> {
+        let service = self.for_caller(request.extensions().get().cloned());
         let mut envelopes = request.into_inner();
         let mut envelope = envelopes.message().await?.unwrap_or_default();
         let mut pieces: Vec<Bytes> = envelopes.map_ok(|more| more.body).try_collect().await?;
@@ -70,7 +85,7 @@ impl Peer for PeerService {
             envelope.body =
                 codec::copying(pieces.len() * PIECE_BYTES, move || pieces.concat()).into();
         }
-        let data = self.reply(envelope).await?;
+        let data = service.reply(envelope).await?;
         Ok(Response::new(Piece { total_bytes: data.len() as u64, data }))
     }
 
@@ -78,7 +93,8 @@ impl Peer for PeerService {
         &self,
         request: tonic::Request<Envelope>,
     ) -> Result<Response<Self::FetchStream>, Status> {
-        let data = self.reply(request.into_inner()).await?;
+        let service = self.for_caller(request.extensions().get().cloned());
+        let data = service.reply(request.into_inner()).await?;
         let total_bytes = data.len() as u64;
         let pieces = pieces(data).map(move |data| Ok(Piece { total_bytes, data }));
         Ok(Response::new(stream::iter(pieces).boxed()))

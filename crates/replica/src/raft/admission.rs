@@ -3,10 +3,13 @@
 //! After a start it serves nobody but voters, until it has a current roster. A voter may need leaves or
 //! a copy to become current, so the voters cannot be made to wait for that too. They are served once
 //! sound logs show who they are. That takes no leader, and no more than a voter's own survey does.
+//!
+//! A revoked key can say anything, so a server that has saved its voters is *wary* until then. It asks
+//! only those, and those whom they name, and knows each by the name that it gave at its own address.
 
 use super::survey::{self, Heard, Standing};
 use crate::{
-    ReplicaConfig,
+    ReplicaConfig, Role,
     peer::{HEARTBEAT_PERIOD, Links, Request},
     schema::codec,
     state::roster::Roster,
@@ -29,23 +32,66 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 const AWAITED: &str = "no voter has yet confirmed who is revoked";
 
+/// A voter, and an address at which it may be.
+pub type Contact = (ServerId, String);
+
 #[derive(Default)]
 pub struct Admission {
     /// Whether it has every revocation that was acknowledged before its start.
     is_open: AtomicBool,
+    has_saved_voters: AtomicBool,
     /// Each voter's last answer.
     heard: Mutex<Heard>,
-    /// Those that an answer has named, or that have introduced themselves. They are only asked.
-    named: Mutex<BTreeSet<ServerId>>,
+    /// Whom it asks.
+    contacts: Mutex<BTreeSet<Contact>>,
+    /// Of the certificates of those that have answered.
+    names: Mutex<BTreeSet<String>>,
+    /// The last caller that has called itself a voter, and was not believed.
+    stranger: Mutex<Option<Contact>>,
 }
 
 impl Admission {
+    /// Takes the voters that this server has on its disk. Without TLS nobody is revoked.
+    pub fn start_from(&self, saved: impl IntoIterator<Item = Contact>, config: &ReplicaConfig) {
+        let mut contacts = self.contacts.lock();
+        for contact in saved {
+            contacts.insert(contact);
+            self.has_saved_voters.store(config.tls.is_some() && !config.store.mirror, Release);
+        }
+    }
+
     pub fn is_open(&self) -> bool {
         self.is_open.load(Acquire)
     }
 
+    pub fn is_wary(&self) -> bool {
+        !self.is_open() && self.has_saved_voters.load(Acquire)
+    }
+
+    pub async fn until_not_wary(&self) {
+        while self.is_wary() {
+            sleep(RETRY_PAUSE / 5).await;
+        }
+    }
+
+    /// Whom it takes for voters, while it is wary.
+    pub fn voters(&self) -> Vec<ServerId> {
+        self.contacts.lock().iter().map(|(id, _)| *id).collect()
+    }
+
     pub fn obstacle(&self) -> Option<String> {
-        (!self.is_open()).then(|| AWAITED.into())
+        (!self.is_open()).then(|| self.doubt().unwrap_or_else(|| AWAITED.into()))
+    }
+
+    /// What an operator can do for a server whose voters were all replaced while it was down.
+    pub fn doubt(&self) -> Option<String> {
+        let stranger = self.stranger.lock().clone().filter(|_| self.is_wary());
+        let (id, address) = stranger.filter(|(id, _)| !self.heard.lock().contains_key(id))?;
+        Some(format!(
+            "{AWAITED}. Server {id} at {address} calls itself a voter, but none that this server \
+             knows has said so. If those were replaced, put a live voter in this server's \
+             `members` and restart it"
+        ))
     }
 
     /// `current` has all that was acknowledged before this server's start.
@@ -61,11 +107,47 @@ impl Admission {
         }
     }
 
-    pub fn meet(&self, links: &Links, voter: ServerId, address: &str) {
-        if !self.is_open() {
-            links.learn_address(voter, address);
-            self.named.lock().insert(voter);
+    /// [`Self::check`] goes by the id that a caller gives, and this by the name in its certificate.
+    pub fn check_name(&self, name: Option<&str>) -> Result<()> {
+        match self.is_wary() && name.is_none_or(|name| !self.names.lock().contains(name)) {
+            true => Err(Code::Unavailable.because(format!("that server waits: {AWAITED}"))),
+            false => Ok(()),
         }
+    }
+
+    /// Sees each request first. `name` is that of the caller's certificate.
+    pub fn screen(&self, from: ServerId, name: Option<&str>, request: &Request) -> Result<()> {
+        use Request::*;
+        match request {
+            // A voter's name does not show that the address is its own.
+            Hail { address } | Introduce { address } if self.is_wary() => {
+                let is_new = self.stranger.lock().replace((from, address.clone())).is_none();
+                if let Some(doubt) = self.doubt().filter(|_| is_new) {
+                    tracing::warn!("{doubt}");
+                }
+                Err(Code::Unavailable.because(format!("that server waits: {AWAITED}")))
+            }
+            Abridged(whole) => self.screen(from, name, &whole.request),
+            // These give out state or blocks.
+            Store(_) | StoreAfter { .. } | ChainRecords { .. } | Entries { .. } | LogTail { .. }
+            // These change its log, its vote or its duties.
+            | Append(_) | Chosen(_) | Vote { .. } | HandOver(_) | SkipTo { .. } | Fence { .. }
+            | Cut { .. } | Resume { .. } | Drain { .. } => self.check_name(name),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes a voter to ask, on a caller's word.
+    pub fn meet(&self, voter: ServerId, address: &str) {
+        if !self.is_open() {
+            self.contacts.lock().insert((voter, address.into()));
+        }
+    }
+
+    /// Takes the voters that its own log names, or that of a voter which it has asked.
+    pub fn learn(&self, standing: &Standing) {
+        let voters = standing.recorded.nodes().chain(standing.voters.nodes());
+        self.contacts.lock().extend(voters.map(|(id, node)| (*id, node.addr.clone())));
     }
 
     pub(super) fn note(&self, from: ServerId, standing: Standing) {
@@ -80,17 +162,22 @@ impl Admission {
         }
     }
 
-    /// Asks the voters that are `known`, and each that it comes to know of, until it is open.
+    /// Asks each voter that it comes to know of, until it is open. `hearsay` gives more of them.
     pub async fn ask_around(
         &self,
         links: &Links,
         config: &ReplicaConfig,
-        known: impl Fn() -> Vec<ServerId>,
+        hearsay: impl Fn() -> Vec<ServerId>,
     ) {
-        let (mut asked, mut asking) = (BTreeSet::from([config.id]), FuturesUnordered::new());
+        let listed = config.members.iter().filter(|it| it.role == Role::Voter);
+        self.contacts.lock().extend(listed.map(|it| (it.id, it.address.clone())));
+        let (mut asked, mut asking) = (BTreeSet::new(), FuturesUnordered::new());
         while !self.is_open() {
-            let voters = known().into_iter().chain(self.named.lock().clone());
-            asking.extend(voters.filter(|id| asked.insert(*id)).map(|id| self.hear(links, id)));
+            let more = hearsay().into_iter().filter(|_| !self.is_wary());
+            let more = more.filter_map(|id| Some((id, links.address(id)?)));
+            let contacts = self.contacts.lock().clone().into_iter().chain(more);
+            let new = contacts.filter(|it| it.0 != config.id && asked.insert(it.clone()));
+            asking.extend(new.map(|contact| self.hear(links, contact)));
             tokio::select! {
                 Some(roster) = asking.next() => self.open(&roster, config),
                 () = sleep(RETRY_PAUSE) => {}
@@ -98,20 +185,25 @@ impl Admission {
         }
     }
 
-    async fn hear(&self, links: &Links, voter: ServerId) -> Roster {
+    async fn hear(&self, shared: &Links, (voter, address): Contact) -> Roster {
+        // Any caller can tell the shared links an address.
+        let links = shared.dialling(voter, &address);
         loop {
-            if let Ok(standing) = ask::<Standing>(links, voter, Request::Standing).await {
-                for voters in [&standing.recorded, &standing.voters] {
-                    links.learn(voters);
-                    self.named.lock().extend(voters.voter_ids());
-                }
-                self.note(voter, standing);
-                if let Ok(roster) = ask(links, voter, Request::CurrentRoster).await {
+            if let Ok((standing, name)) = ask(&links, voter, Request::Standing).await {
+                shared.learn_address(voter, &address);
+                self.take_answer(voter, standing, name);
+                if let Ok(roster) = ask(&links, voter, Request::CurrentRoster).await {
                     return roster;
                 }
             }
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    fn take_answer(&self, voter: ServerId, standing: Standing, name: Option<String>) {
+        self.learn(&standing);
+        self.names.lock().extend(name);
+        self.note(voter, standing);
     }
 }
 
@@ -168,10 +260,26 @@ mod tests {
     }
 
     #[test]
+    fn a_wary_server_knows_a_voter_by_its_certificate_and_takes_no_strangers_word() {
+        let it = Admission { has_saved_voters: true.into(), ..Admission::default() };
+        it.take_answer(ServerId(1), log(0, &[&[1]]), Some("node-1".into()));
+        let passes = |name, request| it.screen(ServerId(1), Some(name), &request).is_ok();
+        let hail = || Request::Hail { address: "forger:1".into() };
+        for request in [Request::Store(<_>::default()), Request::Entries { from: 0 }] {
+            assert!(passes("node-1", request.clone()) && !passes("node-5", request));
+        }
+        assert!(!passes("node-5", Request::Chosen(log(9, &[&[5]]).last.unwrap())));
+        assert!(!passes("node-1", hail()) && passes("node-5", Request::Ping));
+        it.is_open.store(true, Release);
+        assert!(passes("node-5", hail()) && passes("node-5", Request::Entries { from: 0 }));
+    }
+
+    #[test]
     #[should_panic(expected = "a forged answer was believed")]
-    fn a_revoked_key_that_forges_a_voters_answer_is_not_served() {
-        let it = Admission::default();
-        served_after(&it, 1, log(0, &[&[1, 2, 3]]));
-        assert!(served_after(&it, 5, log(9, &[&[5]])).is_empty(), "a forged answer was believed");
+    fn a_revoked_voter_that_forges_its_answer_at_its_old_address_is_not_served() {
+        let it = Admission { has_saved_voters: true.into(), ..Admission::default() };
+        it.take_answer(ServerId(1), log(0, &[&[1]]), Some("node-1".into()));
+        let is_served = it.check(ServerId(1)).and(it.check_name(Some("node-1"))).is_ok();
+        assert!(!is_served, "a forged answer was believed");
     }
 }

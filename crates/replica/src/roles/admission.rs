@@ -1,6 +1,7 @@
 //! A fork server's part in [admission](crate::raft::admission): its own, and that of the servers it needs.
 
 use crate::{
+    Role,
     peer::{HEARTBEAT_PERIOD, Request},
     raft::{Host, admission::ask},
     upkeep::relay,
@@ -11,13 +12,36 @@ use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
 };
 
+/// Call it once the store is open, and before any peer is answered.
+pub fn start_from_store(node: &Host) {
+    let position = node.applier.position();
+    let saved = position.voters.nodes().map(|(id, voter)| (*id, voter.addr.clone()));
+    node.admission.start_from(saved, &node.config);
+}
+
+/// Runs a task that believes its upstream, which for a follower may be a revoked follower.
+pub async fn once_upstream_is_sound(node: Arc<Host>, task: impl Future<Output = ()>) {
+    if node.me.role == Role::Follower {
+        node.admission.until_not_wary().await;
+    }
+    task.await;
+}
+
 pub async fn open(node: Arc<Host>) {
+    let show_doubt = || {
+        if node.me.role == Role::Follower {
+            node.progress.lock().waiting = node.admission.doubt();
+        }
+    };
     let voters = || {
+        show_doubt();
+        node.run().iter().for_each(|run| node.admission.learn(&run.standing(&node, 0)));
         let position = node.applier.position();
         let peers = relay::upstream(&node).into_iter();
         peers.filter(|id| !position.followers.contains_key(id)).collect()
     };
     node.admission.ask_around(&node.links, &node.config, voters).await;
+    show_doubt();
 }
 
 /// A voter that cannot catch up may be refused by a server that has just started, and all of whose voters

@@ -95,6 +95,9 @@ pub async fn finish_removal(node: &Host, id: ServerId) -> Result<()> {
     if position.is_voter(id) && !position.keeps(id) {
         return Ok(());
     }
+    if position.removed_voters().any(|voter| voter == id) {
+        hail_holders(node).await;
+    }
     let identities = &position.registry.identities;
     for (_, identity) in identities.removed.iter().filter(|it| it.0 == id) {
         if !identities.leavers.contains(&id) {
@@ -108,6 +111,15 @@ pub async fn finish_removal(node: &Host, id: ServerId) -> Result<()> {
         log(node, IdentityEntry::Forget(id, identity.clone())).await?;
     }
     Ok(())
+}
+
+/// A holder that starts believes only the voters that it has saved, and the one who is removed may
+/// be the last of those. Each saves this leader before it answers.
+async fn hail_holders(node: &Host) {
+    let (position, hail) =
+        (node.applier.position(), Request::Hail { address: node.me.address.clone() });
+    let call = |id: &ServerId| node.links.call::<()>(*id, Lane::Control, &hail, ANSWER_TIMEOUT);
+    join_all(position.map.holders.keys().map(call)).await;
 }
 
 /// The one message that a revoked server is sent. Its id may be back under another name.

@@ -65,6 +65,11 @@ impl Answerer for Door {
         &self.node.stop
     }
 
+    /// A mirror is a client, and no client is served before the admission is open.
+    fn screen(&self, _: ServerId, _: Option<&str>, _: &Request) -> Result<()> {
+        Ok(())
+    }
+
     async fn answer(self: Arc<Self>, _: ServerId, request: Request) -> Result<Bytes> {
         use codec::encode;
         let node = &self.node;

@@ -52,6 +52,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
             opened => opened.map_err(OpenError::into_error)?,
         }
     }
+    admission::start_from_store(&node);
     // The applier tells the limits for both roles, and a roster may be older than it.
     let as_holder = ReplicaConfig { take_limits: None, ..unclaimed };
     let holding = Holding::start(as_holder, node.admission.clone()).await?;
@@ -77,8 +78,8 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     node.tasks.spawn(agreement::stop_when_diverged(node.shared.clone()));
     node.spawn(scrub::scrub_chain(node.shared.clone()));
     node.spawn(copy::run(node.shared.clone(), shut, had_a_state));
-    node.spawn(feed::run(node.clone()));
-    node.spawn(confirm::run(node.clone()));
+    node.spawn(admission::once_upstream_is_sound(node.clone(), feed::run(node.clone())));
+    node.spawn(admission::once_upstream_is_sound(node.clone(), confirm::run(node.clone())));
     node.spawn(become_current(node.clone()));
     node.spawn(reserve::run(node.shared.clone()));
     node.spawn(watch_disk(node.shared.clone()));
@@ -98,7 +99,8 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
         node.spawn(revoke::keep_reconciled(node.clone()));
     }
     node.spawn(control::leading::run(node.clone()));
-    node.spawn(control::obeying::run(node.shared.clone(), holder));
+    let obeying = control::obeying::run(node.shared.clone(), holder);
+    node.spawn(admission::once_upstream_is_sound(node.clone(), obeying));
     Ok(holding)
 }
 

@@ -25,6 +25,10 @@ impl Answerer for Host {
         &self.stop
     }
 
+    fn screen(&self, from: ServerId, name: Option<&str>, request: &Request) -> Result<()> {
+        self.admission.screen(from, name, request)
+    }
+
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
         if self.me.role == Role::Voter {
             self.strangers.admit(&self.applier.position(), from, &request)?;
@@ -59,6 +63,10 @@ impl Answerer for Roles {
 
     fn stop(&self) -> &CancellationToken {
         &self.host.stop
+    }
+
+    fn screen(&self, from: ServerId, name: Option<&str>, request: &Request) -> Result<()> {
+        self.host.screen(from, name, request)
     }
 
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
@@ -121,8 +129,10 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
             tokio::time::timeout(HEARTBEAT_PERIOD, caught_up).await.map_err(late)?;
             encode(&Roster::of(&node.applier.position(), &node.config))
         }
-        Request::Standing => encode(&node.run()?.standing(node, 0)),
-        Request::Introduce { address } => encode(&node.admission.meet(&node.links, from, &address)),
+        Request::Standing => {
+            encode(&(node.run()?.standing(node, 0), node.config.own_name.as_ref().map(|own| own())))
+        }
+        Request::Introduce { address } => encode(&node.admission.meet(from, &address)),
         Request::Hail { address } => encode(&gossip::hailed(node, from, &address).await),
         Request::Digest { applied } => encode(&node.applier.digest_up_to(applied)),
         Request::HasHad { state, block } => encode(&voter::has_had(node, state, block).await?),

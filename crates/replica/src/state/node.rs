@@ -73,7 +73,7 @@ pub struct Node {
 
 #[derive(Default)]
 pub struct Progress {
-    /// Why a voter may not start Raft yet.
+    /// Why a voter may not start Raft yet, or a follower its feed.
     pub waiting: Option<String>,
     /// How a state copy is going.
     pub copying: Option<String>,

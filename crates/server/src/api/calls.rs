@@ -229,6 +229,9 @@ impl Router {
         };
         request.extensions_mut().insert(caller.identity.clone());
         request.extensions_mut().insert(caller.clone());
+        request
+            .extensions_mut()
+            .insert(forkwood_replica::PeerName(caller.identity.name.as_str().into()));
         let (routes, peer) = (self.routes.clone(), caller.connection.clone());
         let header = request.headers().get(ENTRY_BYTES_HEADER).filter(|_| role == Access::Peer);
         let entry_bytes = header.and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());

@@ -17,7 +17,9 @@ use forkwood_proto::{
     proto::ServerStatus,
     wire::{self, Counted, Socket, Traffic},
 };
-use forkwood_replica::{HolderServer, PeerService, RPC_MARK, ReplicaConfig, StatusSource};
+use forkwood_replica::{
+    HolderServer, PeerName, PeerService, RPC_MARK, ReplicaConfig, StatusSource,
+};
 use forkwood_trees::Result;
 use hyper::server::conn::http2;
 use hyper_util::{
@@ -106,15 +108,15 @@ impl Entrance for PeersOnly {
     }
 
     async fn admit(self: Arc<Self>, tls: Option<Arc<Gate>>, tcp: Counted) -> Result<(), Failure> {
-        let (pass, socket): (Option<Pass>, Box<dyn Socket>) = match tls {
+        let (name, pass, socket): (_, Option<Pass>, Box<dyn Socket>) = match tls {
             Some(tls) => {
                 let (identity, pass, socket) = tls.admit(tcp).await?;
                 identity.require(Access::Peer)?;
-                (Some(pass), Box::new(socket))
+                (Some(PeerName(identity.name.into())), Some(pass), Box::new(socket))
             }
-            None => (None, Box::new(tcp)),
+            None => (None, None, Box::new(tcp)),
         };
-        let serving = serve_peer(self.service.clone(), socket);
+        let serving = serve_peer(self.service.for_caller(name), socket);
         self.spawn(async move {
             let ended = tokio::select! {
                 biased;

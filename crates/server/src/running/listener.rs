@@ -20,7 +20,8 @@ use crate::{
 };
 use bytes::Bytes;
 use forkwood_proto::wire::{self, Counted, Socket, Traffic, Window};
-use forkwood_replica::RPC_MARK;
+
+use forkwood_replica::{PeerName, RPC_MARK};
 use forkwood_store::Share;
 use forkwood_trees::Result;
 use h2::{Ping, PingPong};
@@ -233,7 +234,14 @@ async fn serve_connection(
     let serving = async {
         let mut socket = BufReader::with_capacity(1, socket);
         if is_peer && timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await?? == [RPC_MARK] {
-            return Ok(router.node.replica.peer_service().serve_rpc(socket).await?);
+            let name = Some(PeerName(caller.identity.name.as_str().into()));
+            return Ok(router
+                .node
+                .replica
+                .peer_service()
+                .for_caller(name)
+                .serve_rpc(socket)
+                .await?);
         }
         let socket = Corked::new(Box::new(socket), caller.connection.clone());
         let handshake = h2::server::Builder::new()

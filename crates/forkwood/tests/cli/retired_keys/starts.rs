@@ -114,3 +114,76 @@ fn a_voter_that_was_down_gives_no_copy_to_a_server_that_was_revoked_meanwhile() 
     shell.commit_blocks(CLUSTER, 3..=3);
     assert!(!has_logged("copied the state"), "a revoked server was given the state");
 }
+
+/// The forger is a copy of the voter's data, which leads alone under a removed follower's key.
+#[test]
+fn a_holder_that_starts_believes_no_revoked_key_that_calls_itself_the_leader() {
+    let shell =
+        Shell::with_cluster("--voters 1 --followers 1 --holders 1 --copies 1 --leaves 20000");
+    let (voter, address) = new_voter(&shell, 4);
+    shell.ok(&format!("admin replace-voter 1 4 {address} {CLUSTER}"));
+    use_only(&shell, 4);
+    shell.commit_blocks(CLUSTER, 1..=1);
+    kill(&shell, &[1, 2, 3]);
+    end(&shell, "TERM", voter);
+    let stolen = use_only(&shell, 2);
+    shell.sh("c", "cp -a node-4 forger && cp node-2/node-2.pem forger/node-4.pem");
+    shell.sh("c", "cp node-2/node-2.key forger/node-4.key");
+    let config = shell.read("c/forger/server.toml").replace(&address, &stolen.servers[0]);
+    shell.write("c/forger/server.toml", config);
+    let voter = shell.serve("c/node-4");
+    use_only(&shell, 4);
+    let is_up = || shell.output(&format!("tip {CLUSTER}"), b"").status.success();
+    eventually("the voter is back", is_up);
+    shell.ok(&format!("admin remove 2 --drop-copies {CLUSTER}"));
+    end(&shell, "KILL", voter);
+
+    let _servers = [shell.serve("c/forger"), shell.serve("c/node-3")];
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let reads = |config: &ClientConfig| {
+        runtime.block_on(async {
+            let config = ClientConfig { retry_ms: 0, ..config.clone() };
+            let Ok(client) = Client::connect(&config).await else { return false };
+            let leaf = vec![Read::Leaf { tree: TreeId::NOTES, index: LeafIndex(1000) }];
+            client.read(BlockNumber(0), leaf).await[0].is_ok()
+        })
+    };
+    let is_doubted = || shell.read("c/node-3/log").contains("calls itself a voter");
+    eventually("the forger has called", || is_doubted() || reads(&stolen));
+    for _ in 0..3 {
+        assert!(!reads(&stolen), "the holder serves a revoked key");
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    }
+    let (_voter, sound) = ([shell.serve("c/node-4")], use_only(&shell, 4));
+    eventually("the true voter is served", || reads(&sound));
+}
+
+#[test]
+fn servers_that_were_down_while_their_voters_were_replaced_say_so_and_take_one_from_their_config() {
+    let shell =
+        Shell::with_cluster("--voters 1 --followers 1 --holders 2 --copies 2 --leaves 20000");
+    kill(&shell, &[2, 3]);
+    let (voter, address) = new_voter(&shell, 5);
+    let _voter = [voter];
+    shell.ok(&format!("admin replace-voter 1 5 {address} {CLUSTER}"));
+    kill(&shell, &[1]);
+    use_only(&shell, 5);
+    let is_ready = |id: u64| {
+        let rows = shell.status()["servers"].as_array().cloned().unwrap_or_default();
+        rows.iter().any(|row| row["id"] == id && row["ready"] == true)
+    };
+    let mut servers = Vec::new();
+    for id in [2, 3] {
+        let dir = format!("c/node-{id}");
+        let server = shell.serve(&dir);
+        let cure = format!("Server 5 at {address} calls itself a voter");
+        eventually("it names the cure", || shell.read(&format!("{dir}/log")).contains(&cure));
+        assert!(!is_ready(id));
+        end(&shell, "KILL", server);
+        let config = format!("{dir}/server.toml");
+        let member = format!("\n[[members]]\nid = 5\naddress = \"{address}\"\n");
+        shell.write(&config, shell.read(&config) + &member);
+        servers.push(shell.serve(&dir));
+        eventually("it has rejoined", || is_ready(id));
+    }
+}

@@ -31,7 +31,8 @@ pub async fn run(node: Arc<HolderNode>) {
     }
     let mut last_failure = None;
     for turn in 0_usize.. {
-        let servers = node.fork_servers();
+        let servers =
+            if node.admission.is_wary() { node.admission.voters() } else { node.fork_servers() };
         let next = servers.get(turn % servers.len().max(1)).copied();
         let Some(via) = node.leader.lock().take().or(next) else {
             return node.halt(Code::InvalidArgument.because("the members include no voter"));
@@ -108,7 +109,13 @@ pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> 
     take(node, orders);
     node.dues.lock().0 = dues;
     *node.briefed.lock() = Some(Instant::now());
-    save_revocations(node).await
+    save_revocations(node).await?;
+    // A roster from a server that lags may lack the leader, who may have been saved at its hail.
+    let voters = node.contacts();
+    match voters.iter().any(|(id, _)| *id == leader) {
+        true => node.save(|stamp| stamp.voters.clone_from(&voters)).await,
+        false => Ok(()),
+    }
 }
 
 /// A deposed leader's orders may come after its successor's.

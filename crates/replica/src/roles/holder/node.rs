@@ -4,7 +4,10 @@ use super::{stall::Stall, stamp::Stamp};
 use crate::{
     HolderConfig, ReplicaConfig, Role,
     peer::{Links, Request},
-    raft::{admission::Admission, evidence::Furthest},
+    raft::{
+        admission::{Admission, Contact},
+        evidence::Furthest,
+    },
     schema::{codec, consensus::LogId, known_revocations::KnownRevocations, position::Position},
     state::roster::HeardRoster,
 };
@@ -131,6 +134,7 @@ impl HolderNode {
         if let Some(stamp) = Stamp::of(&store)? {
             stamp.check_is_own(&self.config)?;
             *self.seen.lock() = stamp.obeyed;
+            self.admission.start_from(stamp.voters.clone(), &self.config);
             self.note_saved(stamp);
         }
         store.connect(Arc::new(ForkServers(Arc::downgrade(self))));
@@ -166,8 +170,16 @@ impl HolderNode {
     }
 
     pub fn voters(&self) -> Vec<ServerId> {
+        self.contacts().into_iter().map(|(id, _)| id).collect()
+    }
+
+    pub fn contacts(&self) -> Vec<Contact> {
         let members = self.roster.members(&self.position.borrow().clone(), &self.config);
-        members.into_iter().filter(|it| it.role == Role::Voter).map(|it| it.id).collect()
+        members
+            .into_iter()
+            .filter(|it| it.role == Role::Voter)
+            .map(|it| (it.id, it.address))
+            .collect()
     }
 
     /// Each holder starts at its own process or else at another, which shares out the cutting of

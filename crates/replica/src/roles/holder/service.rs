@@ -22,6 +22,10 @@ impl Answerer for HolderNode {
         &self.stop
     }
 
+    fn screen(&self, from: ServerId, name: Option<&str>, request: &Request) -> Result<()> {
+        self.admission.screen(from, name, request)
+    }
+
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
         if matches!(request, Request::Store(_) | Request::Drain { .. }) {
             self.admission.check(from)?;
@@ -37,10 +41,18 @@ impl Answerer for HolderNode {
             Request::Hail { address } => {
                 self.links.learn_address(from, &address);
                 *self.leader.lock() = Some(from);
+                let leader = (from, address);
+                // With none saved it believes anyone, and its next briefing names them all.
+                self.save(|stamp| {
+                    if !stamp.voters.is_empty() && !stamp.voters.contains(&leader) {
+                        stamp.voters.push(leader.clone());
+                    }
+                })
+                .await?;
                 Ok(Bytes::new())
             }
             Request::Introduce { address } => {
-                self.admission.meet(&self.links, from, &address);
+                self.admission.meet(from, &address);
                 Ok(Bytes::new())
             }
             Request::Status => blocking(move || status(&self).encode_to_vec().into()).await,

@@ -2,6 +2,7 @@
 
 use crate::{
     ReplicaConfig,
+    raft::admission::Contact,
     schema::{
         codec,
         consensus::LogId,
@@ -36,6 +37,8 @@ pub struct Stamp {
     /// An entry of the log that is as new as any that has made it fold or release.
     pub obeyed: Option<LogId>,
     pins: Option<Pins>,
+    /// Whom it asks after a start who has been revoked.
+    pub voters: Vec<Contact>,
 }
 
 impl Stamp {
@@ -48,7 +51,7 @@ impl Stamp {
         let stamp = Some(holder.stamp()).filter(|stamp| !stamp.is_empty());
         // One of release 0.4.0 ends before `inherited`, and a zero is an empty list or no entry.
         stamp
-            .map(|stamp| codec::decode("the holder's stamp", &[&stamp[..], &[0; 6]].concat()))
+            .map(|stamp| codec::decode("the holder's stamp", &[&stamp[..], &[0; 7]].concat()))
             .transpose()
     }
 
