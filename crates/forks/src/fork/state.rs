@@ -11,7 +11,7 @@ use crate::trail::{Cursor, Holding, UndoneHashes};
 use crate::view::{Deferred, LookAhead, MAX_CHANGES, View};
 use crate::weight::Weight;
 use bytes::Bytes;
-use forkwood_sched::{Background, Share, TimeSlice};
+use forkwood_sched::{Background, Share, TimeSlice, idle_cores};
 use forkwood_state::base::fetched::Retained;
 use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState};
 use smallvec::SmallVec;
@@ -22,6 +22,9 @@ use std::time::Duration;
 /// A change that no holder of a spread base answers ends its fork. So it waits this much longer than
 /// a read, whose wait a break of 5 s and the new connection after it can use up.
 const WAIT_FOR_HOLDERS: Duration = Duration::from_secs(3);
+
+/// Half of what a view sends at a time.
+const LARGE_WRITE_ITEMS: usize = 1024;
 
 pub(super) struct State {
     pub view: View,
@@ -265,6 +268,9 @@ impl State {
                     let saved = self.view.cursors.clone();
                     let written = Box::pin(self.view.write(write)).await;
                     written.inspect_err(|_| self.go_back(saved))?;
+                    if write.item_count() >= LARGE_WRITE_ITEMS {
+                        Box::pin(self.hash_streamed()).await;
+                    }
                 }
                 let mut lists = write.trees.iter().filter(|(_, items)| !items.is_empty());
                 if lists.all(|(tree, _)| self.view.cursors[tree.at()].is_on_published()) {
@@ -309,6 +315,16 @@ impl State {
             }
             Op::Publish => Box::pin(self.publish()).await.map(|()| Answer::Written),
             Op::Read(_) => unreachable!("reads are run in batches"),
+        }
+    }
+
+    /// Not for a reader, which soon has the hashes of a published block, nor for a write that may be
+    /// reverted.
+    async fn hash_streamed(&mut self) {
+        if self.owner.publisher().is_some() && self.checkpoints.is_empty() && idle_cores() > 0 {
+            for cursor in &mut self.view.cursors {
+                cursor.hash_streamed(&self.view.block).await;
+            }
         }
     }
 

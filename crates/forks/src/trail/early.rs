@@ -35,6 +35,11 @@ impl EarlyLeaves {
     pub fn get(&self, change: &Change) -> Option<&Node> {
         self.nodes.get(&change.number).filter(|node| node.first_leaf == change.index)
     }
+
+    pub fn add(&mut self, nodes: impl Iterator<Item = Node>, bytes: u64) {
+        self.bytes += bytes;
+        self.nodes.extend(nodes.map(|node| (node.last_change, node)));
+    }
 }
 
 impl Cursor {
@@ -67,8 +72,12 @@ impl Cursor {
         });
     }
 
+    fn seen_to(&self, hashed_count: u32) -> u32 {
+        hashed_count.max(self.streamed_to).max(self.segment.hashes.lock().early.count)
+    }
+
     fn has_leaves_to_hash_early(&self, hashed_count: u32) -> bool {
-        let from = hashed_count.max(self.segment.hashes.lock().early.count);
+        let from = self.seen_to(hashed_count);
         (WORTH_HASHING_EARLY..=NEAR).contains(&self.count.saturating_sub(from))
             && self.is_at_front()
     }
@@ -79,7 +88,7 @@ impl Cursor {
         overlay: &Overlay,
         block: &Arc<Block>,
     ) -> Result<()> {
-        let from = hashed_count.max(self.segment.hashes.lock().early.count);
+        let from = self.seen_to(hashed_count);
         let mut changes = self.net_changes(from).await;
         changes.retain(|change| !change.leaf.is_empty());
         let old = changes.partition_point(|change| change.index < block.size(self.tree));
@@ -99,8 +108,7 @@ impl Cursor {
 
         let early = &mut self.segment.hashes.lock().early;
         early.count = self.count;
-        early.bytes += bytes;
-        early.nodes.extend(nodes.into_iter().map(|node| (node.last_change, node)));
+        early.add(nodes.into_iter(), bytes);
         Ok(())
     }
 }

@@ -30,6 +30,7 @@ mod rehash;
 mod segment;
 mod stand_in;
 mod step_list;
+mod streamed;
 mod trailed_block;
 mod versions;
 
@@ -124,6 +125,8 @@ pub struct Cursor {
     pub(crate) cuts_finer: bool,
     /// The steps up to here were taken by its own scout, so following them is no sign of sharing.
     scouted_to: u32,
+    /// The leaves of the changes up to here have been given to [`Cursor::hash_streamed`].
+    streamed_to: u32,
     pub(crate) audience: Audience,
     /// How many of the published segments, oldest first, this cursor is known not to fit.
     ruled_out: u32,
@@ -190,6 +193,7 @@ impl Trail {
             is_budgeted: false,
             cuts_finer: false,
             scouted_to: 0,
+            streamed_to: 0,
             audience: Audience::default(),
             ruled_out: 0,
             generation: self.generation.load(Relaxed),

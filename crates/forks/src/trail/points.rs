@@ -9,6 +9,7 @@ use super::overlay::Overlay;
 use super::plan::{Source, Subtree};
 use super::rehash::rehash;
 use super::segment::Segment;
+use super::streamed::Batch;
 use super::versions::LastVersions;
 use super::{Cursor, TrailedBlock};
 use crate::block::Block;
@@ -92,6 +93,8 @@ pub(super) struct Hashes {
     kept: Vec<Arc<Hashed>>,
     /// Leaves that were hashed early for the next point at the front.
     pub early: EarlyLeaves,
+    /// More of those, each with the count at which its changes end.
+    pub batches: Vec<(u32, Batch)>,
 }
 
 impl Hashes {
@@ -376,8 +379,9 @@ impl Cursor {
         let after = after
             .or_else(|| first_ready(self.segment.hashes.lock().points.range(self.count + 1..)));
         let changes = self.net_changes(before.as_ref().map_or(0, |point| point.count)).await;
-        let early = Arc::new(std::mem::take(&mut self.segment.hashes.lock().early));
-        let source = Source { early, ..self.source(block) };
+        let mut early = std::mem::take(&mut self.segment.hashes.lock().early);
+        self.take_streamed(&mut early).await;
+        let source = Source { early: Arc::new(early), ..self.source(block) };
         self.overlay_between(before, after, changes, source, lanes, point).await
     }
 
