@@ -2,6 +2,7 @@
 
 pub(crate) mod charge;
 pub(crate) mod group_hashes;
+pub mod kept_paths;
 pub(crate) mod latest_writers;
 mod scrub;
 pub(crate) mod shared_batches;
@@ -16,6 +17,7 @@ use forkwood_state::layer::{Layer, files::LayerFiles};
 use forkwood_state::options::Options;
 use forkwood_trees::{Code, Genesis, Result, TreeHasher, TreeId, TreeSpec};
 use group_hashes::GroupHashes;
+use kept_paths::KeptPaths;
 use latest_writers::LatestWriters;
 use rayon::prelude::*;
 use shared_batches::SharedBatches;
@@ -35,6 +37,7 @@ pub struct Forest {
     pub group_hashes: ArcSwap<GroupHashes>,
     pub drafts: Drafts,
     pub shared_batches: SharedBatches,
+    pub kept_paths: KeptPaths,
     pub proofs_failed: AtomicU64,
     /// The leaves and nodes that have been hashed for the points of trails.
     pub trail_hashes: AtomicU64,
@@ -70,6 +73,7 @@ impl Forest {
             group_hashes: ArcSwap::from_pointee(GroupHashes::new(hash_cache_bytes)),
             drafts: Drafts::default(),
             shared_batches: SharedBatches::new(hash_cache_bytes / SHARED_BATCHES_DIVISOR),
+            kept_paths: KeptPaths::default(),
             proofs_failed: AtomicU64::new(0),
             trail_hashes: AtomicU64::new(0),
             fork_bytes: Arc::default(),
@@ -149,6 +153,10 @@ impl Forest {
     }
 
     pub(crate) fn check_room_for_forks(&self) -> Result<()> {
+        if self.has_room_for_forks(1.0) {
+            return Ok(());
+        }
+        self.kept_paths.clients().iter().for_each(|client| client.drop_paths());
         let full = || Code::Overloaded.because("the server's memory budget for forks is used up");
         self.has_room_for_forks(1.0).then_some(()).ok_or_else(full)
     }

@@ -11,7 +11,7 @@ mod watcher;
 pub use memory::Cost;
 pub use watcher::ForkWatcher;
 
-use crate::forest::Forest;
+use crate::forest::{Forest, kept_paths::Expecting};
 use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::Publications;
@@ -37,6 +37,7 @@ pub struct Fork {
     forest: Weak<Forest>,
     estimator: Estimator,
     proposals: Arc<Proposals>,
+    expecting: Option<Expecting>,
     #[doc(hidden)]
     pub proposal: Option<Proposal>,
     /// The attempt of a `Store::commit` whose caller has not had its verdict.
@@ -63,6 +64,7 @@ impl Fork {
             forest,
             estimator: Estimator::new(kinds),
             proposals,
+            expecting: None,
             proposal: None,
             unanswered_commit: None,
             is_untrusted: false,
@@ -75,6 +77,17 @@ impl Fork {
         let set = state.set_owner(owner);
         self.watcher.put_back(state);
         set
+    }
+
+    /// Says that a builder reads for this fork on that `share`, also at its base. On a spread state,
+    /// long lists of values then bring what writes to their keys would have to fetch.
+    pub fn expect_reads_on(&mut self, share: &Share) {
+        let id = self.id();
+        let expect = |state: &mut State| {
+            let (forest, identity) = (&state.view.block.forest, state.owner.publisher()?);
+            (!forest.base.searches_alone()).then(|| forest.kept_paths.expect(share, identity, id))
+        };
+        self.expecting = self.watcher.with_state(expect).flatten();
     }
 
     /// The memory that `ops` may need. Ask when the requests before them have run.
@@ -122,6 +135,8 @@ impl Fork {
             state.renew_lease(&self.proposals);
         }
         let is_long = ops.iter().map(item_count).sum::<usize>() > LONG_REQUEST_ITEMS;
+        let has_roots = ops.iter().any(|op| matches!(op, Op::Read(Read::Roots) | Op::Publish));
+        self.expecting.iter().for_each(|expecting| expecting.note_writes(&ops));
         let run = async move {
             let mut answers = Vec::with_capacity(count);
             let ran = async {
@@ -143,6 +158,7 @@ impl Fork {
             Ok(state) => self.watcher.put_back(state),
             Err(error) => answers.resize(count, Err(self.watcher.end(error))),
         }
+        self.expecting.iter().filter(|_| has_roots).for_each(Expecting::note_roots);
         answers
     }
 

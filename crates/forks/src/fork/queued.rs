@@ -5,7 +5,8 @@
 
 use super::Fork;
 use super::state::{Foreseen, State, as_read};
-use crate::view::{BYTES_PER_QUERY, LookAhead, MAX_READ_AHEAD};
+use crate::forest::kept_paths::BYTES_PER_QUERY;
+use crate::view::{LookAhead, MAX_READ_AHEAD};
 use forkwood_sched::Share;
 use forkwood_trees::Op;
 

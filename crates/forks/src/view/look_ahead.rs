@@ -14,8 +14,6 @@ use futures::future::{RemoteHandle, Shared};
 use std::collections::HashSet;
 use std::sync::Arc;
 
-/// A query with its answer, which is at most a group and its path.
-pub(crate) const BYTES_PER_QUERY: u64 = 1280;
 /// The answers that are filed between two yields.
 const ANSWERS_PER_SLICE: usize = 128;
 

@@ -10,7 +10,7 @@ mod tree;
 mod write;
 
 pub(crate) use deferred::Deferred;
-pub(crate) use look_ahead::{BYTES_PER_QUERY, LookAhead};
+pub(crate) use look_ahead::LookAhead;
 use prefetch::OPS_PER_PREFETCH;
 pub(crate) use prefetch::{MAX_READ_AHEAD, stretches};
 pub(crate) use runs::steps_by_tree;

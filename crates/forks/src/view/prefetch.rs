@@ -6,10 +6,12 @@
 
 use super::View;
 use super::look_ahead::LookAhead;
+use crate::forest::kept_paths::{FEWEST_KEYS, ListPaths};
 use forkwood_state::base::fetched::Retained;
 use forkwood_state::base::query::Query;
 use forkwood_state::keys::Search;
 use forkwood_trees::{Field, LeafIndex, Op, Read, TreeId, Write};
+use std::sync::Weak;
 
 /// Bounds what a request's reads keep at hand, to about 4 MB. The rest is fetched as it is needed.
 const MAX_QUERIES: usize = 4096;
@@ -52,8 +54,10 @@ impl View {
         }
         let mut queries = Vec::new();
         reads.for_each(|read| self.add_queries(read, &mut queries));
-        let written = self.keys_to_look_up(writes.clone());
-        queries.extend(written.map(to_change).take(MAX_WRITTEN_ITEMS));
+        let mut written = self.keys_to_look_up(writes.clone()).map(to_change).peekable();
+        let has_some = written.peek().is_some() && self.block.forest.kept_paths.has_any();
+        let is_lacking = |query: &Query| !(has_some && base.is_at_hand(query));
+        queries.extend(written.take(MAX_WRITTEN_ITEMS).filter(is_lacking));
         for cursor in &self.cursors {
             let mut lists = writes.clone().flat_map(|write| &write.trees);
             if let Some(end) = self.beside_end(cursor.tree)
@@ -67,6 +71,24 @@ impl View {
             Some(look_ahead) => Box::pin(look_ahead.prefetch(base, &queries)).await,
             None => Box::pin(base.prefetch(&queries)).await,
         }
+    }
+
+    /// Whether the client that reads so many values may go on to write them.
+    pub(super) fn may_keep_paths(&self, keys: usize) -> bool {
+        let forest = &self.block.forest;
+        keys >= FEWEST_KEYS
+            && !forest.base.searches_alone()
+            && self.block.past.is_none()
+            && forest.kept_paths.are_expected()
+    }
+
+    /// Fetches what writes to `keys` would, and leaves that in `kept`.
+    pub(super) async fn fetch_paths(&self, tree: TreeId, keys: &[Field], kept: &Weak<ListPaths>) {
+        let Some(kept) = kept.upgrade() else { return };
+        let searches = keys.iter().filter_map(|key| self.search(tree, Search::Low, *key));
+        let queries = Vec::from_iter(searches.map(|query| Query { with_path: true, ..query }));
+        let fetched = self.block.forest.base.prefetch(&queries).await;
+        kept.0.lock().push(fetched);
     }
 
     /// Adds what [`View::prefetch`] may ask for a request whose turn has yet to come.
@@ -128,6 +150,8 @@ impl View {
                 let search = |value: &Field| self.search(tree, Search::Find { from }, *value);
                 queries.extend(values.iter().take(room).filter_map(search));
             }
+            // It makes its own round, whose replies outlast the request.
+            Read::Values { ref keys, .. } if self.may_keep_paths(keys.len()) => {}
             // Longer lists are asked for in steps that all leave at once, on any idle cores.
             Read::Get { tree, ref keys, .. }
             | Read::Values { tree, ref keys }

@@ -14,7 +14,6 @@ use forkwood_sched::{self as sched, TimeSlice};
 use forkwood_trees::{Answer, BlockNumber, Code, Error, LeafIndex, Read, Result, TreeId};
 use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, TryFutureExt};
-use get::Cores;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -220,7 +219,7 @@ impl View {
     async fn answer_list(&self, read: &Read) -> Result<Answer> {
         match *read {
             Read::Values { tree, ref keys } => {
-                self.values(tree, keys, Cores::Idle).await.map(Answer::Values)
+                self.own_values(tree, keys).await.map(Answer::Values)
             }
             Read::SharedValues { tree, ref keys } => self.shared_values(tree, keys).await,
             _ => unreachable!("no other read is a list"),

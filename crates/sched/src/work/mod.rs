@@ -69,6 +69,11 @@ impl Share {
         Observed { request, timeline: self.timeline.clone() }
     }
 
+    /// What [`crate::current_client_id`] gives in its work. No other has it while this one lives.
+    pub fn client_id(&self) -> usize {
+        Arc::as_ptr(&self.usage).addr()
+    }
+
     /// The share of the request that is running, or a new one outside any.
     pub fn current() -> Self {
         let usage = Work::current().and_then(|work| Some(work.share.as_ref()?.usage.clone()));
@@ -196,7 +201,7 @@ impl Work {
 
     /// A number that is the same for all work of one client, and 0 for the store's own.
     pub fn client_id(&self) -> usize {
-        self.share.as_ref().map_or(0, |share| Arc::as_ptr(&share.usage).addr())
+        self.share.as_ref().map_or(0, Share::client_id)
     }
 
     pub fn bulk_clock_ns(&self) -> Option<&AtomicU64> {

@@ -30,6 +30,11 @@ impl Base {
         retained
     }
 
+    /// Whether the current client has fetched this search, and it is still kept and usable.
+    pub fn is_at_hand(&self, query: &Query) -> bool {
+        self.fetched.candidates(query, self.folded()).is_some()
+    }
+
     /// Keeps `answers` at hand for as long as `retained` lives.
     pub fn keep(&self, queries: &[Query], answers: Answers, retained: &mut Retained) {
         self.fetched.keep(&self.layouts, queries, answers, retained);

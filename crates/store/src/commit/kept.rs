@@ -2,15 +2,16 @@
 
 use crate::Store;
 use forkwood_forks::drafts::Drafting;
+use forkwood_forks::forest::kept_paths::ClientPaths;
 use forkwood_forks::proposal::Sealed;
 use forkwood_forks::publish::PublishedCopy;
 use forkwood_forks::trail::Holding;
 use std::sync::{Arc, Weak};
 
-/// A publication, its copy of the writes, or the proved layer of a block that has not won. To drop
-/// it changes no answer.
+/// A publication, its copy of the writes, the proved layer of a block that has not won, or the paths
+/// of what a builder has read. To drop it changes no answer.
 pub struct KeptWork {
-    /// The identity that published it, or asked for the commit.
+    /// The identity that published it, read it, or asked for the commit.
     pub committer: String,
     /// The memory that it keeps alive, alone or with others.
     pub holdings: Vec<Holding>,
@@ -18,6 +19,7 @@ pub struct KeptWork {
 }
 
 enum What {
+    Paths(Arc<ClientPaths>),
     Draft(Weak<Drafting>),
     LayerOf(Weak<Sealed>),
     Publication(u128),
@@ -51,12 +53,18 @@ impl Store {
             holdings: copy.holdings(),
             what: What::Copy(Arc::downgrade(&copy)),
         });
-        drafts.chain(layers).chain(copies).chain(publications).collect()
+        let paths = forest.kept_paths.clients().into_iter().filter_map(|client| {
+            let holding = Holding { id: Arc::as_ptr(&client).addr(), bytes: client.bytes() };
+            let (committer, what) = (client.identity.clone(), What::Paths(client));
+            (holding.bytes > 0).then(|| KeptWork { committer, holdings: vec![holding], what })
+        });
+        paths.chain(drafts).chain(layers).chain(copies).chain(publications).collect()
     }
 
     /// Drops that work before its time.
     pub fn drop_kept(&self, work: &KeptWork) {
         let drafts = match &work.what {
+            What::Paths(client) => return client.drop_paths(),
             What::Draft(draft) => Vec::from_iter(draft.upgrade()),
             What::LayerOf(sealed) => return sealed.upgrade().iter().for_each(|it| it.drop_layer()),
             What::Copy(copy) => return copy.upgrade().iter().for_each(|it| it.release()),

@@ -110,6 +110,7 @@ impl Inner {
         self.bases.sweep();
         self.publications.sweep(&self.forest);
         self.forest.drafts.sweep();
+        self.forest.kept_paths.sweep();
         self.proposals.sweep(self.forest.options.budgets().lease);
         self.renew_spare_copies();
         let mut forks = self.forks.lock().clone();

@@ -4,6 +4,7 @@ mod bad_disks;
 mod copies;
 mod dead_holder;
 mod fork_servers;
+mod kept_paths;
 mod look_ahead;
 mod lost_files;
 mod migrating;

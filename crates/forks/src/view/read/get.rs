@@ -26,6 +26,9 @@ struct Steps {
 }
 
 impl Steps {
+    /// Their replies are paid for before they leave, so a usual block's all leave at once.
+    const WITH_KEPT_PATHS: Self = Self { keys_each: 512, at_once: 32 };
+
     /// With a whole base a step takes about a slice. With a spread base it is a large round, which
     /// queues apart from other forks' requests.
     fn of(view: &View, with_paths: bool) -> Self {
@@ -77,11 +80,33 @@ impl View {
         keys: &[Field],
         cores: Cores,
     ) -> Result<Values> {
-        let values = move |view: Arc<Self>, keys: Vec<Field>| async move {
-            let lows = view.tree(tree).low_leaves(&keys).await?.into_iter().zip(keys);
-            Ok(lows.map(|((_, leaf), key)| (leaf.key == key).then_some(leaf.value)).collect())
-        };
+        let values = move |view: Arc<Self>, keys| view.values_of_step(tree, keys);
         Ok(self.in_steps(keys, Steps::of(self, false), cores, values).await?.into())
+    }
+
+    /// [`View::values`] for one client, which may go on to write them.
+    pub(super) async fn own_values(&self, tree: TreeId, keys: &[Field]) -> Result<Values> {
+        let noted = || self.block.forest.note_list(tree, keys);
+        let Some(kept) = self.may_keep_paths(keys.len()).then(noted).flatten() else {
+            return self.values(tree, keys, Cores::Idle).await;
+        };
+        let values = move |view: Arc<Self>, keys: Vec<Field>| {
+            let kept = kept.clone();
+            async move {
+                view.fetch_paths(tree, &keys, &kept).await;
+                view.values_of_step(tree, keys).await
+            }
+        };
+        Ok(self.in_steps(keys, Steps::WITH_KEPT_PATHS, Cores::Idle, values).await?.into())
+    }
+
+    async fn values_of_step(
+        self: Arc<Self>,
+        tree: TreeId,
+        keys: Vec<Field>,
+    ) -> Result<Vec<Option<Field>>> {
+        let lows = self.tree(tree).low_leaves(&keys).await?.into_iter().zip(keys);
+        Ok(lows.map(|((_, leaf), key)| (leaf.key == key).then_some(leaf.value)).collect())
     }
 
     /// Runs `step` on each step's keys, on several `cores`, and keeps the order.
@@ -90,7 +115,7 @@ impl View {
         keys: &[Field],
         Steps { keys_each, at_once }: Steps,
         cores: Cores,
-        step: impl Fn(Arc<Self>, Vec<Field>) -> F + Copy + Send + Sync + 'static,
+        step: impl Fn(Arc<Self>, Vec<Field>) -> F + Clone + Send + Sync + 'static,
     ) -> Result<Vec<T>>
     where
         T: Send + 'static,
@@ -98,7 +123,7 @@ impl View {
     {
         let view = Arc::new(self.clone());
         let piece = |keys: &[Field]| {
-            let (view, keys) = (view.clone(), keys.to_vec());
+            let (view, keys, step) = (view.clone(), keys.to_vec(), step.clone());
             let steps = stream::iter((0..keys.len()).step_by(keys_each)).map(move |first| {
                 let keys = keys[first..keys.len().min(first + keys_each)].to_vec();
                 let step = step(view.clone(), keys);

@@ -129,6 +129,7 @@ async fn open(
         None => node.current(max_lag).await?.fork(None)?,
     };
     fork.set_owner(caller.owner())?;
+    fork.expect_reads_on(&caller.cpu);
     fork.is_untrusted = caller.identity.role_on_forks() != Access::Committer;
     let (sender, signals) = mpsc::channel(1);
     let (watcher, owner) = (fork.watcher(), caller.account.clone());
