@@ -145,6 +145,12 @@ def test_sub_blocks_are_squashed_into_one_block(client):
     assert client.at(execute(view).commit().number).values(MAP, [LARGE]) == [LARGE + 4]
 
 
+def test_a_builder_waits_for_the_next_tip_no_longer_than_it_said(client):
+    assert client.tip_after(0, 10).number == 0
+    block = client.fork().commit()
+    assert client.tip_after(0, 3_600_000) == block
+
+
 def test_events_resume_from_a_cursor(client):
     tips, fork = client.tips(), client.fork()
     assert next(tips).number == 0

@@ -210,6 +210,11 @@ export class Client implements AsyncDisposable {
     );
   }
 
+  /** @internal */
+  hasServerWithin(roundTripMs: number): boolean {
+    return this.#cluster.hasServerWithin(roundTripMs);
+  }
+
   /** A proposal's parent and roots, and the block that it became. Asking renews the lease on it. */
   async proposal(id: string): Promise<Proposal> {
     return this.genesis.proposal(await this.#proposals.get(proposalId(id)));
@@ -326,6 +331,29 @@ export class Client implements AsyncDisposable {
     }
     const tips = untilAborted(watchTip(this.#cluster, signal), signal);
     for await (const tip of tips) yield this.genesis.header(tip);
+  }
+
+  /**
+   * The tip as soon as it is no longer `block`, or after `patienceMs` whatever it is. A builder whose
+   * slot begins while a child of `block` is undecided waits here, since to build on `block` would
+   * only make that one later.
+   */
+  async tipAfter(block: number, patienceMs: number): Promise<Header> {
+    whole('block', block);
+    const deadlineMs = performance.now() + whole('patienceMs', patienceMs);
+    const waited = new AbortController();
+    let tip: Header | undefined;
+    let timer: NodeJS.Timeout | undefined;
+    try {
+      for await (tip of this.watchTip(waited.signal)) {
+        if (tip.number !== block) break;
+        const leftMs = Math.min(Math.max(deadlineMs - performance.now(), 0), LONGEST_TIMER_MS);
+        timer = setTimeout(() => waited.abort(), leftMs);
+      }
+    } finally {
+      clearTimeout(timer);
+    }
+    return tip as Header;
   }
 
   /** Every commit, rewind and finalization in order, or `block_pruned` if they are not kept. */

@@ -77,6 +77,15 @@ export class Fork extends View implements AsyncDisposable {
     return this.#channel.link.server.id;
   }
 
+  /** @internal */
+  get serverIfOpen(): number | undefined {
+    try {
+      return this.server;
+    } catch {
+      return undefined;
+    }
+  }
+
   /** In hex, as `forkwood forks` lists it. */
   get id(): string {
     return this.#channel.id.toString('hex');

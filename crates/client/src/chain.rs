@@ -17,7 +17,7 @@ use forkwood_trees::{
 };
 use futures::future::select;
 use prost::Message;
-use std::pin::pin;
+use std::{pin::pin, time::Duration};
 
 impl Client {
     /// The tip, linearizably.
@@ -55,6 +55,20 @@ impl Client {
     /// Follows the tip. Nothing is sent until the first [`TipSubscription::next`].
     pub fn subscribe_tip(&self) -> TipSubscription {
         TipSubscription { client: self.clone(), call: None, last: None, refresher: None }
+    }
+
+    /// The tip as soon as it is no longer `block`, or after `patience` whatever it is. A builder
+    /// whose slot begins while a child of `block` is undecided waits here, since to build on `block`
+    /// would only make that one later.
+    pub async fn tip_after(&self, block: BlockNumber, patience: Duration) -> Result<Header> {
+        let (mut tips, waited) = (self.subscribe_tip(), tokio::time::sleep(patience));
+        let tip = tips.next().await?;
+        tokio::select! {
+            biased;
+            next = tips.next(), if tip.number == block => next,
+            () = waited, if tip.number == block => Ok(tip),
+            else => Ok(tip),
+        }
     }
 
     /// Moves the tip back, and returns the new tip. After `outcome_unknown`, the same call on this

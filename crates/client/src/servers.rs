@@ -135,7 +135,7 @@ impl Link {
         let is_amiss = match purpose {
             Purpose::Fork => !is_for_validators,
             Purpose::Build => is_for_validators,
-            Purpose::Call | Purpose::Admin | Purpose::Follow => false,
+            Purpose::Call | Purpose::Beside(_) | Purpose::Admin | Purpose::Follow => false,
         };
         // What makes a local server sluggish slows this client too, wherever its fork is.
         (self.tier(), !self.is_local() || self.says_it_is_slow(), is_amiss)
@@ -204,6 +204,8 @@ pub(crate) enum Purpose {
     Build,
     /// Stays with one server, and so with one connection.
     Call,
+    /// Goes to the server with this id, where a fork is, if that is as good as a call's.
+    Beside(u64),
     /// Goes where a call does, and waits there however far it lags.
     Admin,
     /// Goes where a call does, and outlasts any outage that is shorter than its time.
@@ -228,6 +230,7 @@ pub(crate) fn rank(links: &mut [Arc<Link>], purpose: Purpose) {
         let forks = match purpose {
             Purpose::Fork => link.forks.load(Relaxed) / FORKS_KEPT_TOGETHER,
             Purpose::Build => link.forks.load(Relaxed),
+            Purpose::Beside(id) => usize::from(link.server.id != id),
             Purpose::Call | Purpose::Admin | Purpose::Follow => 0,
         };
         let draw = link.draw.load(Relaxed) / u64::from(link.cores.load(Relaxed).max(1));

@@ -262,6 +262,11 @@ impl Client {
         Source::Tips(Feed::of(self.client.subscribe_tip())).into_python(py, &self.context)
     }
 
+    fn tip_after(&self, py: Python, block: Arg<BlockNumber>, patience_ms: Arg<u32>) -> Returned {
+        let patience = Duration::from_millis(patience_ms.0.into());
+        self.call(py, |client| async move { client.tip_after(block.0, patience).await })
+    }
+
     fn rewind(&self, py: Python, tip: Arg<BlockNumber>, to: Arg<BlockNumber>) -> Returned {
         self.call(py, |client| async move { client.rewind(tip.0, to.0).await })
     }

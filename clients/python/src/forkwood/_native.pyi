@@ -178,6 +178,9 @@ class Client(Generic[_Mode]):
     def tips(self) -> Stream[_Mode, Header]:
         """The tip, and then each different one. A slow caller skips some."""
     @_waits
+    def tip_after(self, block: int, patience_ms: int) -> Header:
+        """The tip as soon as it is no longer `block`, or after that long whatever it is."""
+    @_waits
     def rewind(self, tip: int, to: int) -> Header:
         """Moves the tip back, if it is still `tip`."""
     @_waits

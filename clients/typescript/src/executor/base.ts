@@ -9,6 +9,7 @@ import type { Genesis } from '../genesis.js';
 import type { View } from '../view.js';
 import type { Cache, Value } from './cache.js';
 import { byTree, fieldOf, type Key, keyOf, toPacked } from './packed.js';
+import type { Parent } from './parent.js';
 
 /** Well within what a request may hold. */
 export const KEYS_PER_READ = 1 << 16;
@@ -28,7 +29,7 @@ export interface Fetches {
   misses: number;
 }
 
-type Read = (tree: string, keys: Field[]) => Promise<(Field | undefined)[]>;
+type Read = (tree: string, fields: Field[], keys: Key[]) => Promise<(Field | undefined)[]>;
 
 /** The keys that branches have asked for, each with the answer to its request. */
 type Flights = Map<Key, Promise<Map<Key, Value>>>;
@@ -51,27 +52,23 @@ export class Base {
     );
   });
 
-  /** `state` is pending while a seal is, and rejects as `fork_not_found` if that was refused. */
   constructor(
     private readonly genesis: Genesis,
-    private readonly state: Promise<View>,
+    readonly parent: Parent,
     readonly cache: Cache,
     readonly fetches: Fetches = { roundTrips: 0, keys: 0, misses: 0 },
     /** Resolves once a server has compared the caller's header with its own. */
     private readonly headerCheck?: Promise<unknown>,
     /** Set once branches share the cache. */
     private flights?: Flights,
-  ) {
-    // Only the reads that need it hear of its failure.
-    state.catch(() => {});
-  }
+  ) {}
 
   /** A reader of the same state, which shares this one's cache and requests. */
   branch(): Base {
     this.flights ??= new Map();
     return new Base(
       this.genesis,
-      this.state,
+      this.parent,
       this.cache.share(),
       undefined,
       this.headerCheck,
@@ -95,8 +92,8 @@ export class Base {
 
   /** Reads the keys in one round trip, and caches them. */
   async fetch(keys: Iterable<Key>, onValue?: (key: Key, value: Value) => void): Promise<void> {
-    const state = await this.state;
-    const read: Read = (tree, fields) => state.values(tree, fields);
+    const read: Read = (tree, fields, part) =>
+      this.parent.read(part, (from) => from.values(tree, fields));
     if (this.flights) await this.#fetchWithBranches(this.flights, read, keys, onValue);
     else await this.#fetchBy(read, keys, onValue);
   }
@@ -141,7 +138,7 @@ export class Base {
     onValue?: (key: Key, value: Value) => void,
   ): Promise<void> {
     const read = async (tree: number, part: Key[]) => {
-      const values = await readValues(this.#name(tree), part.map(fieldOf));
+      const values = await readValues(this.#name(tree), part.map(fieldOf), part);
       await this.headerCheck;
       this.fetches.keys += part.length;
       for (const [at, key] of part.entries()) {
@@ -179,7 +176,7 @@ export class Base {
         }
       }
       // After a refused seal, the fork would answer for the base before it.
-      const state = await this.state;
+      const state = await this.parent.view;
       this.cache.keepForBlock(keys.length);
       // A fork answers for the base that it has by then, which a seal changes.
       const ofBase = async <T>(ask: (from: View) => Promise<T>): Promise<T> => {

@@ -76,13 +76,14 @@ class Scratch extends ExecutorState {
   }
 }
 
-/** Whether it has found every key. */
+/** Whether it has found every key. It fetches none before `placed`. */
 export async function dryRun<T>(
   genesis: Genesis,
   written: Overlay,
   base: Base,
   transactions: readonly T[],
   execute: Execute<T>,
+  placed: Promise<unknown> | undefined,
 ): Promise<boolean> {
   const { cache } = base;
   // A pass moves old keys among the young, so the first needs room too.
@@ -98,6 +99,7 @@ export async function dryRun<T>(
     patience -= scratch.waste(trueReads);
     trueReads = scratch.trueReads;
     try {
+      await placed;
       await base.fetch(missed);
     } catch (error) {
       // Only the fork can still read the base, and its answers are not cached.

@@ -9,6 +9,7 @@ import { ForkwoodError } from '../errors.js';
 import type { Fork } from '../fork.js';
 import { invalid, list, options, whole } from '../input.js';
 import type { Dormant } from '../replay/dormant.js';
+import type { Routing } from '../transport/cluster.js';
 import type { ExpectedRoots, Header, Proposal, Roots } from '../types.js';
 import type { View } from '../view.js';
 import { Base, type Fetches, KEYS_PER_READ, type KeyList } from './base.js';
@@ -17,12 +18,15 @@ import { dryRun, type Execute } from './dry-run.js';
 import { knownOfBase } from './known.js';
 import { Overlay, UNCERTAIN } from './overlay.js';
 import { fieldOf, type Key } from './packed.js';
+import { Parent } from './parent.js';
 import { ExecutorState } from './state.js';
 import { ViewTrees } from './trees.js';
 import { Writer } from './writer.js';
 
 /** A digest of more items matches nothing. */
 const MAX_HELD_ITEMS = 1 << 25;
+/** With a longer round trip, waiting for the fork to open costs more than its server can save. */
+const NEAR_MS = 10;
 
 export interface ViewOptions extends Omit<ForkOptions, 'replayable'>, ViewSizes {}
 
@@ -49,6 +53,8 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   readonly #writer: Writer;
   /** Where key lists are loaded from while the fork is opening, unless a seal has left that block. */
   #untilOpen: View | undefined;
+  /** Settles once its fork has opened, if it was made without waiting for that. */
+  #opening: Promise<unknown> | undefined;
   /** Until the next seal, a digest is likely to do for the items, so none is sent ahead. */
   #holdsItemsBack = false;
 
@@ -77,8 +83,8 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     opened?: Promise<unknown>,
   ): ExecutorView {
     const known = knownOfBase(client.genesis, (fork.proposal ?? fork.base).trees);
-    const state = Promise.resolve(client.atParentOf(fork));
-    const base = new Base(client.genesis, state, new Cache(cachedKeys), undefined, opened);
+    const parent = Parent.of(client.atParentOf(fork, beside(fork)));
+    const base = new Base(client.genesis, parent, new Cache(cachedKeys), undefined, opened);
     return new ExecutorView(client, fork, itemsPerWrite, new Overlay(new Map(), known), base);
   }
 
@@ -111,7 +117,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     const [fork, opened] = client.forkAt(base);
     const view = ExecutorView.#on(client, fork, ...sizes, opened);
     view.#untilOpen = client.atParentOf(fork, { toValidators: true });
-    opened.then(
+    view.#opening = opened.then(
       () => {
         view.#untilOpen = undefined;
       },
@@ -193,13 +199,14 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     const earlier = this.#base.cache;
     const cache = earlier.moveOnto(this.overlay.values);
     const state = sealed.then(
-      (proposal) => this.client.atParentOf({ proposal, base: this.base }),
+      (proposal) => this.client.atParentOf({ proposal, base: this.base }, beside(this.fork)),
       ({ reason }) => {
         cache.noteReadBefore(earlier);
         throw new ForkwoodError('fork_not_found', `a seal failed: ${reason}`);
       },
     );
-    this.#base = new Base(this.genesis, state, cache, this.#base.fetches);
+    const parent = this.#base.parent.sealedAs(state, this.overlay.values.keys());
+    this.#base = new Base(this.genesis, parent, cache, this.#base.fetches);
     this.#untilOpen = undefined;
     this.overlay.values.clear();
     this.#holdsItemsBack = false;
@@ -232,13 +239,10 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   async dryRun<T>(transactions: readonly T[], execute: Execute<T>): Promise<boolean> {
     this.#writer.checkSound();
     if (typeof execute !== 'function') throw invalid('`execute` must be a function');
-    return dryRun(
-      this.genesis,
-      this.overlay,
-      this.#base,
-      list('transactions', transactions),
-      execute,
-    );
+    // Its keys go to the fork's server, if waiting to learn which that is costs little.
+    const placed = this.client.hasServerWithin(NEAR_MS) ? this.#opening : undefined;
+    const all = list('transactions', transactions);
+    return dryRun(this.genesis, this.overlay, this.#base, all, execute, placed);
   }
 
   /**
@@ -332,6 +336,11 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     const [value] = await this.fork.values(tree, [fieldOf(key)]);
     return value?.toString('latin1') ?? null;
   }
+}
+
+/** On a spread state, a fork's server keeps what its writes will need of the keys that are read there. */
+function beside(fork: Fork): Routing {
+  return { beside: () => fork.serverIfOpen };
 }
 
 function sizesIn({ cachedKeys = 1 << 18, itemsPerWrite = 2048 }): [number, number] {

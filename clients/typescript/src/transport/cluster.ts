@@ -37,6 +37,8 @@ export interface Routing {
   forFork?: boolean;
   /** Whether it goes where validators gather, as those servers have a proposer's keys. */
   toValidators?: boolean;
+  /** Gives the server that goes first if it is as good as a call's, since a fork is there. */
+  beside?: () => number | undefined;
   /** The block that the call reads, which an archive may have if the others have pruned it. */
   block?: number;
   /** Tries only this server, and once. */
@@ -310,16 +312,20 @@ export class Cluster {
     return detours < MOST_DETOURS && ms < SERVER_TIMEOUT_MS ? ms : undefined;
   }
 
-  #ranked(links: Link[], { forFork, toValidators, server, others }: Routing): Link[] {
+  #ranked(links: Link[], { forFork, toValidators, beside, server, others }: Routing): Link[] {
     const isAllowed = (id: number) => id === (server ?? id) && id !== others?.except;
     const allowed = links.filter((link) => isAllowed(link.server.id));
-    if (!forFork) return rank(allowed, toValidators ? 'validate' : 'call');
+    if (!forFork) return rank(allowed, toValidators ? 'validate' : 'call', beside?.());
     rank(allowed, this.mayBuild ? 'build' : 'validate');
     // In the background, so it is later forks that gain.
     for (const { server, distance, isOpen, isDirect } of allowed.slice(0, MEASURED_SERVERS)) {
       if (allowed.length > 1 && isOpen && isDirect) distance.measure(server.address);
     }
     return allowed;
+  }
+
+  hasServerWithin(roundTripMs: number): boolean {
+    return this.#links.some(({ distance }) => (distance.ms ?? roundTripMs) < roundTripMs);
   }
 
   /** `crowded` has asked for the next fork to go elsewhere. */

@@ -12,8 +12,8 @@ const FORKS_KEPT_TOGETHER = 4;
  */
 export type Purpose = 'validate' | 'build' | 'call';
 
-/** Sorts the links in place. */
-export function rank(links: Link[], purpose: Purpose): Link[] {
+/** Sorts the links in place. The server `beside` comes first among those that are as sound. */
+export function rank(links: Link[], purpose: Purpose, beside?: number): Link[] {
   const tier = (link: Link): number =>
     16 * Number(link.health.isShunned) +
     8 * Number(link.server.address !== link.settings.prefer) +
@@ -39,6 +39,7 @@ export function rank(links: Link[], purpose: Purpose): Link[] {
     (a, b) =>
       tier(a) - tier(b) ||
       isAvoided(a) - isAvoided(b) ||
+      Number(b.server.id === beside) - Number(a.server.id === beside) ||
       isFar(a) - isFar(b) ||
       forks(a) - forks(b) ||
       a.rank - b.rank,

@@ -6,19 +6,24 @@
 
 use super::cache::{Cache, block_keys};
 use super::lists::{TreeKeys, in_order_of, lists_of, read_of, values_in};
+use super::parent::{ParentCell, PendingParent};
 use super::{flights::Flights, index::Key, items::Items, keys_read::KeysRead};
-use crate::Client;
+use crate::{Client, servers::Purpose};
 use forkwood_trees::{
     Answer, Code, Error, Field, Genesis, Header, Op, Parent, Result, TreeId, TreeKind, Values,
 };
-use futures::future::{BoxFuture, OptionFuture, Shared};
+use futures::future::{BoxFuture, FutureExt, OptionFuture, Shared};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, SetOnce, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, SetOnce, oneshot};
 
 /// Later misses gather in one batch until one of these is answered.
 const BATCHES_IN_FLIGHT: usize = 4;
+/// With a longer round trip, waiting for the fork to open costs more than its server can save.
+const NEAR: Duration = Duration::from_millis(10);
 
 /// What an executor's view has asked of the servers in order to read its base.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,6 +41,9 @@ pub(super) struct BaseReader {
     pub header: Header,
     cached_keys: usize,
     source: Source,
+    /// The id of the fork's server, or 0 until that has opened. On a spread state, it keeps what
+    /// the fork's writes will need of the keys that it is asked for.
+    pub fork_server: Arc<AtomicU64>,
     state: Mutex<State>,
     room_in_flight: Semaphore,
 }
@@ -62,24 +70,6 @@ struct State {
     /// The misses that have yet to be sent.
     gathering: Option<Arc<Batch>>,
     fetches: Fetches,
-}
-
-/// Unset while its seal is under way, and `None` if that was refused.
-type ParentCell = SetOnce<Option<Parent>>;
-
-/// Tells the reads that wait for a seal what they read. If it is dropped, they turn to the fork.
-pub(super) struct PendingParent(Arc<ParentCell>);
-
-impl PendingParent {
-    pub fn set(self, parent: Parent) {
-        _ = self.0.set(Some(parent));
-    }
-}
-
-impl Drop for PendingParent {
-    fn drop(&mut self) {
-        _ = self.0.set(None);
-    }
 }
 
 /// Misses that share a request. They all read the state at one place among the view's calls.
@@ -133,7 +123,7 @@ impl BaseReader {
 
     pub fn of(source: Source, header: Header, parent: Parent, cached_keys: usize) -> Arc<Self> {
         let cache = Cache::new(cached_keys);
-        let parent = Arc::new(SetOnce::new_with(Some(Some(parent))));
+        let parent = ParentCell::known(parent);
         let state = State {
             parent,
             header_check: None,
@@ -143,7 +133,7 @@ impl BaseReader {
             gathering: None,
             fetches: <_>::default(),
         };
-        Self::with(source, header, cached_keys, state)
+        Self::with(source, header, cached_keys, Arc::default(), state)
     }
 
     /// A reader of the same state, which shares this one's cache and requests until either seals.
@@ -161,12 +151,26 @@ impl BaseReader {
             gathering: None,
             fetches: <_>::default(),
         };
-        Self::with(self.source.clone(), self.header.clone(), self.cached_keys, state)
+        let fork_server = Arc::new(self.fork_server.load(Relaxed).into());
+        Self::with(self.source.clone(), self.header.clone(), self.cached_keys, fork_server, state)
     }
 
-    fn with(source: Source, header: Header, cached_keys: usize, state: State) -> Arc<Self> {
+    fn with(
+        source: Source,
+        header: Header,
+        cached_keys: usize,
+        fork_server: Arc<AtomicU64>,
+        state: State,
+    ) -> Arc<Self> {
         let room_in_flight = Semaphore::new(BATCHES_IN_FLIGHT);
-        Arc::new(Self { header, cached_keys, source, state: Mutex::new(state), room_in_flight })
+        Arc::new(Self {
+            header,
+            cached_keys,
+            source,
+            fork_server,
+            state: Mutex::new(state),
+            room_in_flight,
+        })
     }
 
     /// From now on it gives no value until `check` has passed.
@@ -220,7 +224,7 @@ impl BaseReader {
         let keys_read = state.cache.keys_read.share();
         state.cache.make_own();
         state.flights = None;
-        for (tree, items) in (0..).map(TreeId).zip(written) {
+        for (tree, items) in (0..).map(TreeId).zip(&written) {
             match items.newest() {
                 Some(items) => {
                     let keys = items.iter().map(|item| item.key).collect();
@@ -231,24 +235,23 @@ impl BaseReader {
         }
         state.cache.start_block();
         state.gathering = None;
-        state.parent = Arc::default();
-        let parent = state.parent.clone();
+        let pending = PendingParent::on(state.parent.clone(), written);
+        state.parent = pending.cell();
         let last_made =
             state.seals.iter().rposition(|(seal, _)| matches!(seal.get(), Some(Some(_))));
         state.seals.drain(..last_made.map_or(0, |at| at + 1));
-        state.seals.push((parent.clone(), keys_read));
-        PendingParent(parent)
+        state.seals.push((pending.cell(), keys_read));
+        pending
     }
 
     /// What the view reads, unless a seal is under way or has failed.
     pub fn parent_now(&self) -> Option<Parent> {
-        self.state.lock().parent.get().copied().flatten()
+        self.state.lock().parent.get().flatten()
     }
 
-    /// What the view reads. It waits for a seal that is under way.
-    pub async fn parent(&self) -> Result<Parent> {
-        let cell = self.state.lock().parent.clone();
-        parent_in(&cell).await
+    /// What the view reads until its next seal.
+    pub fn parent(&self) -> Arc<ParentCell> {
+        self.state.lock().parent.clone()
     }
 
     pub fn fetches(&self) -> Fetches {
@@ -267,7 +270,7 @@ impl BaseReader {
 
     pub fn keys_read(&self) -> Result<Vec<TreeKeys>> {
         let state = self.state.lock();
-        let refused = state.seals.iter().rev().take_while(|(seal, _)| seal.get() == Some(&None));
+        let refused = state.seals.iter().rev().take_while(|(seal, _)| seal.get() == Some(None));
         let earlier =
             state.seals[state.seals.len() - refused.count()..].iter().map(|(_, keys)| keys);
         state.cache.keys_read.list_after(&Vec::from_iter(earlier))
@@ -336,12 +339,10 @@ impl BaseReader {
         parent: Arc<ParentCell>,
         to_fork: oneshot::Sender<Unanswered>,
     ) {
-        // First, since that seal may wait for an earlier batch, which needs room.
-        let parent = parent_in(&parent).await;
-        let _in_flight = self.room_in_flight.acquire().await;
+        let in_flight = self.room_in_flight.acquire().await.ok();
         self.state.lock().gathering.take_if(|open| Arc::ptr_eq(open, &batch));
         let keys = std::mem::take(&mut *batch.keys.lock());
-        match async { self.fetch_at(parent?, &keys).await }.await {
+        match self.fetch_of(&parent, &keys, in_flight).await {
             Ok(values) => _ = batch.values.set(Ok(values)),
             Err(why) => {
                 self.count_round_trip(keys.len());
@@ -350,44 +351,70 @@ impl BaseReader {
         }
     }
 
-    /// Reads the keys in one round trip, and caches them.
+    /// Reads a dry run's keys in one round trip, and caches them.
     pub async fn fetch(self: &Arc<Self>, keys: &[Key]) -> Result<Vec<Option<Field>>> {
-        self.fetch_at(self.parent().await?, keys).await
+        let (parent, opened) = (self.parent(), self.state.lock().header_check.clone());
+        let links = self.client().known_links();
+        if links.iter().filter_map(|it| it.ping_time().or(it.distance())).any(|it| it < NEAR) {
+            // The answers would wait for this anyway.
+            OptionFuture::from(opened).await;
+        }
+        self.fetch_of(&parent, keys, None).await
     }
 
+    /// It waits for a seal that is under way only if nothing older can answer.
+    async fn fetch_of(
+        self: &Arc<Self>,
+        parent: &Arc<ParentCell>,
+        keys: &[Key],
+        in_flight: Option<SemaphorePermit<'_>>,
+    ) -> Result<Vec<Option<Field>>> {
+        if let Some(at) = parent.ready_for(keys) {
+            let values = self.fetch_at(parent, at, keys).await;
+            if values.is_ok() || parent.get() == Some(Some(at)) {
+                return values;
+            }
+        }
+        // That seal may wait for an earlier batch, which needs room.
+        drop(in_flight);
+        let at = parent.wait().await?;
+        let _in_flight = self.room_in_flight.acquire().await;
+        self.fetch_at(parent, at, keys).await
+    }
+
+    /// `at` has the values that `parent` has for these keys.
     async fn fetch_at(
         self: &Arc<Self>,
-        parent: Parent,
+        parent: &Arc<ParentCell>,
+        at: Parent,
         keys: &[Key],
     ) -> Result<Vec<Option<Field>>> {
-        match self.fetch_with_branches(parent, keys) {
-            Some(values) => values.await,
-            None => self.request(parent, keys).await,
-        }
-    }
-
-    /// Asks only for the keys that no branch has asked for. `None` if none shares these reads.
-    fn fetch_with_branches(
-        self: &Arc<Self>,
-        parent: Parent,
-        keys: &[Key],
-    ) -> Option<BoxFuture<'static, Result<Vec<Option<Field>>>>> {
-        let State { parent: cached, cache, flights, .. } = &mut *self.state.lock();
-        let flights = flights.as_ref().filter(|_| cached.get() == Some(&Some(parent)))?;
-        let reader = self.clone();
-        let request = async move |keys: Vec<Key>| reader.request(parent, &keys).await;
-        Some(flights.fetch(keys, |key| cache.peek(key), request))
-    }
-
-    async fn request(&self, parent: Parent, keys: &[Key]) -> Result<Vec<Option<Field>>> {
-        let lists = lists_of(keys);
-        in_order_of(keys, &lists, self.read_lists(parent, &lists).await)
+        let (reader, of) = (self.clone(), parent.clone());
+        let request = async move |keys: Vec<Key>| {
+            let lists = lists_of(&keys);
+            in_order_of(&keys, &lists, reader.read_lists(&of, at, &lists).await)
+        };
+        let values = {
+            let State { parent: cached, cache, flights, .. } = &mut *self.state.lock();
+            match flights.as_ref().filter(|_| Arc::ptr_eq(cached, parent)) {
+                // It asks only for the keys that no branch has asked for.
+                Some(flights) => flights.fetch(keys, |key| cache.peek(key), request).left_future(),
+                None => request(keys.to_vec()).right_future(),
+            }
+        };
+        values.await
     }
 
     /// Reads and caches the lists, and no other client can tell.
-    pub async fn read_lists(&self, parent: Parent, lists: &[TreeKeys]) -> Vec<Result<Answer>> {
+    pub async fn read_lists(
+        &self,
+        parent: &Arc<ParentCell>,
+        at: Parent,
+        lists: &[TreeKeys],
+    ) -> Vec<Result<Answer>> {
         self.count_round_trip(lists.iter().map(|(_, keys)| keys.len()).sum());
-        let answers = self.client().read_at(parent, lists.iter().map(read_of).collect()).await;
+        let beside = Purpose::Beside(self.fork_server.load(Relaxed));
+        let answers = self.client().read_for(beside, at, lists.iter().map(read_of).collect()).await;
         let answers = self.unless_header_is_false(answers).await;
         let cached = lists.iter().zip(answers).map(|((tree, keys), answer)| {
             self.remember(parent, *tree, keys, answer?).map(Answer::Values)
@@ -408,22 +435,18 @@ impl BaseReader {
     /// Caches an answer about `parent`, unless a seal has been called since it was asked for.
     pub fn remember(
         &self,
-        parent: Parent,
+        parent: &Arc<ParentCell>,
         tree: TreeId,
         keys: &Arc<[Field]>,
         answer: Answer,
     ) -> Result<Values> {
         let values = values_in(answer, keys)?;
         let mut state = self.state.lock();
-        if state.parent.get() == Some(&Some(parent)) {
+        if Arc::ptr_eq(&state.parent, parent) {
             state.cache.add(tree, keys, &values);
         }
         Ok(values)
     }
-}
-
-async fn parent_in(cell: &ParentCell) -> Result<Parent> {
-    cell.wait().await.ok_or_else(|| Code::ForkNotFound.because("the view's last seal failed"))
 }
 
 /// Whether only a fork that is already on the base can still read it.

@@ -21,9 +21,10 @@ impl ExecutorView {
         self.check_sound()?;
         let (base, local) = (&self.0.base, self.0.local.lock());
         self.check_not_frozen(&local)?;
+        let reader = base.branch();
         let mode = match &self.0.mode {
             &Mode::Real { ref writer, items_per_write } => {
-                let writer = writer.branch(base.client());
+                let writer = writer.branch(base.client(), reader.fork_server.clone());
                 if local.overlay.holds_items_back {
                     writer.expect_published();
                 }
@@ -32,6 +33,6 @@ impl ExecutorView {
             Mode::Verifying(verifying) => Mode::Verifying(verifying.branch()?),
             Mode::Dry(_) => return Err(Code::InvalidArgument.because("a dry run has no branches")),
         };
-        Ok(Self::new(base.branch(), local.overlay.clone(), mode))
+        Ok(Self::new(reader, local.overlay.clone(), mode))
     }
 }

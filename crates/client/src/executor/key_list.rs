@@ -5,6 +5,7 @@
 
 use super::base::BaseReader;
 use super::lists::{KEYS_PER_READ, TreeKeys};
+use super::parent::ParentCell;
 use super::writer::Writer;
 use super::{ExecutorView, Mode};
 use crate::{requests::cut_into_requests, servers::Purpose, turns::Turn, wire};
@@ -32,10 +33,14 @@ impl ExecutorView {
     /// The keys that real reads have needed from the base, for a proposal to carry. The view of a
     /// dry run has none.
     ///
-    /// # Panics
-    /// If [`try_keys_read`](Self::try_keys_read) would fail.
+    /// Where [`try_keys_read`](Self::try_keys_read) would fail, the list is empty, and the view's
+    /// next publish, seal or commit is refused with that reason.
     pub fn keys_read(&self) -> KeyList {
-        self.try_keys_read().unwrap_or_else(|error| panic!("{error}"))
+        self.try_keys_read().unwrap_or_else(|refusal| {
+            // Nobody hears of it from this call, so it stands against the next block.
+            self.writer().into_iter().for_each(|it| drop(it.note_refusal(refusal.clone())));
+            KeyList::default()
+        })
     }
 
     /// Like [`keys_read`](Self::keys_read), but `invalid_argument` if the view has read more keys
@@ -48,11 +53,10 @@ impl ExecutorView {
     /// sends them, in the background, to the servers that take validators. Those look them up while
     /// the proposal travels, and no validator has to send them. Call it before you wait for
     /// [`publish`](Self::publish), so that they arrive in time.
-    ///
-    /// # Panics
-    /// If [`try_publish_keys`](Self::try_publish_keys) would fail.
     pub fn publish_keys(&self) -> KeyList {
-        self.try_publish_keys().unwrap_or_else(|error| panic!("{error}"))
+        let keys = self.keys_read();
+        self.0.base.announce(&keys);
+        keys
     }
 
     /// Like [`publish_keys`](Self::publish_keys), but fails as
@@ -131,14 +135,15 @@ impl BaseReader {
 
     async fn load(&self, writer: &Writer, lists: Vec<TreeKeys>) {
         // After a refused seal, the fork would answer for the base before it.
-        let Ok(parent) = self.parent().await else { return };
+        let parent = &self.parent();
+        let Ok(at) = parent.wait().await else { return };
         self.keep_for_block(lists.iter().map(|(_, keys)| keys.len()).sum());
         let by_digest = |keys: &Arc<[Field]>| SharedKeys::Named(KeysDigest::of(keys));
-        let unknown = self.load_shared(writer, parent, lists, by_digest).await;
+        let unknown = self.load_shared(writer, parent, at, lists, by_digest).await;
         if !self.client().may_build() {
-            self.load_shared(writer, parent, unknown, listed).await;
+            self.load_shared(writer, parent, at, unknown, listed).await;
         } else if !unknown.is_empty() {
-            self.read_lists(parent, &unknown).await;
+            self.read_lists(parent, at, &unknown).await;
         }
     }
 
@@ -146,7 +151,8 @@ impl BaseReader {
     async fn load_shared(
         &self,
         writer: &Writer,
-        parent: Parent,
+        parent: &Arc<ParentCell>,
+        at: Parent,
         mut lists: Vec<TreeKeys>,
         form: Form,
     ) -> Vec<TreeKeys> {
@@ -157,7 +163,7 @@ impl BaseReader {
         self.count_round_trip(0);
         let answers = match writer.is_open() {
             true => writer.ask(reads.map(Op::Read).collect(), (0..lists.len()).collect()).await,
-            false => self.client().read_for(Purpose::Fork, parent, reads.collect()).await,
+            false => self.client().read_for(Purpose::Fork, at, reads.collect()).await,
         };
         let mut answers = self.unless_header_is_false(answers).await.into_iter();
         lists.retain(|(tree, keys)| {

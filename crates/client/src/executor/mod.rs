@@ -17,6 +17,7 @@ mod keys_read;
 mod known;
 mod lists;
 mod overlay;
+mod parent;
 mod proposals;
 mod submit;
 mod verifying;
@@ -163,7 +164,8 @@ impl ExecutorView {
         let is_archived = client.is_archived(Some(parent));
         let reader = if is_archived { client.clone() } else { client.without_archives() };
         let base = BaseReader::new(reader, header, parent, options.cached_keys.max(1));
-        let writer = Writer::spawn(client, fork, proposal, options.retry_timeout);
+        let writer =
+            Writer::spawn(client, fork, proposal, base.fork_server.clone(), options.retry_timeout);
         let items_per_write = options.items_per_write.max(1);
         Self::new(base, overlay, Mode::Real { writer, items_per_write })
     }

@@ -145,7 +145,13 @@ async fn past_the_limit_a_dry_run_and_a_list_are_refused_and_the_view_goes_on() 
     read(view.clone(), &most).await.unwrap();
     assert_eq!((view.keys_read().key_count(), cost(&view)), (MAX_BLOCK_KEYS, (1, 0)));
     read(view.clone(), &block[1]).await.unwrap();
-    for refused in [refused, view.try_publish_keys().unwrap_err()] {
+    let tried = view.try_publish_keys().unwrap_err();
+    assert_eq!(view.publish_keys(), KeyList::default());
+    let published = view.publish().await.unwrap_err();
+    assert_eq!(view.keys_read(), KeyList::default());
+    let sealed = view.seal().await.unwrap_err();
+    for refused in [refused, tried, published, sealed] {
+        assert_eq!(refused.code, Code::InvalidArgument);
         assert!(refused.message.contains("at most 2097152 keys"), "{refused}");
     }
     view.put(MAP, 1000.into(), 1.into()).unwrap();

@@ -2,6 +2,7 @@
 
 mod access;
 mod branches;
+mod building_views;
 mod chain;
 mod commit_outcome;
 mod digests;

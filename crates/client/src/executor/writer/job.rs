@@ -1,6 +1,6 @@
 //! What a view gives its writer's task to do, and what it learns back.
 
-use crate::executor::base::{PendingParent, Unanswered};
+use crate::executor::{base::Unanswered, parent::PendingParent};
 use crate::fate::Fate;
 use crate::interest::Interest;
 use crate::refusals::{Refusals, Report};
@@ -9,8 +9,8 @@ use crate::withheld::Withheld;
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{Answer, AttemptId, Error, Header, Op, Proposal, Result};
 use parking_lot::Mutex;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 pub(super) type Queue = mpsc::UnboundedReceiver<Job>;
@@ -18,6 +18,8 @@ pub(super) type Queue = mpsc::UnboundedReceiver<Job>;
 #[derive(Default)]
 pub(super) struct Progress {
     pub is_open: AtomicBool,
+    /// Shared with the view's reader.
+    pub server: Arc<AtomicU64>,
     /// Why the fork lacks a change that the view has, or the loss that a caller was told of.
     pub failure: OnceLock<Error>,
     /// The refusals of the changes that a caller waits for.

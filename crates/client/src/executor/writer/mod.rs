@@ -6,7 +6,7 @@ mod task;
 
 pub(super) use task::open_within;
 
-use super::base::{PendingParent, Unanswered};
+use super::{base::Unanswered, parent::PendingParent};
 use crate::interest::Interest;
 use crate::refusals::Report;
 use crate::replay::{Recipe, output_of};
@@ -52,18 +52,21 @@ enum Origin {
 }
 
 impl Writer {
-    /// Jobs wait until `fork` is open. `proposal` is what that builds on.
+    /// Jobs wait until `fork` is open. `proposal` is what that builds on. It keeps the id of the
+    /// fork's server in `server`.
     pub fn spawn(
         client: &Client,
         fork: MaybeDone<BoxFuture<'static, Result<ReplayableFork>>>,
         proposal: Option<Proposal>,
+        server: Arc<AtomicU64>,
         retry_timeout: Duration,
     ) -> Self {
-        Self::start(Handle::current(), client, Origin::Opening(fork), proposal, retry_timeout)
+        let origin = Origin::Opening(fork);
+        Self::start(Handle::current(), client, origin, proposal, server, retry_timeout)
     }
 
     /// A writer that goes on from this one's jobs so far.
-    pub fn branch(&self, client: &Client) -> Self {
+    pub fn branch(&self, client: &Client, server: Arc<AtomicU64>) -> Self {
         // Any thread may call this, and the client may start a task.
         let _runtime = self.runtime.enter();
         let (reply, replied) = oneshot::channel();
@@ -72,7 +75,14 @@ impl Writer {
         self.send(Job::Finish(self.interest.clone()));
         let recipe = replied.map(|it| it.unwrap_or_else(|_| Err(stopped(Code::ForkNotFound))));
         let origin = Origin::Branched(recipe.boxed());
-        Self::start(self.runtime.clone(), client, origin, self.proposal(), self.retry_timeout)
+        Self::start(
+            self.runtime.clone(),
+            client,
+            origin,
+            self.proposal(),
+            server,
+            self.retry_timeout,
+        )
     }
 
     fn start(
@@ -80,10 +90,15 @@ impl Writer {
         client: &Client,
         origin: Origin,
         proposal: Option<Proposal>,
+        server: Arc<AtomicU64>,
         retry_timeout: Duration,
     ) -> Self {
         let (jobs, mut queue): (_, Queue) = mpsc::unbounded_channel();
+        if let Origin::Opening(MaybeDone::Done(Ok(fork))) = &origin {
+            server.store(fork.server(), Relaxed);
+        }
         let progress = Arc::new(Progress {
+            server,
             proposal: proposal.into(),
             is_open: matches!(origin, Origin::Opening(MaybeDone::Done(_))).into(),
             ..Progress::default()
@@ -106,6 +121,7 @@ impl Writer {
             match fork {
                 Ok(fork) => {
                     progress.is_open.store(true, Relaxed);
+                    progress.server.store(fork.server(), Relaxed);
                     // Boxed, since most branches never get this far.
                     Box::pin(Task::new(fork, retry_timeout, progress).run(held, queue, is_builder))
                         .await
@@ -122,6 +138,8 @@ impl Writer {
                 () = renewals => {}
             }
         });
+        // Tokio would keep that task for this thread, where a dry run's first pass comes before it.
+        runtime.spawn(async {});
         Self {
             jobs,
             progress,

@@ -1,7 +1,7 @@
 //! The task that runs a view's jobs on its open fork.
 
 use super::job::{Job, Ops, Progress, Queue};
-use crate::executor::base::{PendingParent, Unanswered};
+use crate::executor::{base::Unanswered, parent::PendingParent};
 use crate::refusals::{Refusals, Report};
 use crate::replay::{SealAhead, SentAhead, is_unknown};
 use crate::withheld::{Withheld, has_failed_change};
@@ -69,8 +69,9 @@ impl Task {
                         limit = MAX_JOBS_PER_REQUEST;
                         // The fork refuses it behind the refusals that it has yet to give.
                         self.settle_if_answered().await;
-                        let is_behind = self.progress.refusals.has_any_from(first_unheard);
-                        job.withheld = Some(Withheld::publishes(&mut job.ops, is_behind));
+                        let refusals = &self.progress.refusals;
+                        let refusal = refusals.overtaken(first_unheard, "the publish was called");
+                        job.withheld = Some(Withheld::publishes_behind(&mut job.ops, refusal));
                         together.push(job);
                     }
                     Job::ExpectPublished => {
@@ -128,9 +129,14 @@ impl Task {
             }
             if must_renew {
                 self.fork.renew_lease().await;
-                self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
+                self.note_moves();
             }
         }
+    }
+
+    fn note_moves(&self) {
+        self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
+        self.progress.server.store(self.fork.server(), Relaxed);
     }
 
     /// Changes gather until those in flight are answered, or until any other job comes, which takes
@@ -264,7 +270,7 @@ impl Task {
             return refusal;
         }
         let sealed = self.fork.seal_unless_sent(sent).await;
-        self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
+        self.note_moves();
         self.fail_if_lost(&sealed);
         match &sealed {
             Ok(proposal) => {
@@ -292,7 +298,7 @@ impl Task {
             Some(ops) => self.submit_with_retries(ops, sent).await,
             None => Vec::new(),
         };
-        self.progress.rebuilds.store(self.fork.rebuilds(), Relaxed);
+        self.note_moves();
         let mut answers = answers.into_iter();
         for Ops { ops, awaited, reply, withheld } in jobs {
             let mut own = Vec::from_iter(answers.by_ref().take(ops.len()));

@@ -1,0 +1,86 @@
+// What a view's builder does not wait for, and what it does.
+
+import assert from 'node:assert/strict';
+import { after, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { ExecutorView, field } from '../src/index.js';
+import { LocalCluster, until } from './support/cluster.js';
+import { Network } from './support/proxy.js';
+
+const PATIENT = { livenessMs: 10_000, retryMs: 30_000, resumeMs: 60_000 };
+const MAP = 'public_data';
+
+const cluster = await LocalCluster.start('--voters', '3');
+const direct = await cluster.connect(PATIENT);
+after(async () => {
+  await direct.close();
+  await cluster[Symbol.asyncDispose]();
+});
+
+const slot = (n: number) => field(1000 + n);
+
+async function commitSlots(count: number, value: number) {
+  await using view = await ExecutorView.open(direct);
+  for (let n = 0; n < count; n++) view.put(MAP, slot(n), field(value));
+  return await view.commit();
+}
+
+async function readsOn(server: number): Promise<number> {
+  return Number((await direct.status(server)).counters.reads);
+}
+
+test("a view's reads go to its fork's server", async () => {
+  for (const server of [1, 2, 3]) {
+    await using view = await ExecutorView.open(direct, { server });
+    const before = await readsOn(server);
+    await view.dryRun([1], (state, n) => state.get(MAP, slot(n)));
+    assert.equal(await readsOn(server), before + 1);
+  }
+});
+
+test('a miss and a dry run reach the server before the seals before them are answered', async () => {
+  await commitSlots(5, 1);
+  await using network = await Network.before(cluster, PATIENT);
+  await using view = await ExecutorView.open(network.client, { server: 1 });
+  const before = await readsOn(1);
+  network.muted = direct.servers[0]?.address;
+  network.loseReplies();
+  const seals = [1, 2].map((n) => {
+    view.put(MAP, slot(n), field(7));
+    return view.seal();
+  });
+  const reads = Promise.all([
+    view.get(MAP, slot(3)),
+    view.dryRun([4], (state, n) => state.get(MAP, slot(n))),
+  ]);
+  await until(async () => (await readsOn(1)) >= before + 2);
+  network.muted = undefined;
+  network.cut();
+  assert.deepEqual(await reads, [field(1), true]);
+  await Promise.all(seals);
+  assert.deepEqual([await view.get(MAP, slot(4)), view.fetches.misses], [field(1), 1]);
+});
+
+test('a miss on a key that an unanswered seal has written gives the new value', async () => {
+  await commitSlots(30, 1);
+  for (let missed = 0; missed < 3; missed++) {
+    await using view = await ExecutorView.open(direct, { cachedKeys: 1 });
+    const seals = [0, 1, 2].map((block) => {
+      for (let n = 0; n < 10; n++) view.put(MAP, slot(10 * block + n), field(100 + block));
+      return view.seal();
+    });
+    assert.deepEqual(await view.get(MAP, slot(10 * missed)), field(100 + missed));
+    assert.equal(view.fetches.misses, 1);
+    await Promise.all(seals);
+  }
+});
+
+test('a builder waits for the next tip no longer than it said', async () => {
+  const [first, never] = [await direct.tip(), 3_600_000];
+  assert.deepEqual(await direct.tipAfter(first.number, 0), first);
+  const [awaited, second] = await Promise.all([
+    direct.tipAfter(first.number, never),
+    sleep(100).then(() => commitSlots(1, 2)),
+  ]);
+  assert.deepEqual([awaited, await direct.tipAfter(first.number, never)], [second, second]);
+});
