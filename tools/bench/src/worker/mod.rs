@@ -3,6 +3,7 @@
 mod ahead;
 mod echo;
 mod execute;
+mod late;
 mod neighbours;
 mod roles;
 mod script;
@@ -17,14 +18,14 @@ use crate::message::{Assignment, News, Notice, Round};
 use crate::{Execution, Options, Workload, history::History, recipe::Origin, tally::process_cpu};
 use anyhow::{Context, Result};
 use forkwood_client::{Client, ClientConfig};
-use forkwood_trees::Code;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use forkwood_trees::{BlockNumber, Code};
+use futures::{Stream, StreamExt, TryStreamExt, future::OptionFuture, stream};
 use roles::Turn;
 use shared::Shared;
 use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
@@ -40,6 +41,7 @@ pub struct Worker {
     /// Each has its own connections.
     clients: Vec<(Role, u32, Client)>,
     rounds: HashMap<Round, OpenRound>,
+    undecided: late::Undecided,
     slot: Option<u32>,
     records: bool,
     _ends_on_drop: DropGuard,
@@ -120,6 +122,7 @@ impl Worker {
             shared,
             clients,
             rounds: HashMap::new(),
+            undecided: <_>::default(),
             slot: None,
             records,
             _ends_on_drop,
@@ -157,6 +160,7 @@ impl Worker {
                 Notice::Dropped(round) => _ = self.rounds.remove(&round),
                 Notice::End => break,
             }
+            self.undecided.note_tip(self.newest_block());
         }
         // Losing builders may still be at work. What is cancelled is counted as it is dropped.
         let Shared { turns, background, ending, .. } = &*self.shared;
@@ -206,11 +210,21 @@ impl Worker {
         }
     }
 
+    /// The tip, or the newest proposal's number to be.
+    fn newest_block(&self) -> Option<BlockNumber> {
+        self.shared.chain().links.last().map(|link| link.number)
+    }
+
     fn open(&mut self, round: Round) {
         let racers = watch::Sender::new(None);
         let stop = self.shared.ending.child_token();
         self.rounds.insert(round, OpenRound { since: Instant::now(), racers, stop });
-        self.take_turns(round, Role::Builder, Turn::build);
+        let (tip, now) = (self.newest_block(), Instant::now());
+        let wait = self.undecided.wait_of(&self.shared.workload, round, tip, now);
+        self.take_turns(round, Role::Builder, |turn| async move {
+            OptionFuture::from(wait.map(sleep_until)).await;
+            turn.build().await;
+        });
         if round.attempt == 0 {
             self.take_turns(round, Role::Replayer, Turn::replay);
         }

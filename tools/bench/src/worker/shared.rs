@@ -155,7 +155,8 @@ impl Shared {
         kind: ForkKind,
     ) -> Result<LiveFork> {
         let proposal = self.chain().pending_as(block).cloned();
-        let is_wanted = |tip: &Header| kind == ForkKind::View && block == Some(tip.number);
+        let is_wanted =
+            |tip: &Header| kind == ForkKind::View && block.is_none_or(|it| it == tip.number);
         let header = self.chain().tip.clone().filter(is_wanted);
         let fork = match (proposal, header) {
             (Some(proposal), _) => self.history.fork_proposal(client, &proposal, kind).await?,
