@@ -11,7 +11,7 @@ use forkwood_state::base::{Cut, Record};
 use forkwood_state::piece::{Content, Piece, Tier};
 use forkwood_state::record::{Group, group_leaves};
 use forkwood_transfer::donors::Holdings;
-use forkwood_transfer::peers::{Request, answer_read, decode, encode};
+use forkwood_transfer::peers::{Request, decode, encode};
 use forkwood_transfer::slice::Crown;
 use forkwood_trees::{BlockNumber, Code, Leaf, MAX_TREE_SIZE, Result};
 
@@ -20,6 +20,11 @@ impl Holder {
     /// let in.
     pub async fn answer(&self, request: Bytes) -> Result<Bytes> {
         self.answer_decoded(decode(&request)?).await
+    }
+
+    /// Answers a fork server's message of queries. Only trusted servers may be let in.
+    pub async fn answer_queries(&self, message: &[u8]) -> Result<Bytes> {
+        forkwood_spread::answer(&self.inner.here, message).await
     }
 
     /// [`Holder::answer`] and [`LocalStore::answer`] in one, for a server that has both roles.
@@ -43,7 +48,7 @@ impl Holder {
     async fn answer_decoded(&self, request: Request) -> Result<Bytes> {
         let inner = &self.inner;
         match request {
-            Request::Read(lists) => answer_read(&inner.here, &lists).await,
+            Request::Read(message) => self.answer_queries(&message).await,
             Request::Holdings => Ok(encode(&inner.holdings())),
             Request::Piece { piece, block } => {
                 let inner = inner.clone();

@@ -9,7 +9,7 @@
 //! | `parallel`, `task`, `single_flight` | Spreading work over the cores, and sharing its result |
 //! | `threads`, `give_way`, `discard` | Background threads, which yield to requests |
 //! | `syncs`, `hang` | Waiting for the disk |
-//! | `workers` | Runtimes for the tasks that must not queue behind requests |
+//! | `workers`, `woken` | Runtimes for the tasks that must not queue behind requests, and cheap polls |
 
 mod discard;
 mod give_way;
@@ -20,6 +20,7 @@ mod single_flight;
 mod syncs;
 mod task;
 mod threads;
+mod woken;
 mod work;
 mod workers;
 
@@ -31,6 +32,7 @@ pub use single_flight::SingleFlight;
 pub use syncs::sync_together;
 pub use task::Background;
 pub use threads::{Threads, rest};
+pub use woken::when_woken;
 pub use work::Share;
 pub use work::timeline::{HolderRounds, Phase, TimeSplit, Timeline, enter, wait_for_pages};
 pub use workers::Workers;

@@ -7,6 +7,9 @@
 //! long queue makes nobody ask twice, and overload does not feed itself.
 
 use super::beat::Beat;
+use super::connection::RoundSize;
+use super::line::{Exchange, Line};
+use super::message;
 use super::pace::Pace;
 use super::round::{Errand, Round};
 use super::turns::Turns;
@@ -15,7 +18,6 @@ use forkwood_state::base::Cut;
 use forkwood_state::base::manifest::StateDigest;
 use forkwood_state::base::query::Reply;
 use forkwood_state::chain::Chain;
-use forkwood_transfer::peers::{Link, Request, RoundSize, decode_reply};
 use forkwood_trees::{Code, Result, ServerId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
 use std::sync::Arc;
@@ -39,14 +41,14 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The way to the holders, and the chain that their replies must be of.
 pub(super) struct Wire {
-    link: Link,
+    exchange: Exchange,
     chain: Arc<RwLock<Chain>>,
     beat: Mutex<Beat<(Arc<Batcher>, Queued)>>,
 }
 
 impl Wire {
-    pub fn new(link: Link, chain: Arc<RwLock<Chain>>) -> Self {
-        Self { link, chain, beat: Mutex::new(Beat::new(Instant::now())) }
+    pub fn new(exchange: Exchange, chain: Arc<RwLock<Chain>>) -> Self {
+        Self { exchange, chain, beat: Mutex::new(Beat::new(Instant::now())) }
     }
 
     /// Gives a round to each of its holders, at once or on the next beat.
@@ -75,7 +77,7 @@ impl Wire {
         let needs_timer = beat.due_at().is_some() && !std::mem::replace(&mut beat.is_timed, true);
         drop(beat);
         if needs_timer {
-            self.link.runtime.spawn(self.clone().keep_time());
+            self.exchange.link.runtime.spawn(self.clone().keep_time());
         }
         self.hand_over(0, due);
     }
@@ -107,7 +109,7 @@ impl Wire {
     /// After a restore, a holder may have other blocks under the same numbers. A reply of a block
     /// past the window's oldest is let through, since each round refuses it.
     fn read(&self, reply: Bytes) -> Result<Reply> {
-        let reply = decode_reply(&reply)?;
+        let reply = message::take_reply(reply)?;
         let chain = self.chain.read();
         let is_of_chain = |(block, state)| {
             let own = || chain.lineage(block).next().filter(|_| chain.is_canonical(block));
@@ -121,7 +123,7 @@ impl Wire {
 
 pub(super) struct Batcher {
     pub holder: ServerId,
-    request: fn(Vec<Bytes>) -> Request,
+    line: Line,
     state: Mutex<State>,
 }
 
@@ -212,9 +214,7 @@ impl Queue {
 
 impl Batcher {
     pub fn new(holder: ServerId, cut: Cut) -> Self {
-        let request =
-            if matches!(cut, Cut::Extents(_)) { Request::Read } else { Request::ReadParts };
-        Self { holder, request, state: Mutex::default() }
+        Self { holder, line: Line::new(holder, cut), state: Mutex::default() }
     }
 
     /// The earliest time at which a round that is given to it now can be overdue.
@@ -235,14 +235,14 @@ impl Batcher {
             let Some(batch) = self.state.lock().queues[lane].next_batch(lane, sent_at) else {
                 return;
             };
-            let lists = batch.iter().flat_map(|(round, errand, _)| round.encoded(errand.trees));
-            let request = (self.request)(lists.collect());
-            let (batcher, from) = (self.clone(), wire.clone());
+            let batch = Arc::<[Queued]>::from(batch);
+            let (batcher, from, sent) = (self.clone(), wire.clone(), batch.clone());
             let then = move |reply: Result<Bytes>| {
                 let reply = reply.and_then(|reply| from.read(reply));
-                batcher.take_reply(&from, lane, &batch, sent_at, reply);
+                batcher.take_reply(&from, lane, &sent, sent_at, reply);
             };
-            wire.link.post(self.holder, LANES[lane], &request, Box::new(then));
+            let lists = batch.iter().flat_map(|(round, errand, _)| round.encoded(errand.trees));
+            self.line.post(&wire.exchange, LANES[lane], lists, sent_at, Box::new(then));
         }
     }
 

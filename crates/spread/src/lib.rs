@@ -6,6 +6,12 @@
 //!
 //! [`Folding`]: forkwood_state::base::Folding
 
+// Messages, and their way to a holder and back.
+pub mod connection;
+mod line;
+mod message;
+
+// Rounds: whom they ask, when they leave, and what their replies settle.
 mod batcher;
 mod beat;
 mod pace;
@@ -15,4 +21,6 @@ mod round;
 mod routes;
 mod turns;
 
+pub use line::Network;
+pub use message::answer;
 pub use reader::{Reader, Route};

@@ -1,6 +1,7 @@
 //! Reading a spread base: who holds what, and the way to them.
 
 use super::batcher::{Batcher, Wire};
+use super::line::{Exchange, Network};
 use super::routes::{Holder, Routes};
 use arc_swap::ArcSwap;
 use forkwood_state::base::parts::PartSet;
@@ -19,7 +20,7 @@ use std::sync::{Arc, OnceLock};
 /// One holder, and the extents that it serves.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Route {
-    /// It is reached by [`forkwood_transfer::peers::Peers::ask`], even if it is the asking server itself.
+    /// It may be the asking server itself.
     pub holder: ServerId,
     /// In any order.
     pub extents: Vec<ExtentId>,
@@ -51,8 +52,14 @@ impl Default for Reader {
 }
 
 impl Reader {
-    pub fn connect(&self, link: &Link, chain: &Arc<RwLock<Chain>>) {
-        self.wire.get_or_init(|| Arc::new(Wire::new(link.clone(), chain.clone())));
+    pub fn connect(
+        &self,
+        link: &Link,
+        network: Option<Arc<dyn Network>>,
+        chain: &Arc<RwLock<Chain>>,
+    ) {
+        let exchange = Exchange { link: link.clone(), network };
+        self.wire.get_or_init(|| Arc::new(Wire::new(exchange, chain.clone())));
     }
 
     pub(super) fn wire(&self) -> Result<&Arc<Wire>> {

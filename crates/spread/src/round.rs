@@ -4,13 +4,12 @@
 //! it, and otherwise, like a value of an append-only tree, once every part of its tree has been
 //! searched.
 
-use bytes::Bytes;
+use crate::message::put_queries;
 use forkwood_state::base::fetched::{Answers, Found};
 use forkwood_state::base::layout::Layout;
 use forkwood_state::base::parts::PartSet;
 use forkwood_state::base::query::{Query, Reply, Wanted};
 use forkwood_state::base::{Cut, Effort, Folding, manifest::Manifest};
-use forkwood_transfer::peers::encode_queries;
 use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId, TreeId};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -28,6 +27,7 @@ pub(super) struct Round {
     /// The place that each query has in the asker's list.
     asked_at: Vec<usize>,
     lists: SmallVec<[List; 4]>,
+    encoded: Vec<u8>,
     cut: Cut,
     layouts: Arc<[Layout]>,
     /// The asker has every layer after `folded`, and all its views descend from `started`.
@@ -43,7 +43,8 @@ pub(super) struct Round {
 struct List {
     tree: TreeId,
     places: Range<usize>,
-    encoded: Bytes,
+    /// In [`Round::encoded`].
+    bytes: Range<usize>,
 }
 
 /// A bit for each tree.
@@ -129,11 +130,14 @@ impl Round {
         asked_at.sort_by_key(|&at| asked[at].tree);
         let queries = Vec::from_iter(asked_at.iter().map(|&at| asked[at]));
         let (mut lists, mut end) = (SmallVec::new(), 0);
+        let mut encoded = Vec::with_capacity(size_of_val(asked));
         for list in queries.chunk_by(|a, b| a.tree == b.tree) {
+            let start = encoded.len();
+            put_queries(list, &mut encoded);
             lists.push(List {
                 tree: list[0].tree,
                 places: end..end + list.len(),
-                encoded: encode_queries(list),
+                bytes: start..encoded.len(),
             });
             end += list.len();
         }
@@ -164,6 +168,7 @@ impl Round {
             client: forkwood_sched::current_client_id(),
             asked_at,
             lists,
+            encoded,
             cut,
             layouts,
             own: own.folding,
@@ -183,8 +188,8 @@ impl Round {
         self.is_open.store(false, Relaxed);
     }
 
-    pub fn encoded(&self, trees: Trees) -> impl Iterator<Item = Bytes> {
-        self.lists_of(trees).map(|list| list.encoded.clone())
+    pub fn encoded(&self, trees: Trees) -> impl Iterator<Item = &[u8]> {
+        self.lists_of(trees).map(|list| &self.encoded[list.bytes.clone()])
     }
 
     /// How many queries a holder of these trees gets.

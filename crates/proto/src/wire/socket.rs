@@ -76,6 +76,21 @@ impl Counted {
         }
     }
 
+    /// Breaks the connection once bytes have waited this long for the other end's kernel.
+    pub fn give_up_after(&self, _wait: std::time::Duration) {
+        #[cfg(target_os = "linux")]
+        {
+            use nix::{
+                libc, setsockopt_impl,
+                sys::socket::{setsockopt, sockopt::SetUsize},
+            };
+            #[derive(Clone)]
+            struct Timeout;
+            setsockopt_impl!(Timeout, libc::IPPROTO_TCP, libc::TCP_USER_TIMEOUT, usize, SetUsize);
+            let _ = setsockopt(&self.tcp, Timeout, &(_wait.as_millis() as usize));
+        }
+    }
+
     fn sent(&self, count: usize) -> usize {
         self.traffic.bytes_sent.fetch_add(count as u64, Relaxed);
         count

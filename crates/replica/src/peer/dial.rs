@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncWrite, BufReader, ReadBuf},
     time::timeout,
 };
 use tokio_rustls::{TlsConnector, rustls};
@@ -21,6 +21,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// No keep-alive covers TLS, and a lane whose peer loses power in mid-handshake would wait for
 /// ever.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// TLS reads 4 KiB at a time, which would each be a system call.
+const READ_BYTES: usize = 32 << 10;
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -34,6 +36,8 @@ pub(super) struct Dialer {
     pub tls: Option<Arc<rustls::ClientConfig>>,
     pub admit: Option<AdmitPeer>,
     pub traffic: Arc<Traffic>,
+    /// See [`Counted::give_up_after`].
+    pub delivery_timeout: Option<Duration>,
 }
 
 impl Dialer {
@@ -41,14 +45,17 @@ impl Dialer {
         let addresses = self.names.look_up(&self.address).await?;
         let tcp = timeout(CONNECT_TIMEOUT, connect_to_any(addresses)).await??;
         let tcp = Counted::new(tcp, self.traffic)?;
+        self.delivery_timeout.inspect(|&wait| tcp.give_up_after(wait));
         let Some(tls) = self.tls else { return Ok(Box::new(tcp)) };
         let host = self.address.rsplit_once(':').map_or("", |(host, _)| host);
         let name = host.trim_matches(['[', ']']).to_owned().try_into().map_err(io::Error::other)?;
-        let handshake = TlsConnector::from(tls).connect(name, tcp);
+        let handshake =
+            TlsConnector::from(tls).connect(name, BufReader::with_capacity(READ_BYTES, tcp));
         let socket = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let Some(admit) = self.admit else { return Ok(Box::new(socket)) };
-        let expulsion = Ok(admit(socket.get_ref().1.peer_certificates().unwrap_or_default())?);
-        Ok(Box::new(Admitted { socket, expulsion }))
+        let expulsion = admit(socket.get_ref().1.peer_certificates().unwrap_or_default())?;
+        let expulsion: Expulsion = Box::pin(forkwood_sched::when_woken(expulsion));
+        Ok(Box::new(Admitted { socket, expulsion: Ok(expulsion) }))
     }
 
     /// Hangs up once the peer has shown its certificate.

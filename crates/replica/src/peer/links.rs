@@ -6,7 +6,6 @@ use super::{
     pieces,
     proto::{Envelope, peer_client::PeerClient},
     pull::{DISTANCE, Pieces, pull},
-    rpc::{Failure, Outcome, RpcConnection},
 };
 use crate::{
     ReplicaConfig,
@@ -14,10 +13,14 @@ use crate::{
 };
 use bytes::{Bytes, BytesMut};
 use forkwood_proto::wire::Names;
-use forkwood_store::peers::{self, RoundSize};
+use forkwood_spread::connection::{
+    self, Connection, DELIVERY_TIMEOUT, Opening, Recipient, RoundSize,
+};
+use forkwood_store::{Holder, Store, peers};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use prost::Message;
 use serde::de::DeserializeOwned;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -49,8 +52,8 @@ pub enum Lane {
 struct Link {
     address: String,
     lanes: HashMap<Lane, Channel>,
-    /// By [`RoundSize`]. Calls that are no rounds go with the small ones.
-    rpc_connections: [Option<RpcConnection>; 2],
+    /// By [`RoundSize`]. Each comes with the founding that it was introduced with.
+    bare: [Option<(Connection, Bytes)>; 2],
     cut: CancellationToken,
 }
 
@@ -65,6 +68,16 @@ pub trait Answerer: Send + Sync {
     fn screen(&self, from: ServerId, name: Option<&str>, request: &Request) -> Result<()>;
 
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes>;
+
+    /// What answers the queries that a peer has for this `recipient`, if that peer may ask.
+    fn readable(&self, _from: ServerId, _recipient: Recipient) -> Result<Readable> {
+        Err(Code::PermissionDenied.because("only a member may send queries"))
+    }
+}
+
+pub enum Readable {
+    Extents(Holder),
+    Base(Store),
 }
 
 pub struct Links {
@@ -80,7 +93,7 @@ pub struct Links {
     names: Arc<Names>,
     /// Peers to route around, with the reason.
     suspects: Mutex<BTreeMap<ServerId, String>>,
-    pub sent_bytes: AtomicU64,
+    pub sent_bytes: Arc<AtomicU64>,
     /// This server, if it has both roles.
     pub own: OnceLock<Weak<dyn Answerer>>,
 }
@@ -209,35 +222,11 @@ impl Links {
         if self.config.store.mirror {
             return self.call_raw(to, Lane::Control, request, STORE_TIMEOUT).await;
         }
-        let connection = self.rpc_connection(to, RoundSize::Small)?;
-        Self::reply_in(to, connection.call(self.envelope(to, request)).await)
-    }
-
-    /// [`peers::Peers::post`], to another server.
-    pub fn post_to_store(&self, to: ServerId, size: RoundSize, body: Bytes, then: peers::OnReply) {
-        let connection = match self.rpc_connection(to, size) {
-            Ok(connection) => connection,
-            Err(error) => return drop(self.reads_runtime.spawn(async { then(Err(error)) })),
-        };
-        let envelope = self.envelope(to, &Request::Store(body));
-        let then = move |outcome| then(Self::reply_in(to, outcome));
-        if let Err((failure, then)) = connection.post(envelope, Some(peers::READS_TIMEOUT), then) {
-            self.reads_runtime.spawn(async move { then(Err(failure)) });
-        }
+        self.bare(to, RoundSize::Small)?.call(Recipient::Server, &codec::encode(request)).await
     }
 
     pub fn keep_open_for_large_rounds(&self, to: ServerId) {
-        let _a_round_finds_its_own_error = self.rpc_connection(to, RoundSize::Large);
-    }
-
-    fn reply_in(from: ServerId, outcome: Outcome) -> Result<Bytes> {
-        match outcome {
-            Ok(answer) if answer.failed => Err(codec::decode("a peer's error", &answer.data)?),
-            Ok(answer) => Ok(answer.data),
-            Err(Failure::Refused) => Err(Self::refused_by(from)),
-            Err(Failure::Broken) => Err(unreachable(from, "its connection broke")),
-            Err(Failure::Late) => Err(unreachable(from, "it does not answer")),
-        }
+        let _a_round_finds_its_own_error = self.bare(to, RoundSize::Large);
     }
 
     /// Carries one store's request to another's.
@@ -254,17 +243,31 @@ impl Links {
 
     /// The error of [`Self::ask`] when nothing listens at the peer's address.
     pub fn refused_by(id: ServerId) -> Error {
-        unreachable(id, "it refuses connections")
+        connection::refused_by(id)
     }
 
-    fn rpc_connection(&self, to: ServerId, size: RoundSize) -> Result<RpcConnection> {
+    /// The bare connection to a peer, which is opened if need be.
+    pub fn bare(&self, to: ServerId, size: RoundSize) -> Result<Connection> {
+        let envelope = self.empty_envelope(to);
         let mut link = self.link(to)?;
-        if let Some(open) = link.rpc_connections[size as usize].as_ref().filter(|it| it.renew()) {
+        if let Some((open, founding)) = &link.bare[size as usize]
+            && *founding == envelope.founding
+            && open.renew()
+        {
             return Ok(open.clone());
         }
-        let started =
-            RpcConnection::start(self.dialer(&link), size, link.cut.clone(), &self.reads_runtime);
-        Ok(link.rpc_connections[size as usize].insert(started).clone())
+        let opening = Opening {
+            peer: to,
+            size,
+            introduction: envelope.encode_to_vec().into(),
+            cut: link.cut.clone(),
+            runtime: self.reads_runtime.clone(),
+            sent_bytes: self.sent_bytes.clone(),
+        };
+        let dialer = Dialer { delivery_timeout: Some(DELIVERY_TIMEOUT), ..self.dialer(&link) };
+        let started = Connection::start(opening, dialer.connect());
+        link.bare[size as usize] = Some((started.clone(), envelope.founding));
+        Ok(started)
     }
 
     /// Returns once the reply has begun.
@@ -287,6 +290,10 @@ impl Links {
     fn envelope(&self, to: ServerId, request: &Request) -> Envelope {
         let body = Bytes::from(codec::encode(request));
         self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
+        Envelope { body, ..self.empty_envelope(to) }
+    }
+
+    fn empty_envelope(&self, to: ServerId) -> Envelope {
         let position = self.position.borrow();
         Envelope {
             version: VERSION,
@@ -294,7 +301,7 @@ impl Links {
             founding: Bytes::copy_from_slice(&position.founding),
             from: self.config.id.0,
             to: to.0,
-            body,
+            body: Bytes::new(),
         }
     }
 
@@ -320,6 +327,7 @@ impl Links {
             tls: self.config.tls.clone(),
             admit: self.config.admit_peer.clone(),
             traffic: self.config.dialled_traffic.clone(),
+            delivery_timeout: None,
         }
     }
 
@@ -383,10 +391,7 @@ fn unreachable(id: ServerId, why: impl std::fmt::Display) -> Error {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::peer::{frames, proto::RpcRequest};
     use crate::{Member, Role};
-    use futures::stream;
-    use tokio::io::AsyncReadExt;
     use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
     /// Server 1's socket, and the config of one that calls it.
@@ -401,18 +406,19 @@ mod tests {
     async fn no_large_round_is_ahead_of_a_small_one_on_its_connection() {
         let (peer, config) = peer_and_caller().await;
         let links = Links::new(config.into(), watch::channel(<_>::default()).1, Handle::current());
-        let post = |size, body| links.post_to_store(ServerId(1), size, body, Box::new(drop));
-        (0..8).for_each(|_| post(RoundSize::Large, "large".into()));
-        post(RoundSize::Small, "small".into());
-        let is_small = |it: &RpcRequest| it.envelope.iter().any(|it| it.body.ends_with(b"small"));
-        let connections = stream::repeat(&peer).then(async |peer| {
-            let mut socket = peer.accept().await.unwrap().0;
-            socket.read_u8().await.unwrap();
-            frames::read(socket).map(Result::unwrap).enumerate().boxed()
-        });
-        let requests = connections.flatten_unordered(None);
-        let mut small = std::pin::pin!(requests.filter(|(_, it)| std::future::ready(is_small(it))));
-        assert_eq!(small.next().await.map(|(ahead, it)| (ahead, it.gives_way)), Some((0, false)));
+        let post = |size, body: &'static [u8]| {
+            tokio::spawn(links.bare(ServerId(1), size).unwrap().call(Recipient::Extents, body))
+        };
+        (0..8).for_each(|_| drop(post(RoundSize::Large, b"large")));
+        let small = post(RoundSize::Small, b"small");
+        for _ in 0..2 {
+            let ahead = AtomicU64::new(0);
+            let answer = move |_, _| {
+                std::future::ready(Ok(ahead.fetch_add(1, Ordering::Relaxed).to_string().into()))
+            };
+            tokio::spawn(connection::serve(peer.accept().await.unwrap().0, |_| answer));
+        }
+        assert_eq!(small.await.unwrap().unwrap(), "0");
     }
 
     #[tokio::test]

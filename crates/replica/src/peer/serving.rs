@@ -1,9 +1,7 @@
 //! Takes peers' requests off the wire, and refuses strangers.
 
 use super::{
-    Answerer, Links, MAX_MESSAGE_BYTES, PIECE_BYTES, Socket, VERSION,
-    frames::serve_rpc,
-    pieces,
+    Answerer, Links, MAX_MESSAGE_BYTES, PIECE_BYTES, Readable, Request, Socket, VERSION, pieces,
     proto::{
         Envelope, Piece,
         peer_server::{Peer, PeerServer},
@@ -11,9 +9,12 @@ use super::{
 };
 use crate::schema::codec;
 use bytes::Bytes;
+use forkwood_sched::when_woken;
+use forkwood_spread::connection::{self, Recipient};
 use forkwood_trees::{Code, Result, ServerId};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use std::sync::{Arc, atomic::Ordering};
+use prost::Message;
+use std::sync::{Arc, OnceLock, atomic::Ordering};
 use tonic::{Response, Status, Streaming, service::Routes};
 
 /// Answers the other servers of the cluster.
@@ -44,8 +45,17 @@ impl PeerService {
 
     /// Answers on this task. The socket's first byte, still unread, is [`crate::RPC_MARK`].
     pub async fn serve_rpc(&self, socket: impl Socket) -> std::io::Result<()> {
-        let answers = serve_rpc(socket, |envelope| self.serve(envelope));
-        self.answerer.stop().run_until_cancelled(answers).await.unwrap_or(Ok(()))
+        let caller = &OnceLock::new();
+        let meet = |introduction| {
+            // One that is garbled is refused for its version.
+            let caller = caller.get_or_init(|| Envelope::decode(introduction).unwrap_or_default());
+            move |recipient, body| self.answer(caller, recipient, body)
+        };
+        tokio::select! {
+            biased;
+            () = when_woken(self.answerer.stop().cancelled()) => Ok(()),
+            ended = connection::serve(socket, meet) => ended,
+        }
     }
 
     pub(crate) async fn reply(&self, envelope: Envelope) -> Result<Bytes, Status> {
@@ -58,11 +68,25 @@ impl PeerService {
     }
 
     pub(crate) async fn serve(&self, envelope: Envelope) -> Result<Bytes> {
-        admit(self.answerer.links(), &envelope)?;
-        let request = codec::decode("a peer's request", &envelope.body)?;
-        let from = ServerId(envelope.from);
-        self.answerer.screen(from, self.caller.as_ref().map(|name| &*name.0), &request)?;
-        let reply = self.answerer.clone().answer(from, request).await?;
+        self.answer(&envelope, Recipient::Server, envelope.body.clone()).await
+    }
+
+    async fn answer(&self, caller: &Envelope, recipient: Recipient, body: Bytes) -> Result<Bytes> {
+        admit(self.answerer.links(), caller)?;
+        let from = ServerId(caller.from);
+        let name = self.caller.as_ref().map(|name| &*name.0);
+        let reply = if recipient == Recipient::Server {
+            let request = codec::decode("a peer's request", &body)?;
+            self.answerer.screen(from, name, &request)?;
+            self.answerer.clone().answer(from, request).await?
+        } else {
+            // Queries give out state, as a store's other requests do.
+            self.answerer.screen(from, name, &Request::Store(Bytes::new()))?;
+            match self.answerer.readable(from, recipient)? {
+                Readable::Extents(holder) => holder.answer_queries(&body).await?,
+                Readable::Base(store) => store.answer_queries(&body).await?,
+            }
+        };
         self.answerer.links().sent_bytes.fetch_add(reply.len() as u64, Ordering::Relaxed);
         Ok(reply)
     }

@@ -2,7 +2,7 @@
 
 use crate::{
     Role,
-    peer::{Answerer, HEARTBEAT_PERIOD, Links, Request},
+    peer::{Answerer, HEARTBEAT_PERIOD, Links, Readable, Request},
     raft::{Floor, Host, chosen, evidence::Furthest, lost, tail, tenure, to_leader},
     roles::{confirm, control, feed, holder::HolderNode, identities, submit, voter},
     running::outgrown,
@@ -11,6 +11,7 @@ use crate::{
     upkeep::{abridge, expulsion, gossip},
 };
 use bytes::Bytes;
+use forkwood_spread::connection::Recipient;
 use forkwood_trees::{Code, Result, ServerId};
 use std::sync::Arc;
 use tokio_util::sync::CancellationToken;
@@ -27,6 +28,14 @@ impl Answerer for Host {
 
     fn screen(&self, from: ServerId, name: Option<&str>, request: &Request) -> Result<()> {
         self.admission.screen(from, name, request)
+    }
+
+    fn readable(&self, from: ServerId, recipient: Recipient) -> Result<Readable> {
+        self.admit(from)?;
+        match recipient {
+            Recipient::Base => self.applier.store().map(Readable::Base),
+            _ => Err(Code::Unavailable.because("this server holds no extent")),
+        }
     }
 
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
@@ -67,6 +76,14 @@ impl Answerer for Roles {
 
     fn screen(&self, from: ServerId, name: Option<&str>, request: &Request) -> Result<()> {
         self.host.screen(from, name, request)
+    }
+
+    fn readable(&self, from: ServerId, recipient: Recipient) -> Result<Readable> {
+        if recipient != Recipient::Extents {
+            return self.host.readable(from, recipient);
+        }
+        self.host.admit(from)?;
+        self.holder.store().map(Readable::Extents)
     }
 
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {

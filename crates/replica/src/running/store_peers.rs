@@ -8,6 +8,10 @@ use crate::{
     upkeep::relay,
 };
 use bytes::Bytes;
+use forkwood_spread::{
+    Network,
+    connection::{Connection, RoundSize},
+};
 use forkwood_store::{
     BlockSet, Floor, OpenError, Options, Store, lacks_archive,
     peers::{self, Peers},
@@ -18,7 +22,6 @@ use std::{
     collections::BTreeSet,
     sync::{Arc, Weak},
 };
-use tokio::runtime::Handle;
 
 pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     if lacks_history(node).await {
@@ -53,7 +56,8 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     });
     let (store, position) = opened.await.map_err(OpenError::Refused)??;
     let carrier = node.links.reads_runtime.enter();
-    store.connect(node.me.id, StorePeers::new(node));
+    let peers = StorePeers::new(node);
+    store.connect_over(Some(peers.clone()), node.me.id, peers);
     drop(carrier);
     node.applier.install(store, position);
     node.progress.lock().copying = None;
@@ -86,6 +90,14 @@ pub struct StorePeers {
 impl StorePeers {
     pub fn new(node: &Arc<Node>) -> Arc<Self> {
         Arc::new(Self { node: Arc::downgrade(node) })
+    }
+}
+
+impl Network for StorePeers {
+    fn connection(&self, holder: ServerId, size: RoundSize) -> Option<Result<Connection>> {
+        let node =
+            self.node.upgrade().filter(|it| holder != it.me.id && !it.stop.is_cancelled())?;
+        Some(node.links.bare(holder, size))
     }
 }
 
@@ -133,20 +145,6 @@ impl Peers for StorePeers {
             let node = node.ok_or_else(|| Code::Unavailable.because("this server has stopped"))?;
             node.unless_stopped(node.links.ask_store(to, lane, body)).await
         })
-    }
-
-    fn post(
-        &self,
-        to: ServerId,
-        size: peers::RoundSize,
-        body: Bytes,
-        runtime: &Handle,
-        then: peers::OnReply,
-    ) {
-        match self.node.upgrade().filter(|node| to != node.me.id && !node.stop.is_cancelled()) {
-            Some(node) => node.links.post_to_store(to, size, body, then),
-            None => peers::post_in_a_task(self, to, body, runtime, then),
-        }
     }
 
     fn keepers(&self, id: ProposalId, denials: &Denials) -> Vec<ServerId> {

@@ -20,7 +20,9 @@ use forkwood_proto::{
 use forkwood_replica::{
     HolderServer, PeerName, PeerService, RPC_MARK, ReplicaConfig, StatusSource,
 };
+use forkwood_spread::connection::DELIVERY_TIMEOUT;
 use forkwood_trees::Result;
+use futures::FutureExt;
 use hyper::server::conn::http2;
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
@@ -108,15 +110,15 @@ impl Entrance for PeersOnly {
     }
 
     async fn admit(self: Arc<Self>, tls: Option<Arc<Gate>>, tcp: Counted) -> Result<(), Failure> {
-        let (name, pass, socket): (_, Option<Pass>, Box<dyn Socket>) = match tls {
+        let (pass, serving): (Option<Pass>, _) = match tls {
             Some(tls) => {
                 let (identity, pass, socket) = tls.admit(tcp).await?;
                 identity.require(Access::Peer)?;
-                (Some(PeerName(identity.name.into())), Some(pass), Box::new(socket))
+                let service = self.service.for_caller(Some(PeerName(identity.name.into())));
+                (Some(pass), serve_peer(service, socket, |tls| tls.get_ref().0).boxed())
             }
-            None => (None, None, Box::new(tcp)),
+            None => (None, serve_peer(self.service.for_caller(None), tcp, |tcp| tcp).boxed()),
         };
-        let serving = serve_peer(self.service.for_caller(name), socket);
         self.spawn(async move {
             let ended = tokio::select! {
                 biased;
@@ -131,9 +133,14 @@ impl Entrance for PeersOnly {
     }
 }
 
-async fn serve_peer(service: PeerService, socket: Box<dyn Socket>) -> Result<(), Failure> {
+async fn serve_peer<S: Socket + 'static>(
+    service: PeerService,
+    socket: S,
+    tcp_of: fn(&S) -> &Counted,
+) -> Result<(), Failure> {
     let mut socket = BufReader::with_capacity(1, socket);
     if timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await?? == [RPC_MARK] {
+        tcp_of(socket.get_ref()).give_up_after(DELIVERY_TIMEOUT);
         return Ok(service.serve_rpc(socket).await?);
     }
     let routes = TowerToHyperService::new(service.routes().prepare());
@@ -145,6 +152,6 @@ async fn serve_peer(service: PeerService, socket: Box<dyn Socket>) -> Result<(),
         .initial_connection_window_size(wire::CONNECTION_WINDOW_BYTES)
         .max_concurrent_streams(wire::MAX_STREAMS)
         .max_pending_accept_reset_streams(wire::MAX_STREAMS as usize)
-        .serve_connection(TokioIo::new(socket), routes);
+        .serve_connection(TokioIo::new(Box::new(socket) as Box<dyn Socket>), routes);
     Ok(connection.await?)
 }

@@ -299,7 +299,7 @@ async fn serve_connection(
 
 pub(crate) async fn until_void(pass: Option<Pass>) -> Failure {
     match pass {
-        Some(pass) => pass.until_void().await.into(),
+        Some(pass) => forkwood_sched::when_woken(pass.until_void()).await.into(),
         None => std::future::pending().await,
     }
 }

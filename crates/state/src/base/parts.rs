@@ -42,6 +42,11 @@ impl PartSet {
         }
     }
 
+    /// One that was decoded need not be.
+    pub fn is_well_formed(&self) -> bool {
+        self.0.is_sorted_by(|a, b| a.0 < b.0) && self.0.iter().all(|&(_, word)| word != 0)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -67,7 +67,7 @@ pub struct Reply {
     pub searched: PartSet,
     /// In the order of their queries.
     pub hits: Vec<Hit>,
-    /// They follow the rest of the message as they are, so that the asker need not copy them.
+    /// They travel as they are, so that neither end need copy them.
     #[serde(skip)]
     pub records: Bytes,
     /// How long the holder worked on it.
@@ -128,10 +128,12 @@ struct Located<'a> {
 }
 
 impl Located<'_> {
-    /// At least those of its records.
+    /// At least those of its records, and of its hit when that is encoded behind them.
     fn bytes(&self) -> usize {
         let path_bytes = usize::from(STRIPE_LEVEL + 1) * NODE_BYTES;
-        self.first.bytes(self.layout.kind) + usize::from(self.query.with_path) * path_bytes
+        size_of::<Hit>()
+            + self.first.bytes(self.layout.kind)
+            + usize::from(self.query.with_path) * path_bytes
     }
 
     fn records(&self) -> impl Iterator<Item = Record> + use<> {
@@ -162,7 +164,8 @@ impl HeldParts {
         let located = self.locate_all(&parts, queries, &suggested);
         let mut batch = wanting(&located);
         batch.wait().await?;
-        let mut records = Vec::with_capacity(located.iter().map(Located::bytes).sum());
+        let mut records =
+            Vec::with_capacity(located.iter().map(Located::bytes).sum::<usize>() + 128);
         let mut hits = Vec::with_capacity(located.len());
         hits.extend(located.iter().filter_map(|it| self.copy_hit(it, &mut batch, &mut records)));
         let mut reply = Reply { searched, hits, records: records.into(), ..Reply::default() };

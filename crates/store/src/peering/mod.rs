@@ -11,12 +11,13 @@ use forkwood_forks::owner::Owner;
 use forkwood_forks::publish::PublicationId;
 use forkwood_forks::weight::Weight;
 use forkwood_sched::{self as sched, Share};
+use forkwood_spread::Network;
 use forkwood_state::command::Candidate;
 use forkwood_state::disk_state::DiskState;
 use forkwood_transfer::donors::Holdings;
 use forkwood_transfer::peers::copy::CopyRequest;
 use forkwood_transfer::peers::publication::Announcement;
-use forkwood_transfer::peers::{Link, Peers, Request, answer_read, decode, encode};
+use forkwood_transfer::peers::{Link, Peers, Request, decode, encode};
 use forkwood_transfer::slice::cut_slice;
 use forkwood_trees::{Code, Parent, Result, ServerId};
 use std::sync::Arc;
@@ -31,10 +32,25 @@ impl Store {
     /// Gives the store its peers, to repair damage from and to read a spread base from. Call it
     /// once, inside the runtime that is to carry the requests. `me` is this server's id.
     pub fn connect(&self, me: ServerId, peers: Arc<dyn Peers>) {
+        self.connect_over(None, me, peers);
+    }
+
+    /// [`Store::connect`], with the connections that its reads of holders are to take.
+    pub fn connect_over(
+        &self,
+        network: Option<Arc<dyn Network>>,
+        me: ServerId,
+        peers: Arc<dyn Peers>,
+    ) {
         let link = self.inner.link.get_or_init(|| Link::new(peers));
         self.inner.proposals.server.get_or_init(|| me);
         self.inner.publications.connect(me, link);
-        self.inner.reader.connect(link, &self.inner.chain);
+        self.inner.reader.connect(link, network, &self.inner.chain);
+    }
+
+    /// Answers a message of queries from the parts of its base. Only trusted servers may be let in.
+    pub async fn answer_queries(&self, message: &[u8]) -> Result<Bytes> {
+        forkwood_spread::answer(&self.inner.forest.base, message).await
     }
 
     /// Answers what another store gave to its [`Peers::ask`]. Only trusted servers may be let in.
@@ -42,7 +58,7 @@ impl Store {
         let inner = self.inner.clone();
         let base = &self.inner.forest.base;
         match decode(&request)? {
-            Request::ReadParts(lists) => answer_read(base, &lists).await,
+            Request::ReadParts(message) => self.answer_queries(&message).await,
             Request::Read(_) => Err(Code::Unavailable.because("this server holds no extent")),
             Request::Holdings => Ok(encode(&Holdings::of_base(&inner.forest.base))),
             Request::FinalHeader(block) => {

@@ -1,7 +1,6 @@
 //! Typed requests with deadlines, for tasks and for the store's own threads.
 
-use super::request::encode_into;
-use super::{OnReply, Peers, Request, RoundSize, decode, encode, within};
+use super::{Peers, Request, decode, encode, within};
 use bytes::Bytes;
 use forkwood_sched as sched;
 use forkwood_trees::{Code, Result, ServerId};
@@ -55,12 +54,6 @@ impl Link {
         let deadline = request.deadline();
         let request = encode(request);
         async move { within(deadline, peer, peers.ask(peer, lane, request)).await }
-    }
-
-    /// See [`Peers::post`].
-    pub fn post(&self, peer: ServerId, size: RoundSize, request: &Request, then: OnReply) {
-        let bytes = postcard::experimental::serialized_size(request).unwrap_or_default();
-        self.peers.post(peer, size, encode_into(bytes, request).into(), &self.runtime, then);
     }
 
     pub fn ask_blocking<R>(&self, peer: ServerId, request: &Request) -> Result<R>

@@ -6,26 +6,19 @@ use super::{Lane, READS_TIMEOUT};
 use bytes::Bytes;
 use forkwood_state::base::damage::Suspect;
 use forkwood_state::base::piece::Piece;
-use forkwood_state::base::{
-    HeldParts,
-    query::{Query, Reply},
-};
 use forkwood_trees::{
-    BlockNumber, Code, Error, ExtentId, ExtentLevel, Field, Parent, ProposalId, Result, ServerId,
+    BlockNumber, Code, Error, ExtentId, ExtentLevel, Parent, ProposalId, Result, ServerId,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
 
-/// A batcher never puts this many in one request.
-const MAX_REQUEST_QUERIES: usize = 4096;
-
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// [`Request::Read`] of the receiver's base, and not of the extents that it may hold beside it.
-    ReadParts(Vec<Bytes>),
-    /// Lists of queries, each encoded as a `Vec<Query>`: one `Reply` for them all.
-    Read(Vec<Bytes>),
+    ReadParts(Bytes),
+    /// A message of the `spread` crate, to a holder in the same process: its reply, as it is.
+    Read(Bytes),
     /// What the receiver has of the base: `Holdings`.
     Holdings,
     /// A piece as at `block`, or if that is past, at the oldest block that the receiver can read.
@@ -144,47 +137,10 @@ pub fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("a message is plain data").into()
 }
 
-/// [`encode`] into room for `bytes`, for a message that is sent too often to let its buffer grow.
-pub(crate) fn encode_into(bytes: usize, message: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(message, Vec::with_capacity(bytes)).expect("a message is plain data")
-}
-
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(malformed)
 }
 
 fn malformed(error: postcard::Error) -> Error {
     Code::InvalidArgument.because(format!("a malformed message: {error}"))
-}
-
-/// One of the lists of a [`Request::Read`].
-pub fn encode_queries(queries: &[Query]) -> Bytes {
-    encode_into(size_of_val(queries), &queries).into()
-}
-
-/// The reply of `here` to a [`Request::Read`].
-pub async fn answer_read(here: &HeldParts, lists: &[Bytes]) -> Result<Bytes> {
-    let mut queries =
-        Vec::with_capacity(lists.iter().map(|it| it.len() / size_of::<Field>()).sum());
-    for list in lists {
-        let (count, mut rest) = postcard::take_from_bytes::<usize>(list).map_err(malformed)?;
-        if count > MAX_REQUEST_QUERIES - queries.len() {
-            return Err(Code::InvalidArgument.because("a request for too many records"));
-        }
-        for _ in 0..count {
-            let query;
-            (query, rest) = postcard::take_from_bytes(rest).map_err(malformed)?;
-            queries.push(query);
-        }
-    }
-    let reply = here.answer(&queries).await?;
-    let room = size_of::<Reply>() + size_of_val(&*reply.hits) + reply.records.len();
-    let mut message = encode_into(room, &reply);
-    message.extend_from_slice(&reply.records);
-    Ok(message.into())
-}
-
-pub fn decode_reply(message: &Bytes) -> Result<Reply> {
-    let (reply, records) = postcard::take_from_bytes(message).map_err(malformed)?;
-    Ok(Reply { records: message.slice_ref(records), ..reply })
 }

@@ -2,11 +2,12 @@
 
 use super::{node::HolderNode, status::status};
 use crate::{
-    peer::{Answerer, Links, Request},
+    peer::{Answerer, Links, Readable, Request},
     schema::codec,
     state::node::blocking,
 };
 use bytes::Bytes;
+use forkwood_spread::connection::Recipient;
 use forkwood_trees::{Code, Result, ServerId};
 use prost::Message;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -24,6 +25,14 @@ impl Answerer for HolderNode {
 
     fn screen(&self, from: ServerId, name: Option<&str>, request: &Request) -> Result<()> {
         self.admission.screen(from, name, request)
+    }
+
+    fn readable(&self, from: ServerId, recipient: Recipient) -> Result<Readable> {
+        self.admission.check(from)?;
+        match recipient {
+            Recipient::Extents => self.store().map(Readable::Extents),
+            _ => Err(Code::InvalidArgument.because("a holder has only extents")),
+        }
     }
 
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes> {
