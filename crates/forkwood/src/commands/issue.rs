@@ -17,7 +17,8 @@ pub enum Command {
         /// Its identity, which owns its forks and has its own share of each server
         name: String,
         /// reader (reads and forks), proposer (also builds in secret and publishes), committer
-        /// (also commits), admin (everything) or mirror (reads, and runs a mirror)
+        /// (also commits), sequencer (also rewinds and finalizes), admin (everything) or mirror
+        /// (reads, and runs a mirror)
         #[arg(long, value_parser = client_role)]
         role: Access,
         /// The directory that `init` or `cluster up` wrote
@@ -163,5 +164,5 @@ fn check_is_known(zone: &String, layout: &Layout) -> Result<()> {
 
 fn client_role(name: &str) -> Result<Access> {
     let role = name.parse().ok().filter(|role| *role != Access::Peer);
-    role.context("must be reader, mirror, proposer, committer or admin")
+    role.context("must be reader, mirror, proposer, committer, sequencer or admin")
 }

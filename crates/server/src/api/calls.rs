@@ -54,6 +54,7 @@ pub(crate) struct Router {
 fn role_for(path: &str) -> Access {
     match path.strip_prefix(SERVICE_PATH) {
         Some("Outcome" | "CommitProposal" | "HoldHead" | "RaiseVersion") => Access::Committer,
+        Some("Rewind" | "Finalize") => Access::Sequencer,
         Some("PublishProposal") => Access::Proposer,
         Some("Describe" | "Fork" | "Read" | "Tip" | "GetHeader" | "CanonicalAt") => Access::Reader,
         Some("WatchTip" | "Events" | "Changes" | "Status" | "Overview" | "FindHeader") => {

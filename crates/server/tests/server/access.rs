@@ -16,8 +16,9 @@ async fn each_role_may_do_its_own_and_no_more() {
     let cluster = Cluster::of(1).await;
     for role in Access::ALL {
         let client = cluster.client("someone", role).await;
-        let (commits, administers) =
-            (matches!(role, Access::Committer | Access::Admin), role == Access::Admin);
+        let administers = role == Access::Admin;
+        let sequences = administers || role == Access::Sequencer;
+        let commits = sequences || role == Access::Committer;
         let builds = commits || role == Access::Proposer;
         let sealed = client.fork(None).await.unwrap().seal().await.unwrap().id;
         assert_eq!(is_denied(client.publish_proposal(sealed).await), !builds, "{role}");
@@ -28,8 +29,8 @@ async fn each_role_may_do_its_own_and_no_more() {
         assert_eq!(is_denied(fork.commit(vec![]).await), !commits, "{role}");
         assert_eq!(is_denied(client.outcome(AttemptId(1)).await), !commits, "{role}");
         let tip = client.tip().await.unwrap().number;
-        assert_eq!(is_denied(client.rewind(tip, tip).await), !administers, "{role}");
-        assert_eq!(is_denied(client.finalize(tip).await), !administers, "{role}");
+        assert_eq!(is_denied(client.rewind(tip, tip).await), !sequences, "{role}");
+        assert_eq!(is_denied(client.finalize(tip).await), !sequences, "{role}");
         assert_eq!(is_denied(client.forks_on(1).await), !administers, "{role}");
         let undrained = client.on(1).administer(AdminCommand::Drain(false)).await;
         assert_eq!(is_denied(undrained), !administers, "{role}");

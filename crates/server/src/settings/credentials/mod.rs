@@ -26,7 +26,9 @@ pub enum Access {
     Proposer,
     /// May do all that a proposer may, and commit.
     Committer,
-    /// May do all that a committer may, and rewind, finalize and administer.
+    /// May do all that a committer may, and rewind and finalize.
+    Sequencer,
+    /// May do all that a sequencer may, and administer.
     Admin,
     /// May read, and pull what a mirror needs.
     Mirror,
@@ -35,14 +37,22 @@ pub enum Access {
 }
 
 impl Access {
-    pub const ALL: [Self; 6] =
-        [Self::Reader, Self::Proposer, Self::Committer, Self::Admin, Self::Mirror, Self::Peer];
+    pub const ALL: [Self; 7] = [
+        Self::Reader,
+        Self::Proposer,
+        Self::Committer,
+        Self::Sequencer,
+        Self::Admin,
+        Self::Mirror,
+        Self::Peer,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Reader => "reader",
             Self::Proposer => "proposer",
             Self::Committer => "committer",
+            Self::Sequencer => "sequencer",
             Self::Admin => "admin",
             Self::Mirror => "mirror",
             Self::Peer => "peer",
@@ -52,8 +62,9 @@ impl Access {
     pub fn includes(self, other: Self) -> bool {
         match other {
             Self::Reader => true,
-            Self::Proposer => matches!(self, Self::Proposer | Self::Committer | Self::Admin),
-            Self::Committer => matches!(self, Self::Committer | Self::Admin),
+            Self::Proposer => self == other || self.includes(Self::Committer),
+            Self::Committer => self == other || self.includes(Self::Sequencer),
+            Self::Sequencer => self == other || self.includes(Self::Admin),
             Self::Admin | Self::Mirror | Self::Peer => self == other,
         }
     }
