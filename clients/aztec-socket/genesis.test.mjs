@@ -86,6 +86,12 @@ describe('genesis', { concurrency: 4 }, () => {
     await assert.rejects(run({ dir: `${bed.dir}/node` }, '--aztec-header', 6), /another header/);
   });
 
+  test('a cluster with another hash is refused', async (context) => {
+    const bed = Bed.for(context);
+    const cluster = await bed.cluster('--voters', 1, '--profile', 'aztec-5', '--hash', 'sha256');
+    await assert.rejects(run(bed, '--cluster', cluster), /the hash sha256.*poseidon2/);
+  });
+
   test('with the other header and no blocks, a store is made anew and a cluster is refused', async (context) => {
     const bed = Bed.for(context);
     const node = await bed.start(FORKWOOD, 'node', { more: OLDER });

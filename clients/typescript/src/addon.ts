@@ -15,8 +15,8 @@ type Check<T> = (
 ) => Promise<T>;
 
 export interface Addon {
-  /** The sponge of two to five fields, laid end to end. */
-  hash(fields: Uint8Array): Buffer;
+  /** The named hash of two to five fields, laid end to end. */
+  hash(name: string, fields: Uint8Array): Buffer;
   verify: Check<PartialState>;
   replay: Check<NativeReplay>;
 }

@@ -294,7 +294,10 @@ export class Client implements AsyncDisposable {
     const { metadata, tree, root } = by as { metadata?: Uint8Array; tree: string; root: Field };
     const key: proto.HeaderKey['key'] =
       metadata === undefined
-        ? { $case: 'root', value: { tree: this.genesis.id(tree), key: pack([root]) } }
+        ? {
+            $case: 'root',
+            value: { tree: this.genesis.id(tree), key: pack([root], this.genesis.hash) },
+          }
         : { $case: 'metadata', value: this.genesis.commitContent(metadata).metadata };
     const request = encode(proto.HeaderKey, { key });
     return this.genesis.header(await this.#askHeader('FindHeader', [request]));

@@ -330,7 +330,12 @@ export class Fork extends View implements AsyncDisposable {
   #items(name: string, items: readonly Item[]): proto.Items {
     const tree = this.genesis.id(name);
     if (this.genesis.tree(name).kind !== 'indexed_map') {
-      return { tree, keys: pack(items as Field[]), values: Buffer.alloc(0), zeroValues: false };
+      return {
+        tree,
+        keys: pack(items as Field[], this.genesis.hash),
+        values: Buffer.alloc(0),
+        zeroValues: false,
+      };
     }
     if (!list('items', items).every((item) => Array.isArray(item) && item.length === 2)) {
       throw invalid(`the items of "${name}" are [key, value] pairs`);
@@ -338,8 +343,14 @@ export class Fork extends View implements AsyncDisposable {
     const pairs = items as [Field, Field][];
     return {
       tree,
-      keys: pack(pairs.map(([key]) => key)),
-      values: pack(pairs.map(([, v]) => v)),
+      keys: pack(
+        pairs.map(([key]) => key),
+        this.genesis.hash,
+      ),
+      values: pack(
+        pairs.map(([, v]) => v),
+        this.genesis.hash,
+      ),
       zeroValues: false,
     };
   }

@@ -5,30 +5,35 @@ import type { CommitContent } from './channel.js';
 import { orZero, pack } from './field.js';
 import type * as proto from './generated/forkwood.js';
 import { entries, invalid, whole } from './input.js';
+import { HASHES, type HashName } from './proofs/hashing.js';
 import type { ExpectedRoots, Header, Proposal, Roots, Tree } from './types.js';
 
 const KINDS = ['append_only', 'indexed_set', 'indexed_map'] as const;
 
 export class Genesis {
   readonly trees: readonly Tree[];
+  /** The hash of all its trees. */
+  readonly hash: HashName;
 
   /** @internal */
   constructor(trees: readonly Tree[]) {
     this.trees = trees;
+    this.hash = trees[0]?.hash ?? 'poseidon2';
   }
 
   /** @internal */
   static described({ trees, genesisToml, refusesPadding }: proto.Description): Genesis {
-    const specs = parse(genesisToml, { integersAsBigInt: true }).trees as Record<
-      string,
-      bigint | undefined
-    >[];
+    const file = parse(genesisToml, { integersAsBigInt: true });
+    const specs = file.trees as Record<string, bigint | undefined>[];
+    const hash = HASHES.find((hash) => hash === (file.hash ?? 'poseidon2'));
+    if (!hash) throw invalid(`this state has the hash ${file.hash}, which needs a later client`);
     const described = trees.map(({ name, kind, height }, id) => {
       const { node_separator: nodeSeparator, leaf_separator: leafSeparator } = specs[id] ?? {};
       return {
         name,
         kind: KINDS[kind],
         height,
+        ...(hash !== 'poseidon2' && { hash }),
         ...(nodeSeparator !== undefined && { nodeSeparator }),
         ...(leafSeparator !== undefined && { leafSeparator }),
         ...(refusesPadding && KINDS[kind] !== 'append_only' && { refusesPadding }),
@@ -102,8 +107,8 @@ export class Genesis {
     if (!(metadata instanceof Uint8Array)) throw invalid('the metadata must be a buffer');
     const expected = entries('roots', roots).map(([name, state]) => {
       const tree = this.id(name);
-      if (state instanceof Uint8Array) return { tree, root: pack([state]) };
-      return { tree, root: pack([state?.root]), size: whole('size', state.size) };
+      if (state instanceof Uint8Array) return { tree, root: pack([state], this.hash) };
+      return { tree, root: pack([state?.root], this.hash), size: whole('size', state.size) };
     });
     return { metadata: Buffer.from(metadata), roots: expected };
   }

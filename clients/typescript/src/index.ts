@@ -6,7 +6,7 @@ export type { Fetches, KeyList } from './executor/base.js';
 export { ExecutorView, type ViewOptions, type ViewSizes } from './executor/executor-view.js';
 export type { ExecutorState } from './executor/state.js';
 export type { ViewTrees } from './executor/trees.js';
-export { type Field, field, MODULUS, toBigInt, toHex } from './field.js';
+export { type Field, field, MODULUS, toBigInt, toHex, word } from './field.js';
 export type { Fork } from './fork.js';
 export type { Server, ServerStatus } from './generated/forkwood.js';
 export type { Genesis } from './genesis.js';

@@ -45,7 +45,7 @@ export class NamedView extends View {
   /** @internal Has the servers that take validators look these keys up, as `sharedValues` does. */
   publishKeys(tree: string, keys: readonly Field[]): Promise<void> {
     const form = proto.Get_Form.SHARED_VALUES;
-    const value = { tree: this.genesis.id(tree), keys: pack(keys), form };
+    const value = { tree: this.genesis.id(tree), keys: pack(keys, this.genesis.hash), form };
     const request = encode(proto.ReadRequest, {
       ...this.parent,
       ops: [{ op: { $case: 'get', value } }],

@@ -61,7 +61,7 @@ export abstract class View {
 
   /** The leaf with the largest key that is at most `key`. Indexed trees only. */
   async lowLeaf(tree: string, key: Field): Promise<LowLeaf> {
-    const value = { tree: this.genesis.id(tree), key: pack([key]) };
+    const value = { tree: this.genesis.id(tree), key: pack([key], this.genesis.hash) };
     return this.run({ $case: 'lowLeaf', value }, 'lowLeaf');
   }
 
@@ -77,7 +77,7 @@ export abstract class View {
     const form = options('`get`', given, 'paths').paths
       ? proto.Get_Form.PATHS
       : proto.Get_Form.LEAVES;
-    const value = { tree: this.genesis.id(tree), keys: pack(keys), form };
+    const value = { tree: this.genesis.id(tree), keys: pack(keys, this.genesis.hash), form };
     const { entries } = await this.run({ $case: 'get', value }, 'entries');
     return entries.map(({ index, present, leaf, path }) => ({
       index,
@@ -90,7 +90,7 @@ export abstract class View {
   /** The proofs of `get` as one, in far fewer bytes. */
   async multiproof(tree: string, keys: readonly Field[]): Promise<Multiproof> {
     const form = proto.Get_Form.MULTIPROOF;
-    const value = { tree: this.genesis.id(tree), keys: pack(keys), form };
+    const value = { tree: this.genesis.id(tree), keys: pack(keys, this.genesis.hash), form };
     const { size, leaves, siblings } = await this.run({ $case: 'get', value }, 'multiproof');
     return {
       size,
@@ -121,7 +121,10 @@ export abstract class View {
     tree: string,
     keys: readonly Field[],
   ): Promise<(Field | undefined)[] | undefined> {
-    const knownKeys = { digest: Buffer.from(await blake3(pack(keys)), 'hex'), count: keys.length };
+    const knownKeys = {
+      digest: Buffer.from(await blake3(pack(keys, this.genesis.hash)), 'hex'),
+      count: keys.length,
+    };
     const value = { tree: this.genesis.id(tree), form: proto.Get_Form.SHARED_VALUES, knownKeys };
     const answer = await this.run({ $case: 'get', value }, 'values');
     return answer.keysUnknown ? undefined : valuesFromWire(answer, knownKeys.count);
@@ -132,14 +135,18 @@ export abstract class View {
     keys: readonly Field[],
     form: proto.Get_Form,
   ): Promise<(Field | undefined)[]> {
-    const value = { tree: this.genesis.id(tree), keys: pack(keys), form };
+    const value = { tree: this.genesis.id(tree), keys: pack(keys, this.genesis.hash), form };
     const answer = await this.run({ $case: 'get', value }, 'values');
     return valuesFromWire(answer, value.keys.length / FIELD_BYTES);
   }
 
   /** For each value (in an indexed tree, key) the lowest index at or after `from` that holds it. */
   async find(tree: string, values: readonly Field[], from = 0): Promise<(number | undefined)[]> {
-    const value = { tree: this.genesis.id(tree), values: pack(values), from: whole('from', from) };
+    const value = {
+      tree: this.genesis.id(tree),
+      values: pack(values, this.genesis.hash),
+      from: whole('from', from),
+    };
     return found(await this.run({ $case: 'find', value }, 'find'));
   }
 

@@ -18,10 +18,9 @@ pub fn create_cluster(dir: &Path, options: &LocalOptions) -> Result<LocalCluster
     LocalCluster::create(dir, &current_exe()?, options, &|leaves| bar.set_position(leaves))
 }
 
-/// Creates a local cluster of the default trees with this seed, and returns when it serves.
+/// Creates a local cluster of these trees with this seed, and returns when it serves.
 pub async fn start_seeded(dir: &Path, seed: Seed, local: LocalOptions) -> Result<LocalCluster> {
-    let local =
-        LocalOptions { genesis: Genesis { seed: Some(seed), ..Genesis::default() }, ..local };
+    let local = LocalOptions { genesis: Genesis { seed: Some(seed), ..local.genesis }, ..local };
     eprintln!("seeding {} leaves", seed.leaves);
     // On another thread, so that the caller can be stopped meanwhile.
     let dir = dir.to_owned();

@@ -10,8 +10,8 @@ use anyhow::{bail, ensure};
 use forkwood_access::target::{Target, connect};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Error, Genesis, Header, Height, Read, Result, TreeId, TreeSpec,
-    TreeState,
+    Answer, BlockNumber, Code, Error, Genesis, HashFunction, Header, Height, Read, Result, TreeId,
+    TreeSpec, TreeState,
 };
 use futures::{StreamExt, stream};
 use std::{
@@ -49,6 +49,11 @@ impl Backend {
             Some(config) => Target::Cluster(connect(config).await?),
             None => embedded(&store_dir, genesis)?,
         };
+        let hash = target.genesis().hash();
+        ensure!(
+            hash == HashFunction::Poseidon2,
+            "the state has the hash {hash}, and Aztec's circuits prove only trees with poseidon2"
+        );
         let has_blocks = match &target {
             Target::Embedded { store, replicated, .. } => {
                 *replicated || store.chain().next_number.0 > 1

@@ -1,13 +1,14 @@
 //! Options that several subcommands share.
 
 use anyhow::{Result, bail, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use forkwood_access::target::connect;
 use forkwood_aztec::SOCKET_HISTORY_BLOCKS;
 use forkwood_client::{Client, read_settings};
 use forkwood_cluster::layout::Holding;
 use forkwood_server::Role;
 use forkwood_store::{DEFAULT_HISTORY_BLOCKS, MAX_HISTORY_BLOCKS};
-use forkwood_trees::{ExtentLevel, Genesis, Seed};
+use forkwood_trees::{ExtentLevel, Genesis, HashFunction, Seed};
 use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
@@ -58,6 +59,9 @@ pub struct GenesisArgs {
     /// Built-in trees [default for a new state: ledgerline]
     #[arg(long, value_parser = Genesis::PROFILES)]
     profile: Option<String>,
+    /// The hash of the built-in trees [default for a new state: poseidon2]
+    #[arg(long, value_parser = hash_function(), conflicts_with = "genesis")]
+    hash: Option<HashFunction>,
     /// A file that describes your own trees
     #[arg(long, value_name = "GENESIS.TOML", conflicts_with = "profile")]
     genesis: Option<PathBuf>,
@@ -65,7 +69,8 @@ pub struct GenesisArgs {
 
 impl GenesisArgs {
     pub fn or_default(&self) -> Result<Genesis> {
-        Ok(self.given()?.unwrap_or_default())
+        let by_default = || Genesis::default().with_hash(self.hash.unwrap_or_default());
+        Ok(self.given()?.unwrap_or_else(by_default))
     }
 
     /// With `leaves` generated leaves, if there are any.
@@ -79,7 +84,12 @@ impl GenesisArgs {
 
     /// An existing state keeps its trees, so asking for others would give unexpected roots.
     pub fn check(&self, existing: &Genesis) -> Result<()> {
-        if let Some(given) = self.given()? {
+        let given = self.given()?;
+        if let Some(asked) = given.as_ref().map(Genesis::hash).or(self.hash) {
+            let has = existing.hash();
+            ensure!(has == asked, "this state has the hash {has}, and not {asked}");
+        }
+        if let Some(given) = given {
             let (has, asked) = (&existing.name, &given.name);
             ensure!(
                 existing.serves(&given),
@@ -89,12 +99,18 @@ impl GenesisArgs {
         Ok(())
     }
 
-    pub fn given(&self) -> Result<Option<Genesis>> {
-        match &self.genesis {
-            Some(file) => read_genesis(file).map(Some),
-            None => Ok(self.profile.as_deref().map(Genesis::profile).transpose()?),
+    fn given(&self) -> Result<Option<Genesis>> {
+        if let Some(file) = &self.genesis {
+            return read_genesis(file).map(Some);
         }
+        let profile = self.profile.as_deref().map(Genesis::profile).transpose()?;
+        Ok(profile.map(|profile| profile.with_hash(self.hash.unwrap_or_default())))
     }
+}
+
+pub fn hash_function() -> impl TypedValueParser<Value = HashFunction> {
+    PossibleValuesParser::new(HashFunction::ALL.map(HashFunction::name))
+        .try_map(|name| name.parse())
 }
 
 pub fn read_genesis(file: &Path) -> Result<Genesis> {

@@ -34,8 +34,10 @@ impl Genesis {
 #[pymethods]
 impl Genesis {
     #[staticmethod]
-    fn profile(name: &str) -> PyResult<Self> {
-        RustGenesis::profile(name).map(Self::new).map_err(raise)
+    #[pyo3(signature = (name, hash = "poseidon2"))]
+    fn profile(name: &str, hash: &str) -> PyResult<Self> {
+        let hash = hash.parse().map_err(raise)?;
+        RustGenesis::profile(name).map(|it| Self::new(it.with_hash(hash))).map_err(raise)
     }
 
     #[staticmethod]
@@ -45,6 +47,11 @@ impl Genesis {
 
     fn to_toml(&self) -> String {
         self.genesis.to_toml()
+    }
+
+    #[getter]
+    fn hash(&self) -> &'static str {
+        self.genesis.hash().name()
     }
 
     #[getter]

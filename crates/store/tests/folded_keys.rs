@@ -73,9 +73,12 @@ impl Leaves {
 
 #[test]
 fn blocks_of_every_key_shape_are_found_through_merges_and_restarts() {
-    for (seed, shape) in (0..18).zip(KeyShape::ALL.into_iter().cycle()) {
+    for (seed, shape) in (0..24).zip(KeyShape::ALL.into_iter().cycle()) {
         let dir = tempfile::tempdir().unwrap();
         let (disk, mut leaves) = (Disk::default(), Leaves::new(shape, seed));
+        if seed >= 18 {
+            leaves.source.widen();
+        }
         let mut index = leaves.build(&disk, dir.path(), if seed < 6 { 0 } else { 5000 });
         for block in 1..=200 {
             let count = [0, 1, 40, 150][leaves.source.rng.random_range(0..4)];

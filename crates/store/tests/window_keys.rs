@@ -84,8 +84,11 @@ fn check(index: &WindowKeys<Block>, window: &[Arc<Block>], view: &Block, source:
 
 #[test]
 fn every_view_finds_its_own_keys_through_rewinds_removals_and_rebuilds() {
-    for (seed, shape) in (0..12).zip(KeyShape::ALL.into_iter().cycle()) {
+    for (seed, shape) in (0..18).zip(KeyShape::ALL.into_iter().cycle()) {
         let mut source = shape.keys(seed);
+        if seed >= 12 {
+            source.widen();
+        }
         let mut index = WindowKeys::new(TreeId::NOTES);
         let mut window = vec![Arc::new(Block::default())];
         for number in 1..=200 {

@@ -1,6 +1,7 @@
 //! A witness proves what its tree holds or lacks, and a changed one proves nothing.
 
 use forkwood_trees::{Field, Item, Leaf, LeafIndex, TreeHasher, TreeKind, TreeSpec, Witness};
+use forkwood_trees::{HashFunction, Multiproof};
 
 const KINDS: [TreeKind; 3] = [TreeKind::AppendOnly, TreeKind::IndexedSet, TreeKind::IndexedMap];
 
@@ -12,11 +13,15 @@ struct Tree {
 }
 
 fn tree(kind: TreeKind) -> Tree {
+    tree_with(HashFunction::Poseidon2, kind)
+}
+
+fn tree_with(hash: HashFunction, kind: TreeKind) -> Tree {
     let spec = TreeSpec {
         name: "tree".into(),
         kind,
         height: 3,
-        hash: Default::default(),
+        hash,
         node_separator: None,
         leaf_separator: None,
         prefill: 4,
@@ -96,8 +101,68 @@ fn a_multiproof_without_leaves_holds_only_for_the_root_that_it_gives() {
     for kind in KINDS {
         let Tree { hasher, root, .. } = tree(kind);
         for siblings in [vec![root], vec![], vec![Field::from(5)], vec![root, root]] {
-            let proof = forkwood_trees::Multiproof { size: 4, leaves: vec![], siblings };
+            let proof = Multiproof { size: 4, leaves: vec![], siblings };
             assert_eq!(proof.verify(&hasher, root).is_some(), proof.siblings == [root]);
         }
+    }
+}
+
+/// `x + p`, which Poseidon2's kernels read as `x`.
+fn alias(x: Field) -> Field {
+    let p = "0x30644e72e131a029b85045b68181585d2833e84879b9709143e1f593f0000001".parse::<Field>();
+    let (mut sum, mut carry) = (x.to_bytes(), false);
+    for (byte, other) in sum.iter_mut().zip(p.unwrap().to_bytes()).rev() {
+        (*byte, carry) = byte.carrying_add(other, carry);
+    }
+    Field::new(sum)
+}
+
+fn as_multiproof(Witness { index, leaf, path }: &Witness) -> Multiproof {
+    Multiproof { size: 4, leaves: vec![(*index, *leaf)], siblings: path[..2].to_vec() }
+}
+
+#[test]
+fn no_word_plus_the_modulus_passes_for_that_word() {
+    let changes: [fn(&mut Witness); 4] = [
+        |w| w.leaf.next_key = alias(w.leaf.next_key),
+        |w| w.leaf.key = alias(w.leaf.key),
+        |w| w.leaf.value = alias(w.leaf.value),
+        |w| w.path[1] = alias(w.path[1]),
+    ];
+    for (hash, kind) in HashFunction::ALL.into_iter().flat_map(|it| KINDS.map(|kind| (it, kind))) {
+        let Tree { hasher, root, witnesses } = tree_with(hash, kind);
+        assert!(as_multiproof(&witnesses[1]).verify(&hasher, root).is_some());
+        for (number, change) in changes.iter().enumerate() {
+            let mut forged = witnesses[1].clone();
+            change(&mut forged);
+            // Nor does it lead to what Poseidon2 gives in place of a hash.
+            for root in [root, Field::new([0xff; 32])] {
+                assert!(!forged.proves_non_membership(&hasher, root, Field::from(20)));
+                assert!(!forged.proves_leaf(&hasher, root), "{hash}, {kind:?}, change {number}");
+                assert!(as_multiproof(&forged).verify(&hasher, root).is_none());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_key_outside_the_field_is_absent_only_where_it_could_be_present() {
+    for hash in HashFunction::ALL {
+        let Tree { hasher, root, witnesses } = tree_with(hash, TreeKind::IndexedSet);
+        let proved = as_multiproof(&witnesses[3]).verify(&hasher, root).unwrap();
+        for key in [alias(Field::from(20)), Field::new([0xff; 32])] {
+            let can_be_key = hash != HashFunction::Poseidon2;
+            assert_eq!(witnesses[3].proves_non_membership(&hasher, root, key), can_be_key);
+            assert_eq!(proved.proves_non_membership(key), can_be_key);
+        }
+    }
+}
+
+#[test]
+fn a_proof_holds_only_with_its_own_hash() {
+    let trees = HashFunction::ALL.map(|hash| tree_with(hash, TreeKind::IndexedMap));
+    for (own, Tree { root, witnesses, .. }) in trees.iter().enumerate() {
+        let holds = trees.each_ref().map(|it| witnesses[1].proves_leaf(&it.hasher, *root));
+        assert_eq!(holds, std::array::from_fn(|other| other == own));
     }
 }

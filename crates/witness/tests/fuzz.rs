@@ -4,7 +4,7 @@
 //! `FORKWOOD_FUZZ_CASES=10000000` runs more cases, and `FORKWOOD_FUZZ_SEED` other ones.
 
 use forkwood_trees::{Code, Field, Genesis, Item, Leaf, TreeHasher, TreeId, TreeKind};
-use forkwood_trees::{TreeSpec, TreeState};
+use forkwood_trees::{HashFunction, TreeSpec, TreeState};
 use forkwood_witness::{Claim, MAX_MEMORY_BYTES, PartialState, Replay, TreeProof, encode};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -54,13 +54,16 @@ struct Whole {
 impl Whole {
     /// Its keys are 0 and the multiples of 10, so that others fit between them.
     fn new(height: u8, size: u64) -> Self {
+        Self::hashed_with(HashFunction::Poseidon2, height, size)
+    }
+
+    fn hashed_with(hash: HashFunction, height: u8, size: u64) -> Self {
         let kinds = [TreeKind::AppendOnly, TreeKind::IndexedSet, TreeKind::IndexedMap];
         let spec = |kind: TreeKind| {
             let value = |n| Field::from(if kind == TreeKind::IndexedMap { n + 7 } else { 0 });
             let leaves = (1..size).map(|n| Item { key: Field::from(10 * n), value: value(n) });
             let (name, leaves) = (format!("{kind:?}"), leaves.collect());
             let (node_separator, leaf_separator) = (kind.is_indexed().then_some(3), None);
-            let hash = Default::default();
             TreeSpec {
                 name,
                 kind,
@@ -292,4 +295,48 @@ fn a_witness_is_taken_just_if_its_verifier_allows_its_memory() {
         verified.map_err(|error| error.code)
     };
     assert_eq!([bytes - 1, bytes].map(within), [Err(Code::Overloaded), Ok(())]);
+}
+
+#[test]
+fn a_witness_holds_only_with_the_hash_of_the_trusted_trees() {
+    for hash in HashFunction::ALL {
+        let whole = Whole::hashed_with(hash, 6, 20);
+        let witness = whole.witness(&[1, 2], &[(vec![15], 0)]);
+        assert!(whole.check_is_truthful(&witness) && check_within_its_memory(&witness).is_some());
+        assert_eq!(witness[8], if hash == HashFunction::Poseidon2 { 1 } else { 2 });
+        for other in HashFunction::ALL.into_iter().filter(|other| *other != hash) {
+            let trusted = whole.genesis.clone().with_hash(other);
+            let refusal = PartialState::verify(&witness, &trusted, &whole.states).err().unwrap();
+            assert!(refusal.message.contains(&format!("hashed with {hash}")), "{refusal}");
+        }
+    }
+}
+
+#[test]
+fn no_word_plus_the_modulus_passes_for_that_word() {
+    let whole = Whole::new(6, 20);
+    let witness = whole.witness(&[1], &[(vec![15], 0)]);
+    let body = &witness[..witness.len() - 32];
+    let plus_p = |n: u64| {
+        let head = "0x30644e72e131a029b85045b68181585d2833e84879b97091";
+        format!("{head}{:016x}", 0x43e1f593f0000001 + n).parse::<Field>().unwrap()
+    };
+    // The low leaf's key, its value and its next key, and what is written.
+    for word in [10, 8, 20, 15] {
+        let is_there = |at: &usize| body[*at..].starts_with(Field::from(word).as_bytes());
+        let places = Vec::from_iter((0..body.len()).filter(is_there));
+        assert!(!places.is_empty());
+        for at in places {
+            let mut forged = body.to_vec();
+            forged[at..at + 32].copy_from_slice(plus_p(word).as_bytes());
+            let refusal = PartialState::verify(&sealed(forged), &whole.genesis, &whole.states);
+            assert_eq!(refusal.err().map(|it| it.code), Some(Code::Corrupt), "{word} at {at}");
+        }
+    }
+    // The last leaf's link passes over every larger number.
+    let witness = whole.witness(&[19], &[]);
+    let mut state = PartialState::verify(&witness, &whole.genesis, &whole.states).unwrap();
+    assert_eq!(state.get(TreeId(1), Field::from(999)), Ok(None));
+    assert_eq!(state.get(TreeId(1), plus_p(20)).unwrap_err().code, Code::InvalidArgument);
+    assert_eq!(state.write(TreeId(1), plus_p(20).into()).unwrap_err().code, Code::InvalidArgument);
 }

@@ -104,7 +104,13 @@ async fn audit(
         let scan = async |from| {
             let tip = probe.tip().await?;
             probe.scan(tip.number, tree, from..from + SCANNED_AT_ONCE).await?;
-            probe.read(tip.number, Traffic::new(0, from).reads(32, &tip.trees)).await?;
+            probe
+                .read(
+                    tip.number,
+                    Traffic::for_hash(probe.client().genesis().hash(), 0, from)
+                        .reads(32, &tip.trees),
+                )
+                .await?;
             Ok(tip.trees[tree.at()].size)
         };
         while next + SCANNED_AT_ONCE < eventually(|| scan(next)).await? {
@@ -131,7 +137,9 @@ async fn read_archive(
     let blocks = Vec::from_iter(ranges.iter().flat_map(serials).map(|serial| numbers.of(serial)));
     let read = |block: BlockNumber| {
         eventually(move || async move {
-            probe.read_old_block(block, &mut Traffic::new(1, block.serial().into())).await
+            let mut traffic =
+                Traffic::for_hash(probe.client().genesis().hash(), 1, block.serial().into());
+            probe.read_old_block(block, &mut traffic).await
         })
     };
     stream::iter(blocks).map(read).buffer_unordered(16).try_collect().await

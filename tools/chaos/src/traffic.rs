@@ -1,7 +1,8 @@
 //! Seeded operations, shaped to meet each other: reads find earlier keys, and some writes clash.
 
 use forkwood_trees::{
-    Field, Item, LeafIndex, Op, Read, TreeId, TreeState, WitnessKind, Write, seed::mix,
+    Field, HashFunction, Item, LeafIndex, Op, Read, TreeId, TreeState, WitnessKind, Write,
+    seed::mix,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -24,6 +25,8 @@ pub struct Transfer {
 pub struct Traffic {
     pub rng: StdRng,
     seed: u64,
+    /// Whether keys and values take all 32 bytes.
+    is_wide: bool,
     /// Which keys are new. Plans with smaller numbers have probably been run.
     plan: u64,
     keys_taken: u64,
@@ -32,8 +35,13 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn new(seed: u64, plan: u64) -> Self {
+        Self::for_hash(HashFunction::default(), seed, plan)
+    }
+
+    pub fn for_hash(hash: HashFunction, seed: u64, plan: u64) -> Self {
+        let is_wide = hash.takes(&Field::new([0xff; 32]));
         let rng = StdRng::seed_from_u64(mix(seed, plan));
-        Self { rng, seed, plan, keys_taken: 0, keys_to_read: Vec::new() }
+        Self { rng, seed, is_wide, plan, keys_taken: 0, keys_to_read: Vec::new() }
     }
 
     /// The changes of one block of about `txs` transactions.
@@ -91,10 +99,7 @@ impl Traffic {
                 1..=12 if is_map => self.hot_slot(),
                 _ => self.new_key(),
             };
-            Item {
-                key,
-                value: Field::from(if is_map { self.rng.random::<u32>() as u64 } else { 0 }),
-            }
+            Item { key, value: if is_map { self.value() } else { Field::ZERO } }
         };
         (0..count).map(item).collect()
     }
@@ -189,6 +194,11 @@ impl Traffic {
         }
     }
 
+    fn value(&mut self) -> Field {
+        let small = Field::from(u64::from(self.rng.random::<u32>()));
+        if self.is_wide { Field::new(small.to_bytes().map(|byte| !byte)) } else { small }
+    }
+
     fn new_key(&mut self) -> Field {
         self.keys_taken += 1;
         self.key(self.plan * KEYS_PER_PLAN + HOT_SLOTS + self.keys_taken)
@@ -206,10 +216,15 @@ impl Traffic {
         self.key(plan * KEYS_PER_PLAN + HOT_SLOTS + taken)
     }
 
-    /// Scattered, ascending, or behind a long shared prefix.
+    /// Scattered, ascending, or behind a long shared prefix. Wide ones also descend from the
+    /// largest key, which is a hot slot.
     fn key(&self, number: u64) -> Field {
         let noise = mix(self.seed, number);
         let words = match noise % 4 {
+            _ if self.is_wide && number < 4 => [u64::MAX, u64::MAX, u64::MAX, !number],
+            0 if self.is_wide && noise & 4 == 0 => [u64::MAX, !self.seed, u64::MAX, !number],
+            1 if self.is_wide => [u64::MAX - (noise >> 63), 7, 7, noise],
+            2 if self.is_wide => [noise, 0, 0, 0],
             0 => [1, self.seed, 0, number],
             1 => [2 + (noise >> 63), 7, 7, noise],
             _ => [noise >> 3, 0, 0, 0],

@@ -1,7 +1,7 @@
 """What calls give: plain data, which compares by value and can be pickled.
 
-A field is an `int` below the BN254 modulus, and a tree is named by a `str`. The native module
-makes and reads these records by position.
+A field is an `int` of up to 256 bits, which with Poseidon2 must be below the BN254 modulus. A tree
+is named by a `str`. The native module makes and reads these records by position.
 """
 
 from typing import Literal, NamedTuple, TypeAlias, final

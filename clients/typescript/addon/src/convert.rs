@@ -9,6 +9,7 @@ pub struct Tree {
     pub name: String,
     pub kind: String,
     pub height: u8,
+    pub hash: Option<String>,
     pub node_separator: Option<BigInt>,
     pub leaf_separator: Option<BigInt>,
 }
@@ -30,7 +31,7 @@ pub fn invalid(why: impl Into<String>) -> Error {
 
 pub fn field(bytes: &[u8]) -> Result<Field> {
     let bytes = bytes.try_into().map_err(|_| invalid("a field has 32 bytes"))?;
-    Field::from_bytes(bytes).map_err(thrown)
+    Ok(Field::new(bytes))
 }
 
 pub fn genesis(trees: Vec<Tree>) -> Result<Genesis> {
@@ -49,7 +50,13 @@ pub fn genesis(trees: Vec<Tree>) -> Result<Genesis> {
             name: tree.name,
             kind,
             height: tree.height,
-            hash: Default::default(),
+            hash: tree
+                .hash
+                .as_deref()
+                .map(str::parse)
+                .transpose()
+                .map_err(thrown)?
+                .unwrap_or_default(),
             node_separator: tree.node_separator.map(separator).transpose()?,
             leaf_separator: tree.leaf_separator.map(separator).transpose()?,
             prefill: 0,

@@ -3,18 +3,19 @@
 mod convert;
 pub mod verifier;
 
+use forkwood_trees::{Field, HashFunction};
 use napi::bindgen_prelude::{Buffer, Result};
 use napi_derive::napi;
 
-/// The sponge of two to five fields, laid end to end.
+/// The named hash of two to five fields, laid end to end.
 #[napi(catch_unwind)]
-pub fn hash(fields: &[u8]) -> Result<Buffer> {
-    let hash = match fields.as_chunks() {
-        (&[a, b], []) => forkwood_hash::hash(&[a, b]),
-        (&[a, b, c], []) => forkwood_hash::hash(&[a, b, c]),
-        (&[a, b, c, d], []) => forkwood_hash::hash(&[a, b, c, d]),
-        (&[a, b, c, d, e], []) => forkwood_hash::hash(&[a, b, c, d, e]),
+pub fn hash(name: String, fields: &[u8]) -> Result<Buffer> {
+    let function: HashFunction = name.parse().map_err(convert::thrown)?;
+    Ok(convert::bytes(match fields.as_chunks() {
+        (&[a, b], []) => function.hash([a, b].map(Field::new)),
+        (&[a, b, c], []) => function.hash([a, b, c].map(Field::new)),
+        (&[a, b, c, d], []) => function.hash([a, b, c, d].map(Field::new)),
+        (&[a, b, c, d, e], []) => function.hash([a, b, c, d, e].map(Field::new)),
         _ => return Err(convert::invalid("a hash takes two to five fields of 32 bytes")),
-    };
-    Ok(hash.to_vec().into())
+    }))
 }

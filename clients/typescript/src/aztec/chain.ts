@@ -69,6 +69,10 @@ export class Chain {
   /** Refuses a cluster whose genesis is not one that Aztec could have made. */
   static async open(client: Client, initialHeader?: BlockHeader): Promise<Chain> {
     const misfit = (why: string) => invalid(`${why}: use the aztec profile, unseeded`);
+    const { hash } = client.genesis;
+    if (hash !== 'poseidon2') {
+      throw misfit(`the state has the hash ${hash}, and Aztec's circuits prove only poseidon2`);
+    }
     for (const treeId of merkleTreeIds()) {
       const { name, height, nodeSeparator, refusesPadding } = client.genesis.tree(TREES[treeId]);
       if (nodeSeparator !== undefined) throw misfit(`"${name}" is hashed as Aztec 4 does not`);

@@ -172,7 +172,7 @@ export class Base {
       for (const [tree, { name, kind }] of this.genesis.trees.entries()) {
         if (kind === 'append_only' || !Object.hasOwn(list, name)) continue;
         for (const key of list[name]?.slice(0, this.cache.blockKeys - keys.length) ?? []) {
-          keys.push(keyOf(tree, toPacked(key)));
+          keys.push(keyOf(tree, toPacked(key, this.genesis.hash)));
         }
       }
       // After a refused seal, the fork would answer for the base before it.

@@ -1,14 +1,15 @@
 // Fields as strings of 32 one-byte characters, which unlike buffers are immutable and can be keys.
 
-import { FIELD_BYTES, type Field, isField } from '../field.js';
+import { FIELD_BYTES, type Field, fieldForm, isField } from '../field.js';
 import { invalid } from '../input.js';
+import type { HashName } from '../proofs/hashing.js';
 
 export type Packed = string;
 
 export const PACKED_ZERO: Packed = '\0'.repeat(FIELD_BYTES);
 
-export function toPacked(field: Field): Packed {
-  if (!isField(field)) throw invalid('a field is a buffer of 32 bytes, below the modulus');
+export function toPacked(field: Field, hash: HashName): Packed {
+  if (!isField(field, hash)) throw invalid(`a field is ${fieldForm(hash)}`);
   return (Buffer.isBuffer(field) ? field : Buffer.from(field)).toString('latin1');
 }
 

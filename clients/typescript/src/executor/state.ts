@@ -35,14 +35,19 @@ export abstract class ExecutorState {
    */
   async get(tree: string, key: Field): Promise<Field | undefined> {
     if (this.genesis.tree(tree).kind === 'append_only') throw invalid(`"${tree}" has no keys`);
-    const read = this.read(keyOf(this.genesis.id(tree), toPacked(key)));
+    const read = this.read(keyOf(this.genesis.id(tree), toPacked(key, this.genesis.hash)));
     const value = read instanceof Promise ? await read : read;
     return value === null ? undefined : toField(value);
   }
 
   /** Sets a slot of an indexed map. Setting slot 0 to 0 is refused, and the view goes on. */
   put(tree: string, key: Field, value: Field): void {
-    this.#write(tree, 'indexed_map', toPacked(key), toPacked(value));
+    this.#write(
+      tree,
+      'indexed_map',
+      toPacked(key, this.genesis.hash),
+      toPacked(value, this.genesis.hash),
+    );
   }
 
   /**
@@ -50,12 +55,12 @@ export abstract class ExecutorState {
    * view, so `get` the key first.
    */
   insert(tree: string, key: Field): void {
-    this.#write(tree, 'indexed_set', toPacked(key), PACKED_ZERO);
+    this.#write(tree, 'indexed_set', toPacked(key, this.genesis.hash), PACKED_ZERO);
   }
 
   /** Adds a leaf to an append-only tree. */
   append(tree: string, leaf: Field): void {
-    this.#write(tree, 'append_only', toPacked(leaf), PACKED_ZERO);
+    this.#write(tree, 'append_only', toPacked(leaf, this.genesis.hash), PACKED_ZERO);
   }
 
   /**

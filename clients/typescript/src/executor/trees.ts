@@ -51,16 +51,20 @@ export class ViewTrees {
   /** It also fetches that leaf and its path. */
   async lowLeaf(tree: string, key: Field): Promise<types.LowLeaf> {
     this.#noteNeeded(tree, [key]);
-    return this.#remembered(tree, `low ${toPacked(key)}`, async (fork, { answers }) => {
-      // The fork refuses it for such a tree, which would answer a `get`.
-      if (this.genesis.tree(tree).kind === 'append_only') return fork.lowLeaf(tree, key);
-      const [entry] = await fork.get(tree, [key], { paths: true });
-      const { index, present, leaf, path } = entry as types.Entry;
-      answers
-        .set(`leaf ${index}`, Promise.resolve(leaf))
-        .set(`path ${index}`, Promise.resolve(path));
-      return { index, present };
-    });
+    return this.#remembered(
+      tree,
+      `low ${toPacked(key, this.genesis.hash)}`,
+      async (fork, { answers }) => {
+        // The fork refuses it for such a tree, which would answer a `get`.
+        if (this.genesis.tree(tree).kind === 'append_only') return fork.lowLeaf(tree, key);
+        const [entry] = await fork.get(tree, [key], { paths: true });
+        const { index, present, leaf, path } = entry as types.Entry;
+        answers
+          .set(`leaf ${index}`, Promise.resolve(leaf))
+          .set(`path ${index}`, Promise.resolve(path));
+        return { index, present };
+      },
+    );
   }
 
   async leaf(tree: string, index: number): Promise<types.Leaf | undefined> {
@@ -123,8 +127,8 @@ export class ViewTrees {
   /** Lists keys on which an answer of the fork depends, since a witness must have them too. */
   #noteNeeded(tree: string, keys: unknown[]): void {
     if (this.genesis.tree(tree).kind === 'append_only') return;
-    for (const key of keys.filter(isField))
-      this.noteRead(keyOf(this.genesis.id(tree), toPacked(key)));
+    for (const key of keys.filter((key) => isField(key, this.genesis.hash)))
+      this.noteRead(keyOf(this.genesis.id(tree), toPacked(key, this.genesis.hash)));
   }
 
   /** @internal A verifying view can answer these calls only once it has applied every write. */
@@ -151,8 +155,8 @@ export class ViewTrees {
     );
     const changed = this.writer.ask((fork) => {
       this.overlay.known[id] = undefined;
-      for (const key of keys.filter(isField)) {
-        this.overlay.setValue(keyOf(id, toPacked(key)), UNCERTAIN);
+      for (const key of keys.filter((key) => isField(key, this.genesis.hash))) {
+        this.overlay.setValue(keyOf(id, toPacked(key, this.genesis.hash)), UNCERTAIN);
       }
       return change(fork);
     });

@@ -31,7 +31,8 @@ export interface Checks {
 export function checksWith(hash: Hash): Checks {
   return {
     provesLeaf: (tree, root, proof) => provedLeaf(hash, tree, root, proof) !== undefined,
-    provesMembership: (tree, root, key, proof) => holds(provedLeaf(hash, tree, root, proof), key),
+    provesMembership: (tree, root, key, proof) =>
+      holds(tree, provedLeaf(hash, tree, root, proof), key),
     provesNonMembership: (tree, root, key, proof) =>
       passesOver(tree, provedLeaf(hash, tree, root, proof), key),
     verifyMultiproof: (tree, root, proof) => verifyMultiproof(hash, tree, root, proof),
@@ -49,9 +50,9 @@ function provedLeaf(
   const hashed = hashLeaf(hash, tree, leaf);
   if (!hashed || !isBelow(index, 2 ** tree.height)) return undefined;
   let node = hashed.hash;
-  for (const [level, sibling] of Array.from(path, toInteger).entries()) {
+  for (const [level, sibling] of Array.from(path, (it) => toInteger(tree, it)).entries()) {
     if (sibling === undefined) return undefined;
     node = hashParent(hash, tree, above(index, level), node, sibling);
   }
-  return node === toInteger(root) ? hashed : undefined;
+  return node === toInteger(tree, root) ? hashed : undefined;
 }

@@ -54,8 +54,8 @@ export function verifyMultiproof(
     leaves.push({ index: given.index, leaf: { ...given.leaf }, ...hashed });
   }
   if (leaves.length === 0) {
-    const [top, ...more] = proof.siblings.map((sibling) => toInteger(sibling ?? ''));
-    const isRoot = top !== undefined && top === toInteger(root) && more.length === 0;
+    const [top, ...more] = proof.siblings.map((sibling) => toInteger(tree, sibling ?? ''));
+    const isRoot = top !== undefined && top === toInteger(tree, root) && more.length === 0;
     return isRoot ? provedLeaves(tree, [], []) : undefined;
   }
   const rows = placeSiblings(tree, proof);
@@ -75,7 +75,7 @@ export function verifyMultiproof(
     }
     [nodes, empty] = [parents, hashParent(hash, tree, 0, empty, empty)];
   }
-  const isSound = nodes.has(0) && nodes.get(0) === toInteger(root);
+  const isSound = nodes.has(0) && nodes.get(0) === toInteger(tree, root);
   return isSound ? provedLeaves(tree, leaves, rows) : undefined;
 }
 
@@ -89,7 +89,7 @@ function placeSiblings(tree: TreeSpec, { size, leaves, siblings }: Multiproof): 
       const nearer = leaves[place + beside(own) - own];
       const isShared = nearer && above(nearer.index, level + 1) === above(own, 1);
       if (isShared || beside(own) * 2 ** level >= size) continue;
-      const sibling = toInteger(siblings[taken++] ?? '');
+      const sibling = toInteger(tree, siblings[taken++] ?? '');
       if (sibling === undefined) return undefined;
       row.set(beside(own), sibling);
     }
@@ -101,7 +101,7 @@ function provedLeaves(tree: TreeSpec, leaves: Placed[], rows: Row[]): ProvedLeav
   const sorted = leaves.filter((leaf) => !leaf.isPadding);
   sorted.sort((a, b) => Number(a.key - b.key) || b.index - a.index);
   const atMost = (key: FieldLike) => {
-    const wanted = toInteger(key) ?? -1n;
+    const wanted = toInteger(tree, key) ?? -1n;
     let [from, to] = [0, sorted.length];
     while (from < to) {
       const middle = (from + to) >>> 1;
@@ -111,11 +111,11 @@ function provedLeaves(tree: TreeSpec, leaves: Placed[], rows: Row[]): ProvedLeav
     return sorted[from - 1];
   };
   return {
-    provesMembership: (key) => holds(atMost(key), key),
+    provesMembership: (key) => holds(tree, atMost(key), key),
     provesNonMembership: (key) => passesOver(tree, atMost(key), key),
     proof(key) {
       const found = atMost(key);
-      if (!found || !(holds(found, key) || passesOver(tree, found, key))) return undefined;
+      if (!found || !(holds(tree, found, key) || passesOver(tree, found, key))) return undefined;
       const path = rows.map((row, level) => row.get(beside(above(found.index, level))) as bigint);
       return { index: found.index, leaf: found.leaf, path };
     },

@@ -1,11 +1,11 @@
 // `forkwood/proofs` in Node.js, where the servers' own code hashes.
 
 import { type Addon, loadAddon } from '../addon.js';
-import { toBigInt } from '../field.js';
 import { checksWith } from './checks.js';
-import { hash } from './poseidon2.js';
+import { overWords } from './hashing.js';
+import { hash } from './portable.js';
 
-export type { FieldLike, Proof, TreeSpec } from './hashing.js';
+export type { FieldLike, HashName, Proof, TreeSpec } from './hashing.js';
 export type { Multiproof, ProvedLeaves } from './multiproof.js';
 
 let addon: Addon | undefined;
@@ -14,9 +14,7 @@ try {
 } catch {
   // The package was packed on another kind of machine, and the checks are only slower.
 }
-const packed = (inputs: readonly bigint[]) =>
-  Buffer.from(inputs.map((input) => input.toString(16).padStart(64, '0')).join(''), 'hex');
 
 export const { provesLeaf, provesMembership, provesNonMembership, verifyMultiproof } = checksWith(
-  addon ? (inputs) => toBigInt(addon.hash(packed(inputs))) : hash,
+  addon ? (name, inputs) => overWords((bytes) => addon.hash(name, bytes), inputs) : hash,
 );

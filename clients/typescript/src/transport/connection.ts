@@ -126,7 +126,8 @@ export class Connection {
       ':path': `/forkwood.v1.Forkwood/${method}`,
       'content-type': 'application/grpc',
       te: 'trailers',
-      'user-agent': 'forkwood-typescript',
+      // Without a number, a server takes it for a client that knows no hash but Poseidon2.
+      'user-agent': 'forkwood-typescript/2',
       ...headers,
     });
     const watch = (waiting: boolean) => {

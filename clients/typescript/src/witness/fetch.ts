@@ -42,7 +42,7 @@ export function toWire(genesis: Genesis, given: WitnessRequest, withoutWrites: b
   const reads: { tree: number; form: proto.Get_Form; keys: Buffer }[] = [];
   for (const [name, all] of entries('`keys`', keys)) {
     for (let at = 0; at < list('keys', all).length; at += KEYS_PER_READ) {
-      const part = pack(all.slice(at, at + KEYS_PER_READ));
+      const part = pack(all.slice(at, at + KEYS_PER_READ), genesis.hash);
       reads.push({ tree: genesis.id(name), form: proto.Get_Form.SHARED_VALUES, keys: part });
     }
   }

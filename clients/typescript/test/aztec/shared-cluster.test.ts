@@ -221,6 +221,22 @@ for (const profile of ['ledgerline', 'aztec-5']) {
   });
 }
 
+test('a cluster with another hash is refused', async () => {
+  await using other = await LocalCluster.start(
+    '--voters',
+    '1',
+    '--profile',
+    'aztec',
+    '--hash',
+    'blake3',
+  );
+  await using stranger = await other.connect();
+  await assert.rejects(ForkwoodWorldState.open(stranger), {
+    code: 'invalid_argument',
+    message: /the hash blake3.*only poseidon2/,
+  });
+});
+
 test('a fork outlives the crash of its server', async () => {
   await using lone = await LocalCluster.start('--voters', '1', '--profile', 'aztec');
   const node = await ForkwoodWorldState.open(await lone.connect());

@@ -1,6 +1,6 @@
 //! `forkwood bench`.
 
-use crate::arguments::{Confirmation, TemporaryArg, history_blocks};
+use crate::arguments::{Confirmation, TemporaryArg, hash_function, history_blocks};
 use crate::{output, signals::until_stopped};
 use anyhow::{Context, Result, bail};
 use forkwood_bench::{
@@ -11,7 +11,7 @@ use forkwood_cluster::Authority;
 use forkwood_cluster::local::{LocalOptions, is_of_a_local_cluster};
 use forkwood_server::credentials::Access;
 use forkwood_store::DEFAULT_HISTORY_BLOCKS;
-use forkwood_trees::{Answer, Field, Seed};
+use forkwood_trees::{Answer, Field, Genesis, HashFunction, Seed};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -60,6 +60,9 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = history_blocks(), conflicts_with = "cluster")]
     #[arg(default_value_t = DEFAULT_HISTORY_BLOCKS)]
     history_blocks: u64,
+    /// The temporary cluster's hash
+    #[arg(long, value_parser = hash_function(), default_value_t, conflicts_with = "cluster")]
+    hash: HashFunction,
     /// Run as one of several processes, which meet at this address of process 0
     #[arg(long, value_name = "HOST:PORT", requires_all = ["cluster", "processes", "process"])]
     meet: Option<String>,
@@ -167,7 +170,12 @@ impl Args {
         mut options: Options,
     ) -> Result<Report> {
         let dir = tempfile::TempDir::with_prefix("forkwood-")?;
-        let local = LocalOptions { history_blocks: self.history_blocks, ..LocalOptions::default() };
+        let genesis = Genesis::default().with_hash(self.hash);
+        let local = LocalOptions {
+            genesis,
+            history_blocks: self.history_blocks,
+            ..LocalOptions::default()
+        };
         let asked = workload.initial_leaves;
         workload.initial_leaves = asked.min(self.leaves_that_fit(dir.path(), &workload, &local)?);
         let lowered = (workload.initial_leaves < asked).then(|| {

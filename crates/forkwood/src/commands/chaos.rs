@@ -14,7 +14,7 @@ use forkwood_chaos::{
 };
 use forkwood_client::ClientConfig;
 use forkwood_cluster::local::LocalOptions;
-use forkwood_trees::{Genesis, Seed};
+use forkwood_trees::{Genesis, HashFunction, Seed};
 use std::{
     num::NonZeroUsize,
     path::{Path, PathBuf},
@@ -82,6 +82,9 @@ struct Local {
     /// Seed the state with this many leaves
     #[arg(long, default_value_t = 20_000)]
     leaves: u64,
+    /// With any but poseidon2, the keys take all 32 bytes
+    #[arg(long, value_parser = crate::arguments::hash_function(), default_value_t)]
+    hash: HashFunction,
     /// The kinds of fault to draw from
     #[arg(long, value_delimiter = ',', num_args = 0.., default_values_t = Fault::ALL.to_vec())]
     faults: Vec<Fault>,
@@ -200,7 +203,7 @@ impl Args {
             copies: local.copies.or((parts == 1).then_some(3)),
             extent_level: Some(workload.extent_level()),
             history_blocks: local.history_blocks.unwrap_or(drawn.history_blocks),
-            genesis: Genesis { seed, ..Genesis::default() },
+            genesis: Genesis { seed, ..Genesis::default() }.with_hash(local.hash),
         };
         let LocalOptions { voters, followers, archives, parts, holders, history_blocks, .. } =
             cluster;
@@ -240,6 +243,7 @@ impl Args {
                 seeds: self.seed..self.seed.saturating_add(count),
                 damages: self.disks.damage.clone(),
                 archives: self.local.archives.unwrap_or(0),
+                hash: self.local.hash,
                 at_once: self.disks.at_once.map_or(cores, NonZeroUsize::get),
             };
             trials.run(log).await

@@ -20,6 +20,7 @@ mod former_voters;
 mod gathering;
 mod greedy_clients;
 mod growing;
+mod hashes;
 mod hosts;
 mod inventories;
 mod kept_authorities;

@@ -13,7 +13,15 @@ async fn trials(seeds: Range<u64>, archives: u64) -> Result<()> {
     dir.disable_cleanup(true);
     println!("the logs and the history are in {}", dir.path().display());
     let (program, damages, count) = (PROGRAM.into(), Damage::ALL.into(), seeds.end - seeds.start);
-    let trials = Trials { program, dir: dir.path().into(), seeds, damages, archives, at_once: 1 };
+    let trials = Trials {
+        program,
+        dir: dir.path().into(),
+        seeds,
+        damages,
+        archives,
+        hash: Default::default(),
+        at_once: 1,
+    };
     let summary = trials.run(|_| ()).await?;
     ensure!(summary.passed() && summary.trials == count, "{summary}");
     dir.disable_cleanup(false);

@@ -17,8 +17,8 @@ use forkwood_proto::{
 use forkwood_replica::{AdminCommand, Losses, Member, Role};
 use forkwood_store::{Command, Setting, Store};
 use forkwood_trees::{
-    AttemptId, BlockNumber, ChainVersion, Code, HeadHold, Height, ProposalId, Result, ServerId,
-    TreeKind,
+    AttemptId, BlockNumber, ChainVersion, Code, HashFunction, HeadHold, Height, ProposalId, Result,
+    ServerId, TreeKind,
 };
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -54,6 +54,17 @@ fn attempt_of(bytes: &[u8]) -> Result<AttemptId> {
         return Err(Code::InvalidArgument.because(why));
     }
     id_from_bytes(bytes).map(AttemptId)
+}
+
+/// TypeScript clients before 0.6.0, which give no version, would take any hash for Poseidon2. The
+/// other old clients refuse the genesis by themselves.
+fn check_knows<T>(hash: HashFunction, request: &Request<T>) -> Result<()> {
+    let agent = request.metadata().get("user-agent");
+    if hash == HashFunction::Poseidon2 || agent.is_none_or(|agent| agent != "forkwood-typescript") {
+        return Ok(());
+    }
+    let why = format!("this state has the hash {hash}, which needs a client of 0.6.0 or later");
+    Err(Code::InvalidArgument.because(why))
 }
 
 impl Service {
@@ -117,6 +128,7 @@ impl Forkwood for Service {
     async fn describe(&self, request: Request<Empty>) -> Reply<proto::Description> {
         self.0.check_lag(max_lag(&request)).map_err(to_status)?;
         let store = self.0.replica.store().map_err(to_status)?;
+        check_knows(store.genesis().hash(), &request).map_err(to_status)?;
         let genesis = SharedField { number: GENESIS_FIELD, value: store.genesis_toml().await };
         let server = |Member { id, address, role }| proto::Server {
             id: id.0,

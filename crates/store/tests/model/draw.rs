@@ -3,11 +3,15 @@
 use crate::naive::{State, Tree};
 use crate::shapes::{KeyShape, Keys};
 use forkwood_trees::{Field, Genesis, Item, LeafIndex, Op, Read, TreeId, TreeKind, TreeSpec};
-use forkwood_trees::{WitnessKind, Write};
+use forkwood_trees::{HashFunction, WitnessKind, Write};
 use rand::{Rng, seq::IndexedRandom};
 use std::collections::HashSet;
 
+pub const FIRST_WIDE_SEED: u64 = 1_000_000;
+
 pub struct Draw {
+    /// That of the geneses which it draws.
+    hash: HashFunction,
     keys: Keys,
     /// Every key so far, whichever view it went to.
     seen: Vec<Field>,
@@ -19,7 +23,10 @@ impl Draw {
     /// Consecutive seeds go through every key shape.
     pub fn new(seed: u64) -> Self {
         let shape = KeyShape::ALL[seed as usize % KeyShape::ALL.len()];
-        Self { keys: shape.keys(seed), seen: vec![Field::ZERO], padded: false }
+        // Each shape meets each hash in turn.
+        let wide = HashFunction::ALL[1 + (seed + seed / 6) as usize % 3];
+        let hash = if seed < FIRST_WIDE_SEED { HashFunction::Poseidon2 } else { wide };
+        Self { hash, keys: shape.keys(seed), seen: vec![Field::ZERO], padded: false }
     }
 
     pub fn below(&mut self, bound: usize) -> usize {
@@ -36,6 +43,9 @@ impl Draw {
 
     /// A tree of each kind and one more, some so low that they fill.
     pub fn genesis(&mut self) -> Genesis {
+        if self.hash != HashFunction::Poseidon2 {
+            self.keys.widen();
+        }
         let kinds = [TreeKind::AppendOnly, TreeKind::IndexedSet, TreeKind::IndexedMap];
         let kinds = kinds.into_iter().chain([self.pick(&kinds)]);
         let tree = |(number, kind): (usize, TreeKind)| {
@@ -53,7 +63,7 @@ impl Draw {
                 kind,
                 height,
                 leaves: leaves.collect(),
-                hash: Default::default(),
+                hash: self.hash,
                 node_separator: self.pick(&[None, Some(0), Some(2_982_624_097)]),
                 leaf_separator: self.pick(&[None, Some(7)]).filter(|_| kind.is_indexed()),
                 prefill,

@@ -2,7 +2,7 @@
 
 use crate::draw::Draw;
 use crate::fleet::Fleet;
-use crate::seeds;
+use crate::seeds_of_every_hash;
 use crate::world::{World, decide_everywhere, every_read};
 use forkwood_store::{Floor, Holder, Options};
 use forkwood_trees::{AttemptId, Item, ServerId, TreeId, Write};
@@ -59,7 +59,7 @@ async fn stir(fleet: &mut Fleet, worlds: &[World], draw: &mut Draw) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn drawn_geneses_on_holders_that_lag_lose_power_and_move_extents() {
     let mut most_extents = 0;
-    for seed in seeds(0..6) {
+    for seed in seeds_of_every_hash(0..6) {
         let mut draw = Draw::new(seed);
         draw.padded = seed % 2 == 1;
         let mut genesis = draw.genesis();

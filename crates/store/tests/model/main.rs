@@ -1,6 +1,7 @@
 //! The store against a naive model that shares nothing with it but the hash function.
 //!
-//! Every test is seeded. `FORKWOOD_TEST_SEEDS=100..200` runs other seeds than the usual ones.
+//! Every test is seeded. `FORKWOOD_TEST_SEEDS=100..200` runs other seeds than the usual ones. A
+//! genesis that is drawn from a seed of 1,000,000 or more has another hash than Poseidon2.
 
 mod draw;
 #[path = "../fleet/mod.rs"]
@@ -30,6 +31,12 @@ mod squash;
 mod witnesses;
 
 use std::ops::Range;
+
+/// The usual seeds, and then as many more, or at most six, for the hashes that take any bytes.
+fn seeds_of_every_hash(usual: Range<u64>) -> impl Iterator<Item = u64> {
+    let wide = seeds(usual.clone()).take(6).map(|seed| draw::FIRST_WIDE_SEED + seed);
+    seeds(usual).chain(wide.inspect(|seed| println!("as seed {seed}")))
+}
 
 fn seeds(usual: Range<u64>) -> impl Iterator<Item = u64> {
     let chosen = std::env::var("FORKWOOD_TEST_SEEDS").ok().map(|text| {

@@ -1,8 +1,9 @@
 //! The trees exactly as they are specified: lists of leaves, changed one leaf at a time.
 
 use forkwood_trees::{Answer, BatchWitness, BlockNumber, Code, Entry, Field, Genesis, Item, Leaf};
+use forkwood_trees::{HashFunction, TreeSpec, TreeState, Witness, WitnessKind};
 use forkwood_trees::{LeafIndex, LowLeaf, Op, Read, SequentialWitness, TreeId, TreeKind};
-use forkwood_trees::{TreeSpec, TreeState, Witness, WitnessKind};
+use sha2::Digest;
 use std::collections::{BTreeMap, HashMap};
 
 /// An answer, or every code that a refusal may carry.
@@ -21,21 +22,30 @@ pub struct Tree {
     empty: Vec<Field>,
 }
 
-fn hash(separator: Option<u64>, inputs: &[Field]) -> Field {
+fn hash(function: HashFunction, separator: Option<u64>, inputs: &[Field]) -> Field {
     let inputs = separator.map(Field::from).into_iter().chain(inputs.iter().copied());
-    let hashed = match inputs.map(Field::to_bytes).collect::<Vec<_>>()[..] {
+    let words = Vec::from_iter(inputs.map(Field::to_bytes));
+    Field::new(match function {
+        HashFunction::Poseidon2 => poseidon2(&words),
+        HashFunction::Blake3 => blake3::hash(words.as_flattened()).into(),
+        HashFunction::Sha256 => sha2::Sha256::digest(words.as_flattened()).into(),
+        HashFunction::Keccak256 => sha3::Keccak256::digest(words.as_flattened()).into(),
+    })
+}
+
+fn poseidon2(words: &[[u8; 32]]) -> [u8; 32] {
+    match *words {
         [a, b] => forkwood_hash::hash(&[a, b]),
         [a, b, c] => forkwood_hash::hash(&[a, b, c]),
         [a, b, c, d] => forkwood_hash::hash(&[a, b, c, d]),
         [a, b, c, d, e] => forkwood_hash::hash(&[a, b, c, d, e]),
         _ => unreachable!("a node or a leaf has two to five inputs"),
-    };
-    Field::from_bytes(hashed).unwrap()
+    }
 }
 
 impl Tree {
     fn new(spec: &TreeSpec) -> Self {
-        let above = |&below: &Field| Some(hash(spec.node_separator, &[below, below]));
+        let above = |&below: &Field| Some(hash(spec.hash, spec.node_separator, &[below, below]));
         let empty = std::iter::successors(Some(Field::ZERO), above);
         let mut tree = Self {
             spec: spec.clone(),
@@ -76,7 +86,7 @@ impl Tree {
             None => self.leaf_hash(self.leaves[position as usize]),
             Some(below) => {
                 let children = [self.node(below, 2 * position), self.node(below, 2 * position + 1)];
-                hash(self.spec.node_separator, &children)
+                hash(self.spec.hash, self.spec.node_separator, &children)
             }
         };
         self.nodes.insert((level, position), node);
@@ -88,8 +98,12 @@ impl Tree {
         match self.spec.kind {
             TreeKind::AppendOnly => key,
             _ if leaf == Leaf::EMPTY => Field::ZERO,
-            TreeKind::IndexedSet => hash(self.spec.leaf_separator, &[key, next_key, next]),
-            TreeKind::IndexedMap => hash(self.spec.leaf_separator, &[key, value, next_key, next]),
+            TreeKind::IndexedSet => {
+                hash(self.spec.hash, self.spec.leaf_separator, &[key, next_key, next])
+            }
+            TreeKind::IndexedMap => {
+                hash(self.spec.hash, self.spec.leaf_separator, &[key, value, next_key, next])
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use crate::draw::Draw;
 use crate::fleet::Fleet;
 use crate::naive::State;
 use crate::net::eventually;
-use crate::seeds;
+use crate::seeds_of_every_hash;
 use crate::world::{Pair, World};
 use forkwood_store::{Command, NoPeers, Options, Owner, Share, Verdict};
 use forkwood_trees::{AttemptId, BlockNumber, Code, Op, Parent, ProposalId, ServerId};
@@ -333,7 +333,7 @@ async fn live(draw: &mut Draw, options: &[Options], history: usize, squashes: bo
 
 async fn on_whole_bases(squashes: bool) {
     let mut children_committed = 0;
-    for seed in seeds(0..8) {
+    for seed in seeds_of_every_hash(0..8) {
         let mut draw = Draw::new(seed);
         draw.padded = seed % 4 == 3;
         let history = draw.pick(&[1, 2, 3, 8]);
@@ -345,7 +345,7 @@ async fn on_whole_bases(squashes: bool) {
 
 async fn on_two_holders_and_a_follower(squashes: bool) {
     let mut children_committed = 0;
-    for seed in seeds(8..12) {
+    for seed in seeds_of_every_hash(8..12) {
         let placed = |_| Options { top_only: true, ..Options::default() };
         children_committed += live(&mut Draw::new(seed), &[1, 2, 3].map(placed), 3, squashes).await;
     }

@@ -3,8 +3,8 @@
 
 use crate::draw::Draw;
 use crate::net::{Net, eventually};
-use crate::seeds;
 use crate::world::{Pair, World};
+use crate::{seeds, seeds_of_every_hash};
 use forkwood_store::{Command, NoPeers, Owner};
 use forkwood_trees::{
     AttemptId, Field, Genesis, Item, Op, Read, ServerId, TreeId, WitnessKind, Write,
@@ -89,7 +89,7 @@ async fn forks_that_join_a_published_block_or_leave_it_get_their_own_answers() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn any_fork_can_be_published_with_its_padding_and_reverts() {
-    for seed in seeds(0..8) {
+    for seed in seeds_of_every_hash(0..8) {
         let (mut draw, net) = (Draw::new(seed), Net::default());
         draw.padded = seed % 2 == 1;
         let genesis = draw.genesis();

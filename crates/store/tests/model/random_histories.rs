@@ -1,8 +1,8 @@
 //! Any mix of operations, commits, rewinds, folds and restarts gives the model's answers.
 
 use crate::draw::Draw;
-use crate::seeds;
 use crate::world::{Pair, World, agree};
+use crate::{seeds, seeds_of_every_hash};
 use forkwood_trees::{BlockNumber, Code, Genesis, Op, Read};
 
 const MAX_FORKS: usize = 8;
@@ -69,7 +69,7 @@ async fn run_some(draw: &mut Draw, pair: &mut Pair) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn drawn_geneses_with_a_tiny_window() {
-    for seed in seeds(0..18) {
+    for seed in seeds_of_every_hash(0..18) {
         let mut draw = Draw::new(seed);
         let (genesis, history) = (draw.genesis(), draw.pick(&[1, 2, 3, 5]));
         live(&mut draw, &genesis, history, 300).await;
@@ -87,7 +87,7 @@ async fn both_profiles_on_one_thread() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn writes_that_are_mostly_padding() {
-    for seed in seeds(24..32) {
+    for seed in seeds_of_every_hash(24..32) {
         let mut draw = Draw::new(seed);
         draw.padded = true;
         let (genesis, history) = (draw.genesis(), draw.pick(&[1, 2, 3, 5]));

@@ -3,7 +3,7 @@
 use crate::draw::Draw;
 use crate::naive::State;
 use crate::net::Net;
-use crate::seeds;
+use crate::seeds_of_every_hash;
 use crate::world::{World, agree};
 use forkwood_store::{Command, NoPeers, Options, Store};
 use forkwood_trees::{Answer, AttemptId, BlockNumber, Code, Field, Genesis, Item, Op, Read};
@@ -80,7 +80,7 @@ fn check_replay(witness: &[u8], genesis: &Genesis, mut model: State, mut after: 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_witness_of_a_fork_a_proposal_or_a_block_answers_as_the_model_does() {
-    for seed in seeds(0..12) {
+    for seed in seeds_of_every_hash(0..12) {
         let mut draw = Draw::new(seed);
         draw.padded = seed % 4 == 3;
         let genesis = draw.genesis();

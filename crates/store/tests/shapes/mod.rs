@@ -20,6 +20,8 @@ pub struct Keys {
     pub rng: StdRng,
     shape: KeyShape,
     count: u64,
+    /// Whether keys take all 32 bytes, and crowd below the largest.
+    is_wide: bool,
     /// A sample of the keys so far.
     earlier: Vec<Field>,
 }
@@ -36,23 +38,36 @@ impl KeyShape {
 
     pub fn keys(self, seed: u64) -> Keys {
         let mut rng = StdRng::seed_from_u64(seed);
-        let earlier = (0..16).map(|_| field(rng.random())).collect();
-        Keys { rng, shape: self, count: 0, earlier }
+        let earlier = (0..16).map(|_| in_field(rng.random())).collect();
+        Keys { rng, shape: self, count: 0, is_wide: false, earlier }
     }
 }
 
 impl Keys {
+    /// From now on the keys are those of a tree that takes any 32 bytes.
+    pub fn widen(&mut self) {
+        self.is_wide = true;
+        for (key, ones) in self.earlier.iter_mut().zip([32, 31, 30, 24, 8, 5, 4, 4, 1, 0, 0, 0]) {
+            let mut bytes: [u8; 32] = self.rng.random();
+            bytes[..ones].fill(0xff);
+            *key = Field::new(bytes);
+        }
+    }
+
     /// Keys may repeat, in any shape.
     pub fn draw(&mut self) -> Field {
         self.count += 1;
         let (noise, pick) = (self.rng.random(), self.rng.random_range(0..self.earlier.len()));
         let (earlier, step) = (self.earlier[pick], 3 * self.count);
+        let below_the_top = |by: u64| Field::new(Field::from(by).to_bytes().map(|byte| !byte));
         match self.shape {
+            KeyShape::Ascending if self.is_wide => below_the_top((1 << 40) - step),
+            KeyShape::Descending if self.is_wide => below_the_top(step - 3),
             KeyShape::Ascending => Field::from(1000 + step),
             KeyShape::Descending => Field::from((1 << 40) - step),
-            KeyShape::Clustered => graft(earlier, 24, noise),
+            KeyShape::Clustered => self.graft(earlier, 24, noise),
             KeyShape::Repeated if self.rng.random_bool(0.8) => earlier,
-            KeyShape::Random | KeyShape::Repeated => field(noise),
+            KeyShape::Random | KeyShape::Repeated => self.graft(earlier, 0, noise),
             KeyShape::Nested => {
                 let key = self.near(earlier);
                 if self.earlier.len() < 4096 {
@@ -68,18 +83,19 @@ impl Keys {
     /// A key that shares a prefix of any length with `key`.
     pub fn near(&mut self, key: Field) -> Field {
         let (noise, shared) = (self.rng.random(), self.rng.random_range(0..32));
-        let key = graft(key, shared, noise);
+        let key = self.graft(key, shared, noise);
         let end = [[0; 32], [0xff; 32], noise][self.rng.random_range(0..3)];
-        graft(key, self.rng.random_range(shared + 1..=32), end)
+        let kept = self.rng.random_range(shared + 1..=32);
+        self.graft(key, kept, end)
+    }
+
+    fn graft(&self, head: Field, shared: usize, mut tail: [u8; 32]) -> Field {
+        tail[..shared].copy_from_slice(&head.as_bytes()[..shared]);
+        if self.is_wide { Field::new(tail) } else { in_field(tail) }
     }
 }
 
-fn graft(head: Field, shared: usize, mut tail: [u8; 32]) -> Field {
-    tail[..shared].copy_from_slice(&head.as_bytes()[..shared]);
-    field(tail)
-}
-
-fn field(mut bytes: [u8; 32]) -> Field {
+fn in_field(mut bytes: [u8; 32]) -> Field {
     bytes[0] %= 0x30;
     Field::from_bytes(bytes).unwrap()
 }

@@ -203,7 +203,8 @@ impl Shared {
     }
 
     fn traffic(&self) -> Traffic {
-        Traffic::new(self.workload.seed, self.plans.fetch_add(1, Ordering::Relaxed))
+        let hash = self.probe.client().genesis().hash();
+        Traffic::for_hash(hash, self.workload.seed, self.plans.fetch_add(1, Ordering::Relaxed))
     }
 
     /// Closes, keeps or abandons a fork that has done its work.

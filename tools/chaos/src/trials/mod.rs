@@ -12,7 +12,7 @@ use crate::{damage::Damage, runs::shorten_leases, testbed::Testbed};
 use anyhow::{Context, Result};
 use forkwood_cluster::local::LocalOptions;
 use forkwood_server::ServerConfig;
-use forkwood_trees::{Genesis, Seed};
+use forkwood_trees::{Genesis, HashFunction, Seed};
 use futures::{StreamExt, stream};
 use std::{ops::Range, path::PathBuf, sync::Arc};
 use summary::Record;
@@ -37,6 +37,7 @@ pub struct Trials {
     pub damages: Vec<Damage>,
     /// With any, each cluster has so many archives, and the damage hits the history of one.
     pub archives: u64,
+    pub hash: HashFunction,
     /// How many clusters run at once.
     pub at_once: usize,
 }
@@ -81,8 +82,10 @@ impl Trials {
         dir: &std::path::Path,
         seeds: Range<u64>,
     ) -> Result<Vec<Record>> {
-        let layout =
-            LocalOptions { archives: self.archives, ..layout_of(seeds.start / SERIES_LENGTH) };
+        let layout = LocalOptions {
+            archives: self.archives,
+            ..layout_of(seeds.start / SERIES_LENGTH, self.hash)
+        };
         let testbed =
             Testbed::start(&self.program, dir, &layout, |it| configure(it, &layout)).await?;
         let (mut records, mut is_stuck) = (Vec::new(), false);
@@ -103,14 +106,15 @@ impl Trials {
 }
 
 /// Whole and spread take turns.
-fn layout_of(series: u64) -> LocalOptions {
+fn layout_of(series: u64, hash: HashFunction) -> LocalOptions {
     let is_whole = series.is_multiple_of(2);
     let (holders, leaves) = if is_whole { (0, WHOLE_LEAVES) } else { (4, SPREAD_LEAVES) };
     LocalOptions {
         voters: 3,
         followers: u64::from(is_whole || series % 4 == 1),
         holders,
-        genesis: Genesis { seed: Some(Seed { seed: series, leaves }), ..Genesis::default() },
+        genesis: Genesis { seed: Some(Seed { seed: series, leaves }), ..Genesis::default() }
+            .with_hash(hash),
         history_blocks: HISTORY_BLOCKS,
         ..LocalOptions::default()
     }

@@ -11,7 +11,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use forkwood_cluster::local::LocalOptions;
 use forkwood_trees::{
-    BlockNumber, Field, Header, Item, LeafIndex, Op, Read, ServerId, TreeId, Write,
+    BlockNumber, Field, HashFunction, Header, Item, LeafIndex, Op, Read, ServerId, TreeId, Write,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::time::Duration;
@@ -29,6 +29,7 @@ const TRIAL_TIMEOUT: Duration = Duration::from_secs(240);
 pub struct Trial<'a> {
     pub record: Record,
     testbed: &'a Testbed,
+    hash: HashFunction,
     is_spread: bool,
     is_an_archive: bool,
     rng: StdRng,
@@ -74,7 +75,15 @@ impl<'a> Trial<'a> {
             answers: 0,
             failure: None,
         };
-        Self { record, testbed, is_spread, is_an_archive, rng, spent: Vec::new() }
+        Self {
+            record,
+            testbed,
+            hash: layout.genesis.hash(),
+            is_spread,
+            is_an_archive,
+            rng,
+            spent: Vec::new(),
+        }
     }
 
     /// Fails if the cluster does not recover. The answers are left to the checker.
@@ -151,8 +160,12 @@ impl<'a> Trial<'a> {
         self.testbed.status_when(victim, |status| status.folded >= due.number.0).await.map(drop)
     }
 
+    fn traffic(&mut self) -> Traffic {
+        Traffic::for_hash(self.hash, self.rng.random::<u32>().into(), 0)
+    }
+
     fn next_block(&mut self, txs: u64) -> Vec<Op> {
-        let mut changes = Traffic::new(self.rng.random::<u32>().into(), 0).block(txs);
+        let mut changes = self.traffic().block(txs);
         let keys: Vec<_> = (0..txs).map(|_| Field::from_noise(self.rng.random())).collect();
         self.spent.extend(&keys);
         changes.push(Write::default().with(TreeId::NULLIFIERS, keys).into());
@@ -196,7 +209,7 @@ impl<'a> Trial<'a> {
         let Ok(tip) = server.tip().await else { return };
         if self.is_an_archive {
             drop(server.archived_blocks().await);
-            let mut traffic = Traffic::new(self.rng.random::<u32>().into(), 0);
+            let mut traffic = self.traffic();
             for block in (0..=tip.number.0).map(BlockNumber) {
                 drop(server.read_old_block(block, &mut traffic).await);
             }
