@@ -10,7 +10,7 @@ use super::beat::Beat;
 use super::connection::RoundSize;
 use super::line::{Exchange, Line};
 use super::message;
-use super::pace::Pace;
+use super::pace::{Lateness, Pace};
 use super::round::{Errand, Round};
 use super::turns::Turns;
 use bytes::Bytes;
@@ -30,10 +30,10 @@ const LANES: [RoundSize; 2] = [RoundSize::Small, RoundSize::Large];
 const MESSAGE_QUERIES: [usize; 2] = [1024, 512];
 /// The messages in flight to one holder, likewise.
 const MESSAGES_IN_FLIGHT: [usize; 2] = [4, 8];
-/// The least wait before hedging, for small and for large rounds. Large rounds come in bursts,
+/// The least time allowed for a reply, for small and for large rounds. Large rounds come in bursts,
 /// whose last message takes many times as long as their first.
-const MIN_HEDGE_DELAYS: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(100)];
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+const MIN_ALLOWANCES: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(100)];
+const MAX_ALLOWANCE: Duration = Duration::from_secs(1);
 /// A holder whose reply was of no use is asked last for this long.
 const FAILURE_PENALTY: Duration = Duration::from_secs(1);
 /// A holder counts as down once it has answered nothing for this long after a reply was due.
@@ -44,27 +44,35 @@ pub(super) struct Wire {
     exchange: Exchange,
     chain: Arc<RwLock<Chain>>,
     beat: Mutex<Beat<(Arc<Batcher>, Queued)>>,
+    lateness: Mutex<Lateness>,
 }
 
 impl Wire {
     pub fn new(exchange: Exchange, chain: Arc<RwLock<Chain>>) -> Self {
-        Self { exchange, chain, beat: Mutex::new(Beat::new(Instant::now())) }
+        Self { exchange, chain, beat: Mutex::default(), lateness: Mutex::default() }
     }
 
-    /// Gives a round to each of its holders, at once or on the next beat.
+    /// Whether rounds are so few that more messages would delay none of them.
+    pub fn is_calm(&self, now: Instant) -> bool {
+        self.beat.lock().is_calm(now)
+    }
+
+    /// Gives a round to each of its holders, at once or on the next beat. One that has been out
+    /// before is late already.
     pub fn send(
         self: &Arc<Self>,
         round: &Arc<Round>,
         errands: Vec<(&Arc<Batcher>, Errand)>,
+        has_been_out: bool,
         now: Instant,
     ) {
         let queued = |(to, errand): (&Arc<Batcher>, _)| (to.clone(), (round.clone(), errand, now));
         let errands = errands.into_iter().map(queued);
-        if is_large(round) {
+        if has_been_out || is_large(round) {
             return self.hand_over(lane_of(round), errands.collect());
         }
         let mut beat = self.beat.lock();
-        beat.add(round, errands);
+        beat.add(round.client, errands, now);
         self.send_due(beat, now);
     }
 
@@ -150,6 +158,8 @@ struct State {
     failed_at: Option<Instant>,
     replied_at: Option<Instant>,
     pace: Pace,
+    /// When a small message's reply is [late](Lateness), once its holder's pace is known.
+    late_after: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -173,19 +183,23 @@ fn lane_of(round: &Round) -> usize {
 }
 
 impl State {
-    /// The wait before another copy is asked too. It follows the round trip, so that hedging adds
-    /// no load when every holder is busy.
+    /// The time within which a reply is due. It follows the round trip, so that hedging adds no
+    /// load when every holder is busy.
+    fn allowance(&self, lane: usize) -> Duration {
+        (self.queues[lane].round_trip * 4).clamp(MIN_ALLOWANCES[lane], MAX_ALLOWANCE)
+    }
+
+    /// The wait before another copy is asked too.
     fn hedge_delay(&self, lane: usize) -> Duration {
-        (self.queues[lane].round_trip * 4).clamp(MIN_HEDGE_DELAYS[lane], MAX_HEDGE_DELAY)
+        self.late_after.filter(|_| lane == 0).unwrap_or(MAX_ALLOWANCE).min(self.allowance(lane))
     }
 
     /// The deadlines of the oldest message in flight, as if it had left no earlier than `since`.
     fn deadlines(&self, lane: usize, since: Option<Instant>) -> Option<Deadlines> {
         let sent_at = self.queues[lane].sent_at.iter().min().copied().max(since)?;
-        let delay = self.hedge_delay(lane);
         let heard_at = self.replied_at.unwrap_or(sent_at);
-        let down_at = sent_at.max(heard_at) + delay + SILENCE_TIMEOUT;
-        Some(Deadlines { overdue_at: sent_at + delay, down_at })
+        let down_at = sent_at.max(heard_at) + self.allowance(lane) + SILENCE_TIMEOUT;
+        Some(Deadlines { overdue_at: sent_at + self.hedge_delay(lane), down_at })
     }
 }
 
@@ -255,10 +269,12 @@ impl Batcher {
         reply: Result<Reply>,
     ) {
         let now = Instant::now();
-        let (mut first_query, mut is_of_use) = (0, true);
+        let (mut first_query, mut is_of_use, mut has_ended_a_round) = (0, true, false);
         for (round, errand, queued_at) in batch {
             let wait = sent_at.saturating_duration_since(*queued_at);
+            let was_open = round.is_open();
             is_of_use &= round.deliver(self.holder, errand, reply.as_ref(), first_query, wait);
+            has_ended_a_round |= was_open && !round.is_open();
             first_query += round.count(errand.trees) as u32;
         }
 
@@ -266,22 +282,26 @@ impl Batcher {
         state.failed_at = (!is_of_use).then_some(now);
         if reply.is_ok() {
             // One stall says little about the next message.
-            let round_trip = (now - sent_at).min(2 * state.hedge_delay(lane));
+            let round_trip = (now - sent_at).min(2 * state.allowance(lane));
             let average = &mut state.queues[lane].round_trip;
             *average = (*average * 7 + round_trip) / 8;
             state.replied_at = Some(now);
             if lane == 0 {
-                state.pace.note(now - sent_at, batch.len(), now);
+                state.pace.note(now - sent_at, now);
+                let typical = state.pace.typical(now);
+                state.late_after = typical.map(|it| wire.lateness.lock().note(now - sent_at, it));
             }
         }
         let queue = &mut state.queues[lane];
         let at = queue.sent_at.iter().position(|&at| at == sent_at);
         queue.sent_at.swap_remove(at.expect("each message in flight is listed"));
-        let (round_trip, has_queue) = (queue.round_trip, !queue.rounds.is_empty());
+        let has_queue = !queue.rounds.is_empty();
         drop(state);
         if lane == 0 {
             let mut beat = wire.beat.lock();
-            beat.note(round_trip);
+            if has_ended_a_round {
+                beat.note(now - sent_at);
+            }
             wire.send_due(beat, now);
         }
         if has_queue {

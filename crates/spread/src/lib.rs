@@ -14,6 +14,7 @@ mod message;
 // Rounds: whom they ask, when they leave, and what their replies settle.
 mod batcher;
 mod beat;
+mod laggards;
 mod pace;
 mod read;
 mod reader;

@@ -141,7 +141,7 @@ impl Asking<'_> {
         let now = Instant::now();
         let mut chosen = self.routes.choose(parts, &earlier, worst, now);
         if earlier.is_empty() && !is_large(self.round) {
-            self.routes.add_seconds(&mut chosen, now);
+            self.routes.add_seconds(&mut chosen, self.wire.is_calm(now), now);
         }
         let overdue_at = chosen.iter().map(|it| it.0.overdue_at(self.round, now)).max()?;
         self.asked.extend(chosen.iter().map(|(batcher, errand)| Asked {
@@ -151,7 +151,7 @@ impl Asking<'_> {
             is_hedged: false,
         }));
         self.round.expect_replies(chosen.len());
-        self.wire.send(self.round, chosen, now);
+        self.wire.send(self.round, chosen, !earlier.is_empty(), now);
         Some(overdue_at)
     }
 

@@ -70,18 +70,29 @@ impl Routes {
         chosen
     }
 
-    /// Adds another copy beside each holder while rounds are few, and otherwise for its trials.
-    pub fn add_seconds<'a>(&'a self, chosen: &mut Chosen<'a>, now: Instant) {
-        let mut wanted: [PartSet; RIVALS] = Default::default();
+    /// Adds another copy beside a holder for its trials, and the best other one while `is_calm`.
+    pub fn add_seconds<'a>(&'a self, chosen: &mut Chosen<'a>, is_calm: bool, now: Instant) {
+        let (mut tried, mut twinned) = (<[PartSet; RIVALS]>::default(), PartSet::default());
         for (batcher, errand) in &*chosen {
-            if let Some(turn) = batcher.pace().take_second(now) {
-                wanted[turn % RIVALS] = wanted[turn % RIVALS].union(&errand.parts);
-            }
+            let mut pace = batcher.pace();
+            let wanted = match pace.take_trial(now) {
+                Some(turn) => &mut tried[turn % RIVALS],
+                None if is_calm && pace.is_worth_a_twin() => &mut twinned,
+                None => continue,
+            };
+            *wanted = wanted.union(&errand.parts);
         }
-        for (nth, parts) in wanted.iter().enumerate().filter(|(_, parts)| !parts.is_empty()) {
-            let fits = |_, it: &Holder| !has(chosen, it) && it.is_sound(now);
-            let second = self.copies(parts, fits).take(nth + 1).last();
+        let is_free =
+            |chosen: &Chosen, it: &Holder| !it.is_silent && !has(chosen, it) && it.is_sound(now);
+        for (nth, parts) in tried.iter().enumerate().filter(|(_, parts)| !parts.is_empty()) {
+            let second = self.copies(parts, |_, it| is_free(chosen, it)).take(nth + 1).last();
             chosen.extend(second.into_iter().flatten());
+        }
+        for may_be_slow in [false, true] {
+            let fits =
+                |at, it: &Holder| is_free(chosen, it) && (may_be_slow || !self.is_slow(at, now));
+            let twins = self.cover(&mut twinned, fits);
+            chosen.extend(twins);
         }
     }
 

@@ -50,11 +50,11 @@ impl Simulation {
         let (mut outcome, weight) = (Outcome::default(), 1.0 / f64::from(ROUNDS));
         for _ in 0..ROUNDS {
             let mut chosen = routes.choose(&all, &[], Health::Down, *now);
-            routes.add_seconds(&mut chosen, *now);
+            routes.add_seconds(&mut chosen, *sharing == 1, *now);
             let mut first_ms = [f64::INFINITY; WIDTH as usize];
             for (batcher, _) in chosen {
                 let (holder, ms) = (batcher.holder.0, delay_ms(batcher.holder.0));
-                batcher.pace().note(Duration::from_secs_f64(ms / 1e3), *sharing, *now);
+                batcher.pace().note(Duration::from_secs_f64(ms / 1e3), *now);
                 let first_ms = &mut first_ms[(holder % WIDTH) as usize];
                 *first_ms = first_ms.min(ms);
                 outcome.messages += weight;
