@@ -48,7 +48,19 @@ test('a slow server is left unless the others are further than it is slow', () =
     [99_000, 150, 1],
   ] as const) {
     const links = linksAt([0.1, otherMs], 0);
-    Object.assign(links[0] as Link, { slowByUs }).distance.isLocal = true;
+    Object.assign(links[0] as Link, { slowByUs });
     assert.deepEqual(firsts(links, 'validate'), [first]);
+  }
+});
+
+test('a slow server on this machine is left only if that pays for the round trip', () => {
+  for (const [slowByUs, first] of [
+    [2000, 0],
+    [5000, 0],
+    [5100, 1],
+  ] as const) {
+    const links = linksAt([0.05, 2.5], 0);
+    Object.assign(links[0] as Link, { slowByUs }).distance.isLocal = true;
+    assert.deepEqual(firsts(links, 'build'), [first]);
   }
 });

@@ -150,8 +150,12 @@ impl Link {
         self.says_it_is_slow() || self.is_sluggish()
     }
 
+    /// To leave this machine costs each request a round trip, and about half of what slows its
+    /// server would go on slowing this client.
     fn says_it_is_slow(&self) -> bool {
-        self.health.slow_by_us.load(Relaxed) > 0
+        let slow_by = Duration::from_micros(self.health.slow_by_us.load(Relaxed).into());
+        let is_borne = || self.dialer.nearest_remote.lock().is_some_and(|it| slow_by <= 2 * it);
+        !(slow_by.is_zero() || self.is_local() && is_borne())
     }
 
     pub fn is_sluggish(&self) -> bool {
@@ -165,6 +169,10 @@ impl Link {
 
     pub fn note_round_trip(&self, round_trip: Duration) {
         self.nearness.lock().round_trip = Some(round_trip);
+        if !self.is_local() {
+            let nearest = &mut *self.dialer.nearest_remote.lock();
+            *nearest = Some(nearest.map_or(round_trip, |it| it.min(round_trip)));
+        }
     }
 
     pub fn note_crowded(&self) {
@@ -354,11 +362,24 @@ mod tests {
             [(2000, 5000, 1), (2000, 150_000, 0), (99_000, 150_000, 1)]
         {
             let mut links = links(&[100, other_us], 0);
-            links[0].is_local.set(true).unwrap();
             links[0].favour();
             links[0].health.slow_by_us.store(slow_by_us, Relaxed);
             rank(&mut links, Purpose::Fork);
             assert_eq!(links[0].server.id, first);
+        }
+    }
+
+    #[test]
+    fn a_slow_server_on_this_machine_is_left_only_if_that_pays_for_the_round_trip() {
+        for (slow_by_us, first) in [(2000, 1), (5000, 1), (5100, 0)] {
+            let mut links = links(&[2500], 0);
+            let own = Link::new(Server { id: 1, ..Server::default() }, links[0].dialer.clone());
+            own.is_local.set(true).unwrap();
+            own.note_round_trip(Duration::from_micros(50));
+            own.health.slow_by_us.store(slow_by_us, Relaxed);
+            links.push(own);
+            assert_eq!(for_a_builder(links.clone(), 8)[0].server.id, first);
+            assert_eq!(firsts(&links, Purpose::Fork), [first]);
         }
     }
 

@@ -3,12 +3,15 @@
 //! A request's *transit* is its round trip less the time that the server reports. It does not depend
 //! on what the request asks, and it doubles on a machine that its host or its packets slow down. Such
 //! spells are often shorter than a slot, so the servers' own probes come too late for them.
+//!
+//! It also doubles when the client's own machine is slow, and on all servers while they fetch a
+//! block. So a sluggish server is left only for one that is [quicker](Mark) at the same time.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// The requests whose transits are judged together.
-const RUN_REQUESTS: u32 = 32;
+const RUN_REQUESTS: u64 = 32;
 /// The runs that say what is usual: about ten blocks' worth, and at least most of one.
 const KEPT_RUNS: usize = 96;
 const LEAST_RUNS: usize = 8;
@@ -32,29 +35,58 @@ impl UsualTransit {
         self.runs.push_front(run);
         let mut runs = Vec::from_iter(self.runs.iter().copied());
         let usual = *runs.select_nth_unstable(self.runs.len() / 2).1;
-        let from = (usual * 7 / 5).max(usual + LEAST_EXCESS);
-        self.sluggish_from = (runs.len() >= LEAST_RUNS).then_some(from);
+        self.sluggish_from = (runs.len() >= LEAST_RUNS).then_some(sluggish_beside(usual));
     }
+}
+
+fn sluggish_beside(transit: Duration) -> Duration {
+    (transit * 7 / 5).max(transit + LEAST_EXCESS)
+}
+
+/// All of one client's transits to one server, up to some moment.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mark {
+    count: u64,
+    sum: Duration,
 }
 
 /// One client's newest transits to one server.
 #[derive(Default)]
 pub(crate) struct Transits {
-    count: u32,
-    sum: Duration,
+    all: Mark,
+    run_start: Mark,
     sluggish_at: Option<Instant>,
 }
 
 impl Transits {
     pub fn add(&mut self, transit: Duration, usual: &mut UsualTransit, now: Instant) {
-        self.sum += usual.sluggish_from.map_or(transit, |from| transit.min(MOST_WEIGHT * from));
-        self.count += 1;
-        if self.count == RUN_REQUESTS {
-            let run = self.sum / RUN_REQUESTS;
+        self.all.sum += usual.sluggish_from.map_or(transit, |from| transit.min(MOST_WEIGHT * from));
+        self.all.count += 1;
+        if self.all.count - self.run_start.count == RUN_REQUESTS
+            && let Some(run) = self.mean_since(self.run_start)
+        {
             let is_sluggish = usual.sluggish_from.is_some_and(|from| run >= from);
-            *self = Self { sluggish_at: is_sluggish.then_some(now), ..Self::default() };
+            (self.run_start, self.sluggish_at) = (self.all, is_sluggish.then_some(now));
             usual.add(run);
         }
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.all
+    }
+
+    pub fn mean_since(&self, mark: Mark) -> Option<Duration> {
+        (self.all.sum - mark.sum).checked_div((self.all.count - mark.count).try_into().ok()?)
+    }
+
+    /// Says whether this server has been sluggish since `mark` beside another, whose mean transit
+    /// was `other`. If not, it is judged afresh.
+    pub fn compare(&mut self, mark: Mark, other: Duration) -> bool {
+        let is_worse = self.mean_since(mark).is_some_and(|own| own >= sluggish_beside(other));
+        if !is_worse {
+            (self.run_start, self.sluggish_at) = (self.all, None);
+        }
+        is_worse
     }
 
     pub fn is_sluggish(&self, now: Instant) -> bool {

@@ -14,11 +14,16 @@ export type Purpose = 'validate' | 'build' | 'call';
 
 /** Sorts the links in place. The server `beside` comes first among those that are as sound. */
 export function rank(links: Link[], purpose: Purpose, beside?: number): Link[] {
+  const remote = links.filter((link) => !link.distance.isLocal);
+  const remoteMs = remote.flatMap((link) => link.distance.roundTripMs ?? []);
+  // To leave this machine costs each request a round trip, and about half of what slows its server
+  // would go on slowing this client.
+  const borneUs = remoteMs.length > 0 ? 2000 * Math.min(...remoteMs) : 0;
   const tier = (link: Link): number =>
     16 * Number(link.health.isShunned) +
     8 * Number(link.server.address !== link.settings.prefer) +
     4 * Number(!link.isOpen) +
-    2 * Number(!link.distance.isLocal || link.isSlow) +
+    2 * Number(!link.distance.isLocal || link.slowByUs > borneUs) +
     Number(purpose === (link.isForValidators ? 'build' : 'validate'));
   const bestTier = Math.min(...links.map(tier));
   const distanceMs = (link: Link): number =>

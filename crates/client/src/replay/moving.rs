@@ -1,20 +1,24 @@
 //! Leaving a server that has become [sluggish](crate::transit), in the middle of a block.
 //!
-//! A second fork is made on another server while the first goes on answering. It takes over between
-//! two calls, once it lacks only the changes that were made meanwhile.
+//! A second fork is opened on another server while the first goes on answering. If it answers much
+//! sooner, it is given the changes so far. It takes over between two calls, once it lacks only those
+//! that were made meanwhile.
 
 use super::{ReplayableFork, record::apply};
-use crate::Fork;
+use crate::{Fork, servers::Link};
 use forkwood_trees::Op;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::{
+    sync::Notify,
     task::JoinHandle,
     time::{sleep, timeout},
 };
 
-/// Each costs a server the block so far.
-const MOST_TRIES: u32 = 2;
+/// Each costs another server a comparison, and if it wins that, the block so far.
+const MOST_TRIES: u32 = 4;
+/// The calls beside which the second fork is asked too.
+const COMPARED_CALLS: usize = 12;
 /// A second fork that no call has taken by then is closed.
 const STANDBY_LIFE: Duration = Duration::from_secs(1);
 /// The longest that a call waits for the second fork to catch up.
@@ -31,6 +35,7 @@ struct Standby {
     fork: Arc<Mutex<Option<Fork>>>,
     /// How many of the record's batches it is given.
     batches: usize,
+    called: Arc<Notify>,
 }
 
 impl Drop for Standby {
@@ -57,6 +62,7 @@ impl ReplayableFork {
             return;
         }
         let Some(standby) = &self.moving.standby else { return self.start_standby() };
+        standby.called.notify_one();
         let (ready, batches) = (standby.fork.lock().take(), standby.batches);
         if ready.is_some() || standby.making.is_finished() {
             self.moving.cancel();
@@ -79,8 +85,11 @@ impl ReplayableFork {
         let (client, base, left) = (self.client.clone(), self.base.clone(), self.server());
         let (record, fork) = (self.record.clone(), Arc::<Mutex<Option<Fork>>>::default());
         let (batches, ready) = (record.changes.len(), fork.clone());
+        let (own, called) = (self.fork.0.link.clone(), Arc::<Notify>::default());
+        let calls = called.clone();
         let making = tokio::spawn(async move {
             let fork = record.open(&client, &base).await.ok().filter(|it| it.server() != left)?;
+            is_quicker(&fork, &own, &calls).await.filter(|it| *it)?;
             record.fill(&fork).await.ok()?;
             // Its first path would otherwise wait for all the hashing.
             fork.roots().await.ok()?;
@@ -88,6 +97,17 @@ impl ReplayableFork {
             sleep(STANDBY_LIFE).await;
             ready.lock().take().map(drop)
         });
-        self.moving.standby = Some(Standby { making, fork, batches });
+        self.moving.standby = Some(Standby { making, fork, batches, called });
     }
+}
+
+/// Asks `other` for next to nothing whenever the first fork, on `own`, is `called`.
+async fn is_quicker(other: &Fork, own: &Link, called: &Notify) -> Option<bool> {
+    let marks = [own, &other.0.link].map(|link| link.transits.lock().mark());
+    for _ in 0..COMPARED_CALLS {
+        timeout(STANDBY_LIFE, called.notified()).await.ok()?;
+        other.sizes().await.ok()?;
+    }
+    let others = other.0.link.transits.lock().mean_since(marks[1])?;
+    Some(own.transits.lock().compare(marks[0], others))
 }

@@ -117,7 +117,7 @@ async fn a_view_that_has_published_behind_writes_in_flight_stays_on_its_server()
 async fn a_fork_leaves_a_sluggish_server_in_the_middle_of_its_block_with_every_change() {
     let cluster = Cluster::of(3).await;
     let client = client_that_knows_its_usual_transit(&cluster).await;
-    // On a busy machine every server may seem sluggish for a while, and a fork tries only twice.
+    // On a busy machine every server may seem sluggish for a while, and a fork has few tries.
     for _ in 0..5 {
         let mut fork = ReplayableFork::open(&client, None).await.unwrap();
         let (first_server, mut count) = (fork.server(), 0);
@@ -138,4 +138,16 @@ async fn a_fork_leaves_a_sluggish_server_in_the_middle_of_its_block_with_every_c
         }
     }
     panic!("no fork has left its sluggish server");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_stays_where_it_is_while_every_server_is_sluggish() {
+    let cluster = Cluster::of(3).await;
+    let client = client_that_knows_its_usual_transit(&cluster).await;
+    let mut fork = ReplayableFork::open(&client, None).await.unwrap();
+    client.servers().iter().for_each(|server| cluster.proxy(server.id).slow_uplink(2000));
+    for _ in 0..150 {
+        fork.submit(vec![Read::Sizes.into()]).await.remove(0).unwrap();
+    }
+    assert_eq!(fork.rebuilds(), 0);
 }
