@@ -27,7 +27,7 @@ mod workers;
 pub use discard::{discard, discard_in_pieces};
 pub use give_way::{give_way, pages_at_once};
 pub use hang::unless_reads_hang;
-pub use parallel::{in_parallel, on_idle_cores};
+pub use parallel::{in_parallel, on_another_core, on_idle_cores};
 pub use single_flight::SingleFlight;
 pub use syncs::sync_together;
 pub use task::Background;

@@ -1,6 +1,8 @@
 //! How full the whole machine is, since other servers and clients may share its cores.
 
 use crate::{since_epoch_ns, work::pool};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
@@ -24,12 +26,19 @@ pub(crate) fn idle_cores() -> usize {
     let now_ns = since_epoch_ns(Instant::now());
     let claim = |next| (next <= now_ns).then_some(now_ns + SAMPLE_EVERY_NS);
     if NEXT_SAMPLE_NS.fetch_update(Relaxed, Relaxed, claim).is_ok()
-        && let Ok(loads) = std::fs::read_to_string("/proc/loadavg")
-        && let Some(runnable) = runnable_threads(&loads)
+        && let Some(runnable) = sample()
     {
         IDLE.store((*CORES + pool::background_threads()).saturating_sub(runnable), Relaxed);
     }
     IDLE.load(Relaxed)
+}
+
+/// A request may be waiting, and opening the file takes several times as long as reading it.
+fn sample() -> Option<usize> {
+    static LOADS: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/loadavg").ok());
+    let mut loads = [0; 128];
+    let length = LOADS.as_ref()?.read_at(&mut loads, 0).ok()?;
+    runnable_threads(str::from_utf8(&loads[..length]).ok()?)
 }
 
 fn runnable_threads(loads: &str) -> Option<usize> {

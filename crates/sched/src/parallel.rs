@@ -50,6 +50,22 @@ where
     }
 }
 
+/// Starts a piece of the current request at once, while this thread goes on with another. Dropping
+/// the result cancels it.
+pub fn on_another_core<T: Send + 'static>(piece: impl Job<T>) -> impl Job<T> {
+    let (work, (piece, result)) = (Work::current_or_own(), with_result(piece));
+    work.start(piece);
+    let_others_steal(&work);
+    result
+}
+
+/// Tokio keeps the newest task for this thread, where no idle one could take it.
+fn let_others_steal(work: &Work) {
+    if !work.is_bulk() {
+        tokio::spawn(async {});
+    }
+}
+
 async fn work_through(jobs: Vec<BoxFuture<'static, ()>>) -> Infallible {
     // More than the cores, since a job may wait for a disk or another server.
     let helpers = jobs.len().min(2 * cores()) - 1;
@@ -58,10 +74,7 @@ async fn work_through(jobs: Vec<BoxFuture<'static, ()>>) -> Infallible {
     for _ in 0..helpers {
         work.start(help(Arc::downgrade(&list)));
     }
-    if !work.is_bulk() {
-        // Tokio keeps the newest task for this thread, where no idle one could take it.
-        tokio::spawn(async {});
-    }
+    let_others_steal(&work);
     help(Arc::downgrade(&list)).await;
     std::future::pending().await
 }

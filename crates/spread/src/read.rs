@@ -14,9 +14,11 @@ use forkwood_state::base::parts::PartSet;
 use forkwood_state::base::query::Query;
 use forkwood_state::base::{Base, Effort};
 use forkwood_trees::{Result, ServerId};
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use tokio::sync::mpsc::UnboundedSender;
 
 /// How long a read looks for a usable copy before it fails.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -51,6 +53,7 @@ impl Reader {
         base: &Base,
         queries: &[Query],
         effort: Effort,
+        early: Option<UnboundedSender<Answers>>,
     ) -> Result<Answers> {
         let deadline = Instant::now() + READ_TIMEOUT;
         let (mut failure, mut stranded) = (None, None);
@@ -58,7 +61,7 @@ impl Reader {
             let routes = self.routes.load_full();
             let round =
                 Round::new(queries, base.layouts.clone(), routes.cut, &base.manifest(), effort);
-            let round = Arc::new(round);
+            let round = Arc::new(round.reporting_to(early.clone()));
             let _closing = CloseOnDrop(&round);
             self.rounds.fetch_add(1, Relaxed);
             let timed = sched::enter(Phase::Holders);
@@ -150,6 +153,8 @@ impl Asking<'_> {
             at: now,
             is_hedged: false,
         }));
+        // Sending takes a while, and the holder with the most to do is likeliest to be last.
+        chosen.sort_by_cached_key(|(_, errand)| Reverse(self.round.count(errand.trees)));
         self.round.expect_replies(chosen.len());
         self.wire.send(self.round, chosen, !earlier.is_empty(), now);
         Some(overdue_at)

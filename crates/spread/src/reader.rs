@@ -16,6 +16,7 @@ use parking_lot::RwLock;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
+use tokio::sync::mpsc::UnboundedSender;
 
 /// One holder, and the extents that it serves.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -137,8 +138,9 @@ impl Holders for Reader {
         base: &'a Base,
         queries: &'a [Query],
         effort: Effort,
+        early: Option<UnboundedSender<Answers>>,
     ) -> BoxFuture<'a, Result<Answers>> {
-        Box::pin(self.settle(base, queries, effort))
+        Box::pin(self.settle(base, queries, effort, early))
     }
 
     fn are_heard(&self, base: &Base) -> bool {

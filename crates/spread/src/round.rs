@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Notify;
+use tokio::sync::mpsc::UnboundedSender;
 
 pub(super) struct Round {
     /// In the order of their trees.
@@ -33,6 +34,8 @@ pub(super) struct Round {
     /// The asker has every layer after `folded`, and all its views descend from `started`.
     own: Folding,
     effort: Effort,
+    /// Gets what each reply but the last has settled.
+    early: Option<UnboundedSender<Answers>>,
     is_open: AtomicBool,
     state: Mutex<State>,
     /// Notified when all is settled, or when a holder has failed.
@@ -76,6 +79,8 @@ pub(super) struct Errand {
 struct State {
     /// By query.
     settled: Vec<bool>,
+    /// By query, whether the asker has its answer already.
+    is_reported: Vec<bool>,
     /// By tree.
     open_keys: [u32; MAX_TREES],
     /// The places of the queries for records that are not settled.
@@ -152,6 +157,7 @@ impl Round {
         // answers then hold only for as long as it keeps those layers.
         let state = State {
             settled: vec![false; queries.len()],
+            is_reported: vec![false; queries.len()],
             open_keys,
             open_records,
             unsearched: PartSet::with_leaves(cut, &own.sizes),
@@ -173,10 +179,16 @@ impl Round {
             layouts,
             own: own.folding,
             effort,
+            early: None,
             is_open: AtomicBool::new(true),
             state: Mutex::new(state),
             changed: Notify::new(),
         }
+    }
+
+    /// A round that insists may be made again, so only a prefetch reports early.
+    pub fn reporting_to(self, early: Option<UnboundedSender<Answers>>) -> Self {
+        Self { early: early.filter(|_| self.effort == Effort::Prefetch), ..self }
     }
 
     /// Whether a reply would still be of use.
@@ -244,6 +256,12 @@ impl Round {
         state.failed = state.failed.union(&failed);
         state.failed_holders.extend((!failed.is_empty()).then_some(holder));
         let is_stuck = state.awaited == 0;
+        // Under the lock, so that nothing is on its way to the asker once that has finished.
+        if let Some(early) = self.early.as_ref().filter(|_| !needed.is_empty()) {
+            let answers = self.take_settled(&mut state);
+            let _unless_the_asker_has_gone =
+                answers.settled.contains(&true).then(|| early.send(answers));
+        }
         drop(state);
         if needed.is_empty() {
             self.close();
@@ -343,13 +361,21 @@ impl Round {
     pub fn finish(&self) -> (Answers, [Duration; 2]) {
         self.close();
         let mut state = self.state.lock();
-        let (unsearched, mut settled) = (Trees::of(&state.unsearched), state.settled.clone());
+        (self.take_settled(&mut state), state.times)
+    }
+
+    /// What has been settled since the last call.
+    fn take_settled(&self, state: &mut State) -> Answers {
+        let unsearched = Trees::of(&state.unsearched);
+        let mut settled = vec![false; self.queries.len()];
         for (place, query) in self.queries.iter().enumerate() {
             let is_searched =
                 matches!(query.wanted, Wanted::Key(..)) && !unsearched.contains(query.tree);
-            settled[self.asked_at[place]] = state.settled[place] || is_searched;
+            settled[self.asked_at[place]] = (state.settled[place] || is_searched)
+                && !std::mem::replace(&mut state.is_reported[place], true);
         }
-        let found = std::mem::take(&mut state.found);
-        (Answers { settled, found, folded: state.folded }, state.times)
+        let mut found = Vec::with_capacity(state.found.len());
+        found.extend(state.found.extract_if(.., |found| settled[found.query]));
+        Answers { settled, found, folded: state.folded }
     }
 }

@@ -42,9 +42,9 @@ enum Progress<'a> {
 }
 
 impl Block {
-    /// Whether [`Block::read_scattered`] and the base's own key indexes serve this block.
-    pub(crate) fn is_all_here(&self) -> bool {
-        self.past.is_none() && self.pending.is_none() && self.forest.base.searches_alone()
+    /// Whether it is read from layers and the base, as [`Block::read_scattered`] needs.
+    pub(crate) fn is_in_window(&self) -> bool {
+        self.past.is_none() && self.pending.is_none()
     }
 
     /// Visits each wanted record once, in any order.

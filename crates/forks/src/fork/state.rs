@@ -8,7 +8,7 @@ use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::{Patience, Publications, PublishedCopy, check_size};
 use crate::trail::{Cursor, Holding, UndoneHashes};
-use crate::view::{Deferred, LookAhead, MAX_CHANGES, View};
+use crate::view::{Arrived, Deferred, Fetching, LookAhead, MAX_CHANGES, View};
 use crate::weight::Weight;
 use bytes::Bytes;
 use forkwood_sched::{Background, Share, TimeSlice, idle_cores};
@@ -165,11 +165,12 @@ impl State {
     }
 
     /// Waits for a publication that `ops` retrace, and fetches what they need from other servers.
-    pub async fn prefetch(&mut self, ops: &[Op]) -> Retained {
+    pub async fn prefetch(&mut self, ops: &[Op], arrived: Option<Arrived<'_>>) -> Retained {
         let writes = ops.iter().filter_map(Op::as_write);
         self.publications.wait_if_retraced(&self.view, writes.clone(), &mut self.patience).await;
         let look_ahead = self.foreseen.front().and_then(|it| it.look_ahead.as_ref());
-        self.view.prefetch(writes, ops.iter().filter_map(as_read), look_ahead).await
+        let fetching = Fetching { look_ahead, arrived, may_revert: ops.contains(&Op::Revert) };
+        self.view.prefetch(writes, ops.iter().filter_map(as_read), fetching).await
     }
 
     /// An error ends the fork. The operations that have no answer by then did not run.

@@ -5,6 +5,7 @@
 //! The levels that leaves share wait until the fork asks.
 
 use super::Cursor;
+use super::guess::Guess;
 use super::lanes::Lanes;
 use super::log::Change;
 use super::node::{Node, meeting_level};
@@ -27,10 +28,16 @@ pub(super) struct EarlyLeaves {
     count: u32,
     /// By the number of their change.
     nodes: FxHashMap<u32, Node>,
+    /// Only while a scout makes its point from them.
+    pub guesses: Vec<Guess>,
     pub bytes: u64,
 }
 
 impl EarlyLeaves {
+    pub fn of_guesses(guesses: Vec<Guess>) -> Self {
+        Self { bytes: guesses.iter().map(|guess| guess.bytes).sum(), guesses, ..Self::default() }
+    }
+
     #[inline]
     pub fn get(&self, change: &Change) -> Option<&Node> {
         self.nodes.get(&change.number).filter(|node| node.first_leaf == change.index)
@@ -58,7 +65,7 @@ impl Cursor {
         }
         // A point that waits in a queue could not be updated in place.
         let last = Arc::downgrade(last);
-        let cursor = Self { hashed: None, ..self.clone() };
+        let cursor = self.without_hashes();
         let block = block.clone();
         sched::spawn(async move {
             let Ok(_turn) = cursor.segment.advancing.take(cursor.count) else { return };

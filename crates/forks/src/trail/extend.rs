@@ -231,7 +231,7 @@ impl Cursor {
     }
 
     /// Appends the changes of `steps` to the segment for as long as it ends here, and counts the
-    /// steps taken. `block_lows` has the block's low leaf for each step that needs one.
+    /// steps taken. `block_lows` has a low leaf, from here or earlier, for each step that needs one.
     pub(super) async fn append(
         &mut self,
         block: &Block,
@@ -263,8 +263,9 @@ impl Cursor {
         Ok(appended)
     }
 
-    /// The low leaf in the block, without this trail, of each step that needs one.
-    async fn look_up(
+    /// A low leaf for each step that needs one: one that this trail has added, as it has for nearly
+    /// all ascending keys, or else the block's.
+    pub(super) async fn look_up(
         &self,
         block: &Arc<Block>,
         spec: &TreeSpec,
@@ -278,11 +279,15 @@ impl Cursor {
             let block = block.clone();
             let tree = self.tree;
             let keys = keys.to_vec();
-            let segment = self.segment.clone();
+            let (segment, count) = (self.segment.clone(), self.count);
             async move {
-                let (lows, paths) = block.low_leaves_to_change(tree, &keys).await?;
+                let added = Logs::new(Some(&segment), count).low_leaves(&keys);
+                let others = keys.iter().zip(&added).filter(|(_, low)| low.is_none());
+                let others = Vec::from_iter(others.map(|(key, _)| *key));
+                let (lows, paths) = block.low_leaves_to_change(tree, &others).await?;
                 segment.keep_paths(paths);
-                Ok(lows)
+                let mut lows = lows.into_iter();
+                Ok(added.into_iter().filter_map(|low| low.or_else(|| lows.next())).collect())
             }
         };
         let is_local = block.forest.base.searches_alone();

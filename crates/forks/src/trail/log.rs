@@ -143,6 +143,12 @@ impl<'a> Logs<'a> {
         self.leaf(index).filter(|leaf| leaf.is_low_leaf_of(&key)).map(|leaf| (index, leaf))
     }
 
+    /// [`Logs::low_leaf`] of each key.
+    pub(super) fn low_leaves(&self, keys: &[Field]) -> Vec<Option<(u64, Leaf)>> {
+        keys.iter().for_each(|key| self.prefetch(key));
+        keys.iter().map(|key| self.low_leaf(*key)).collect()
+    }
+
     /// The lowest added index at or after `from` that holds `value`.
     pub(crate) fn find(&self, value: Field, from: u64) -> Option<u64> {
         self.0.iter().rev().find_map(|(log, count)| {

@@ -195,6 +195,9 @@ impl Plan {
         if let Some(same) = after.filter(|n| n.level == level && n.last_change < self.count) {
             return self.reuse(target, top, same.clone());
         }
+        if let Some(guessed) = early.guesses.iter().find_map(|guess| guess.node(at, changes)) {
+            return self.reuse(target, top, guessed.clone());
+        }
         if changes.len() <= self.cut {
             let subtree = Subtree { level: top, before, after: after.cloned(), changes: span };
             return self.left_out.push((target, subtree));

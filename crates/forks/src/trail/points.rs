@@ -2,6 +2,7 @@
 //! all the forks there.
 
 use super::early::EarlyLeaves;
+use super::guess::Guess;
 use super::lanes::Lanes;
 use super::log::{CHANGE_BYTES, Change};
 use super::node::Node;
@@ -362,6 +363,24 @@ impl Cursor {
             point.ensure(made).await?;
             self.hashed = Some(point);
         }
+        Ok(())
+    }
+
+    /// Makes this point from the cursor's last one, and from `guesses` that were made from that too.
+    /// `changes` are the net ones since then.
+    pub(super) async fn hash_from(
+        &mut self,
+        guesses: Vec<Guess>,
+        changes: Vec<Change>,
+        block: &Arc<Block>,
+    ) -> Result<()> {
+        let point = self.segment.hashes.lock().point(self.count);
+        let source =
+            Source { early: EarlyLeaves::of_guesses(guesses).into(), ..self.source(block) };
+        let (lanes, before) = (Lanes::alone(block), self.hashed.clone());
+        let made = self.overlay_between(before, None, changes, source, &lanes, &point).boxed();
+        point.ensure(made).await?;
+        self.hashed = Some(point);
         Ok(())
     }
 

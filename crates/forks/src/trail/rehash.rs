@@ -37,7 +37,8 @@ pub(super) async fn rehash(
     let piece_weight = if source.cuts_finer { FINE_PIECE_WEIGHT } else { PIECE_WEIGHT };
     let pieces = (weight / piece_weight).min(1 + sched::idle_cores());
     let job_weight = weight.div_ceil(pieces.max(1)).min(JOB_WEIGHT);
-    if weight <= job_weight {
+    // Guesses leave only the top levels.
+    if weight <= job_weight || !source.early.guesses.is_empty() {
         let plan = Plan::new(count, 0, vec![whole], &changes, &source.early);
         let (mut nodes, bytes) = plan.run(source, lanes).await?;
         return Ok((nodes.remove(0), bytes));

@@ -19,10 +19,18 @@ impl Cursor {
         copy
     }
 
-    /// A copy to append this many leaves before the cursor does.
-    pub(crate) fn scout(&mut self, leaves: u32) -> Self {
-        let copy = self.clone();
-        self.scouted_to = self.count + leaves;
-        copy
+    /// A copy that does not keep this cursor's point from being updated in place.
+    pub(crate) fn without_hashes(&self) -> Self {
+        Self { hashed: None, ..self.clone() }
+    }
+
+    /// Whether its scout has taken the next steps.
+    pub(crate) fn is_behind_scout(&self) -> bool {
+        self.count < self.scouted_to
+    }
+
+    /// Call it before taking the steps that `scout`, a copy, has taken from here.
+    pub(crate) fn note_scout(&mut self, scout: &Self) {
+        self.scouted_to = scout.count;
     }
 }

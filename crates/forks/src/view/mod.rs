@@ -12,7 +12,7 @@ mod write;
 pub(crate) use deferred::Deferred;
 pub(crate) use look_ahead::LookAhead;
 use prefetch::OPS_PER_PREFETCH;
-pub(crate) use prefetch::{MAX_READ_AHEAD, stretches};
+pub(crate) use prefetch::{Arrived, Fetching, MAX_READ_AHEAD, stretches};
 pub(crate) use runs::steps_by_tree;
 pub(crate) use write::encode_steps_from;
 pub use write::{MAX_CHANGES, MAX_WRITE_ITEMS, Steps, decode_steps, encode_steps, join_steps};
@@ -168,7 +168,8 @@ impl Snapshot {
         let read = async move {
             let mut answers = Vec::with_capacity(reads.len());
             for reads in reads.chunks(OPS_PER_PREFETCH) {
-                let _at_hand = self.0.prefetch([].into_iter(), reads.iter(), None).await;
+                let _at_hand =
+                    self.0.prefetch([].into_iter(), reads.iter(), Fetching::default()).await;
                 self.0.read(&Vec::from_iter(reads), &mut answers).await;
             }
             // `block_pruned` is for good, and another server or the next store may have the block.

@@ -36,6 +36,18 @@ pub(crate) fn stretches(mut ops: &[Op]) -> impl Iterator<Item = &[Op]> {
     })
 }
 
+/// Is shown each query of a round as soon as its answer is at hand.
+pub(crate) type Arrived<'a> = &'a (dyn Fn(&Query) + Sync);
+
+/// What a fork's request adds to a prefetch.
+#[derive(Default)]
+pub(crate) struct Fetching<'a> {
+    pub look_ahead: Option<&'a LookAhead>,
+    pub arrived: Option<Arrived<'a>>,
+    /// Whether the leaves that the fork has added may be gone by the time of its writes.
+    pub may_revert: bool,
+}
+
 impl View {
     /// Keeps what it has fetched at hand for as long as the result lives. With a whole base it
     /// only starts the reads of cold leaves.
@@ -43,7 +55,7 @@ impl View {
         &self,
         writes: impl Iterator<Item = &'a Write> + Clone,
         reads: impl Iterator<Item = &'a Read>,
-        look_ahead: Option<&LookAhead>,
+        Fetching { look_ahead, arrived, may_revert }: Fetching<'_>,
     ) -> Retained {
         let base = &self.block.forest.base;
         if base.searches_alone() {
@@ -54,10 +66,12 @@ impl View {
         }
         let mut queries = Vec::new();
         reads.for_each(|read| self.add_queries(read, &mut queries));
-        let mut written = self.keys_to_look_up(writes.clone()).map(to_change).peekable();
+        let is_in_block =
+            |&(tree, key): &(TreeId, Field)| may_revert || !self.adds_low_leaf(tree, key);
+        let written = self.keys_to_look_up(writes.clone()).take(MAX_WRITTEN_ITEMS);
+        let mut written = written.filter(is_in_block).map(to_change).peekable();
         let has_some = written.peek().is_some() && self.block.forest.kept_paths.has_any();
-        let is_lacking = |query: &Query| !(has_some && base.is_at_hand(query));
-        queries.extend(written.take(MAX_WRITTEN_ITEMS).filter(is_lacking));
+        queries.extend(written.filter(|query| !(has_some && base.is_at_hand(query))));
         for cursor in &self.cursors {
             let mut lists = writes.clone().flat_map(|write| &write.trees);
             if let Some(end) = self.beside_end(cursor.tree)
@@ -67,9 +81,10 @@ impl View {
                 queries.push(end);
             }
         }
-        match look_ahead {
-            Some(look_ahead) => Box::pin(look_ahead.prefetch(base, &queries)).await,
-            None => Box::pin(base.prefetch(&queries)).await,
+        match (look_ahead, arrived) {
+            (Some(look_ahead), _) => Box::pin(look_ahead.prefetch(base, &queries)).await,
+            (None, Some(arrived)) => Box::pin(base.prefetch_by_reply(&queries, arrived)).await,
+            (None, None) => Box::pin(base.prefetch(&queries)).await,
         }
     }
 
@@ -172,11 +187,15 @@ impl View {
         }
     }
 
+    /// Whether the low leaf of `key` is one that this view's own writes have added.
+    fn adds_low_leaf(&self, tree: TreeId, key: Field) -> bool {
+        self.cursors[tree.at()].logs().low_leaf(key).is_some()
+    }
+
     /// The query for a search, or `None` if this view's own writes answer it.
     fn search(&self, tree: TreeId, search: Search, key: Field) -> Option<Query> {
         if self.spec(tree).ok()?.kind.is_indexed() {
-            let is_own = self.cursors[tree.at()].logs().low_leaf(key).is_some();
-            return (!is_own).then(|| Query::key(tree, Search::Low, key));
+            return (!self.adds_low_leaf(tree, key)).then(|| Query::key(tree, Search::Low, key));
         }
         (search != Search::Low && !key.is_zero()).then(|| Query::key(tree, search, key))
     }

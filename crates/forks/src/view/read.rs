@@ -157,7 +157,7 @@ impl View {
         }
         self.hash_for_paths(reads, answers).await?;
         let proposals = self.block.proposals_beneath();
-        if proposals.last().map_or(&*self.block, |lowest| lowest.block()).is_all_here() {
+        if proposals.last().map_or(&*self.block, |lowest| lowest.block()).is_in_window() {
             // The batch meets any error again, and notes the damage.
             _ = staged::answer(self, &proposals, reads, answers).await;
             proposals.iter().try_for_each(|proposal| proposal.check_not_revoked())?;

@@ -67,14 +67,18 @@ impl Steps {
 
 impl View {
     /// Does [`View::write`] if that only follows a published block, as nearly all of a validator's
-    /// writes do. Otherwise it changes nothing, and returns false.
+    /// writes do, or the fork's own scouts. Otherwise it changes nothing, and returns false.
     pub(crate) fn follow_published(&mut self, write: &Write) -> bool {
         let lists = || write.trees.iter().filter(|(_, items)| !items.is_empty());
         let end_of = |(tree, items): &(TreeId, Vec<Item>)| {
-            let cursor = self.cursors.get(tree.at()).filter(|it| it.is_on_published())?;
+            let cursor = self
+                .cursors
+                .get(tree.at())
+                .filter(|it| it.is_on_published() || it.is_behind_scout())?;
             // A map skips the empty items, where a trail would take them for padding.
             let is_map = self.block.hasher(*tree).kind() == TreeKind::IndexedMap;
-            cursor.end_of_known(items).filter(|_| !(is_map && items.contains(&Item::EMPTY)))
+            let may_pad = !is_map && cursor.is_on_published();
+            cursor.end_of_known(items).filter(|_| may_pad || !items.contains(&Item::EMPTY))
         };
         // A second list of one tree would start where the first has ended.
         let has_each_tree_once = write.trees.is_sorted_by(|a, b| a.0 < b.0)

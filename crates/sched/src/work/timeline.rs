@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 pub struct TimeSplit {
     /// Able to run, and without a core.
     pub core_wait: Duration,
-    /// Waiting for the holders of a spread base.
+    /// Waiting for the holders of a spread base, with any work that is done meanwhile.
     pub holders: Duration,
     /// Hashing, or waiting for another core or fork that is.
     pub hashing: Duration,
@@ -45,6 +45,8 @@ pub enum Phase {
     Hashing,
     Holders,
     Disk,
+    /// Work that fills the wait for a round, and so is no part of the request's time until that ends.
+    Meanwhile,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,7 +68,7 @@ struct State {
     task: Task,
     was_woken: bool,
     /// How many guards are open for each [`Phase`].
-    depths: [u32; 3],
+    depths: [u32; 4],
 }
 
 impl State {
@@ -75,6 +77,7 @@ impl State {
         let part = match self.task {
             Task::Runnable => &mut self.split.core_wait,
             Task::Waiting if is_in(Phase::Holders) => &mut self.split.holders,
+            _ if is_in(Phase::Holders) && is_in(Phase::Meanwhile) => &mut self.split.holders,
             Task::Waiting if is_in(Phase::Disk) => &mut self.split.disk,
             _ if is_in(Phase::Hashing) => &mut self.split.hashing,
             _ => &mut self.split.lookups,
@@ -91,7 +94,7 @@ impl Timeline {
             since: started,
             task: Task::Runnable,
             was_woken: false,
-            depths: [0; 3],
+            depths: [0; 4],
         };
         Arc::new(Self { state: Mutex::new(state), waker: AtomicWaker::new() })
     }

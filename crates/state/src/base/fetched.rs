@@ -5,20 +5,22 @@
 //! later use. A request asks the holders whether its records are here or not, and finds only its
 //! own client's searches. So its timing says nothing of what other clients have fetched.
 
+mod stripe;
+
 use super::Record;
 use super::layout::{Layout, STRIPE_LEVEL};
 use super::query::{Query, Wanted};
 use crate::keys::{Candidates, Search};
-use crate::record::{NODE_BYTES, NodeAt, group_bytes, group_level};
+use crate::record::group_level;
 use forkwood_sched as sched;
 use forkwood_trees::{BlockNumber, Field, LeafIndex, TreeId};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use smallvec::SmallVec;
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
+use stripe::Stripe;
 
 const SHARDS: usize = 64;
 /// What an entry takes besides its records.
@@ -52,18 +54,9 @@ pub(crate) struct Fetched {
 #[derive(Default)]
 #[repr(align(128))]
 struct Shard {
-    /// By tree and stripe, then in the order of their positions.
-    groups: FxHashMap<(TreeId, u64), SmallVec<[FetchedGroup; 1]>>,
+    stripes: FxHashMap<(TreeId, u64), Stripe>,
     /// Clients choose the keys, so these are hashed with a secret.
     searches: HashMap<SearchId, FetchedSearch>,
-}
-
-struct FetchedGroup {
-    position: u64,
-    folded: BlockNumber,
-    /// The first or all of `path_records`.
-    records: Box<[u8]>,
-    handles: u32,
 }
 
 #[derive(Default)]
@@ -152,19 +145,7 @@ impl Fetched {
             let stripe = (layout.tree, stripe_of(layout, position));
             retained.add_group(stripe, position, records.len());
             let mut shard = self.shard(stripe).lock();
-            let groups = shard.groups.entry(stripe).or_default();
-            match groups.binary_search_by_key(&position, |group| group.position) {
-                Ok(at) => {
-                    let group = &mut groups[at];
-                    group.handles += 1;
-                    if records.len() >= group.records.len() {
-                        (group.folded, group.records) = (folded, records);
-                    }
-                }
-                Err(at) => {
-                    groups.insert(at, FetchedGroup { position, folded, records, handles: 1 })
-                }
-            }
+            shard.stripes.entry(stripe).or_default().add(position, folded, records);
         }
     }
 
@@ -178,11 +159,9 @@ impl Fetched {
         retained.fetched = Some(self.clone());
         for position in groups {
             let stripe = (layout.tree, stripe_of(layout, position));
-            if let Some(groups) = self.shard(stripe).lock().groups.get_mut(&stripe)
-                && let Ok(at) = groups.binary_search_by_key(&position, |group| group.position)
-            {
-                groups[at].handles += 1;
-                retained.add_group(stripe, position, groups[at].records.len());
+            let mut shard = self.shard(stripe).lock();
+            if let Some(bytes) = shard.stripes.get_mut(&stripe).and_then(|it| it.retain(position)) {
+                retained.add_group(stripe, position, bytes);
             }
         }
         retained
@@ -199,32 +178,27 @@ impl Fetched {
         (found.folded >= own_folded).then(|| found.candidates.clone())
     }
 
-    /// Shows `read` the unchecked bytes of a record below the top, if a usable group or path has
-    /// it.
-    pub fn with_record<T>(
+    /// Shows `read` the unchecked bytes of each wanted record below the top, with its tag, or `None`
+    /// if no usable group or path has it. Records of one path are found together if they come
+    /// together, the lowest first.
+    pub fn with_records<T>(
         &self,
-        layout: &Layout,
-        record: Record,
+        layouts: &[Layout],
+        wants: impl Iterator<Item = (T, TreeId, Record)>,
         own_folded: BlockNumber,
-        read: impl FnOnce(&[u8]) -> T,
-    ) -> Option<T> {
-        let at = record.subtree(layout.kind);
-        let lowest = group_level(layout.kind);
-        let stripe = (layout.tree, at.first_leaf() >> STRIPE_LEVEL);
-        let shard = self.shard(stripe).lock();
-        let groups = shard.groups.get(&stripe)?;
-        let from_below = |NodeAt { level, position }, offset: usize| {
-            let top = |group: &FetchedGroup| group.position >> (level - lowest);
-            let first = groups.partition_point(|group| top(group) < position);
-            let below = groups[first..].iter().take_while(|group| top(group) == position);
-            let mut usable = below.filter(|group| group.folded >= own_folded);
-            usable.find_map(|group| group.records.get(offset..offset + record.bytes(layout.kind)))
+        mut read: impl FnMut(T, Option<&[u8]>),
+    ) {
+        let stripe_of = |&(_, tree, record): &(T, TreeId, Record)| {
+            (tree, record.subtree(layouts[tree.at()].kind).first_leaf() >> STRIPE_LEVEL)
         };
-        let Record::Node(_) = record else { return from_below(at, 0).map(read) };
-        let root_offset = group_bytes(layout.kind);
-        let offset = root_offset + NODE_BYTES * usize::from(1 + at.level - lowest);
-        let as_root = || from_below(at, root_offset).filter(|_| at.level == lowest);
-        from_below(NodeAt { position: at.position ^ 1, ..at }, offset).or_else(as_root).map(read)
+        let mut wants = wants.peekable();
+        while let Some(id) = wants.peek().map(stripe_of) {
+            let (shard, kind) = (self.shard(id).lock(), layouts[id.0.at()].kind);
+            let mut finder = shard.stripes.get(&id).map(|it| it.finder(kind, own_folded));
+            while let Some((tag, _, record)) = wants.next_if(|want| stripe_of(want) == id) {
+                read(tag, finder.as_mut().and_then(|finder| finder.find(record)));
+            }
+        }
     }
 }
 
@@ -255,17 +229,11 @@ impl Drop for Retained {
         }
         for &(tree, stripe, position) in &self.groups {
             let mut shard = fetched.shard((tree, stripe)).lock();
-            let Entry::Occupied(mut entry) = shard.groups.entry((tree, stripe)) else {
+            let Entry::Occupied(mut entry) = shard.stripes.entry((tree, stripe)) else {
                 unreachable!("a stripe stays while it has a group")
             };
-            let groups = entry.get_mut();
-            let at = groups.binary_search_by_key(&position, |group| group.position);
-            let at = at.expect("a group stays while a handle keeps it");
-            groups[at].handles -= 1;
-            if groups[at].handles == 0 {
-                groups.remove(at);
-            }
-            if groups.is_empty() {
+            entry.get_mut().release(position);
+            if entry.get().is_empty() {
                 entry.remove();
             }
         }
@@ -302,13 +270,17 @@ mod tests {
             let mut all = Retained::default();
             fetched.keep(&[layout], &queries, answers, &mut all);
             let check = |groups: &[u64]| {
-                for record in (0..2).flat_map(|stripe| stripe_records(kind, stripe, 1 << 20)) {
-                    let has = groups.iter().any(|&at| path_records(kind, at).any(|r| r == record));
-                    let got = |own| {
-                        fetched.with_record(&layout, record, BlockNumber(own), <[u8]>::to_vec)
-                    };
-                    assert_eq!(got(5), has.then(|| named(record)), "{record:?}");
-                    assert_eq!(got(6), None);
+                let records = || (0..2).flat_map(|stripe| stripe_records(kind, stripe, 1 << 20));
+                for own in [5, 6] {
+                    let wants = records().map(|record| (record, tree, record));
+                    let mut seen = 0;
+                    fetched.with_records(&[layout], wants, BlockNumber(own), |record, got| {
+                        let has = |&at: &u64| path_records(kind, at).any(|it| it == record);
+                        let expected = (own == 5 && groups.iter().any(has)).then(|| named(record));
+                        assert_eq!(got, expected.as_deref(), "{record:?}");
+                        seen += 1;
+                    });
+                    assert_eq!(seen, records().count());
                 }
             };
             check(&groups);
@@ -316,7 +288,7 @@ mod tests {
             drop(all);
             check(&[7, 201]);
             drop(some);
-            assert!(fetched.shards.iter().all(|shard| shard.lock().groups.is_empty()));
+            assert!(fetched.shards.iter().all(|shard| shard.lock().stripes.is_empty()));
         }
     }
 }

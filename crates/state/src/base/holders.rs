@@ -5,6 +5,7 @@ use super::fetched::Answers;
 use super::query::Query;
 use forkwood_trees::Result;
 use futures::future::BoxFuture;
+use tokio::sync::mpsc::UnboundedSender;
 
 /// How hard to try for an answer.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -17,11 +18,15 @@ pub enum Effort {
 /// The other servers of a spread base, as `base` sees them.
 pub trait Holders: Send + Sync {
     /// Asks the holders. With [`Effort::Insist`] every query is settled, or else there is an error.
+    ///
+    /// What a reply settles before the round's end may be sent to `early`, and is then left out of
+    /// the result.
     fn read<'a>(
         &'a self,
         base: &'a Base,
         queries: &'a [Query],
         effort: Effort,
+        early: Option<UnboundedSender<Answers>>,
     ) -> BoxFuture<'a, Result<Answers>>;
 
     /// Whether each extent has a holder that is not known to be silent.

@@ -5,6 +5,7 @@
 //! A whole base is the top and one part. A spread one reads the parts that it lacks remotely.
 
 pub mod ages;
+mod at_hand;
 pub(crate) mod column;
 mod cut;
 pub mod damage;
@@ -35,7 +36,6 @@ mod records;
 mod remote_reads;
 pub mod short;
 mod short_tiles;
-mod whole;
 
 pub use cut::{Cut, PartId};
 pub use floor::Floor;

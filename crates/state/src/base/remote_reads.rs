@@ -9,6 +9,7 @@ use crate::record::group_level;
 use forkwood_trees::{Code, Result, TreeId};
 use futures::{StreamExt, stream};
 use std::time::Duration;
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 const CHECK_HOLDERS_EVERY: Duration = Duration::from_millis(50);
@@ -35,6 +36,38 @@ impl Base {
         self.fetched.candidates(query, self.folded()).is_some()
     }
 
+    /// [`Base::prefetch`] that files each reply as it comes, and shows `arrived` the queries whose
+    /// answers are at hand from then on.
+    pub async fn prefetch_by_reply(
+        &self,
+        queries: &[Query],
+        arrived: &(dyn Fn(&Query) + Sync),
+    ) -> Retained {
+        let is_one_round = (1..=QUERIES_PER_ROUND).contains(&queries.len());
+        let Some(holders) = self.holders.get().filter(|_| is_one_round) else {
+            return self.prefetch(queries).await;
+        };
+        let mut retained = Retained::default();
+        let mut file = |answers: Answers| {
+            let settled = queries.iter().zip(&answers.settled).filter(|(_, settled)| **settled);
+            let settled = Vec::from_iter(settled.map(|(query, _)| query));
+            self.keep(queries, answers, &mut retained);
+            settled.into_iter().for_each(arrived);
+        };
+        let (early, mut replies) = mpsc::unbounded_channel();
+        let mut round = holders.read(self, queries, Effort::Prefetch, Some(early));
+        let rest = loop {
+            tokio::select! {
+                biased;
+                rest = &mut round => break rest,
+                Some(answers) = replies.recv() => file(answers),
+            }
+        };
+        // Each read finds its own error.
+        std::iter::from_fn(|| replies.try_recv().ok()).chain(rest).for_each(file);
+        retained
+    }
+
     /// Keeps `answers` at hand for as long as `retained` lives.
     pub fn keep(&self, queries: &[Query], answers: Answers, retained: &mut Retained) {
         self.fetched.keep(&self.layouts, queries, answers, retained);
@@ -48,11 +81,12 @@ impl Base {
         record: impl Fn(usize) -> Record,
         mut decode: impl FnMut(usize, &[u8]) -> Result<()>,
     ) -> Result<()> {
-        let (layout, folded) = (&self.layouts[tree.at()], self.folded());
-        places.retain(|&place| {
-            let decodes = |bytes: &[u8]| decode(place, bytes).is_ok();
-            self.fetched.with_record(layout, record(place), folded, decodes) != Some(true)
+        // Those of a path are mostly listed from the top.
+        let wants = std::mem::take(&mut places).into_iter().rev().map(|at| (at, tree, record(at)));
+        self.fetched.with_records(&self.layouts, wants, self.folded(), |place, bytes| {
+            places.extend(bytes.is_none_or(|bytes| decode(place, bytes).is_err()).then_some(place));
         });
+        places.reverse();
         let queries: Vec<_> = places.iter().map(|&at| Query::record(tree, record(at))).collect();
         let take = |first: usize, _: &[Query], answers: Answers| {
             answers.found.iter().try_for_each(|it| decode(places[first + it.query], &it.records))
@@ -119,7 +153,7 @@ impl Base {
 
     pub async fn ask_in_one_round(&self, queries: &[Query], effort: Effort) -> Result<Answers> {
         let lacking = || Code::Unavailable.because("a part of the base is not here");
-        self.holders.get().ok_or_else(lacking)?.read(self, queries, effort).await
+        self.holders.get().ok_or_else(lacking)?.read(self, queries, effort, None).await
     }
 
     /// Shows `take` each round's queries and answers, with the place of its first query.

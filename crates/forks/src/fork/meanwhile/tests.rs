@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::testing::TestChain;
+use forkwood_state::keys::Search;
 use forkwood_state::options::Options;
 use forkwood_trees::{Code, Field, LeafIndex};
 use std::sync::atomic::Ordering::Relaxed;
@@ -40,6 +41,18 @@ async fn builder(block: &View, name: &str) -> State {
     fork_of(block, Owner::Builder(name.into())).await
 }
 
+async fn wake_for_ever() {
+    loop {
+        tokio::task::yield_now().await;
+    }
+}
+
+fn queries(write: &Write) -> Vec<Query> {
+    let keys = write.trees.iter().flat_map(|(tree, items)| items.iter().map(|it| (*tree, it.key)));
+    keys.map(|(tree, key)| Query { with_path: true, ..Query::key(tree, Search::Low, key) })
+        .collect()
+}
+
 #[derive(Debug)]
 struct Ran {
     answers: Vec<Result<Answer>>,
@@ -48,13 +61,39 @@ struct Ran {
 }
 
 async fn run(state: &mut State, ops: &[Op], has_idle_core: fn() -> bool) -> Ran {
+    run_with(state, ops, has_idle_core, &[]).await
+}
+
+/// The round brings the low leaves of `keys`, a few at a time, and ends when the work has.
+async fn run_with(
+    state: &mut State,
+    ops: &[Op],
+    has_idle_core: fn() -> bool,
+    keys: &[Query],
+) -> Ran {
     let forest = state.view.block.forest.clone();
     let hashes = || forest.trail_hashes.swap(0, Relaxed);
     let (mut meanwhile, mut answers) = (Meanwhile::of(state, ops, has_idle_core), Vec::new());
     hashes();
     if let Some(meanwhile) = &mut meanwhile {
-        meanwhile.during(tokio::task::yield_now()).await;
-        meanwhile.return_hashes(state);
+        let arrivals = Arrivals::default();
+        if keys.is_empty() {
+            meanwhile.during(tokio::task::yield_now(), &arrivals).await;
+        } else {
+            let round = async {
+                for reply in keys.chunks(9) {
+                    tokio::task::yield_now().await;
+                    reply.iter().for_each(|query| arrivals.note(query));
+                }
+            };
+            let endless = async { join(round, wake_for_ever()).await };
+            tokio::select! {
+                biased;
+                _ = endless => {}
+                () = meanwhile.work(&arrivals) => {}
+            }
+        }
+        meanwhile.hand_back(state);
     }
     let in_round = hashes();
     state.run(ops, &mut answers).await.unwrap();
@@ -140,4 +179,41 @@ async fn a_refused_write_leaves_nothing_of_its_notes_but_their_charge() {
         assert_eq!(ran.answers, run(&mut plain, &ops, || true).await.answers);
         assert_eq!(state.view.roots().await, plain.view.roots().await);
     }
+}
+
+#[tokio::test]
+async fn a_write_whose_replies_come_in_turn_is_taken_and_hashed_within_its_round() {
+    let (_chain, block) = block_past_the_base().await;
+    let mut state = builder(&block, "builder").await;
+    let mut plain = fork_of(&block, Owner::Reader("reader".into())).await;
+    for (number, read) in
+        (4..).zip([path(TREES[1]), Read::Sizes.into(), path(TREES[2]), Read::Roots.into()])
+    {
+        let ops = [Op::Checkpoint, write(number, 50).into(), Op::Keep, read];
+        let ran = run_with(&mut state, &ops, || true, &queries(&write(number, 50))).await;
+        assert_eq!(ran.answers, run(&mut plain, &ops, || true).await.answers);
+        assert_eq!(ran.in_series, 0);
+    }
+    assert!(!state.view.cursors.iter().any(Cursor::is_shared));
+    assert_eq!(state.bytes(), plain.bytes());
+}
+
+#[tokio::test]
+async fn a_write_that_one_tree_refuses_leaves_the_hashes_of_another_as_they_were() {
+    let (_chain, block) = block_past_the_base().await;
+    let mut state = builder(&block, "builder").await;
+    let mut plain = fork_of(&block, Owner::Reader("reader".into())).await;
+    let mut refused = write(4, 50);
+    refused.trees[1].1[30] = write(1, 50).trees[1].1[0];
+    let (keys, bytes) = (queries(&refused), state.bytes());
+    let ops = [refused.into(), Read::Roots.into()];
+    let ran = run_with(&mut state, &ops, || true, &keys).await;
+    assert_eq!(ran.answers[0].as_ref().unwrap_err().code, Code::DuplicateKey);
+    assert_eq!(ran.answers, run(&mut plain, &ops, || true).await.answers);
+    assert!(ran.in_series * 4 < ran.in_round, "{ran:?}");
+    assert!(state.bytes() > bytes);
+
+    let ops = [write(4, 50).into(), Read::Roots.into()];
+    let ran = run(&mut state, &ops, || true).await;
+    assert_eq!(ran.answers, run(&mut plain, &ops, || true).await.answers);
 }

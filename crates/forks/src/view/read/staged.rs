@@ -1,4 +1,4 @@
-//! Answering a few reads in one pass over all their trees and kinds, on a base that is all here.
+//! Answering a few reads in one pass over all their trees and kinds, from what is at hand.
 //!
 //! Each stage runs for every read before the next begins, so their cache misses overlap: the
 //! trails, the key indexes, and then the records. The pass answers what the likeliest candidates

@@ -232,12 +232,19 @@ async fn a_request_of_many_long_writes_asks_for_each_key_once_in_full_rounds() {
     let history = History::new(64, 30_000, 0, 1, Field::from_noise).await;
     let site = Site::spread(history).await;
     site.check_all().await;
-    let ops = Vec::from_iter((0..12).map(|n| nullifiers(2000 * n..2000 * (n + 1))));
     let store = &site.stores[&7];
-    let before = store.stats().holder_rounds;
-    assert!(store.fork(None).unwrap().run(&ops).await.iter().all(Result::is_ok));
-    // Three stretches of 8,000 keys.
-    assert_eq!(store.stats().holder_rounds - before, 3 * 8000_u64.div_ceil(512));
+    let rounds = async |shape: KeyShape| {
+        let write = |n| Write::default().with(TreeId::NULLIFIERS, (n..n + 2000).map(shape));
+        let ops = Vec::from_iter((0..12).map(|n| Op::from(write(1_000_000 + 2000 * n))));
+        let before = store.stats().holder_rounds;
+        assert!(store.fork(None).unwrap().run(&ops).await.iter().all(Result::is_ok));
+        store.stats().holder_rounds - before
+    };
+    // Three stretches of 8,000 keys. A key whose low leaf an earlier one has added is not asked for.
+    let stretch = 8000_u64.div_ceil(512);
+    assert_eq!(rounds(|n| Field::from(u64::MAX - n)).await, 3 * stretch);
+    assert_eq!(rounds(Field::from).await, stretch);
+    assert!((2 * stretch..3 * stretch).contains(&rounds(Field::from_noise).await));
     site.end().await;
 }
 
